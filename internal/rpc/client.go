@@ -1,0 +1,149 @@
+// Package rpc carries calls between nodes: HTTP/1.1, with CBOR for records and
+// raw bodies for bulk. A caller proves itself with a token that opens only the
+// callee; over TLS the callee proves its name with a certificate.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxMessage bounds one CBOR request or reply.
+const MaxMessage = 256 << 20
+
+const callerHeader = "Granary-Caller"
+
+var decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode()
+
+// Peer is a node's name and its address, as an http:// or https:// URL.
+type Peer struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+}
+
+// Error is a refusal by the callee. A handler returns one to choose its status.
+type Error struct {
+	Status  int
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf builds an Error.
+func Errorf(status int, format string, args ...any) error {
+	return &Error{status, fmt.Sprintf(format, args...)}
+}
+
+// Status is the status of the Error inside err, or 0 if the callee gave no answer.
+func Status(err error) int {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Status
+	}
+	return 0
+}
+
+// Client calls other nodes and keeps connections to each.
+type Client struct {
+	secret Secret
+	self   string
+	roots  *x509.CertPool
+	links  sync.Map // Peer to *link
+}
+
+type link struct {
+	transport *http.Transport
+	auth      string
+}
+
+// NewClient returns a client that calls in the name of node self.
+func NewClient(secret Secret, self string) *Client {
+	c := &Client{secret: secret, self: self, roots: x509.NewCertPool()}
+	ca, _ := secret.authority()
+	c.roots.AddCert(ca)
+	return c
+}
+
+// Do sends a request whose URL is on peer. It follows no redirect, and turns a
+// status of 300 or more into an Error. Only the request's context bounds it.
+func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
+	l := c.link(peer)
+	req.Header.Set("Authorization", l.auth)
+	req.Header.Set(callerHeader, c.self)
+	resp, err := l.transport.RoundTrip(req)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", peer.Name, err)
+	}
+	if resp.StatusCode >= 300 {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
+		return nil, fmt.Errorf("%s: %w", peer.Name, &Error{resp.StatusCode, strings.TrimSpace(string(text))})
+	}
+	return resp, nil
+}
+
+// Close drops idle connections.
+func (c *Client) Close() {
+	for _, l := range c.links.Range {
+		l.(*link).transport.CloseIdleConnections()
+	}
+}
+
+func (c *Client) link(peer Peer) *link {
+	l, ok := c.links.Load(peer)
+	if !ok {
+		l, _ = c.links.LoadOrStore(peer, &link{auth: "Bearer " + c.secret.token(peer.Name), transport: &http.Transport{
+			DialContext:            (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
+			TLSClientConfig:        &tls.Config{RootCAs: c.roots, ServerName: peer.Name, MinVersion: tls.VersionTLS13},
+			TLSHandshakeTimeout:    10 * time.Second,
+			MaxIdleConnsPerHost:    64,
+			IdleConnTimeout:        time.Minute,
+			MaxResponseHeaderBytes: 16 << 10,
+			DisableCompression:     true,
+		}})
+	}
+	return l.(*link)
+}
+
+// Method ties a path to its request and reply types, for both ends.
+type Method[Req, Resp any] string
+
+// Call makes one try.
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, in Req) (out Resp, err error) {
+	body, err := cbor.Marshal(in)
+	if err != nil {
+		return out, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+string(m), bytes.NewReader(body))
+	if err != nil {
+		return out, err
+	}
+	resp, err := c.Do(peer, req)
+	if err != nil {
+		return out, err
+	}
+	defer resp.Body.Close()
+	if err := decode(resp.Body, &out); err != nil {
+		return out, fmt.Errorf("%s: %w", peer.Name, err)
+	}
+	return out, nil
+}
+
+func decode(r io.Reader, v any) error {
+	b, err := io.ReadAll(io.LimitReader(r, MaxMessage))
+	if err != nil {
+		return err
+	}
+	return decMode.Unmarshal(b, v)
+}

@@ -1,0 +1,11 @@
+package rpc
+
+// Health is a node's answer to the leader's probe.
+type Health struct {
+	Boot     uint64 // the incarnation: random, and new at every start of the process
+	Used     int64  // bytes held or reserved
+	Capacity int64  // the most that Used can reach, given the cap and the disk
+}
+
+// Probe is served by every host, stager and gateway.
+const Probe Method[struct{}, Health] = "/v1/health"

@@ -1,0 +1,87 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"math/big"
+	"time"
+)
+
+// Secret is the cluster's root secret. Control nodes, stagers and gateways hold
+// it. A host holds only its own Identity, which opens nothing but that host.
+type Secret [32]byte
+
+// NewSecret returns a random secret.
+func NewSecret() (s Secret) {
+	rand.Read(s[:])
+	return s
+}
+
+// Derive returns an independent key for one purpose.
+func (s Secret) Derive(purpose string) [32]byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte(purpose))
+	return [32]byte(mac.Sum(nil))
+}
+
+// Identity is what a node needs to prove its name and to recognise callers.
+type Identity struct {
+	Name  string `json:"name"`
+	Token string `json:"token"` // callers of this node present it
+	Cert  []byte `json:"cert"`  // DER, signed by the cluster's authority
+	Key   []byte `json:"key"`   // Ed25519 seed
+}
+
+// Identity issues the credentials of the named node.
+func (s Secret) Identity(name string) Identity {
+	ca, caKey := s.authority()
+	seed := s.Derive("tls key/" + name)
+	leaf := certTemplate(name)
+	leaf.DNSNames = []string{name}
+	return Identity{Name: name, Token: s.token(name), Key: seed[:],
+		Cert: sign(leaf, ca, ed25519.NewKeyFromSeed(seed[:]), caKey)}
+}
+
+// TLS is the configuration with which the node accepts other nodes.
+func (id Identity) TLS() *tls.Config {
+	cert := tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: ed25519.NewKeyFromSeed(id.Key)}
+	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS13}
+}
+
+func (s Secret) token(callee string) string {
+	key := s.Derive("call/" + callee)
+	return hex.EncodeToString(key[:])
+}
+
+// authority derives the certificate authority, so there is none to store or renew.
+func (s Secret) authority() (*x509.Certificate, ed25519.PrivateKey) {
+	seed := s.Derive("tls authority")
+	key := ed25519.NewKeyFromSeed(seed[:])
+	t := certTemplate("granary cluster")
+	t.IsCA, t.BasicConstraintsValid, t.KeyUsage = true, true, x509.KeyUsageCertSign
+	cert, err := x509.ParseCertificate(sign(t, t, key, key))
+	if err != nil {
+		panic(err)
+	}
+	return cert, key
+}
+
+func certTemplate(name string) *x509.Certificate {
+	return &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name},
+		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+}
+
+// sign panics on a name that is not ASCII: names are validated where they enter.
+func sign(cert, parent *x509.Certificate, key, parentKey ed25519.PrivateKey) []byte {
+	der, err := x509.CreateCertificate(rand.Reader, cert, parent, key.Public(), parentKey)
+	if err != nil {
+		panic(err)
+	}
+	return der
+}

@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"net/http"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Handle serves the method on mux.
+func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req) (Resp, error)) {
+	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
+		var in Req
+		if err := decode(r.Body, &in); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		out, err := serve(r.Context(), in)
+		if err != nil {
+			WriteError(w, err)
+			return
+		}
+		_ = cbor.NewEncoder(w).Encode(out) // a cut reply fails to decode at the caller
+	})
+}
+
+// WriteError answers with err's status, or 500 if it has none.
+func WriteError(w http.ResponseWriter, err error) {
+	http.Error(w, err.Error(), cmp.Or(Status(err), http.StatusInternalServerError))
+}
+
+// Guard admits only callers that hold this node's token.
+func (id Identity) Guard(next http.Handler) http.Handler {
+	want := []byte("Bearer " + id.Token)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
+			http.Error(w, "wrong credentials for "+id.Name, http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Caller is the name of the node that sent r.
+func Caller(r *http.Request) string { return r.Header.Get(callerHeader) }
