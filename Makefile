@@ -1,0 +1,51 @@
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
+PREFIX  ?= /usr/local
+PYTHON  ?= python3
+# One virtual environment for each stock client in test/clients.
+export GRANARY_VENVS ?= $(CURDIR)/.venv
+
+CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
+ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+LINT    ?= .tools/golangci-lint
+
+.PHONY: build up clients test lint bench soak install dist clean
+
+build:
+	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
+
+up: build
+	exec bin/granary up --dir .cluster $(ARGS)
+
+clients: $(CLIENTS)
+
+$(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
+	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
+	$(GRANARY_VENVS)/$*/bin/pip install --quiet --disable-pip-version-check -r test/clients/$*.txt
+
+# Each package under test/ starts whole clusters, so those take turns.
+test: clients
+	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
+	go test -race -timeout 30m -count 1 -p 1 ./test/...
+
+lint: $(LINT)
+	go vet ./...
+	$(LINT) run
+
+.tools/golangci-lint:
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+bench: build clients
+	go run ./bench $(ARGS)
+
+soak: clients
+	go test -timeout 0 -count 1 -v -run Soak ./test/faults $(ARGS)
+
+install: build
+	install -D -m 755 bin/granary $(DESTDIR)$(PREFIX)/bin/granary
+
+dist: build
+	mkdir -p dist
+	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^bin/,,;s,^,$(ARCHIVE)/,' bin/granary $(wildcard README.md LICENSE docs deploy)
+
+clean:
+	rm -rf bin dist
