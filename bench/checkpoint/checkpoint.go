@@ -1,0 +1,140 @@
+// Package checkpoint makes seeded bf16 safetensors checkpoints and later
+// versions of them. A checkpoint is only a description: any range of any file
+// is computed on demand, so its size is not limited by disk or memory, and
+// machines that share a seed share the bytes.
+package checkpoint
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// Change is a way in which one version differs from the last.
+type Change string
+
+// The four kinds of change.
+const (
+	Tensors    Change = "tensors"    // one tensor in 20 is replaced
+	Rows       Change = "rows"       // one row is rewritten in about every 4 MB
+	Layout     Change = "layout"     // the same tensors are dealt into the files differently
+	Everything Change = "everything" // no byte of weights stays
+)
+
+const (
+	maxTensor = 8 << 20 // mean tensor size, where files are large enough for 20 of them
+	maxRow    = 8 << 10
+	editEvery = 4 << 20
+)
+
+// Checkpoint is one immutable version.
+type Checkpoint struct {
+	Files []*File
+	// Changed is the number of weight bytes that the previous version lacks.
+	Changed int64
+
+	seed    uint64
+	tensors []*tensor
+}
+
+type tensor struct {
+	name         string
+	rows, rowLen int64
+	key          uint64
+	edits        map[int64]uint64 // rows that have a key of their own
+}
+
+func (t *tensor) size() int64 { return t.rows * t.rowLen }
+
+// New returns a first version of about size bytes in the given number of files.
+func New(seed uint64, size int64, files int) *Checkpoint {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	perFile := size / int64(files)
+	mean := max(min(perFile/20, maxTensor), min(perFile, 64<<10), 16)
+	rowLen := min(max(mean/64&^7, 8), maxRow)
+	c := &Checkpoint{}
+	for range files {
+		for left := max(perFile/rowLen, 1); left > 0; {
+			rows := min(left, mean/rowLen/2+rng.Int64N(mean/rowLen+1))
+			name := fmt.Sprintf("model.layers.%d.weight", len(c.tensors))
+			c.tensors = append(c.tensors, &tensor{name: name, rows: rows, rowLen: rowLen, key: rng.Uint64()})
+			c.Changed += rows * rowLen
+			left -= rows
+		}
+	}
+	c.seed = rng.Uint64()
+	c.deal(files)
+	return c
+}
+
+// Next returns the following version. File names stay the same.
+func (c *Checkpoint) Next(change Change) *Checkpoint {
+	rng := rand.New(rand.NewPCG(c.seed, 0))
+	next := &Checkpoint{seed: rng.Uint64(), tensors: slices.Clone(c.tensors)}
+	n := len(c.tensors)
+	switch change {
+	case Tensors:
+		next.replace(rng, rng.Perm(n)[:max((n+10)/20, 1)])
+	case Everything:
+		next.replace(rng, rng.Perm(n))
+	case Rows:
+		for range max(c.Size()/editEvery, 1) {
+			i := rng.IntN(n)
+			t := *next.tensors[i]
+			t.edits = map[int64]uint64{}
+			maps.Copy(t.edits, next.tensors[i].edits)
+			t.edits[rng.Int64N(t.rows)] = rng.Uint64()
+			next.tensors[i] = &t
+			next.Changed += t.rowLen
+		}
+	case Layout:
+		shift := 1 + rng.IntN(max(n-1, 1))
+		next.tensors = slices.Concat(c.tensors[shift:], c.tensors[:shift])
+	default:
+		panic("checkpoint: unknown change " + change)
+	}
+	next.deal(len(c.Files))
+	for i, f := range c.Files {
+		if slices.Equal(f.tensors, next.Files[i].tensors) {
+			next.Files[i] = f
+		}
+	}
+	return next
+}
+
+// Size is the length of all files together.
+func (c *Checkpoint) Size() (n int64) {
+	for _, f := range c.Files {
+		n += f.Size()
+	}
+	return n
+}
+
+func (c *Checkpoint) replace(rng *rand.Rand, which []int) {
+	for _, i := range which {
+		t := *c.tensors[i]
+		t.key, t.edits = rng.Uint64(), nil
+		c.tensors[i] = &t
+		c.Changed += t.size()
+	}
+}
+
+// deal cuts the tensors, in order, into files of about equal size.
+func (c *Checkpoint) deal(files int) {
+	var left int64
+	for _, t := range c.tensors {
+		left += t.size()
+	}
+	rest := c.tensors
+	for i := range files {
+		later := files - i - 1
+		n, size := 0, int64(0)
+		for n < len(rest)-later && (n == 0 || size+rest[n].size()/2 <= left/int64(later+1)) {
+			size += rest[n].size()
+			n++
+		}
+		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), rest[:n]))
+		rest, left = rest[n:], left-size
+	}
+}

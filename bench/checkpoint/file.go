@@ -1,0 +1,138 @@
+package checkpoint
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// File is one safetensors file. Versions in which it is unchanged share the pointer.
+type File struct {
+	Name string
+
+	header  []byte
+	tensors []*tensor
+	ends    []int64 // where each tensor ends, counted from the header's end
+}
+
+func newFile(name string, tensors []*tensor) *File {
+	f := &File{Name: name, tensors: tensors}
+	h := append(make([]byte, 8), `{"__metadata__":{"format":"pt"}`...)
+	var at int64
+	for _, t := range tensors {
+		h = fmt.Appendf(h, `,%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.rows, t.rowLen/2, at, at+t.size())
+		at += t.size()
+		f.ends = append(f.ends, at)
+	}
+	for h = append(h, '}'); len(h)%8 != 0; {
+		h = append(h, ' ')
+	}
+	binary.LittleEndian.PutUint64(h, uint64(len(h)-8))
+	f.header = h
+	return f
+}
+
+// Size is the file's length.
+func (f *File) Size() int64 { return int64(len(f.header)) + f.ends[len(f.ends)-1] }
+
+// Reader reads the file from its start.
+func (f *File) Reader() *io.SectionReader { return io.NewSectionReader(f, 0, f.Size()) }
+
+// SHA256 computes the file's digest, in hex.
+func (f *File) SHA256() string {
+	h := sha256.New()
+	_, _ = io.Copy(h, f.Reader()) // neither end can fail
+	return hex.EncodeToString(h.Sum(nil))
+}
+
+// ReadAt implements io.ReaderAt.
+func (f *File) ReadAt(p []byte, off int64) (n int, err error) {
+	if off < int64(len(f.header)) {
+		n = copy(p, f.header[off:])
+	}
+	for n < len(p) {
+		at := off + int64(n) - int64(len(f.header))
+		i, _ := slices.BinarySearch(f.ends, at+1)
+		if i == len(f.ends) {
+			return n, io.EOF
+		}
+		t := f.tensors[i]
+		at -= f.ends[i] - t.size()
+		key, edited := t.edits[at/t.rowLen]
+		if !edited {
+			key = t.key
+		}
+		m := min(len(p)-n, int(t.rowLen-at%t.rowLen))
+		fill(p[n:n+m], key, at)
+		n += m
+	}
+	return n, nil
+}
+
+// Write puts the checkpoint into dir. If dir holds version old, only the files that differ are written.
+func (c *Checkpoint) Write(dir string, old *Checkpoint) error {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for i, f := range c.Files {
+		if old != nil && i < len(old.Files) && old.Files[i] == f {
+			continue
+		}
+		g.Go(func() error {
+			out, err := os.Create(filepath.Join(dir, f.Name))
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(out, f.Reader())
+			return errors.Join(err, out.Close())
+		})
+	}
+	return g.Wait()
+}
+
+// quantiles holds the 65,536 quantiles of N(0, 0.02) as bf16, so that 16 random
+// bits make one weight and the bytes compress as trained weights do.
+var quantiles = sync.OnceValue(func() *[1 << 16]uint16 {
+	var q [1 << 16]uint16
+	for i := range q {
+		x := 0.02 * math.Sqrt2 * math.Erfinv((2*float64(i)+1)/(1<<16)-1)
+		q[i] = uint16((math.Float32bits(float32(x)) + 0x8000) >> 16)
+	}
+	return &q
+})
+
+// fill writes the bytes from offset at of the endless stream of weights that key names.
+func fill(p []byte, key uint64, at int64) {
+	const step = 0x9e3779b97f4a7c15
+	q, x := quantiles(), key+uint64(at/8)*step
+	var edge [8]byte
+	if at%8 != 0 {
+		binary.LittleEndian.PutUint64(edge[:], fourWeights(q, x))
+		p, x = p[copy(p, edge[at%8:]):], x+step
+	}
+	for ; len(p) >= 8; p, x = p[8:], x+step {
+		binary.LittleEndian.PutUint64(p, fourWeights(q, x))
+	}
+	binary.LittleEndian.PutUint64(edge[:], fourWeights(q, x))
+	copy(p, edge[:])
+}
+
+func fourWeights(q *[1 << 16]uint16, x uint64) uint64 {
+	hi, lo := bits.Mul64(x, x^0xd1342543de82ef95)
+	r := hi ^ lo
+	return uint64(q[uint16(r)]) | uint64(q[uint16(r>>16)])<<16 | uint64(q[uint16(r>>32)])<<32 | uint64(q[r>>48])<<48
+}
