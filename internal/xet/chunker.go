@@ -1,0 +1,44 @@
+package xet
+
+// Limits of the format.
+const (
+	MinChunkLen = 8 << 10 // except for a file's last chunk
+	MaxChunkLen = 128 << 10
+
+	MaxBundleChunks  = 8192
+	MaxBundleDecoded = 64 << 20
+	MaxBundleLen     = MaxBundleDecoded + MaxBundleChunks*FrameHeaderLen
+)
+
+const (
+	gearWindow = 64
+	cutBelow   = 1 << 48 // a chunk ends where the rolling hash's top 16 bits are zero
+)
+
+// Cut returns the length of the chunk at the start of data, which must hold
+// MaxChunkLen bytes or else the whole rest of the file.
+func Cut(data []byte) int {
+	if len(data) <= MinChunkLen {
+		return len(data)
+	}
+	data = data[:min(len(data), MaxChunkLen)]
+	var h uint64
+	for _, b := range data[MinChunkLen-gearWindow : MinChunkLen-1] {
+		h = h<<1 + gear[b]
+	}
+	for i, b := range data[MinChunkLen-1:] {
+		if h = h<<1 + gear[b]; h < cutBelow {
+			return MinChunkLen + i
+		}
+	}
+	return len(data)
+}
+
+// ScanChunks is a bufio.SplitFunc that yields chunks. The scanner's buffer must exceed MaxChunkLen.
+func ScanChunks(data []byte, atEOF bool) (advance int, chunk []byte, err error) {
+	if len(data) == 0 || len(data) < MaxChunkLen && !atEOF {
+		return 0, nil, nil
+	}
+	n := Cut(data)
+	return n, data[:n], nil
+}

@@ -1,0 +1,69 @@
+package xet
+
+import (
+	"bytes"
+	"time"
+)
+
+// The footer is 25 words. The specification calls the offsets of the three
+// lookup tables reserved, but the client takes the first as the end of the
+// listings, and crashes on zero.
+const (
+	footerLen = 200
+
+	footerVersion      = 0
+	footerFiles        = 1 * 8
+	footerListings     = 2 * 8
+	footerFileLookup   = 3 * 8
+	footerBundleLookup = 5 * 8
+	footerChunkLookup  = 7 * 8
+	footerKey          = 9 * 8
+	footerCreated      = 13 * 8
+	footerExpires      = 14 * 8
+	footerOffset       = 24 * 8
+)
+
+// Hide returns the listing with each chunk's hash replaced by its keyed hash,
+// which only someone who has the chunk can match.
+func (l Listing) Hide(key *Keyed) Listing {
+	hidden := Listing{Bundle: l.Bundle, Chunks: make([]Chunk, len(l.Chunks))}
+	for i := range l.Chunks {
+		hidden.Chunks[i] = Chunk{key.Sum(l.Chunks[i].Hash[:]), l.Chunks[i].Size}
+	}
+	return hidden
+}
+
+// DedupAnswer returns the parts of an answer to a dedup query, to be sent in order.
+// Each of listings is the output of Listing.Append, hidden with key.
+func DedupAnswer(key Hash, listings [][]byte, created, expires time.Time) [][]byte {
+	end := uint64(3 * recordLen)
+	for _, l := range listings {
+		end += uint64(len(l))
+	}
+	footer := make([]byte, footerLen)
+	for at, v := range map[int]uint64{
+		footerVersion: 1, footerFiles: recordLen, footerListings: 2 * recordLen,
+		footerFileLookup: end, footerBundleLookup: end, footerChunkLookup: end, footerOffset: end,
+		footerCreated: uint64(created.Unix()), footerExpires: uint64(expires.Unix()),
+	} {
+		le.PutUint64(footer[at:], v)
+	}
+	copy(footer[footerKey:], key[:])
+	parts := append([][]byte{bookend.append(manifestHeader(footerLen).append(nil))}, listings...)
+	return append(parts, bookend.append(nil), footer)
+}
+
+// ParseDedupAnswer returns an answer's listings. Unless key is zero, chunk c
+// is listed as NewKeyed(key).Sum(c[:]).
+func ParseDedupAnswer(body []byte) (key Hash, listings []Listing, err error) {
+	if len(body) < footerLen {
+		return Hash{}, nil, malformed("the dedup answer has no footer")
+	}
+	r := newRecordReader(bytes.NewReader(body[:len(body)-footerLen]))
+	r.files()
+	r.listings(func(l Listing) { listings = append(listings, l) })
+	if r.err != nil {
+		return Hash{}, nil, r.err
+	}
+	return Hash(body[len(body)-footerLen+footerKey:]), listings, nil
+}

@@ -1,0 +1,210 @@
+package xet
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/pierrec/lz4/v4"
+)
+
+// weights returns n bytes of bf16 values drawn from N(0, 0.02).
+func weights(seed uint64, n int) []byte {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	b := make([]byte, 0, n+1)
+	for len(b) < n {
+		b = le.AppendUint16(b, uint16(math.Float32bits(float32(rng.NormFloat64()*0.02))>>16))
+	}
+	return b[:n]
+}
+
+func noise(seed byte, n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
+	return b
+}
+
+func TestFramesRoundTrip(t *testing.T) {
+	var e Encoder
+	var d Decoder
+	for _, n := range []int{1, 2, 3, 4, 5, 17, 127, 128, 129, 1001, 64 << 10, 64<<10 + 1, MaxChunkLen - 1, MaxChunkLen} {
+		for _, chunk := range [][]byte{make([]byte, n), weights(1, n), noise(2, n)} {
+			for scheme := range GroupedLZ4 + 1 {
+				frame := e.Append([]byte("x"), chunk, scheme)[1:]
+				got, err := d.Decode(frame)
+				if err != nil || !bytes.Equal(got, chunk) || len(frame) > FrameHeaderLen+n {
+					t.Fatalf("%d bytes, scheme %d: frame of %d, %v", n, scheme, len(frame), err)
+				}
+			}
+		}
+	}
+}
+
+func TestChooseScheme(t *testing.T) {
+	if ChooseScheme(weights(1, 50_000)) != GroupedLZ4 || ChooseScheme(testdata(t, "lz4/text.txt")[:50_000]) != LZ4 {
+		t.Error("weights should be grouped, and text should not")
+	}
+}
+
+func TestFramesDoNotAllocate(t *testing.T) {
+	e, d := new(Encoder), new(Decoder)
+	chunk, frame := weights(1, 70_000), make([]byte, 0, MaxFrameLen)
+	if n := testing.AllocsPerRun(10, func() { _, _ = d.Decode(e.Append(frame, chunk, GroupedLZ4)) }); n != 0 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
+func TestOtherClientsLZ4(t *testing.T) {
+	chunk := testdata(t, "lz4/text.txt")[:100_000]
+	var packed bytes.Buffer
+	w := lz4.NewWriter(&packed)
+	if err := w.Apply(lz4.BlockSizeOption(lz4.Block64Kb), lz4.BlockChecksumOption(true), lz4.SizeOption(uint64(len(chunk)))); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = w.Write(chunk)
+	_ = w.Close()
+	got := make([]byte, len(chunk))
+	if err := decodeLZ4(got, packed.Bytes()); err != nil || !bytes.Equal(got, chunk) {
+		t.Fatal(err)
+	}
+	badSum := bytes.Clone(packed.Bytes())
+	badSum[len(badSum)-1]++
+	for name, src := range map[string][]byte{"checksum": badSum, "trailer": append(packed.Bytes(), 0)} {
+		if decodeLZ4(got, src) == nil {
+			t.Errorf("accepted a bad %s", name)
+		}
+	}
+}
+
+// The specification's chunker, byte by byte.
+func cutSlowly(data []byte) int {
+	var h uint64
+	for i, b := range data {
+		h = h<<1 + gear[b]
+		if i+1 >= MinChunkLen && (i+1 >= MaxChunkLen || h&0xffff000000000000 == 0) {
+			return i + 1
+		}
+	}
+	return len(data)
+}
+
+func TestChunkerFollowsTheSpecification(t *testing.T) {
+	data := append(noise(3, 8<<20), make([]byte, 300_000)...)
+	s := bufio.NewScanner(iotest.HalfReader(bytes.NewReader(data)))
+	s.Buffer(nil, 4*MaxChunkLen)
+	s.Split(ScanChunks)
+	for s.Scan() {
+		n := cutSlowly(data)
+		if len(s.Bytes()) != n {
+			t.Fatalf("a chunk of %d bytes, want %d", len(s.Bytes()), n)
+		}
+		// The same cut, moved to each side of the shortest chunk's end and of the data's.
+		for _, at := range []int{MinChunkLen - 1, MinChunkLen, MinChunkLen + 1} {
+			for _, extra := range []int{0, 1, 5000} {
+				if n >= at && n+extra <= len(data) {
+					if part := data[n-at : n+extra]; Cut(part) != cutSlowly(part) {
+						t.Fatalf("wrong cut at %d", at)
+					}
+				}
+			}
+		}
+		data = data[n:]
+	}
+	if len(data) != 0 {
+		t.Fatalf("%d bytes left: %v", len(data), s.Err())
+	}
+}
+
+func TestDedupAnswer(t *testing.T) {
+	key, plain := Hash{7}, listings(t, vectors(t)[0])[0]
+	body := bytes.Join(DedupAnswer(key, [][]byte{plain.Hide(NewKeyed(key)).Append(nil)}, time.Now(), time.Now()), nil)
+	gotKey, got, err := ParseDedupAnswer(body)
+	if err != nil || gotKey != key || len(got) != 1 || got[0].Bundle != plain.Bundle {
+		t.Fatal(got, err)
+	}
+	for i, c := range plain.Chunks {
+		if bytes.Contains(body, c.Hash[:]) || got[0].Chunks[i] != (Chunk{NewKeyed(key).Sum(c.Hash[:]), c.Size}) {
+			t.Errorf("chunk %d is not hidden by the key", i)
+		}
+	}
+	footer := body[len(body)-footerLen:]
+	if le.Uint64(footer[footerFileLookup:]) != uint64(len(body)-footerLen) {
+		t.Error("the lookup tables must start where the footer does")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	e, d := new(Encoder), new(Decoder)
+	for scheme := range GroupedLZ4 + 1 {
+		f.Add(e.Append(nil, bytes.Repeat([]byte("granary"), 40), scheme))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		chunk, err := d.Decode(frame)
+		if err != nil {
+			if !errors.Is(err, ErrMalformed) {
+				t.Fatal(err)
+			}
+			return
+		}
+		if h, _ := ParseFrameHeader(frame); h.Size != len(chunk) {
+			t.Fatalf("%d bytes under a header of %d", len(chunk), h.Size)
+		}
+	})
+}
+
+func FuzzManifest(f *testing.F) {
+	f.Add(testdata(f, "edit/shard.bin"))
+	f.Add(testdata(f, "packed/shard.bin"))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		_, _, _ = ParseDedupAnswer(raw)
+		files, err := ReadManifest(bytes.NewReader(raw))
+		if err != nil {
+			if !errors.Is(err, ErrMalformed) {
+				t.Fatal(err)
+			}
+			return
+		}
+		again, err := ReadManifest(bytes.NewReader(AppendManifest(nil, files, nil)))
+		if err != nil || !reflect.DeepEqual(files, again) {
+			t.Fatalf("changed in a round trip: %v", err)
+		}
+	})
+}
+
+func BenchmarkChunk(b *testing.B) {
+	chunk := weights(1, 70_001)
+	e, d := new(Encoder), new(Decoder)
+	frame, buf := e.Append(nil, chunk, GroupedLZ4), make([]byte, MaxFrameLen)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"hash", func() { ChunkHash(chunk) }},
+		{"decode", func() { _, _ = d.Decode(frame) }},
+		{"ungroup", func() { ungroup(buf[:len(chunk)], chunk) }},
+		{"encode", func() { e.Append(buf[:0], chunk, ChooseScheme(chunk)) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			b.SetBytes(int64(len(chunk)))
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}
+
+func BenchmarkCut(b *testing.B) {
+	data := weights(1, 8<<20)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		for rest := data; len(rest) > 0; {
+			rest = rest[Cut(rest):]
+		}
+	}
+}
