@@ -107,7 +107,7 @@ func parseWholeFrame(frame []byte) (FrameHeader, error) {
 
 // Encoder encodes frames without allocating. The zero value is ready, and serves one goroutine.
 type Encoder struct {
-	lz4     lz4.Compressor
+	lz4     lz4.CompressorCCompat
 	grouped [MaxChunkLen]byte
 }
 

@@ -98,7 +98,7 @@ func decodeOtherLZ4(dst, src []byte) error {
 }
 
 // encodeLZ4 writes a frame of src to dst and returns its length, or 0 unless it is shorter than dst.
-func encodeLZ4(c *lz4.Compressor, dst, src []byte) int {
+func encodeLZ4(c *lz4.CompressorCCompat, dst, src []byte) int {
 	const overhead = lz4HeaderLen + 4 + 4
 	if len(dst) <= overhead+1 {
 		return 0

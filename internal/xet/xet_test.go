@@ -208,3 +208,10 @@ func BenchmarkCut(b *testing.B) {
 		}
 	}
 }
+
+func TestWeightsCompressAsWellAsTheStockClient(t *testing.T) {
+	chunk := weights(1, 70_001)
+	if ratio := float64(len(new(Encoder).Append(nil, chunk, GroupedLZ4))) / float64(len(chunk)); ratio > 0.89 {
+		t.Errorf("compressed to %.3f; the stock client reaches 0.863", ratio)
+	}
+}
