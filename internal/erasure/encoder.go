@@ -1,0 +1,154 @@
+package erasure
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+// sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
+const sharedFrom = 6
+
+// Encoder writes the shards of one bundle, each at its own receiver's pace.
+//
+// Coding all parity in one pass over a stripe is several times cheaper than a
+// pass for each shard, but holding all 30 shards would take three times the
+// bundle. So the first writer to reach a stripe codes it for everyone, and each
+// block is freed as its writer takes it. Memory follows how far the writers lag
+// the leader, and a stalled one pins only its own shard. A shard that is written
+// a second time is coded alone.
+type Encoder struct {
+	coder   *Coder
+	stored  []byte
+	wanted  [Shards]bool
+	stripes []parity // nil if every shard is coded alone
+}
+
+type parity struct {
+	mu     sync.Mutex
+	coded  bool
+	blocks [Shards]*Block
+}
+
+// NewEncoder prepares to write the shards at indexes. stored is the body and then
+// the table. It must have been checked against its Ref: nonces follow from
+// positions, so sealing other bytes under this key would let a host forge blocks.
+func (c *Coder) NewEncoder(stored []byte, indexes []int) (*Encoder, error) {
+	if int64(len(stored)) != c.body+c.table {
+		return nil, fmt.Errorf("the stored bundle has %d bytes, not %d", len(stored), c.body+c.table)
+	}
+	e := &Encoder{coder: c, stored: stored}
+	parities := 0
+	for _, i := range indexes {
+		if i < 0 || i >= Shards || e.wanted[i] {
+			return nil, fmt.Errorf("shard index %d is out of range or repeated", i)
+		}
+		if e.wanted[i] = true; i >= Data {
+			parities++
+		}
+	}
+	if parities >= sharedFrom {
+		e.stripes = make([]parity, c.Stripes())
+	}
+	return e, nil
+}
+
+const blocksPerWrite = 4
+
+var writeBuffers = sync.Pool{New: func() any { return new([blocksPerWrite * MaxSealedLen]byte) }}
+
+// WriteShard writes a whole shard to w. Calls may run at once, and may repeat an index.
+func (e *Encoder) WriteShard(w io.Writer, index int) error {
+	buf := writeBuffers.Get().(*[blocksPerWrite * MaxSealedLen]byte)
+	defer writeBuffers.Put(buf)
+	for s, n := 0, e.coder.Stripes(); s < n; {
+		out := buf[:0]
+		for end := min(s+blocksPerWrite, n); s < end; s++ {
+			out = e.appendBlock(out, index, s)
+		}
+		if _, err := w.Write(out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Encoder) appendBlock(out []byte, index, s int) []byte {
+	st := e.coder.Stripe(s)
+	if index < Data {
+		return e.coder.seal(out, index, s, e.dataBlock(st, index))
+	}
+	b := e.takeShared(index, s)
+	if b == nil {
+		b = NewBlock()
+		e.encode(rowCodes()[index], st, b)
+	}
+	defer b.Free()
+	return e.coder.seal(out, index, s, b.plain(st))
+}
+
+func (e *Encoder) takeShared(index, s int) *Block {
+	if e.stripes == nil {
+		return nil
+	}
+	p := &e.stripes[s]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.coded {
+		p.coded = true
+		for i := Data; i < Shards; i++ {
+			p.blocks[i] = NewBlock()
+		}
+		e.encode(code(), e.coder.Stripe(s), p.blocks[Data:]...)
+		for i := Data; i < Shards; i++ {
+			if !e.wanted[i] {
+				p.blocks[i].Free()
+				p.blocks[i] = nil
+			}
+		}
+	}
+	b := p.blocks[index]
+	p.blocks[index] = nil
+	return b
+}
+
+func (e *Encoder) encode(code reedsolomon.Encoder, st Stripe, out ...*Block) {
+	shards := make([][]byte, 0, Shards)
+	for i := range Data {
+		shards = append(shards, e.dataBlock(st, i))
+	}
+	for _, b := range out {
+		shards = append(shards, b.plain(st))
+	}
+	must(0, code.Encode(shards))
+}
+
+// dataBlock is block i of the stripe, padded with zeros where the stripe ends inside it.
+func (e *Encoder) dataBlock(st Stripe, i int) []byte {
+	n := st.BlockLen()
+	block := e.stored[st.Off:][min(i*n, st.Len):min((i+1)*n, st.Len)]
+	if len(block) < n {
+		padded := make([]byte, n)
+		copy(padded, block)
+		return padded
+	}
+	return block
+}
+
+// rowCodes holds for each parity shard a code that yields that shard alone.
+// Coding the identity matrix reveals the rows of the full code.
+var rowCodes = sync.OnceValue(func() (codes [Shards]reedsolomon.Encoder) {
+	rows := make([][]byte, Shards)
+	for i := range rows {
+		if rows[i] = make([]byte, Data); i < Data {
+			rows[i][i] = 1
+		}
+	}
+	must(0, code().Encode(rows))
+	for i := Data; i < Shards; i++ {
+		codes[i] = must(reedsolomon.New(Data, 1, reedsolomon.WithCustomMatrix(rows[i:i+1]), reedsolomon.WithMaxGoroutines(1)))
+	}
+	return codes
+})

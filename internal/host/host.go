@@ -1,0 +1,23 @@
+// Package host is the role that holds encrypted shards. It is trusted with
+// nothing and calls nobody, so it is a piece store and no more.
+package host
+
+import "granary/internal/store"
+
+// Host serves the shards in one folder. Register adds its routes.
+type Host struct{ *store.Store }
+
+// New opens the host's folder. A capacity of 0 means the whole disk.
+func New(dir string, capacity int64) (*Host, error) {
+	s, err := store.Open(dir, capacity)
+	if err != nil {
+		return nil, err
+	}
+	return &Host{s}, nil
+}
+
+// StoredBytes is the room that shards take or have reserved, or 0 if the disk does not answer.
+func (h *Host) StoredBytes() int64 {
+	health, _ := h.Health()
+	return health.Used
+}
