@@ -26,9 +26,20 @@ func Cut(data []byte) int {
 	for _, b := range data[MinChunkLen-gearWindow : MinChunkLen-1] {
 		h = h<<1 + gear[b]
 	}
-	for i, b := range data[MinChunkLen-1:] {
+	// Four bytes a turn, until a turn holds a cut. The last loop then finds it.
+	rest := data[MinChunkLen-1:]
+	for ; len(rest) > 4; rest = rest[4:] {
+		g0, g2 := gear[rest[0]], gear[rest[2]]
+		h2 := h<<2 + (g0<<1 + gear[rest[1]])
+		h4 := h2<<2 + (g2<<1 + gear[rest[3]])
+		if h<<1+g0 < cutBelow || h2 < cutBelow || h2<<1+g2 < cutBelow || h4 < cutBelow {
+			break
+		}
+		h = h4
+	}
+	for i, b := range rest {
 		if h = h<<1 + gear[b]; h < cutBelow {
-			return MinChunkLen + i
+			return len(data) - len(rest) + i + 1
 		}
 	}
 	return len(data)

@@ -11,10 +11,16 @@ func planes(grouped []byte) (p [4][]byte) {
 }
 
 // group writes chunk's bytes to dst in grouped order. The two have the same length.
-func group(dst, chunk []byte) { groupPlain(planes(dst), chunk, 0) }
+func group(dst, chunk []byte) {
+	p := planes(dst)
+	groupPlain(p, chunk, groupVector(&p, chunk))
+}
 
 // ungroup undoes group.
-func ungroup(dst, grouped []byte) { ungroupPlain(dst, planes(grouped), 0) }
+func ungroup(dst, grouped []byte) {
+	p := planes(grouped)
+	ungroupPlain(dst, p, ungroupVector(dst, &p))
+}
 
 // groupPlain groups chunk from its word at index from onwards.
 func groupPlain(p [4][]byte, chunk []byte, from int) {

@@ -4,41 +4,16 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
-	"sync"
-
-	"github.com/zeebo/blake3"
 )
 
 var le = binary.LittleEndian
 
-// Keyed computes keyed BLAKE3 hashes. It is safe for concurrent use.
-type Keyed struct{ pool sync.Pool }
-
-// NewKeyed returns the hash function with the given key.
-func NewKeyed(key Hash) *Keyed {
-	return &Keyed{pool: sync.Pool{New: func() any {
-		h, _ := blake3.NewKeyed(key[:]) // fails only on a key of the wrong length
-		return h
-	}}}
-}
-
-// Sum hashes data.
-func (k *Keyed) Sum(data []byte) (sum Hash) {
-	h := k.pool.Get().(*blake3.Hasher)
-	_, _ = h.Write(data)
-	h.Sum(sum[:0])
-	h.Reset()
-	k.pool.Put(h)
-	return sum
-}
-
 var (
-	chunkKey = Hash{
+	chunkHasher = NewKeyed(Hash{
 		102, 151, 245, 119, 91, 149, 80, 222, 49, 53, 203, 172, 165, 151, 24, 28,
 		157, 228, 33, 16, 155, 235, 43, 88, 180, 208, 176, 75, 147, 173, 242, 41,
-	}
-	chunkHasher = NewKeyed(chunkKey)
-	nodeHasher  = NewKeyed(Hash{
+	})
+	nodeHasher = NewKeyed(Hash{
 		1, 126, 197, 199, 165, 71, 41, 150, 253, 148, 102, 102, 180, 138, 2, 230,
 		93, 221, 83, 111, 55, 199, 109, 210, 248, 99, 82, 230, 74, 83, 113, 63,
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pierrec/lz4/v4"
+	"github.com/zeebo/blake3"
 )
 
 // weights returns n bytes of bf16 values drawn from N(0, 0.02).
@@ -213,5 +214,35 @@ func TestWeightsCompressAsWellAsTheStockClient(t *testing.T) {
 	chunk := weights(1, 70_001)
 	if ratio := float64(len(new(Encoder).Append(nil, chunk, GroupedLZ4))) / float64(len(chunk)); ratio > 0.89 {
 		t.Errorf("compressed to %.3f; the stock client reaches 0.863", ratio)
+	}
+}
+
+func TestVectorGroupingMatchesPlain(t *testing.T) {
+	for n := range 1100 {
+		chunk := noise(byte(n), n)
+		want, got, back := make([]byte, n), make([]byte, n+1), make([]byte, n+1)
+		groupPlain(planes(want), chunk, 0)
+		group(got[:n], chunk)
+		ungroup(back[:n], want)
+		if !bytes.Equal(got, append(want, 0)) || !bytes.Equal(back, append(chunk, 0)) {
+			t.Fatalf("differs at length %d", n)
+		}
+		clear(back)
+		if ungroupPlain(back[:n], planes(want), 0); !bytes.Equal(back[:n], chunk) {
+			t.Fatalf("plain ungrouping is wrong at length %d", n)
+		}
+	}
+}
+
+func TestKeyedMatchesAnotherBLAKE3(t *testing.T) {
+	key, data := Hash(noise(1, 32)), noise(2, 300<<10)
+	for kib := range 270 {
+		for n := max(kib<<10-1, 0); n <= kib<<10+1; n++ {
+			want, _ := blake3.NewKeyed(key[:])
+			_, _ = want.Write(data[:n])
+			if NewKeyed(key).Sum(data[:n]) != Hash(want.Sum(nil)) || NewKeyed(key).Sum(data[:n:n]) != Hash(want.Sum(nil)) {
+				t.Fatalf("differs at length %d", n)
+			}
+		}
 	}
 }

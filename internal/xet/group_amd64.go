@@ -1,0 +1,30 @@
+package xet
+
+import "golang.org/x/sys/cpu"
+
+// vectorWords is the four-byte words that one turn of the assembly loops moves.
+const vectorWords = 32
+
+// groupVector groups as many whole turns of chunk as it can, and returns the words done.
+func groupVector(p *[4][]byte, chunk []byte) (words int) {
+	if words = len(chunk) / 4 &^ (vectorWords - 1); words == 0 || !cpu.X86.HasAVX2 {
+		return 0
+	}
+	groupAVX2(&chunk[0], &p[0][0], &p[1][0], &p[2][0], &p[3][0], words)
+	return words
+}
+
+// ungroupVector fills as many whole turns of dst as it can, and returns the words done.
+func ungroupVector(dst []byte, p *[4][]byte) (words int) {
+	if words = len(dst) / 4 &^ (vectorWords - 1); words == 0 || !cpu.X86.HasAVX2 {
+		return 0
+	}
+	ungroupAVX2(&dst[0], &p[0][0], &p[1][0], &p[2][0], &p[3][0], words)
+	return words
+}
+
+//go:noescape
+func groupAVX2(chunk, a, b, c, d *byte, words int)
+
+//go:noescape
+func ungroupAVX2(chunk, a, b, c, d *byte, words int)
