@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code says why the catalog refused a request.
+type Code string
+
+// The general codes. Files with more particular refusals define their own.
+const (
+	Invalid   Code = "Invalid"
+	NotFound  Code = "NotFound"
+	Exists    Code = "Exists"
+	Forbidden Code = "Forbidden"
+	Expired   Code = "Expired"
+)
+
+// Error is a refusal. The catalog is as it was before the request.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func refuse(code Code, format string, args ...any) error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// CodeOf is the code of the refusal inside err, or "" if there is none.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}

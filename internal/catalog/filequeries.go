@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"granary/internal/bundle"
+	"granary/internal/xet"
+)
+
+func init() {
+	registerQuery(GetFile{})
+	registerQuery(FindFiles{})
+	registerQuery(FindChunk{})
+	registerQuery(KnownFiles{})
+	registerQuery(WeakBundles{})
+}
+
+// Located is a file with the current generation of each of its bundles.
+type Located struct {
+	File
+	Repo RepoID
+	Refs []bundle.Ref // in the order of Bundles
+}
+
+// locate fails if cleanup has taken one of an uncommitted file's bundles.
+func (v *View) locate(repo RepoID, info FileInfo) (Located, bool) {
+	recipe, _ := recipes.get(v, fileKey(repo, info.SHA256))
+	l := Located{File{info, recipe}, repo, make([]bundle.Ref, len(recipe.Bundles))}
+	for i, hash := range recipe.Bundles {
+		if l.Refs[i] = v.current(hash).Ref; l.Refs[i].Gen == 0 {
+			return Located{}, false
+		}
+	}
+	return l, true
+}
+
+// visibleFile finds a file that the user can read, or has uploaded and cleanup has not retired.
+func (v *View) visibleFile(user UserID, repo RepoID, sum SHA256) (FileInfo, bool) {
+	k := fileKey(repo, sum)
+	row, _ := files.get(v, k)
+	if row.Committed {
+		return row.FileInfo, v.canRead(user, repo)
+	}
+	state, _ := idleFiles.get(v, k)
+	return row.FileInfo, slices.Contains(row.Uploaders, user) && !state.retired()
+}
+
+// offer returns a visible file that new uploads can build on.
+func (v *View) offer(user UserID, repo RepoID, sum SHA256) (Located, bool) {
+	info, ok := v.visibleFile(user, repo, sum)
+	if !ok {
+		return Located{}, false
+	}
+	l, ok := v.locate(repo, info)
+	return l, ok && !slices.ContainsFunc(l.Bundles, func(hash xet.Hash) bool {
+		b := v.Bundle(hash)
+		return b.Retired || !b.Health.Readable()
+	})
+}
+
+// CommittedFiles yields the committed files of one repository, or of all if
+// repo is zero, from the given one up.
+func (v *View) CommittedFiles(repo, fromRepo RepoID, from SHA256) iter.Seq2[RepoID, FileInfo] {
+	var prefix key
+	if repo != 0 {
+		prefix, fromRepo = key{}.u64(uint64(repo)), repo
+	}
+	return func(yield func(RepoID, FileInfo) bool) {
+		for k, row := range files.scan(v, prefix, fileKey(fromRepo, from)) {
+			if row.Committed && !yield(RepoID(k.u64At(0)), row.FileInfo) {
+				return
+			}
+		}
+	}
+}
+
+// GetFile reads a committed file of one repository, by SHA256 or else by Hash.
+// The caller checks access. It may be cached by Versions.Data.
+type GetFile struct {
+	Repo   RepoID
+	SHA256 SHA256
+	Hash   xet.Hash
+}
+
+// Run implements Query.
+func (q GetFile) Run(v *View) (Located, error) {
+	if q.SHA256 == (SHA256{}) {
+		q.SHA256, _ = filesByHash.get(v, key(q.Hash[:]).u64(uint64(q.Repo)))
+	}
+	if row, _ := files.get(v, fileKey(q.Repo, q.SHA256)); row.Committed {
+		if l, ok := v.locate(q.Repo, row.FileInfo); ok {
+			return l, nil
+		}
+	}
+	return Located{}, refuse(NotFound, "the repository has no such file")
+}
+
+// FindFiles looks for each SHA-256 among the files that User can read or has
+// uploaded, in Repo first. One found elsewhere must be recorded in Repo before a commit.
+type FindFiles struct {
+	User    UserID
+	Repo    RepoID
+	SHA256s []SHA256
+}
+
+// Run answers in order, with the zero Located where there is none.
+func (q FindFiles) Run(v *View) ([]Located, error) {
+	out := make([]Located, len(q.SHA256s))
+	for i, sum := range q.SHA256s {
+		l, ok := v.offer(q.User, q.Repo, sum)
+		if !ok {
+			n := 0
+			for k := range filesBySHA.scan(v, sum[:], nil) {
+				l, ok = v.offer(q.User, RepoID(k.u64At(32)), sum)
+				if n++; ok || n == maxHolders {
+					break
+				}
+			}
+		}
+		if ok {
+			out[i] = l
+		}
+	}
+	return out, nil
+}
+
+// FindChunk looks for a file with a sampled chunk among those that User can
+// read or has uploaded, in Repo first.
+type FindChunk struct {
+	User  UserID
+	Repo  RepoID
+	Chunk xet.Hash
+}
+
+// Run refuses with NotFound if there is none.
+func (q FindChunk) Run(v *View) (Located, error) {
+	prefix := key{}.u64(Sample(q.Chunk))
+	if sum, ok := samples.get(v, prefix.u64(uint64(q.Repo))); ok {
+		if l, ok := v.offer(q.User, q.Repo, sum); ok {
+			return l, nil
+		}
+	}
+	n := 0
+	for k, sum := range samples.scan(v, prefix, nil) {
+		if l, ok := v.offer(q.User, RepoID(k.u64At(8)), sum); ok {
+			return l, nil
+		}
+		if n++; n == maxHolders {
+			break
+		}
+	}
+	return Located{}, refuse(NotFound, "unknown chunk")
+}
+
+// KnownFiles gives the SHA-256 of files that were verified before, in any
+// repository. It is for a caller that has proved it holds all their chunks.
+type KnownFiles struct{ Hashes []xet.Hash }
+
+// Run answers in order, with zero where the file is new.
+func (q KnownFiles) Run(v *View) ([]SHA256, error) {
+	out := make([]SHA256, len(q.Hashes))
+	for i, hash := range q.Hashes {
+		for _, sum := range filesByHash.scan(v, hash[:], nil) {
+			out[i] = sum
+			break
+		}
+	}
+	return out, nil
+}
+
+// WeakBundles lists the bundles of these files for which a commit would be refused as NotDurable.
+type WeakBundles struct {
+	Repo    RepoID
+	SHA256s []SHA256
+}
+
+// Run implements Query.
+func (q WeakBundles) Run(v *View) (weak []Bundle, _ error) {
+	seen := map[xet.Hash]bool{}
+	for _, sum := range q.SHA256s {
+		recipe, _ := recipes.get(v, fileKey(q.Repo, sum))
+		for _, hash := range recipe.Bundles {
+			if !seen[hash] {
+				seen[hash] = true
+				if b := v.Bundle(hash); b.Ref.Gen != 0 && !b.Health.Durable() {
+					weak = append(weak, b)
+				}
+			}
+		}
+	}
+	return weak, nil
+}

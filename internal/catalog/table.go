@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+)
+
+var (
+	encMode, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
+	decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Marshal encodes a row, request or result.
+func Marshal(v any) []byte {
+	b, err := encMode.Marshal(v)
+	check(err)
+	return b
+}
+
+// Unmarshal is the reverse of Marshal.
+func Unmarshal(b []byte, v any) error { return decMode.Unmarshal(b, v) }
+
+// check stops at a failed disk or a row that cannot be decoded.
+func check(err error) {
+	if err != nil {
+		panic(fmt.Errorf("catalog: %w", err))
+	}
+}
+
+// View is one consistent state. It is not safe for concurrent use.
+type View struct {
+	reader pebble.Reader
+	meta   *Meta
+	nodes  map[NodeID]Node // those read so far
+}
+
+// NewView reads from a snapshot or an indexed batch.
+func NewView(r pebble.Reader) *View { return &View{reader: r, nodes: map[NodeID]Node{}} }
+
+func (v *View) read(k []byte) []byte {
+	value, closer, err := v.reader.Get(k)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	check(err)
+	defer closer.Close()
+	return slices.Clone(value)
+}
+
+// Tx is the state during one command, which sees its own writes.
+type Tx struct {
+	*View
+	// Now is the leader's clock. Safety never depends on it.
+	Now   time.Time
+	batch *pebble.Batch
+	undo  [][2][]byte // key and earlier value, nil if it had none
+}
+
+// stepWrites is how many rows a background step should change.
+const stepWrites = 2048
+
+// spent tells a loop in a background step to stop and leave the rest to the next step.
+func (tx *Tx) spent() bool { return len(tx.undo) >= stepWrites }
+
+func (tx *Tx) write(k, value []byte) {
+	tx.undo = append(tx.undo, [2][]byte{k, tx.read(k)})
+	tx.set(k, value)
+}
+
+func (tx *Tx) set(k, value []byte) {
+	if value == nil {
+		check(tx.batch.Delete(k, nil))
+	} else {
+		check(tx.batch.Set(k, value, nil))
+	}
+}
+
+func (tx *Tx) rollBack() {
+	for _, u := range slices.Backward(tx.undo) {
+		tx.set(u[0], u[1])
+	}
+}
+
+// key is built from fixed-length parts, so that byte order is the order of the
+// parts. Only the last part may vary in length.
+type key []byte
+
+func (k key) u64(n uint64) key   { return binary.BigEndian.AppendUint64(slices.Clip(k), n) }
+func (k key) bytes(b []byte) key { return append(slices.Clip(k), b...) }
+func (k key) str(s string) key   { return append(slices.Clip(k), s...) }
+
+// u64At reads the number that starts at byte i.
+func (k key) u64At(i int) uint64 { return binary.BigEndian.Uint64(k[i:]) }
+
+// table is the rows under one prefix byte: 0x10 to 0x3f for storage, 0x40 and
+// up for accounts and repositories. Prefixes are part of the stored format.
+type table[V any] struct {
+	prefix byte
+	names  bool
+}
+
+var prefixes [256]bool
+
+func newTable[V any](prefix byte) table[V] {
+	if prefixes[prefix] {
+		panic(fmt.Sprintf("catalog: two tables have prefix %#x", prefix))
+	}
+	prefixes[prefix] = true
+	return table[V]{prefix: prefix}
+}
+
+// newNamesTable makes a table in which every write advances Versions.Names.
+func newNamesTable[V any](prefix byte) table[V] {
+	t := newTable[V](prefix)
+	t.names = true
+	return t
+}
+
+func (t table[V]) full(k key) []byte { return append([]byte{t.prefix}, k...) }
+
+func (t table[V]) get(v *View, k key) (row V, ok bool) {
+	raw := v.read(t.full(k))
+	if raw != nil {
+		check(Unmarshal(raw, &row))
+	}
+	return row, raw != nil
+}
+
+func (t table[V]) has(v *View, k key) bool { return v.read(t.full(k)) != nil }
+
+func (t table[V]) put(tx *Tx, k key, row V) { t.write(tx, k, Marshal(row)) }
+
+func (t table[V]) delete(tx *Tx, k key) { t.write(tx, k, nil) }
+
+func (t table[V]) write(tx *Tx, k key, value []byte) {
+	tx.write(t.full(k), value)
+	if t.names {
+		tx.namesChanged()
+	}
+}
+
+// scan yields, in order, the rows whose key starts with prefix and is not below
+// from. Writes made during the scan do not show in it.
+func (t table[V]) scan(v *View, prefix, from key) iter.Seq2[key, V] {
+	return func(yield func(key, V) bool) {
+		lower := t.full(prefix)
+		it, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: after(lower)})
+		check(err)
+		defer func() { check(it.Close()) }()
+		for it.SeekGE(t.full(from)); it.Valid(); it.Next() {
+			raw, err := it.ValueAndErr()
+			check(err)
+			var row V
+			check(Unmarshal(raw, &row))
+			if !yield(slices.Clone(it.Key()[1:]), row) {
+				return
+			}
+		}
+	}
+}
+
+// after is the least key above all that start with prefix.
+func after(prefix []byte) []byte {
+	end := slices.Clone(prefix)
+	for len(end) > 0 {
+		if end[len(end)-1]++; end[len(end)-1] != 0 {
+			return end
+		}
+		end = end[:len(end)-1]
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+// Package cluster is how stagers and gateways reach the control nodes: commands
+// and queries on the catalog, and the roster of nodes. Calls are held and
+// retried through elections until their context ends.
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+)
+
+// The control nodes' routes for the catalog.
+const (
+	ProposeMethod rpc.Method[catalog.Entry, catalog.Reply]   = "/v1/catalog/propose"
+	QueryMethod   rpc.Method[catalog.Request, catalog.Reply] = "/v1/catalog/query"
+)
+
+// ErrNotLeader is what a control node's handler returns to send the caller elsewhere.
+var ErrNotLeader = rpc.Errorf(http.StatusMisdirectedRequest, "this control node is not the leader")
+
+// Client talks to the control nodes on behalf of one node.
+type Client struct {
+	// RPC reaches every other node too.
+	RPC *rpc.Client
+
+	leaders *leaders
+	step    atomic.Uint64 // the latest catalog step heard of
+	barrier barrier
+	answers *answers
+
+	self    atomic.Pointer[catalog.Node]
+	roster  atomic.Pointer[Roster]
+	reports sync.Map // name to func() any
+}
+
+// New returns a client that starts from these control nodes and learns of others.
+func New(client *rpc.Client, controls []rpc.Peer) *Client {
+	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers()}
+	c.roster.Store(NewRoster(nil, 0))
+	return c
+}
+
+// Do runs a command exactly once. If ctx ends first, it may or may not have run.
+// A refusal is a *catalog.Error.
+func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, err error) {
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: c.step.Load()}
+	rand.Read(entry.ID[:])
+	if !c.leaders.heardLately() {
+		versions, err := c.confirm(ctx)
+		if err != nil {
+			return out, err
+		}
+		entry.After = versions.Step
+	}
+	reply, err := Call(ctx, c, ProposeMethod, entry)
+	if err != nil {
+		return out, err
+	}
+	c.saw(reply)
+	return catalog.Result[R](reply)
+}
+
+// Read runs a query on a state at least as new as when it was called.
+func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	reply, err := c.query(ctx, catalog.NewRequest(q))
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	reply, err := Call(ctx, c, QueryMethod, req)
+	if err == nil {
+		c.saw(reply)
+	}
+	return reply, err
+}
+
+func (c *Client) saw(reply catalog.Reply) {
+	c.leaders.heard()
+	for old := c.step.Load(); old < reply.Versions.Step && !c.step.CompareAndSwap(old, reply.Versions.Step); {
+		old = c.step.Load()
+	}
+}
