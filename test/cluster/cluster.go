@@ -70,6 +70,18 @@ func Start(opts Options) (c *Cluster, err error) {
 	return c, nil
 }
 
+// Attach uses a cluster that is already running in opts.Dir. Close leaves it running.
+func Attach(opts Options) (*Cluster, error) {
+	info, err := local.ReadInfo(opts.Dir)
+	if err == nil && opts.Binary == "" {
+		opts.Binary, err = Binary()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Cluster{Dir: opts.Dir, Endpoint: info.Endpoint, User: info.User, Token: info.Token, opts: opts}, nil
+}
+
 // Restart stops the whole cluster if it runs, and starts it on the same folder.
 func (c *Cluster) Restart() error {
 	if err := c.Stop(); err != nil {
