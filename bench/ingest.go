@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"granary/bench/checkpoint"
+)
+
+type ingestCmd struct {
+	Data      dataFlags     `embed:""`
+	Uploaders int           `default:"4" help:"Go clients, each pushing one new checkpoint after another."`
+	Duration  time.Duration `default:"20s" help:"No push starts after this time."`
+	Limit     size          `default:"6GB" help:"Nor after this many bytes. Hosts keep three times as much."`
+	Rate      size          `help:"Bytes of files to offer each second. Default: as many as the hub takes."`
+	Target    targetFlags   `embed:""`
+	Slow      slowFlags     `embed:""`
+}
+
+// Run reports two rates, in bytes as uploaded: until the last commit, and until
+// staging has drained. A hub can keep up only the second.
+func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
+	rng := c.Data.random(out)
+	return c.Target.with(func(t *target) error {
+		m := &meter{}
+		var pushed, drained float64
+		var backlog []float64
+		var last []pushedTo
+		spent, err := t.spend(func() error {
+			return c.Slow.on(t, rng).during(func() (err error) {
+				start := time.Now()
+				watching, stop := context.WithCancel(ctx)
+				watched := make(chan []float64)
+				go func() { watched <- watchBacklog(watching, t, m) }()
+				last, err = c.upload(ctx, t, m, rng)
+				pushed = time.Since(start).Seconds()
+				stop()
+				if backlog = <-watched; err == nil {
+					_, err = t.drain()
+				}
+				drained = time.Since(start).Seconds()
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for i, p := range last {
+			if p.checkpoint != nil {
+				if _, err := download(ctx, t.client(i+1, nil), p.repo, digests(p.checkpoint), false); err != nil {
+					return err
+				}
+			}
+		}
+		m.print()
+		out.set("sent_gb", gb(m.sent))
+		out.set("accepted_tb_per_h", gb(m.sent)*3.6/pushed)
+		out.set("placed_tb_per_h", gb(m.sent)*3.6/drained)
+		out.set("drain_s", drained-pushed)
+		out.set("backlog_max_gb", m.quantile("backlog_gb", 1))
+		out.set("backlog_growth_gb_per_s", slope(backlog[len(backlog)/2:]))
+		out.set("push_p50_s", m.median("push_s"))
+		out.set("push_p99_s", m.quantile("push_s", 0.99))
+		out.set("bundle_p99_s", m.quantile("bundle_s", 0.99))
+		out.set("failed_tries", m.failedTries)
+		out.set("host_bytes_x", float64(spent.hostIn)/float64(3*m.sent))
+		out.set("hub_cpu_s_per_gb", spent.hubCPU()/gb(m.sent))
+		for _, role := range []string{"gateway", "stager", "control", "host"} {
+			out.set(role+"_cpu_s_per_gb", spent.cpu[role]/gb(m.sent))
+		}
+		t.peakMemory(out)
+		return nil
+	})
+}
+
+type pushedTo struct {
+	repo       string
+	checkpoint *checkpoint.Checkpoint
+}
+
+// upload returns each uploader's last push.
+func (c *ingestCmd) upload(ctx context.Context, t *target, m *meter, rng *rand.Rand) ([]pushedTo, error) {
+	pace := rate.NewLimiter(rate.Inf, 1)
+	if c.Rate > 0 {
+		pace.SetLimit(rate.Limit(c.Rate) / rate.Limit(c.Data.Size))
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	starting, cancel := context.WithTimeout(ctx, c.Duration)
+	defer cancel()
+	var offered atomic.Int64
+	last := make([]pushedTo, c.Uploaders)
+	for i := range last {
+		last[i].repo = fmt.Sprintf("%s-%d", t.repo(), i)
+		next := c.Data.checkpoint(rng)
+		g.Go(func() error {
+			for ; offered.Add(int64(c.Data.Size)) <= int64(c.Limit) && pace.Wait(starting) == nil; next = next.Next(checkpoint.Everything) {
+				seconds, err := timed(func() error { _, err := push(ctx, t.client(i, m), last[i].repo, next.Files); return err })
+				if err != nil {
+					return err
+				}
+				m.add("push_s", seconds)
+				last[i].checkpoint = next
+			}
+			return nil
+		})
+	}
+	return last, g.Wait()
+}
+
+// watchBacklog prints and returns the gigabytes in staging, all copies counted, once a second.
+func watchBacklog(ctx context.Context, t *target, m *meter) (backlog []float64) {
+	var before int64
+	for start, tick := time.Now(), time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return backlog
+		case <-tick:
+		}
+		sent, _ := m.bytes()
+		line := fmt.Sprintf("%4.0f s: %7.1f MB/s", time.Since(start).Seconds(), float64(sent-before)/1e6)
+		before = sent
+		if t.cluster != nil {
+			if s, err := t.cluster.Status(); err == nil {
+				line += fmt.Sprintf(", %d bundles and %.2f GB in staging", s.Bundles.Staged, gb(s.Staging.Used))
+				backlog = append(backlog, gb(s.Staging.Used))
+				m.add("backlog_gb", gb(s.Staging.Used))
+			}
+		}
+		fmt.Println(line)
+	}
+}
+
+// slope fits a line to evenly spaced values by least squares.
+func slope(ys []float64) float64 {
+	var top, bottom float64
+	for i, y := range ys {
+		x := float64(i) - float64(len(ys)-1)/2
+		top, bottom = top+x*y, bottom+x*x
+	}
+	return top / bottom
+}

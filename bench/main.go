@@ -1,0 +1,101 @@
+// Command bench measures a Granary cluster, one that it starts or one that is
+// running. Each subcommand prints its figures on the last line, as name=value.
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+
+	"granary/bench/checkpoint"
+)
+
+var cli struct {
+	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, then pull one with a fleet."`
+	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
+	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
+	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
+	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
+	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
+	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var out figures
+	k := kong.Parse(&cli, kong.Name("bench"), kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(&out),
+		kong.Vars{"seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
+	err := k.Run()
+	fmt.Println(out.String())
+	k.FatalIfErrorf(err)
+}
+
+// size is a number of bytes, written with a unit.
+type size int64
+
+func (s *size) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	*s = size(n)
+	return err
+}
+
+// dataFlags describe a checkpoint.
+type dataFlags struct {
+	Seed  uint64 `default:"${seed}" help:"Decides all data and traffic. New for every run unless given."`
+	Size  size   `default:"512MB" help:"Size of a checkpoint."`
+	Files int    `default:"16" help:"Files in a checkpoint."`
+}
+
+func (d dataFlags) Validate() error {
+	if d.Files < 1 {
+		return fmt.Errorf("--files must be at least 1")
+	}
+	return nil
+}
+
+// random starts a run: it records the data's flags and returns the source of all choices.
+func (d dataFlags) random(out *figures) *rand.Rand {
+	fmt.Println("seed", d.Seed)
+	out.set("seed", d.Seed)
+	out.set("size_gb", gb(int64(d.Size)))
+	out.set("files", d.Files)
+	return rand.New(rand.NewPCG(d.Seed, 0))
+}
+
+func (d dataFlags) checkpoint(rng *rand.Rand) *checkpoint.Checkpoint {
+	return checkpoint.New(rng.Uint64(), int64(d.Size), d.Files)
+}
+
+// versionFlags pick one version in a chain.
+type versionFlags struct {
+	Data    dataFlags         `embed:""`
+	Version int               `help:"How many changes to apply to the first version."`
+	Change  checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything" help:"The kind of each change: ${enum}."`
+}
+
+func (v versionFlags) checkpoint(out *figures) *checkpoint.Checkpoint {
+	c := v.Data.checkpoint(v.Data.random(out))
+	for range v.Version {
+		c = c.Next(v.Change)
+	}
+	return c
+}
+
+type generateCmd struct {
+	Checkpoint versionFlags `embed:""`
+	Dir        string       `arg:"" help:"The folder to write."`
+}
+
+func (g *generateCmd) Run(out *figures) error {
+	c := g.Checkpoint.checkpoint(out)
+	out.set("changed_gb", gb(c.Changed))
+	return c.Write(g.Dir, nil)
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"granary/bench/checkpoint"
+	"granary/internal/hubclient"
+)
+
+type pushCmd struct {
+	Repo       string       `help:"The repository. Default: a new one."`
+	Checkpoint versionFlags `embed:""`
+	Machines   int          `default:"1" help:"Machines that share the files, each running this command with the same seed."`
+	Machine    int          `help:"This machine's number, from 0."`
+	Check      bool         `help:"Push nothing. Download this machine's files, and compare them with that version by SHA-256."`
+	Target     targetFlags  `embed:""`
+}
+
+func (c *pushCmd) Run(ctx context.Context, out *figures) error {
+	if c.Machine < 0 || c.Machine >= c.Machines {
+		return errors.New("--machine must be below --machines")
+	}
+	whole, share := c.Checkpoint.checkpoint(out), &checkpoint.Checkpoint{}
+	for i := c.Machine; i < len(whole.Files); i += c.Machines {
+		share.Files = append(share.Files, whole.Files[i])
+	}
+	return c.Target.with(func(t *target) (err error) {
+		m, repo := &meter{}, cmp.Or(c.Repo, t.repo())
+		client := t.client(c.Machine, m)
+		job := func() error { _, err := push(ctx, client, repo, share.Files); return err }
+		if c.Check {
+			sums := digests(share)
+			job = func() error { _, err := download(ctx, client, repo, sums, true); return err }
+		}
+		var seconds float64
+		spent, err := t.spend(func() (err error) { seconds, err = timed(job); return err })
+		if err != nil {
+			return err
+		}
+		m.print()
+		out.set("repo", repo)
+		out.set("seconds", seconds)
+		out.set("files_gb", gb(share.Size()))
+		out.set("changed_gb", gb(whole.Changed))
+		out.set("sent_gb", gb(m.sent))
+		out.set("received_gb", gb(m.received))
+		out.set("host_read_gb", gb(spent.hostOut))
+		if !c.Check {
+			out.set("manifest_s", m.quantile("manifest_s", 1))
+			out.set("commit_s", m.quantile("commit_s", 1))
+		}
+		out.set("failed_tries", m.failedTries)
+		t.peakMemory(out)
+		return nil
+	})
+}
+
+type chainCmd struct {
+	Data     dataFlags         `embed:""`
+	Versions int               `default:"50" help:"Versions to push, each from an empty client cache."`
+	Change   checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,mixed" help:"The kind of each change: ${enum}."`
+	Target   targetFlags       `embed:""`
+}
+
+// Run compares the last version with the first. Both are pulled from cold caches.
+func (c *chainCmd) Run(ctx context.Context, out *figures) error {
+	rng := c.Data.random(out)
+	return c.Target.with(func(t *target) error {
+		repo, cp := t.repo(), c.Data.checkpoint(rng)
+		for version := 1; version <= c.Versions; version++ {
+			m := &meter{}
+			seconds, err := timed(func() error { _, err := push(ctx, t.client(0, m), repo, cp.Files); return err })
+			if err != nil {
+				return err
+			}
+			fmt.Printf("version %2d: %6.2f s, %8.1f MB changed, %8.1f MB sent, %6.1f MB of dedup answers, manifest %.2f s\n", version, seconds,
+				float64(cp.Changed)/1e6, float64(m.sent)/1e6, float64(m.received)/1e6, m.quantile(string(hubclient.StepManifest)+"_s", 1))
+			name := fmt.Sprintf("v%d_", version)
+			if version <= 2 || version == c.Versions {
+				out.set(name+"push_s", seconds)
+			}
+			if version == 1 || version == c.Versions {
+				_, err := t.drain()
+				if err = errors.Join(err, t.dropCaches()); err != nil {
+					return err
+				}
+				p, err := crowd{Pullers: 1, AtOnce: 8}.pull(ctx, t, repo, digests(cp))
+				if err != nil {
+					return err
+				}
+				out.set(name+"cold_pull_s", p.seconds)
+				out.set(name+"fetches", p.fetches)
+				out.set(name+"host_bytes_x", float64(p.spent.hostOut)/float64(p.stored))
+			}
+			if c.Change == "mixed" {
+				cp = cp.Next(checkpoint.DrawChange(rng))
+			} else {
+				cp = cp.Next(c.Change)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+// folder is a checkpoint on disk.
+type folder struct {
+	dir string
+	*checkpoint.Checkpoint
+}
+
+func (t *target) folder(c *checkpoint.Checkpoint) (*folder, error) {
+	dir, err := os.MkdirTemp(t.work, "checkpoint-")
+	if err != nil {
+		return nil, err
+	}
+	return &folder{dir, c}, c.Write(dir, nil)
+}
+
+func (f *folder) change(change checkpoint.Change) error {
+	old := f.Checkpoint
+	f.Checkpoint = old.Next(change)
+	return f.Write(f.dir, old)
+}
+
+// researcher runs the stock client, with default settings, on one repository.
+type researcher struct {
+	target *target
+	repo   string
+	client cluster.Client
+}
+
+func (t *target) researcher(repo string) *researcher {
+	return &researcher{t, repo, cluster.Client{Version: cluster.Current, Token: t.token, Home: filepath.Join(t.work, rand.Text())}}
+}
+
+// forget empties the client's caches.
+func (r *researcher) forget() error { return os.RemoveAll(r.client.Home) }
+
+// hf returns the wall seconds of the whole command.
+func (r *researcher) hf(ctx context.Context, gateway int, args ...string) (float64, error) {
+	r.client.Endpoint = r.target.endpoint(gateway)
+	start := time.Now()
+	out, err := r.client.Command(ctx, "hf", args...).CombinedOutput()
+	if err != nil {
+		return 0, fmt.Errorf("hf %s: %w\n%s", args[0], err, out[max(len(out)-2000, 0):])
+	}
+	return time.Since(start).Seconds(), nil
+}
+
+func (r *researcher) upload(ctx context.Context, gateway int, f *folder) (float64, error) {
+	return r.hf(ctx, gateway, "upload", r.repo, f.dir)
+}
+
+// download pulls main with empty caches, and then compares every file with its SHA-256 in want.
+func (t *target) download(ctx context.Context, gateway int, repo string, want map[string]string) (seconds float64, err error) {
+	r := t.researcher(repo)
+	defer func() { err = errors.Join(err, r.forget()) }()
+	dir := filepath.Join(r.client.Home, "download")
+	if seconds, err = r.hf(ctx, gateway, "download", repo, "--local-dir", dir); err != nil {
+		return 0, err
+	}
+	var g errgroup.Group
+	g.SetLimit(16)
+	for name, sum := range want {
+		g.Go(func() error {
+			f, err := os.Open(filepath.Join(dir, name))
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			h := sha256.New()
+			if _, err := io.Copy(h, f); err != nil {
+				return err
+			}
+			if hex.EncodeToString(h.Sum(nil)) != sum {
+				return fmt.Errorf("hf download gave wrong bytes for %s of %s", name, repo)
+			}
+			return nil
+		})
+	}
+	return seconds, g.Wait()
+}
+
+// digests computes each file's SHA-256, by name.
+func digests(c *checkpoint.Checkpoint) map[string]string {
+	sums := make([]string, len(c.Files))
+	var g errgroup.Group
+	g.SetLimit(16)
+	for i, f := range c.Files {
+		g.Go(func() error {
+			sums[i] = f.SHA256()
+			return nil
+		})
+	}
+	_ = g.Wait() // none can fail
+	byName := map[string]string{}
+	for i, f := range c.Files {
+		byName[f.Name] = sums[i]
+	}
+	return byName
+}

@@ -1,0 +1,236 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"granary/bench/checkpoint"
+	"granary/internal/hubclient"
+	"granary/test/cluster"
+)
+
+// targetFlags choose the hub under test. By default it is a new cluster on this machine.
+type targetFlags struct {
+	Binary        string   `group:"Cluster" default:"bin/granary" help:"The granary binary that runs the cluster and its commands."`
+	Work          string   `group:"Cluster" help:"Where the run keeps its files. Default: the temporary folder."`
+	Hosts         int      `group:"Cluster" default:"100" help:"Hosts."`
+	Stagers       int      `group:"Cluster" default:"5" help:"Stagers."`
+	Gateways      int      `group:"Cluster" default:"2" help:"Gateways."`
+	HostLatency   string   `group:"Cluster" default:"50ms" help:"A healthy host's delay."`
+	HostBandwidth size     `group:"Cluster" default:"12.5MB" help:"A healthy host's bytes a second."`
+	CacheSize     string   `group:"Cluster" default:"2GB" help:"Cache of each gateway."`
+	Up            []string `group:"Cluster" placeholder:"FLAG" help:"Further flags for granary up, as in --up=--placement-wait=0s."`
+
+	Attach    string   `group:"Another hub" xor:"hub" placeholder:"DIR" help:"Use the running cluster that DIR/cluster.json describes."`
+	Endpoints []string `group:"Another hub" placeholder:"URL" help:"Use these gateways. Without --attach, nothing is done to the cluster or read from its nodes."`
+	User      string   `group:"Another hub" default:"admin" help:"The owner of the repositories, with --endpoints."`
+	Token     string   `group:"Another hub" env:"HF_TOKEN" help:"That user's token, with --endpoints."`
+	Yardstick bool     `group:"Another hub" xor:"hub" help:"Use the yardstick, a hub that does no work."`
+}
+
+// target is a hub under test.
+type target struct {
+	endpoints   []string
+	user, token string
+	work        string           // a folder that close removes
+	cluster     *cluster.Cluster // nil if only the public API is within reach
+	bandwidth   int64            // of a healthy host
+	local       bool             // the nodes are processes of this machine
+	stop        func() error
+}
+
+func (f targetFlags) open() (t *target, err error) {
+	t = &target{endpoints: f.Endpoints, user: f.User, token: f.Token, bandwidth: int64(f.HostBandwidth), stop: func() error { return nil }}
+	if t.work, err = os.MkdirTemp(f.Work, "granary-bench-"); err != nil {
+		return nil, err
+	}
+	switch {
+	case f.Yardstick:
+		err = t.startYardstick()
+	case f.Attach != "":
+		t.cluster, err = cluster.Attach(cluster.Options{Dir: f.Attach, Binary: f.Binary})
+	case len(f.Endpoints) == 0:
+		t.local = true
+		t.cluster, err = cluster.Start(cluster.Options{Dir: filepath.Join(t.work, "cluster"), Binary: f.Binary,
+			Hosts: f.Hosts, Stagers: f.Stagers, Gateways: f.Gateways, Args: append([]string{"--host-latency", f.HostLatency,
+				"--host-bandwidth", strconv.FormatInt(t.bandwidth, 10), "--cache-size", f.CacheSize}, f.Up...)})
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.close())
+	}
+	if c := t.cluster; c != nil {
+		t.user, t.token, t.stop = c.User, c.Token, c.Close
+		if len(t.endpoints) == 0 {
+			t.endpoints = c.Gateways()
+		}
+	}
+	return t, nil
+}
+
+// with runs job on the target and closes it.
+func (f targetFlags) with(job func(*target) error) error {
+	t, err := f.open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(job(t), t.close())
+}
+
+func (t *target) close() error { return errors.Join(t.stop(), os.RemoveAll(t.work)) }
+
+func (t *target) startYardstick() error {
+	root, err := cluster.Root()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(root, "bin", "yardstick")
+	if out, err := exec.Command("go", "build", "-C", filepath.Join(root, "bench", "yardstick"), "-buildvcs=false", "-o", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("building the yardstick: %w\n%s", err, out)
+	}
+	cmd := exec.Command(path)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	t.stop = func() error {
+		defer cmd.Wait() //nolint:errcheck // it reports the kill
+		return cmd.Process.Kill()
+	}
+	url, err := bufio.NewReader(stdout).ReadString('\n')
+	t.endpoints, t.token = []string{strings.TrimSpace(url)}, "any"
+	return err
+}
+
+func (t *target) endpoint(i int) string { return t.endpoints[i%len(t.endpoints)] }
+
+// client returns the i-th Go client. Clients take the gateways in turn.
+func (t *target) client(i int, m *meter) *hubclient.Client {
+	c := &hubclient.Client{Endpoint: t.endpoint(i), Token: t.token}
+	if m != nil {
+		c.Observe = m.observe
+	}
+	return c
+}
+
+// repo returns a repository name that no other run uses.
+func (t *target) repo() string { return fmt.Sprintf("%s/bench-%x", t.user, time.Now().UnixNano()) }
+
+// push streams files into a repository, which it creates if need be.
+func push(ctx context.Context, c *hubclient.Client, repo string, files []*checkpoint.File) (commit string, err error) {
+	if err := c.CreateRepo(ctx, repo, false); err != nil && hubclient.Status(err) != http.StatusConflict {
+		return "", err
+	}
+	var sources []hubclient.Source
+	for _, f := range files {
+		sources = append(sources, hubclient.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+	}
+	added, err := c.Upload(ctx, repo, sources)
+	if err != nil {
+		return "", err
+	}
+	return c.Commit(ctx, repo, hubclient.Commit{Summary: "Upload a checkpoint", Add: added})
+}
+
+// The methods below do nothing, and count zero, without a cluster.
+
+// drain waits until staging is empty, and returns the status then.
+func (t *target) drain() (cluster.Status, error) {
+	if t.cluster == nil {
+		return cluster.Status{}, nil
+	}
+	return t.cluster.Await(cluster.Drained)
+}
+
+func (t *target) dropCaches() error {
+	if t.cluster == nil {
+		return nil
+	}
+	return t.cluster.Sim("drop-caches")
+}
+
+// usage is what a cluster has spent so far.
+type usage struct {
+	hostIn, hostOut int64
+	cpu             map[string]float64 // seconds by role
+}
+
+func (t *target) usage() (usage, error) {
+	u := usage{cpu: map[string]float64{}}
+	if t.cluster == nil {
+		return u, nil
+	}
+	for _, n := range t.cluster.Nodes("") {
+		if t.local {
+			u.cpu[n.Role] += cpuSeconds(n.PID)
+		}
+	}
+	sum, _, err := t.cluster.Stats()
+	u.hostIn, u.hostOut = sum.BytesIn, sum.BytesOut
+	return u, err
+}
+
+// spend returns what the cluster spent during job.
+func (t *target) spend(job func() error) (usage, error) {
+	before, err := t.usage()
+	if err != nil {
+		return usage{}, err
+	}
+	if err := job(); err != nil {
+		return usage{}, err
+	}
+	u, err := t.usage()
+	u.hostIn -= before.hostIn
+	u.hostOut -= before.hostOut
+	for role, s := range before.cpu {
+		u.cpu[role] -= s
+	}
+	return u, err
+}
+
+// hubCPU leaves out the hosts, which are rented.
+func (u usage) hubCPU() float64 { return u.cpu["control"] + u.cpu["stager"] + u.cpu["gateway"] }
+
+// cpuSeconds is a process's user and system time, or 0 if it has ended.
+func cpuSeconds(pid int) float64 {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	_, rest, ok := strings.Cut(string(stat), ") ")
+	if !ok {
+		return 0
+	}
+	fields := strings.Fields(rest)
+	user, _ := strconv.ParseFloat(fields[11], 64)
+	system, _ := strconv.ParseFloat(fields[12], 64)
+	return (user + system) / 100
+}
+
+// peakMemory records, for each role, the most memory that any of its nodes has held.
+func (t *target) peakMemory(out *figures) {
+	if !t.local {
+		return
+	}
+	for _, role := range []string{"gateway", "stager", "control"} {
+		var peak int64
+		for _, n := range t.cluster.Nodes(role) {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+			_, rest, _ := strings.Cut(string(status), "VmHWM:")
+			var kB int64
+			_, _ = fmt.Sscan(rest, &kB) // a node that has ended counts as 0
+			peak = max(peak, kB<<10)
+		}
+		out.set(role+"_peak_gb", gb(peak))
+	}
+}
