@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+)
+
+// Auth identifies callers and checks their access. Each request is judged on a
+// state at least as new as its arrival, so a revocation holds everywhere at once.
+type Auth struct {
+	Cluster *cluster.Client
+	// AnonymousRead lets callers with no token read public repositories.
+	AnonymousRead bool
+}
+
+// Caller is who sent a request. Its ID is zero if there was no token.
+type Caller struct{ catalog.Bearer }
+
+// NewToken returns a fresh secret. Store only catalog.HashToken of it.
+func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
+
+// The stock client matches this message exactly.
+var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Authorization header")
+
+var errNoToken = Errorf(http.StatusUnauthorized, "this needs a token: set HF_TOKEN or run `hf auth login`")
+
+// confirmed is a request's own context with the values of its confirmation.
+type confirmed struct {
+	context.Context
+	values context.Context
+}
+
+func (c confirmed) Value(key any) any { return c.values.Value(key) }
+
+// Authenticate identifies the holder of a Bearer token, or of one sent as a
+// Basic password. Cached reads under the returned request's context share its
+// confirmation (see cluster.Client.Confirm). A missing token is no error.
+func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
+	header := r.Header.Get("Authorization")
+	_, token, basic := r.BasicAuth()
+	if header != "" && !basic {
+		scheme, rest, _ := strings.Cut(header, " ")
+		if token = strings.TrimSpace(rest); token == "" || !strings.EqualFold(scheme, "Bearer") {
+			return r, Caller{}, errBadToken
+		}
+	}
+	return a.AuthenticateToken(r, token)
+}
+
+// AuthenticateToken is Authenticate for a token that came some other way.
+func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, Caller, error) {
+	ctx, cancel := Hold(r)
+	defer cancel()
+	ctx, err := a.Cluster.Confirm(ctx)
+	if err != nil {
+		return r, Caller{}, err
+	}
+	r = r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)})
+	if token == "" {
+		return r, Caller{}, nil
+	}
+	bearer, err := cluster.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)})
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+		return r, Caller{}, errBadToken
+	}
+	return r, Caller{bearer}, err
+}
+
+// SignedIn refuses a caller with no token.
+func (c Caller) SignedIn() error {
+	if c.ID == 0 {
+		return errNoToken
+	}
+	return nil
+}
+
+// MayChange refuses a caller with no token or a read-only one.
+func (c Caller) MayChange() error {
+	if c.Token.ReadOnly {
+		return Errorf(http.StatusForbidden, "this token is read-only")
+	}
+	return c.SignedIn()
+}
+
+// MayOperate refuses all but operators. Commands need MayChange too.
+func (c Caller) MayOperate() error {
+	if c.ID != 0 && !c.Operator {
+		return Errorf(http.StatusForbidden, "only an operator may do this")
+	}
+	return c.SignedIn()
+}
+
+// MayBrowse refuses a caller with no token, unless the hub is open to them.
+func (a *Auth) MayBrowse(c Caller) error {
+	if a.AnonymousRead {
+		return nil
+	}
+	return c.SignedIn()
+}
+
+// Over plain HTTP the stock client recognises a 401 only by this code.
+var errHidden = &Error{
+	Status: http.StatusUnauthorized, Code: string(catalog.RepoNotFound),
+	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
+}
+
+// Repo finds a repository in which the caller has the role; any role above Read
+// also needs MayChange. r must come from Authenticate.
+func (a *Auth) Repo(r *http.Request, c Caller, t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
+	if a.MayBrowse(c) != nil {
+		return catalog.Repo{}, errHidden
+	}
+	ctx, cancel := Hold(r)
+	defer cancel()
+	repo, err := cluster.Fresh(ctx, a.Cluster, catalog.GetRepo{Type: t, Name: name})
+	if err == nil {
+		err = c.Require(repo, catalog.Read)
+	}
+	if c.ID == 0 && catalog.CodeOf(err) == catalog.RepoNotFound {
+		err = errHidden
+	}
+	if err == nil && need > catalog.Read {
+		if err = c.MayChange(); err == nil {
+			err = c.Require(repo, need)
+		}
+	}
+	if err != nil {
+		return catalog.Repo{}, err
+	}
+	return repo, nil
+}

@@ -1,0 +1,125 @@
+// Package api is what every public route of a gateway shares: authentication,
+// the Hub's error format, JSON bodies and absolute URLs.
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+)
+
+// Error is a refusal as the client sees it.
+type Error struct {
+	Status     int
+	Code       string // X-Error-Code, if any
+	Message    string
+	RetryAfter time.Duration
+	Fields     map[string]any // more members of the JSON body
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf makes an Error with no code.
+func Errorf(status int, format string, args ...any) *Error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+// statuses maps the catalog's codes. Any other is a 400.
+var statuses = map[catalog.Code]int{
+	catalog.NotFound:     http.StatusNotFound,
+	catalog.RepoNotFound: http.StatusNotFound,
+	catalog.Exists:       http.StatusConflict,
+	catalog.Forbidden:    http.StatusForbidden,
+	catalog.Expired:      http.StatusServiceUnavailable,
+	catalog.NotDurable:   http.StatusServiceUnavailable,
+}
+
+// Explain turns any error into what the client should be told.
+func Explain(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	if e, ok := errors.AsType[*catalog.Error](err); ok {
+		out := &Error{Status: http.StatusBadRequest, Message: e.Message}
+		if status, ok := statuses[e.Code]; ok {
+			out.Status = status
+		}
+		if out.Status == http.StatusNotFound && e.Code != catalog.NotFound {
+			out.Code = string(e.Code)
+		}
+		return out
+	}
+	if e, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d bytes", e.Limit)
+	}
+	return Errorf(http.StatusServiceUnavailable, "the hub could not finish the request; try again: %v", err)
+}
+
+// WriteError answers in the Hub's format. If no control node answered, it drops
+// the connection instead: on a 5xx the stock client silently uses its old copy.
+func WriteError(w http.ResponseWriter, r *http.Request, err error) {
+	e, id := Explain(err), RequestID(w)
+	if e.Status >= 500 && e.Status != http.StatusNotImplemented && r.Context().Err() == nil {
+		slog.Warn("request failed", "request", id, "method", r.Method, "path", r.URL.Path, "err", err)
+	}
+	if errors.Is(err, cluster.ErrUnavailable) {
+		panic(http.ErrAbortHandler)
+	}
+	h := w.Header()
+	h.Set("X-Error-Message", headerText(e.Message))
+	if e.Code != "" {
+		h.Set("X-Error-Code", e.Code)
+	}
+	if e.RetryAfter > 0 {
+		h.Set("Retry-After", strconv.Itoa(int((e.RetryAfter+time.Second-1)/time.Second)))
+	}
+	body := map[string]any{"error": e.Message}
+	for k, v := range e.Fields {
+		body[k] = v
+	}
+	_ = JSON(w, e.Status, body)
+}
+
+// headerText escapes all but printable ASCII, since a message may quote a user's text.
+func headerText(s string) string {
+	quoted := strconv.QuoteToASCII(s[:min(len(s), 1000)])
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// RequestID returns the response's X-Request-Id, setting it on first use.
+func RequestID(w http.ResponseWriter) string {
+	id := w.Header().Get("X-Request-Id")
+	if id == "" {
+		id = rand.Text()
+		w.Header().Set("X-Request-Id", id)
+	}
+	return id
+}
+
+// Handler is a route that returns its refusal, before it has written anything.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	RequestID(w)
+	if err := h(w, r); err != nil {
+		WriteError(w, r, err)
+	}
+}
+
+// Hold bounds the wait for the control nodes. A HEAD gives up before the stock
+// client's 10 s timeout, which would also make it use its old copy.
+func Hold(r *http.Request) (context.Context, context.CancelFunc) {
+	if r.Method == http.MethodHead {
+		return context.WithTimeout(r.Context(), 9*time.Second)
+	}
+	return context.WithTimeout(r.Context(), time.Minute)
+}
