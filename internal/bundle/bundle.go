@@ -50,6 +50,9 @@ var (
 // the body: an 8-byte header and the compressed bytes.
 type Table []byte
 
+// TableLen is the length of the table of a bundle with that many chunks.
+func TableLen(chunks int) int { return headerLen + chunks*entryLen }
+
 // ParseTable checks raw against ref and returns it as a Table, without copying.
 func ParseTable(ref Ref, raw []byte) (Table, error) {
 	t := Table(raw)
