@@ -17,6 +17,7 @@ type Attempt struct {
 	ID     uint64
 	Gen    uint64 // equal to ID for an upload
 	Owner  NodeID
+	Life   uint32 // the owner's, when it was opened
 	Opened time.Time
 }
 
@@ -70,6 +71,10 @@ func (q FilterCondemned) Run(v *View) ([]Location, error) {
 	return slices.DeleteFunc(slices.Clone(q.Pieces), func(at Location) bool { return !v.Condemned(at) }), nil
 }
 
+func (tx *Tx) openAttempt(id, gen uint64, owner NodeID) {
+	attempts.put(tx, key{}.u64(id), Attempt{id, gen, owner, tx.Node(owner).Life, tx.Now})
+}
+
 // OpenAttempts opens one attempt for each generation, to place, copy or repair it.
 type OpenAttempts struct {
 	Owner NodeID
@@ -87,7 +92,7 @@ func (c OpenAttempts) Apply(tx *Tx) (opened []Opened, _ error) {
 	for _, gen := range c.Gens {
 		if g, ok := tx.Generation(gen); ok {
 			id := tx.newID()
-			attempts.put(tx, key{}.u64(id), Attempt{id, gen, c.Owner, tx.Now})
+			tx.openAttempt(id, gen, c.Owner)
 			opened = append(opened, Opened{id, g})
 		}
 	}
@@ -210,21 +215,17 @@ func (v *View) putShard(slots Pieces, i int, p Piece) {
 	slots[i] = p
 }
 
-// MarkPieces records pieces found absent or corrupt, or found good after all.
-type MarkPieces struct{ Missing, Found []Location }
+// MarkPieces records pieces found absent or corrupt.
+type MarkPieces struct{ Missing []Location }
 
 // Apply ignores pieces that are no longer listed.
 func (c MarkPieces) Apply(tx *Tx) (struct{}, error) {
-	mark := func(pieces []Location, missing bool) {
-		for _, at := range pieces {
-			g, _ := tx.Generation(at.Gen)
-			if p := g.piece(at); p != nil && p.Missing != missing {
-				p.Missing = missing
-				tx.changeGeneration(g, g)
-			}
+	for _, at := range c.Missing {
+		g, _ := tx.Generation(at.Gen)
+		if p := g.piece(at); p != nil && !p.Missing {
+			p.Missing = true
+			tx.changeGeneration(g, g)
 		}
 	}
-	mark(c.Found, false)
-	mark(c.Missing, true)
 	return struct{}{}, nil
 }

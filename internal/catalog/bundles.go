@@ -83,7 +83,7 @@ type Upload struct {
 // Apply implements Command.
 func (c OpenUpload) Apply(tx *Tx) (Upload, error) {
 	id := tx.newID()
-	attempts.put(tx, key{}.u64(id), Attempt{id, id, c.Owner, tx.Now})
+	tx.openAttempt(id, id, c.Owner)
 	return Upload{id, tx.Health(tx.current(c.Hash)).Durable()}, nil
 }
 

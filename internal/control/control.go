@@ -1,0 +1,117 @@
+// Package control is the control role: the catalog on Raft, served to the other
+// nodes, with the keeper running on whichever node leads.
+package control
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/consensus"
+	"granary/internal/keeper"
+	"granary/internal/rpc"
+)
+
+// StatusMethod is served by every control node, whether or not there is a leader.
+const StatusMethod rpc.Method[struct{}, consensus.Status] = "/v1/control/status"
+
+var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_catalog_request_seconds",
+	Help: "Time to answer a catalog command or query.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}, []string{"op"})
+
+// Config describes a control node.
+type Config struct {
+	Raft   consensus.Config // Machine is filled in
+	Keeper keeper.Settings
+}
+
+// Node is one control node.
+type Node struct {
+	Raft   *consensus.Node
+	keeper *keeper.Keeper
+}
+
+// Open opens the node's folder.
+func Open(cfg Config) (*Node, error) {
+	cfg.Raft.Machine = catalog.Machine{}
+	raft, err := consensus.Open(cfg.Raft)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Raft: raft}
+	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: cluster.New(cfg.Raft.RPC, cfg.Raft.Peers),
+		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
+	return n, nil
+}
+
+// Register adds the node's routes to mux.
+func (n *Node) Register(mux *http.ServeMux) {
+	n.Raft.Register(mux)
+	n.keeper.Register(mux)
+	cluster.ProposeMethod.Handle(mux, n.propose)
+	cluster.QueryMethod.Handle(mux, n.query)
+	cluster.ClaimMethod.Handle(mux, n.claim)
+	StatusMethod.Handle(mux, func(context.Context, struct{}) (consensus.Status, error) { return n.Raft.Status(), nil })
+}
+
+// Run serves until ctx ends.
+func (n *Node) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return n.Raft.Run(ctx) })
+	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })
+	return g.Wait()
+}
+
+func (n *Node) view(f func(*catalog.View) error) error {
+	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
+}
+
+func (n *Node) claim(context.Context, struct{}) (cluster.Claim, error) {
+	s := n.Raft.Status()
+	claim := cluster.Claim{Leading: s.Leader == s.Self, Term: s.Term}
+	for _, m := range s.Members {
+		claim.Controls = append(claim.Controls, m.Peer)
+	}
+	return claim, nil
+}
+
+func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
+	if e.Format != catalog.Format || !catalog.Known(e.Op) {
+		return reply, rpc.Errorf(http.StatusNotImplemented, "the leader does not know command %q: upgrade the control nodes first", e.Op)
+	}
+	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
+	e.Time = time.Now().UTC().Truncate(time.Millisecond)
+	raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
+	if err != nil {
+		return reply, elsewhere(err)
+	}
+	err = catalog.Unmarshal(raw, &reply)
+	return reply, err
+}
+
+func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
+	if err := n.Raft.Confirm(ctx); err != nil {
+		return reply, elsewhere(err)
+	}
+	err := n.view(func(v *catalog.View) error { reply = catalog.Answer(v, req); return nil })
+	return reply, elsewhere(err)
+}
+
+// elsewhere makes the caller try again: whatever stops this node, another may serve.
+func elsewhere(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, consensus.ErrNotLeader):
+		return cluster.ErrNotLeader
+	}
+	return rpc.Errorf(http.StatusServiceUnavailable, "%v", err)
+}
