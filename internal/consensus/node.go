@@ -1,80 +1,200 @@
 // Package consensus replicates a deterministic state machine over the control
 // nodes with Raft, keeping the log and the state in one Pebble store.
+//
+// A node cannot tell that its disk is old, so it trusts nothing across a restart.
+// Each start takes a new Raft id and waits for a seat (rejoin.go). A leader seats
+// it as a learner and later swaps it for its dead predecessor (members.go). With
+// too few voters left for that, all members take part in a census (census.go).
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/rpc"
 )
 
-// ErrNotLeader means that this node does not lead, or stopped leading during
-// the call. A proposal that fails with it may still commit.
-var ErrNotLeader = errors.New("this control node is not the leader")
+const (
+	// MaxCommand bounds one command.
+	MaxCommand   = 64 << 20
+	maxProposals = 16 << 10
+)
+
+var (
+	// ErrNotLeader means that this node does not lead, or stopped leading during
+	// the call. A proposal that fails with it may still commit.
+	ErrNotLeader = errors.New("this control node is not the leader")
+	// ErrBusy means that too many proposals are waiting to commit. This one was not made.
+	ErrBusy = rpc.Errorf(http.StatusServiceUnavailable, "too many catalog changes are waiting to commit")
+	// ErrDiskFull means that the leader has no room for the proposal, which was not made.
+	ErrDiskFull = rpc.Errorf(http.StatusInsufficientStorage, "the control node's disk is full")
+)
 
 // Config describes one control node.
 type Config struct {
 	Dir       string
 	Self      string
-	Peers     []rpc.Peer // all control nodes, self included
-	Bootstrap bool       // one-time founding, on the first start only
+	Peers     []rpc.Peer // all control nodes, self included; the stored membership overrides it
+	Bootstrap bool       // found a cluster if every node is empty; for the first start only
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
+
+	fs      vfs.FS
+	keepLog int64 // bytes of applied log kept for nodes that are behind
 }
 
-// Machine is the replicated state. It owns every key whose first byte is 0x10 or more.
+// Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.
 type Machine interface {
-	// Apply runs one command against an indexed batch. It must be deterministic.
+	// Apply runs one command against an empty indexed batch. It must be
+	// deterministic, and must panic rather than go on after a failed read.
 	Apply(b *pebble.Batch, index uint64, cmd []byte) (result []byte)
 }
 
-// Status is one node's view of the group.
-type Status struct {
-	Self    string   `json:"self"`
-	Leader  string   `json:"leader"`
-	Term    uint64   `json:"term"`
-	Applied uint64   `json:"applied"`
-	Members []Member `json:"members"`
-	Waiting string   `json:"waiting,omitempty"` // why there is no service, and what ends the wait
-}
-
-// Member is a control node and what it is doing.
-type Member struct {
-	rpc.Peer
-	State string `json:"state"`
-}
-
 // Node is one member of the group.
-type Node struct{}
+type Node struct {
+	cfg      Config
+	lock     io.Closer
+	founding bool
 
-// Open opens the node's folder.
-func Open(Config) (*Node, error) { return nil, errors.ErrUnsupported }
+	store      atomic.Pointer[store]
+	group      atomic.Pointer[group]  // while it has a seat
+	waiting    atomic.Pointer[report] // while it has none
+	verdicts   atomic.Pointer[verdicts]
+	leaderless atomic.Pointer[Status]
 
-// Register adds the routes that other control nodes call.
-func (n *Node) Register(*http.ServeMux) {}
+	applied, elected signal
+}
 
-// Run takes part in the group until ctx ends.
-func (n *Node) Run(ctx context.Context) error { return errors.ErrUnsupported }
+// Open opens the node's folder. Run closes it.
+func Open(cfg Config) (*Node, error) {
+	if !slices.ContainsFunc(cfg.Peers, func(p rpc.Peer) bool { return p.Name == cfg.Self }) {
+		return nil, fmt.Errorf("%s is not among the control nodes", cfg.Self)
+	}
+	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
+	lock, err := lockDir(cfg.fs, cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := openStore(cfg.fs, cfg.Dir, cfg.CacheSize)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	n := &Node{cfg: cfg, lock: lock, founding: cfg.Bootstrap}
+	n.store.Store(s)
+	n.verdicts.Store(&verdicts{})
+	n.leaderless.Store(&Status{Waiting: "Looking for the other control nodes."})
+	return n, nil
+}
 
-// Propose commits and applies cmd on the leader, and returns its result.
-func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) { return nil, ErrNotLeader }
+// lockDir claims dir and clears away any half-received snapshot.
+func lockDir(fs vfs.FS, dir string) (io.Closer, error) {
+	if err := makeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("another process is using %s: %w", dir, err)
+	}
+	if err := fs.RemoveAll(fs.PathJoin(dir, "incoming")); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
 
-// Confirm returns once the leader's state holds everything committed before the call.
-func (n *Node) Confirm(ctx context.Context) error { return ErrNotLeader }
+// makeDir creates dir and its parents so that they survive a power cut.
+func makeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := cmp.Or(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	parent, err := fs.OpenDir(fs.PathDir(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
 
-// View runs f on a consistent snapshot of the local state.
-func (n *Node) View(f func(pebble.Reader) error) error { return ErrNotLeader }
+// Register adds the routes that other control nodes and the operator's commands call.
+func (n *Node) Register(mux *http.ServeMux) {
+	deliver.Handle(mux, n.receive)
+	ask.Handle(mux, n.report)
+	join.Handle(mux, n.admit)
+	reconfigure.Handle(mux, n.reconfigure)
+	ReadStatus.Handle(mux, func(context.Context, struct{}) (Status, error) { return n.Status(), nil })
+	mux.HandleFunc("POST "+snapshotPath, n.receiveSnapshot)
+}
+
+// Run takes part in the group until ctx ends. A leader then hands over, which
+// is quickest if the node's routes are served until Run returns.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.lock.Close()
+	for {
+		s := n.store.Load()
+		err := n.runOn(ctx, s)
+		s.close()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errDamaged) {
+			return err
+		}
+		if err := setAside(n.cfg.fs, n.cfg.Dir, err); err != nil {
+			return err
+		}
+		if s, err = openStore(n.cfg.fs, n.cfg.Dir, n.cfg.CacheSize); err != nil {
+			return err
+		}
+		n.founding = false
+		n.store.Store(s)
+	}
+}
+
+// runOn takes one seat after another, until ctx ends or the store fails.
+func (n *Node) runOn(ctx context.Context, s *store) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	for ctx.Err() == nil {
+		id, conf, err := n.findSeat(ctx, s)
+		if err != nil {
+			return cmp.Or(context.Cause(s.ctx), err)
+		}
+		g, err := startGroup(n, s, id, conf)
+		if err != nil {
+			return err
+		}
+		n.leaderless.Store(&Status{Waiting: "An election is under way."})
+		n.group.Store(g)
+		n.watch(ctx, g)
+		g.resign()
+		n.group.Store(nil)
+		g.close()
+	}
+	return context.Cause(s.ctx)
+}
+
+// View runs f on a consistent snapshot of the local state. It fails with
+// ErrNotLeader on a node that has not caught up since it started.
+func (n *Node) View(f func(pebble.Reader) error) error {
+	g := n.group.Load()
+	if g == nil || !g.current.Load() {
+		return ErrNotLeader
+	}
+	return g.store.view(f)
+}
 
 // Applied returns a channel that is closed at the next applied entry.
-func (n *Node) Applied() <-chan struct{} { return nil }
-
-// Lead runs f for each spell as leader, until ctx ends.
-func (n *Node) Lead(ctx context.Context, f func(ctx context.Context)) {}
-
-// Status reports this node's view of the group.
-func (n *Node) Status() Status { return Status{} }
+func (n *Node) Applied() <-chan struct{} { return n.applied.next() }

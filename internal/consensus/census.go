@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+
+	"granary/internal/rpc"
+)
+
+// report is what one control node says about itself.
+type report struct {
+	ID uint64 // the Raft id that it runs under, or will run under next
+
+	// While it runs Raft:
+	Conf   *config
+	Leader rpc.Peer // if it hears from one
+
+	// While it waits, and its log stands still:
+	Term     uint64
+	Last     position
+	Roster   []rpc.Peer
+	Founding bool // the cluster is new or just restored, so empty nodes have lost nothing
+}
+
+// verdicts is what the operator has declared while there was no leader.
+type verdicts struct {
+	gone       map[string]rpc.Peer // by old name; the replacement, or the zero Peer
+	acceptLoss bool
+}
+
+// census decides whether the nodes may elect a leader although too few voters
+// are left running. It is pure.
+//
+// Every member must have stopped Raft, so that nothing more can commit. A
+// committed entry is on a quorum of disks and fewer than a quorum are old or
+// empty, so the newest log holds them all. That log becomes the floor below
+// which nobody gets a vote, and the ids in the reports become the voters.
+//
+// Any node may take a census. Equal reports give equal configs. Unequal ones give
+// different eras, and as an id starts in only one, only one can have a quorum.
+// That needs the reports to have all been true at one instant: see Node.found.
+type census struct {
+	roster   []rpc.Peer
+	reports  map[rpc.Peer]report
+	verdicts verdicts
+}
+
+// members applies the operator's replacements to the roster.
+func (c census) members() []rpc.Peer {
+	members := slices.Clone(c.roster)
+	for i, p := range members {
+		if next := c.verdicts.gone[p.Name]; next.Name != "" {
+			members[i] = next
+		}
+	}
+	return members
+}
+
+// newest is the report with the newest log.
+func (c census) newest() (newest report) {
+	for _, p := range c.members() {
+		if r := c.reports[p]; newest.Last.before(r.Last) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// silent explains the wait for members that have not answered, or returns "".
+func (c census) silent() string {
+	var names []string
+	heard := 0
+	for i, p := range c.members() {
+		if _, ok := c.reports[p]; ok {
+			heard++
+		} else if _, gone := c.verdicts.gone[c.roster[i].Name]; !gone {
+			names = append(names, p.Name)
+		}
+	}
+	need := quorum(len(c.roster))
+	switch {
+	case len(names) > 0:
+		return fmt.Sprintf("There is no leader. With fewer than %d control nodes still voting, an election must hear from all %d, and there is no answer from %s. "+
+			"Start each one, on an empty folder if need be. If one is gone for good, run `granary control replace %s`.",
+			need, len(c.roster), strings.Join(names, ", "), names[0])
+	case heard < need:
+		return fmt.Sprintf("There is no leader. Only %d control nodes answer and an election needs %d. Start the replacements.", heard, need)
+	}
+	return ""
+}
+
+// decide returns the new era's config, or the reason to keep waiting.
+func (c census) decide() (conf config, wait string) {
+	if wait := c.silent(); wait != "" {
+		return conf, wait
+	}
+	var lost []string
+	founding := false
+	for i, p := range c.members() {
+		r, ok := c.reports[p]
+		if r.Conf != nil {
+			return conf, "There is no leader. Waiting for the control nodes that are still running to hold an election."
+		}
+		if !ok {
+			r.ID = uint64(i + 1) // a voter that never answers, so the quorum keeps its size
+		}
+		if r.Last.Index == 0 {
+			lost = append(lost, p.Name)
+		}
+		founding = founding || r.Founding
+		conf.Term = max(conf.Term, r.Term, r.Last.Term)
+		conf.Seats = append(conf.Seats, seat{Peer: p, Voter: r.ID})
+	}
+	switch {
+	case founding:
+	case len(lost) == len(c.roster):
+		return conf, "Every control node is empty, and empty nodes never form a cluster by themselves. " +
+			"Bring back their folders, or run `granary control restore`. For a new cluster, start them once with --bootstrap."
+	case len(lost) >= quorum(len(c.roster)) && !c.verdicts.acceptLoss:
+		return conf, fmt.Sprintf("There is no leader. The folders of %s are empty or gone, and the latest commits may have been on those alone. "+
+			"Bring one back, or go on from the newest that is left with `granary control replace %s --accept-loss`.", strings.Join(lost, ", "), lost[0])
+	}
+	conf.Floor = c.newest().Last
+	conf.Index = conf.Floor.Index
+	hash := fnv.New64a()
+	hash.Write(encode(conf))
+	conf.Era = hash.Sum64()
+	return conf, ""
+}
+
+// outvoted reports whether, by the reports of all members, conf's era has too few voters left ever to elect.
+func (c census) outvoted(conf config) bool {
+	alive := 0
+	for _, r := range c.reports {
+		if conf.Seats.votes(r.ID) && r.Conf == nil || r.Conf != nil && r.Conf.Era == conf.Era && r.Conf.Seats.votes(r.ID) {
+			alive++
+		}
+	}
+	voters, _ := conf.Seats.ids()
+	return alive < quorum(len(voters))
+}

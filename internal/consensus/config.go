@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"granary/internal/rpc"
+)
+
+// seat is one control node's place in the group. Its voter stays after that
+// process dies, until a learner has caught up and takes over, so restarts never
+// shrink the quorum.
+type seat struct {
+	Peer           rpc.Peer
+	Voter, Learner uint64 // Raft ids, or 0
+}
+
+type seats []seat
+
+func (ss seats) roster() []rpc.Peer {
+	peers := make([]rpc.Peer, len(ss))
+	for i, s := range ss {
+		peers[i] = s.Peer
+	}
+	return peers
+}
+
+// named returns the index of the named node's seat, or -1.
+func (ss seats) named(name string) int {
+	return slices.IndexFunc(ss, func(s seat) bool { return s.Peer.Name == name })
+}
+
+// holding returns the index of the seat with that Raft id, or -1.
+func (ss seats) holding(id uint64) int {
+	return slices.IndexFunc(ss, func(s seat) bool { return id != 0 && (s.Voter == id || s.Learner == id) })
+}
+
+func (ss seats) votes(id uint64) bool {
+	i := ss.holding(id)
+	return i >= 0 && ss[i].Voter == id
+}
+
+func (ss seats) ids() (voters, learners []uint64) {
+	for _, s := range ss {
+		if s.Voter != 0 {
+			voters = append(voters, s.Voter)
+		}
+		if s.Learner != 0 {
+			learners = append(learners, s.Learner)
+		}
+	}
+	return voters, learners
+}
+
+func quorum(voters int) int { return voters/2 + 1 }
+
+// config is the membership as of a log index: all that a new Raft id needs to start.
+type config struct {
+	Era      uint64   // names one census; messages from another era are dropped
+	Term     uint64   // the highest term that the census saw
+	Floor    position // the newest log that it saw; no vote goes to an older one
+	Index    uint64   // changes up to here are included, or belong to an earlier era
+	Seats    seats    // replaced, never edited
+	Outgoing []uint64 // the old voters, during a joint change
+}
+
+func (c config) state() *pb.ConfState {
+	voters, learners := c.Seats.ids()
+	return &pb.ConfState{Voters: voters, Learners: learners, VotersOutgoing: c.Outgoing, AutoLeave: new(len(c.Outgoing) > 0)}
+}
+
+// changeTo is the Raft change that turns ss into next. Raft passes through a
+// joint configuration whenever it has more than one part.
+func (ss seats) changeTo(next seats) *pb.ConfChangeV2 {
+	cc := &pb.ConfChangeV2{Context: encode(next)}
+	add := func(kind pb.ConfChangeType, id uint64) {
+		cc.Changes = append(cc.Changes, &pb.ConfChangeSingle{Type: &kind, NodeId: &id})
+	}
+	for _, s := range next {
+		if s.Voter != 0 && !ss.votes(s.Voter) {
+			add(pb.ConfChangeAddNode, s.Voter)
+		}
+		if s.Learner != 0 && ss.holding(s.Learner) < 0 {
+			add(pb.ConfChangeAddLearnerNode, s.Learner)
+		}
+	}
+	for _, id := range slices.Concat(ss.ids()) {
+		if next.holding(id) < 0 {
+			add(pb.ConfChangeRemoveNode, id)
+		}
+	}
+	if len(cc.Changes) == 0 { // only names or addresses differ; no parts would mean "leave the joint configuration"
+		add(pb.ConfChangeUpdateNode, 0)
+	}
+	return cc
+}
+
+// decodeChange returns nil seats for the entry that leaves a joint configuration.
+func decodeChange(e *pb.Entry) (cc *pb.ConfChangeV2, next seats) {
+	cc = new(pb.ConfChangeV2)
+	err := proto.Unmarshal(e.GetData(), cc)
+	if err == nil && len(cc.GetContext()) > 0 {
+		err = cbor.Unmarshal(cc.GetContext(), &next)
+	}
+	if err != nil {
+		panic(err)
+	}
+	return cc, next
+}

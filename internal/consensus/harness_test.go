@@ -1,0 +1,323 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/rpc"
+)
+
+const patience = 90 * time.Second
+
+func TestMain(m *testing.M) {
+	if os.Getenv("GRANARY_TEST_LOG") == "" {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	os.Exit(m.Run())
+}
+
+// registers is a Machine whose command "key=value" sets a key and returns its old value.
+type registers struct{}
+
+func (registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
+	key, value, _ := strings.Cut(string(cmd), "=")
+	old := lookup(b, key)
+	_ = b.Set([]byte("\x10"+key), []byte(value), nil)
+	return []byte(old)
+}
+
+func lookup(r pebble.Reader, key string) string {
+	value, closer, err := r.Get([]byte("\x10" + key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return ""
+	} else if err != nil {
+		panic(err)
+	}
+	defer closer.Close()
+	return string(value)
+}
+
+// testCluster runs nodes in this process, on real sockets and disks that can lose unsynced writes.
+type testCluster struct {
+	t       testing.TB
+	secret  rpc.Secret
+	peers   []rpc.Peer
+	keepLog int64
+
+	mu      sync.Mutex
+	members []*testMember
+	cut     map[[2]string]bool // from, to
+}
+
+type testMember struct {
+	peer rpc.Peer
+	fs   *vfs.MemFS
+	node *Node // nil while down
+	mux  *http.ServeMux
+	stop func()
+}
+
+func newCluster(t testing.TB, size int) *testCluster {
+	c := &testCluster{t: t, secret: rpc.NewSecret(), keepLog: 16 << 10, cut: map[[2]string]bool{}}
+	for range size {
+		c.peers = append(c.peers, c.addMachine())
+	}
+	t.Cleanup(func() {
+		for i := range c.members {
+			c.kill(i)
+		}
+	})
+	return c
+}
+
+func startCluster(t testing.TB, size int) *testCluster {
+	c := newCluster(t, size)
+	for i := range size {
+		c.boot(i, true, c.peers)
+	}
+	c.settle()
+	return c
+}
+
+// addMachine holds one port for the whole test, so that no other process can take it.
+func (c *testCluster) addMachine() rpc.Peer {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	m := &testMember{peer: rpc.Peer{Name: fmt.Sprint("control-", len(c.members)), URL: "http://" + l.Addr().String()}, fs: vfs.NewCrashableMem()}
+	c.members = append(c.members, m)
+	server := &http.Server{Handler: c.secret.Identity(m.peer.Name).Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A cut link holds requests and delivers them late, as a pause does.
+		for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+			c.mu.Lock()
+			mux, cut := m.mux, c.cut[[2]string{rpc.Caller(r), m.peer.Name}]
+			c.mu.Unlock()
+			if mux == nil || time.Now().After(deadline) {
+				panic(http.ErrAbortHandler)
+			}
+			if !cut {
+				mux.ServeHTTP(w, r)
+				return
+			}
+		}
+	}))}
+	go func() { _ = server.Serve(l) }()
+	c.t.Cleanup(func() { _ = server.Close() })
+	return m.peer
+}
+
+func (c *testCluster) start(nodes ...int) {
+	for _, i := range nodes {
+		c.boot(i, false, c.peers)
+	}
+}
+
+func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
+	m := c.members[i]
+	client := rpc.NewClient(c.secret, m.peer.Name)
+	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
+		Machine: registers{}, fs: m.fs, keepLog: c.keepLog})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	mux := http.NewServeMux()
+	n.Register(mux)
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := n.Run(ctx); err != nil {
+			c.t.Errorf("%s: %v", m.peer.Name, err)
+		}
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m.node, m.mux, m.stop = n, mux, func() { cancel(); wg.Wait(); client.Close() }
+}
+
+// kill cuts the power: the node says nothing more, and keeps only some of its unsynced writes.
+func (c *testCluster) kill(nodes ...int) {
+	for _, i := range nodes {
+		m := c.members[i]
+		c.mu.Lock()
+		n := m.node
+		m.node, m.mux = nil, nil
+		c.mu.Unlock()
+		if n == nil {
+			continue
+		}
+		if g := n.group.Load(); g != nil {
+			g.stop()
+		}
+		disk := c.copyDisk(i)
+		m.stop()
+		m.fs = disk
+	}
+}
+
+func (c *testCluster) copyDisk(i int) *vfs.MemFS {
+	return c.members[i].fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (c *testCluster) wipe(nodes ...int) {
+	c.kill(nodes...)
+	for _, i := range nodes {
+		c.members[i].fs = vfs.NewCrashableMem()
+	}
+}
+
+// flip changes one byte of each non-empty file in a store whose name contains part.
+func flip(t testing.TB, fs *vfs.MemFS, part string, rng *rand.Rand) {
+	names, _ := fs.List("/node/db")
+	for _, name := range names {
+		if data, err := fs.UnsafeGetFileDataBuffer("/node/db/" + name); err == nil && len(data) > 0 && strings.Contains(name, part) {
+			at := rng.IntN(len(data))
+			f, err := fs.OpenReadWrite("/node/db/"+name, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, err = f.WriteAt([]byte{data[at] ^ 0x40}, int64(at))
+			if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func (c *testCluster) setCut(from, to int, cut bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut[[2]string{c.members[from].peer.Name, c.members[to].peer.Name}] = cut
+}
+
+func (c *testCluster) isolate(i int, cut bool) {
+	for j := range c.members {
+		c.setCut(i, j, cut)
+		c.setCut(j, i, cut)
+	}
+}
+
+func (c *testCluster) node(i int) *Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members[i].node
+}
+
+func (c *testCluster) eventually(what string, ok func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for i := range c.members {
+				if n := c.node(i); n != nil {
+					c.t.Logf("%+v", n.Status())
+				}
+			}
+			c.t.Fatal("timed out waiting for " + what)
+		}
+	}
+}
+
+// onLeader tries f on each node until it succeeds, and returns that node.
+func (c *testCluster) onLeader(what string, f func(context.Context, *Node) error) int {
+	c.t.Helper()
+	i := 0
+	c.eventually(what, func() bool {
+		for i = range c.members {
+			if n := c.node(i); n != nil {
+				ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+				err := f(ctx, n)
+				if cancel(); err == nil {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	return i
+}
+
+func (c *testCluster) leader() int {
+	c.t.Helper()
+	return c.onLeader("a leader", func(ctx context.Context, n *Node) error { return n.Confirm(ctx) })
+}
+
+func (c *testCluster) set(key, value string) {
+	c.t.Helper()
+	c.onLeader("a commit", func(ctx context.Context, n *Node) error {
+		_, err := n.Propose(ctx, []byte(key+"="+value))
+		return err
+	})
+}
+
+func read(ctx context.Context, n *Node, key string) (value string, err error) {
+	if err := n.Confirm(ctx); err != nil {
+		return "", err
+	}
+	err = n.View(func(r pebble.Reader) error { value = lookup(r, key); return nil })
+	return value, err
+}
+
+func (c *testCluster) expect(key, want string) {
+	c.t.Helper()
+	var got string
+	c.onLeader("a read", func(ctx context.Context, n *Node) (err error) {
+		got, err = read(ctx, n, key)
+		return err
+	})
+	if got != want {
+		c.t.Fatalf("%s is %.40q, want %.40q", key, got, want)
+	}
+}
+
+// settle waits until every running node votes and holds the same state.
+func (c *testCluster) settle() {
+	c.t.Helper()
+	c.eventually("all nodes to vote and agree", func() bool {
+		states := map[string]bool{}
+		for i := range c.members {
+			if n := c.node(i); n != nil {
+				var state bytes.Buffer
+				if !n.Status().Voting || n.View(func(r pebble.Reader) error { return WriteState(&state, r) }) != nil {
+					return false
+				}
+				states[state.String()] = true
+			}
+		}
+		return len(states) == 1
+	})
+}
+
+// expectWait waits for node i to explain a wait with the given words, then checks that nobody serves.
+func (c *testCluster) expectWait(i int, words string) {
+	c.t.Helper()
+	c.eventually("the words "+words, func() bool { return strings.Contains(c.node(i).Status().Waiting, words) })
+	ctx, cancel := context.WithTimeout(context.Background(), 2*electionTicks*tick)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(tick) {
+		for j := range c.members {
+			if n := c.node(j); n != nil && n.Confirm(ctx) == nil {
+				c.t.Fatalf("node %d leads", j)
+			}
+		}
+	}
+}
+
+func (c *testCluster) reconfigure(change Change) error {
+	client := rpc.NewClient(c.secret, "operator")
+	defer client.Close()
+	return Reconfigure(c.t.Context(), client, c.peers, change)
+}

@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"granary/internal/rpc"
+)
+
+const join rpc.Method[joinRequest, config] = "/v1/raft/join"
+
+type joinRequest struct {
+	Name    string
+	ID      uint64
+	Applied position
+}
+
+// admit seats a restarted node as a learner. The entry that does so is proposed
+// after the restart and committed without it, which proves this leader current.
+func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err error) {
+	return n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
+		i := ss.named(req.Name)
+		if i < 0 || ss[i].Voter == g.id {
+			return nil, rpc.Errorf(http.StatusForbidden, "%s is not a member; add it with `granary control add` or `granary control replace`", req.Name)
+		}
+		if term, err := g.store.Term(req.Applied.Index); err != raft.ErrCompacted && term != req.Applied.Term {
+			return nil, rpc.Errorf(http.StatusConflict, "the folder of %s holds changes that this cluster does not have; stop it, move the folder away and start it again", req.Name)
+		}
+		if ss[i].Voter != req.ID {
+			ss[i].Learner = req.ID
+		}
+		return ss, nil
+	})
+}
+
+// changeSeats proposes edit's result until edit leaves the applied seats as they are.
+func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats, error)) (conf config, err error) {
+	for {
+		applied, done := n.Applied(), false
+		sp, err := n.asLeader(func(g *group, _ *spell) error {
+			next, err := edit(g, slices.Clone(g.conf.Seats))
+			if err != nil {
+				return err
+			}
+			if conf, done = g.conf, slices.Equal(next, g.conf.Seats); !done {
+				g.proposeSeats(next)
+			}
+			return nil
+		})
+		if err != nil || done {
+			return conf, err
+		}
+		if _, err := await(ctx, sp, applied); err != nil {
+			return conf, err
+		}
+	}
+}
+
+// proposeSeats does nothing while another change is under way, as next would not include it.
+func (g *group) proposeSeats(next seats) {
+	if !g.spell.changing && len(g.conf.Outgoing) == 0 {
+		g.spell.changing = g.raft.ProposeConfChange(g.conf.Seats.changeTo(next)) == nil
+	}
+}
+
+// tendMembers is the leader's work at each tick. It gives learners that have
+// caught up their seat's vote, and stores the roster if a census changed it.
+func (g *group) tendMembers() {
+	sp := g.spell
+	if sp == nil {
+		return
+	}
+	next := slices.Clone(g.conf.Seats)
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if i := next.holding(id); pr.IsLearner && i >= 0 && g.answering(id) && pr.Match >= max(sp.caughtUp, g.conf.Index) {
+			next[i].Voter, next[i].Learner = id, 0
+		}
+	})
+	if st := g.raft.BasicStatus(); sp.age%electionTicks == 0 {
+		sp.caughtUp = st.GetCommit()
+		if g.full.Load() {
+			g.handOver()
+		}
+	}
+	sp.age++
+	g.store.mu.RLock()
+	stored := g.store.roster
+	g.store.mu.RUnlock()
+	if !slices.Equal(next, g.conf.Seats) || !slices.Equal(stored, next.roster()) {
+		g.proposeSeats(next)
+	}
+}
+
+// answering reports whether id was heard from within an election timeout.
+func (g *group) answering(id uint64) bool {
+	return id == g.id || time.Since(g.contacts[id].at) < electionTicks*tick
+}
+
+// handOver offers the lead to the voter with the longest log, if there is one fit to take it.
+func (g *group) handOver() bool {
+	var heir, longest uint64
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if id != g.id && g.conf.Seats.votes(id) && g.answering(id) && !g.contacts[id].full &&
+			cmp.Or(cmp.Compare(pr.Match, longest), g.contacts[id].at.Compare(g.contacts[heir].at)) > 0 {
+			heir, longest = id, pr.Match
+		}
+	})
+	if heir != raft.None {
+		g.raft.TransferLeader(heir)
+	}
+	return heir != raft.None
+}
+
+// resign hands over the lead before a shutdown, and stays briefly to vote for the heir.
+func (g *group) resign() {
+	waiting := false
+	g.do(func() { waiting = g.spell != nil && g.handOver() })
+	for deadline := time.Now().Add(silence * 2); waiting && time.Now().Before(deadline); time.Sleep(tick / 10) {
+		g.do(func() {
+			lead := g.raft.BasicStatus().Lead
+			waiting = lead == g.id || lead == raft.None
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	leading       = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_leading", Help: "1 while this node leads."})
+	appliedIndex  = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_applied_index", Help: "The last log entry applied."})
+	spells        = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_elections_won_total", Help: "Times this node became leader."})
+	damagedStores = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_damaged_total", Help: "Times this node found its files damaged and started empty."})
+	snapshotBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_snapshot_sent_bytes_total", Help: "Bytes of catalog sent to nodes that were too far behind."})
+	syncSeconds   = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_sync_seconds", Help: "Time to sync the log.", Buckets: latencies})
+	applySeconds  = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_apply_seconds", Help: "Time to run one catalog command.", Buckets: latencies})
+
+	latencies = prometheus.ExponentialBuckets(0.0001, 4, 9)
+)
+
+// raftLogger passes on the library's warnings. Its narration of each election is left out.
+type raftLogger struct{}
+
+func (raftLogger) Debug(...any)                {}
+func (raftLogger) Debugf(string, ...any)       {}
+func (raftLogger) Info(...any)                 {}
+func (raftLogger) Infof(string, ...any)        {}
+func (raftLogger) Warning(v ...any)            { slog.Warn("raft: " + fmt.Sprint(v...)) }
+func (raftLogger) Warningf(f string, v ...any) { slog.Warn("raft: " + fmt.Sprintf(f, v...)) }
+func (raftLogger) Error(v ...any)              { slog.Error("raft: " + fmt.Sprint(v...)) }
+func (raftLogger) Errorf(f string, v ...any)   { slog.Error("raft: " + fmt.Sprintf(f, v...)) }
+func (raftLogger) Fatal(v ...any)              { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
+func (raftLogger) Panic(v ...any)              { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any)   { panic(fmt.Sprintf(f, v...)) }
+
+type pebbleLogger struct{ raftLogger }
+
+func (pebbleLogger) Errorf(f string, v ...any) { slog.Error("pebble: " + fmt.Sprintf(f, v...)) }

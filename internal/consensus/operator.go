@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"granary/internal/rpc"
+)
+
+const (
+	reconfigure rpc.Method[Change, struct{}] = "/v1/raft/reconfigure"
+
+	maxMembers = 9
+)
+
+// Change is an operator's change to the set of control nodes.
+//
+//	Old and New   Old is gone for good, and New takes its seat
+//	Old alone     Old is gone for good; an empty node of that name may take its seat
+//	Old, Remove   Old's seat goes, and the group shrinks
+//	New alone     New gets a seat of its own
+type Change struct {
+	Old    string
+	New    rpc.Peer
+	Remove bool
+	// AcceptLoss allows an election although a quorum of the disks is empty or gone.
+	AcceptLoss bool
+}
+
+// Reconfigure makes a change through the leader. If there is none, a node can
+// still be declared gone: every node that answers then stops waiting for it.
+func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change) error {
+	statuses := Survey(ctx, c, peers)
+	if len(statuses) == 0 {
+		return errors.New("no control node answers")
+	}
+	var targets []rpc.Peer
+	for _, st := range statuses {
+		for _, m := range st.Members {
+			if m.State == StateLeader {
+				_, err := reconfigure.Call(ctx, c, m.Peer, change)
+				return err
+			}
+			if m.State == StateWaiting && !slices.Contains(targets, m.Peer) {
+				targets = append(targets, m.Peer)
+			}
+		}
+	}
+	err := errors.New("the control nodes are still starting; try again")
+	told := false
+	for _, p := range targets {
+		_, err = reconfigure.Call(ctx, c, p, change)
+		told = told || err == nil
+	}
+	if told {
+		return nil
+	}
+	return err
+}
+
+// Survey returns the status of each peer that answers in time, in their order.
+func Survey(ctx context.Context, c *rpc.Client, peers []rpc.Peer) []Status {
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
+	statuses := make([]Status, len(peers))
+	var wg sync.WaitGroup
+	for i, p := range peers {
+		wg.Go(func() { statuses[i], _ = ReadStatus.Call(ctx, c, p, struct{}{}) })
+	}
+	wg.Wait()
+	return slices.DeleteFunc(statuses, func(st Status) bool { return st.Self == "" })
+}
+
+func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, err error) {
+	if st := n.Status(); st.Leader == "" {
+		if change.Old == "" || change.Remove {
+			return none, refuse("adding or removing a control node needs a leader. %s", st.Waiting)
+		}
+		var ss seats
+		for _, m := range st.Members {
+			ss = append(ss, seat{Peer: m.Peer})
+		}
+		if _, err = change.edit(ss); err == nil {
+			n.declare(change)
+		}
+		return none, err
+	}
+	first := true
+	_, err = n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
+		if !first && change.Remove && ss.named(change.Old) < 0 {
+			return ss, nil
+		}
+		first = false
+		next, err := change.edit(slices.Clone(ss))
+		if err != nil || slices.Equal(next, ss) {
+			return next, err
+		}
+		return next, g.allow(change, next)
+	})
+	return none, err
+}
+
+// edit returns the seats after the change. Making a replacement or addition twice is harmless.
+func (c Change) edit(ss seats) (seats, error) {
+	old, taken := ss.named(c.Old), ss.named(c.New.Name)
+	if c.New != (rpc.Peer{}) || c.Old == "" {
+		if err := checkPeer(c.New); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case old < 0 && taken >= 0 && ss[taken].Peer == c.New:
+	case c.Old != "" && old < 0:
+		return nil, refuse("%s is not a control node", c.Old)
+	case taken >= 0 && taken != old:
+		return nil, refuse("%s is already a control node", c.New.Name)
+	case c.Remove:
+		ss = slices.Delete(ss, old, old+1)
+	case c.Old == "" && len(ss) == maxMembers:
+		return nil, refuse("there can be at most %d control nodes", maxMembers)
+	case c.Old == "":
+		ss = append(ss, seat{Peer: c.New})
+	case c.New.Name != "" && ss[old].Peer != c.New:
+		ss[old].Peer, ss[old].Learner = c.New, 0
+	}
+	return ss, nil
+}
+
+// allow refuses a change that would weaken commits or stop them.
+func (g *group) allow(c Change, next seats) error {
+	before, _ := g.conf.Seats.ids()
+	after, _ := next.ids()
+	alive := 0
+	for _, s := range next {
+		if s.Voter != 0 && g.answering(s.Voter) && slices.Contains(g.conf.Seats, s) {
+			alive++
+		}
+	}
+	switch {
+	case c.Old == g.node.cfg.Self:
+		return refuse("%s is the leader; stop it first", c.Old)
+	case quorum(len(after)) < min(3, quorum(len(before))):
+		return refuse("without %s a commit would rest on only %d disks; replace it instead", c.Old, quorum(len(after)))
+	case alive < quorum(len(after)):
+		return refuse("that would leave %d running voters, and commits need %d", alive, quorum(len(after)))
+	}
+	return nil
+}
+
+func checkPeer(p rpc.Peer) error {
+	if u, err := url.Parse(p.URL); p.Name == "" || err != nil || u.Host == "" || u.Path != "" || u.Scheme != "http" && u.Scheme != "https" {
+		return refuse("a control node needs a name and an address such as https://10.0.0.5:7000, not %q at %q", p.Name, p.URL)
+	}
+	return nil
+}
+
+func refuse(format string, args ...any) error {
+	return &rpc.Error{Status: http.StatusConflict, Message: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,222 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"granary/internal/rpc"
+)
+
+const (
+	ask rpc.Method[struct{}, report] = "/v1/raft/report"
+
+	askTimeout = time.Second
+	// deadlock is how long all members may answer, with no leader among them, before
+	// they start over. Raft can be stuck with enough voters alive, if some died mid-swap.
+	deadlock = 10 * time.Second
+)
+
+// newID avoids 0, the ids that a census gives to absent members, and Raft's own.
+func newID() uint64 { return 1<<32 + rand.Uint64N(1<<62) }
+
+func (n *Node) report(context.Context, struct{}) (r report, err error) {
+	if g := n.group.Load(); g != nil {
+		g.do(func() {
+			r = report{ID: g.id, Conf: new(g.conf)}
+			r.Leader, _ = g.peer(g.leader())
+		})
+	} else if waiting := n.waiting.Load(); waiting != nil {
+		r = *waiting
+	}
+	if r.ID == 0 {
+		return r, errors.New("starting or stopping")
+	}
+	return r, nil
+}
+
+// leader is the id of the leader if it has been heard from lately.
+func (g *group) leader() uint64 {
+	if lead := g.raft.BasicStatus().Lead; g.answering(lead) {
+		return lead
+	}
+	return raft.None
+}
+
+// survey asks the roster and any others for reports, and stops early at one that is enough.
+func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (census, *report) {
+	c := census{roster, map[rpc.Peer]report{}, *n.verdicts.Load()}
+	peers := map[rpc.Peer]bool{}
+	for _, p := range slices.Concat(c.members(), others) {
+		peers[p] = true
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	type answer struct {
+		peer   rpc.Peer
+		report report
+		err    error
+	}
+	answers := make(chan answer, len(peers))
+	for p := range peers {
+		go func() {
+			a := answer{peer: p}
+			if p.Name == n.cfg.Self {
+				a.report, a.err = n.report(ctx, struct{}{})
+			} else {
+				a.report, a.err = ask.Call(ctx, n.cfg.RPC, p, struct{}{})
+			}
+			answers <- a
+		}()
+	}
+	for range peers {
+		if a := <-answers; a.err == nil {
+			if c.reports[a.peer] = a.report; enough(a.report) {
+				return c, &a.report
+			}
+		}
+	}
+	return c, nil
+}
+
+// findSeat waits, with a fresh id and the log standing still, until the id has a
+// seat: as a learner from a leader, or as a voter from a census.
+func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
+	roster, err := s.newestRoster()
+	if err != nil {
+		return 0, config{}, err
+	}
+	term, applied, last := s.progress()
+	n.founding = n.founding && last.Index == 0
+	self := report{ID: newID(), Term: term, Last: last, Roster: roster, Founding: n.founding || last.Index > 0 && roster == nil}
+	n.waiting.Store(&self)
+	defer n.waiting.Store(nil)
+	if roster == nil {
+		roster = n.cfg.Peers
+	}
+	seated := func(r report) bool { return r.Conf != nil && r.Conf.Seats.holding(self.ID) >= 0 }
+	for ; ctx.Err() == nil; sleep(ctx, tick) {
+		c, found := n.survey(ctx, roster, n.cfg.Peers, func(r report) bool { return seated(r) || r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
+		switch {
+		case found != nil && seated(*found):
+			return self.ID, *found.Conf, nil
+		case found != nil:
+			n.verdicts.Store(&verdicts{})
+			call, cancel := context.WithTimeout(ctx, 2*askTimeout)
+			conf, err := join.Call(call, n.cfg.RPC, found.Leader, joinRequest{n.cfg.Self, self.ID, applied})
+			cancel()
+			if err == nil {
+				return self.ID, conf, nil
+			}
+			n.explain(c, "Waiting to rejoin. The leader says: "+err.Error())
+		case c.newest().Roster != nil && !slices.Equal(c.newest().Roster, roster):
+			roster = c.newest().Roster
+		default:
+			if conf, ok := n.found(ctx, c, self.ID); ok {
+				return self.ID, conf, nil
+			}
+		}
+	}
+	return 0, config{}, context.Cause(ctx)
+}
+
+// found starts a new era if the census allows it. It asks everyone a second time:
+// an id that was waiting both times was waiting in between, so all were at once.
+func (n *Node) found(ctx context.Context, c census, id uint64) (config, bool) {
+	conf, wait := c.decide()
+	if wait == "" && conf.Seats.holding(id) < 0 {
+		wait = n.cfg.Self + " is not a member. Once there is a leader, add it with `granary control add`."
+	}
+	if wait != "" {
+		n.explain(c, wait)
+		return conf, false
+	}
+	c, _ = n.survey(ctx, c.roster, nil, func(report) bool { return false })
+	again, wait := c.decide()
+	return conf, wait == "" && again.Era == conf.Era
+}
+
+// watch returns when the group's id is of no more use. Giving one up is always
+// safe, since to Raft it is a crash, but it costs a vote until the node is back.
+func (n *Node) watch(ctx context.Context, g *group) {
+	allHeard, tidied := time.Now(), false
+	for ; ctx.Err() == nil && g.ctx.Err() == nil; sleep(ctx, tick) {
+		g.full.Store(g.store.diskFull())
+		if !tidied && g.current.Load() {
+			tidied = n.cfg.fs.RemoveAll(n.cfg.fs.PathJoin(n.cfg.Dir, "damaged")) == nil
+		}
+		var conf config
+		var lead uint64
+		var last contact
+		g.do(func() {
+			conf, lead = g.conf, g.raft.BasicStatus().Lead
+			last = g.contacts[lead]
+		})
+		if lead != raft.None {
+			allHeard = time.Now()
+			n.verdicts.Store(&verdicts{})
+			if lead == g.id || time.Since(last.at) < silence {
+				continue
+			}
+			if n.checkLeader(ctx, g, lead, last.peer); time.Since(last.at) < electionTicks*tick {
+				continue
+			}
+			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner would otherwise wait for it for ever
+		}
+		c, led := n.survey(ctx, conf.Seats.roster(), nil, func(r report) bool { return r.Leader.Name != "" })
+		switch {
+		case led != nil:
+			allHeard = time.Now()
+			if led.Conf.Seats.holding(g.id) < 0 && (led.Conf.Era != conf.Era || led.Conf.Index >= conf.Index) {
+				return
+			}
+			n.explain(c, "Cannot hear the leader, "+led.Leader.Name+", although other control nodes can.")
+		case c.silent() != "":
+			allHeard = time.Now()
+			n.explain(c, c.silent())
+		case c.outvoted(conf) || time.Since(allHeard) > deadlock:
+			slog.Warn("too few voters are left; stopping for an election among all control nodes", "node", n.cfg.Self)
+			return
+		default:
+			n.explain(c, "An election is under way.")
+		}
+	}
+}
+
+// checkLeader starts an election at once if the leader's process is known to be dead.
+func (n *Node) checkLeader(ctx context.Context, g *group, lead uint64, peer rpc.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	r, err := ask.Call(ctx, n.cfg.RPC, peer, struct{}{})
+	if errors.Is(err, syscall.ECONNREFUSED) || err == nil && r.ID != lead {
+		g.do(func() {
+			if g.raft.BasicStatus().Lead == lead {
+				_ = g.raft.ForgetLeader()
+				g.hurryElection()
+			}
+		})
+	}
+}
+
+// declare records the operator's verdict for the next census.
+func (n *Node) declare(change Change) {
+	old := n.verdicts.Load()
+	next := verdicts{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
+	maps.Copy(next.gone, old.gone)
+	next.gone[change.Old] = change.New
+	n.verdicts.Store(&next)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

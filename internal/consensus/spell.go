@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// ticketSize is the prefix of each command that finds its proposer.
+const ticketSize = 8
+
+// spell is one term as leader, from the moment the term's first entry is applied.
+type spell struct {
+	term uint64
+	ctx  context.Context
+	end  context.CancelFunc
+
+	tickets   uint64
+	proposals map[uint64]chan []byte
+
+	// One confirmation is in flight at a time. Callers only ever join the next one.
+	inFlight, next *confirmation
+
+	changing bool   // a membership change is proposed and not yet applied
+	caughtUp uint64 // a learner that holds this entry may vote
+	age      int    // in ticks
+}
+
+type confirmation struct {
+	done  chan struct{}
+	index uint64
+}
+
+// answer starts a spell at the term's first entry, and afterwards hands results to proposers.
+func (g *group) answer(e *pb.Entry, result []byte) {
+	if st := g.raft.BasicStatus(); st.RaftState != raft.StateLeader || st.GetTerm() != e.GetTerm() {
+		return
+	}
+	switch sp := g.spell; {
+	case sp == nil:
+		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex()}
+		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
+		g.node.elected.fire()
+		slog.Info("leading", "node", g.node.cfg.Self, "term", e.GetTerm())
+		spells.Inc()
+		leading.Set(1)
+	case len(e.GetData()) == 0 || e.GetType() != pb.EntryNormal:
+		sp.changing = false // Raft turns a change that it refuses into an empty entry
+	default:
+		ticket := binary.BigEndian.Uint64(e.GetData())
+		sp.proposals[ticket] <- result
+		delete(sp.proposals, ticket)
+	}
+}
+
+func (g *group) endSpell() {
+	if g.spell != nil {
+		g.spell.end()
+		g.spell = nil
+		leading.Set(0)
+	}
+}
+
+// asLeader runs f under Raft's lock if the node is in a spell.
+func (n *Node) asLeader(f func(*group, *spell) error) (*spell, error) {
+	var sp *spell
+	err := ErrNotLeader
+	if g := n.group.Load(); g != nil {
+		g.do(func() {
+			if sp = g.spell; sp != nil {
+				err = f(g, sp)
+			}
+		})
+	}
+	return sp, err
+}
+
+// await receives from ch, unless the spell or ctx ends first.
+func await[T any](ctx context.Context, sp *spell, ch <-chan T) (v T, err error) {
+	select {
+	case v = <-ch:
+		return v, nil
+	case <-sp.ctx.Done():
+		return v, ErrNotLeader
+	case <-ctx.Done():
+		return v, ctx.Err()
+	}
+}
+
+// Propose commits and applies cmd on the leader, and returns its result.
+// Proposals made during one sync of the log share the next.
+func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
+	if len(cmd) > MaxCommand {
+		return nil, fmt.Errorf("a catalog command of %d bytes is over the limit of %d", len(cmd), MaxCommand)
+	}
+	data, result := append(make([]byte, ticketSize, ticketSize+len(cmd)), cmd...), make(chan []byte, 1)
+	sp, err := n.asLeader(func(g *group, sp *spell) error {
+		if g.raft.BasicStatus().LeadTransferee != raft.None {
+			return ErrNotLeader
+		}
+		if g.full.Load() {
+			return ErrDiskFull
+		}
+		sp.tickets++
+		binary.BigEndian.PutUint64(data, sp.tickets)
+		if len(sp.proposals) >= maxProposals || g.raft.Propose(data) != nil {
+			return ErrBusy
+		}
+		sp.proposals[sp.tickets] = result
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return await(ctx, sp, result)
+}
+
+// Confirm returns once the leader's state holds everything committed before the call.
+func (n *Node) Confirm(ctx context.Context) error {
+	var c *confirmation
+	var s *store
+	sp, err := n.asLeader(func(g *group, sp *spell) error {
+		if sp.next == nil {
+			sp.next = &confirmation{done: make(chan struct{})}
+		}
+		c, s = sp.next, g.store
+		g.startConfirmation()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := await(ctx, sp, c.done); err != nil {
+		return err
+	}
+	for {
+		more := n.Applied()
+		if _, applied, _ := s.progress(); applied.Index >= c.index {
+			return nil
+		}
+		if _, err := await(ctx, sp, more); err != nil {
+			return err
+		}
+	}
+}
+
+// startConfirmation needs no retry: every heartbeat repeats the question.
+func (g *group) startConfirmation() {
+	if sp := g.spell; sp.inFlight == nil && sp.next != nil {
+		sp.inFlight, sp.next = sp.next, nil
+		g.raft.ReadIndex(nil)
+	}
+}
+
+func (g *group) confirmed(read raft.ReadState) {
+	if sp := g.spell; sp != nil {
+		sp.inFlight.index = read.Index
+		close(sp.inFlight.done)
+		sp.inFlight = nil
+		g.startConfirmation()
+	}
+}
+
+// Lead runs f for each spell as leader, until ctx ends. The context given to f ends with the spell.
+func (n *Node) Lead(ctx context.Context, f func(ctx context.Context)) {
+	for ctx.Err() == nil {
+		elected := n.elected.next()
+		if sp, err := n.asLeader(func(*group, *spell) error { return nil }); err == nil {
+			during, cancel := context.WithCancel(ctx)
+			unhook := context.AfterFunc(sp.ctx, cancel)
+			f(during)
+			<-during.Done()
+			unhook()
+			continue
+		}
+		select {
+		case <-elected:
+		case <-ctx.Done():
+		}
+	}
+}

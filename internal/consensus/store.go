@@ -1,0 +1,275 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/rpc"
+)
+
+const storeFormat = 1
+
+// A snapshot replaces every key from keyApplied on.
+var (
+	keyFormat  = []byte{0x00}
+	keyTerm    = []byte{0x01}
+	keyApplied = []byte{0x02}
+	keyBase    = []byte{0x03} // the entry before the first one in the log
+	keyRoster  = []byte{0x04}
+	keyMachine = []byte{0x10}
+)
+
+const (
+	prefixStamp = 0x05
+	prefixLog   = 0x06
+)
+
+func numbered(prefix byte, n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefix}, n) }
+
+var (
+	errDamaged = errors.New("the catalog's files are damaged")
+	errFormat  = errors.New("the catalog was written in another format")
+)
+
+// position names a log entry.
+type position struct{ Term, Index uint64 }
+
+func (p position) before(q position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// store holds the log and the machine's state in one Pebble database, so that
+// whatever survives a crash is a prefix of what was written. Only log appends
+// are synced; the state is rebuilt from them.
+//
+// Pebble checks every block, but takes a bad record in its MANIFEST for the end
+// of the file. It can then drop a flushed table and replay newer writes on top:
+// a hole, not a prefix. So each write adds a stamp and deletes the one before.
+// A hole leaves two.
+type store struct {
+	db   *pebble.DB
+	opts *pebble.Options
+	dir  string
+	ctx  context.Context // ends at the first damage or failed write, with that cause
+	fail context.CancelCauseFunc
+
+	readers sync.RWMutex // Pebble's snapshots survive neither an excise nor Close
+	closed  bool
+
+	writing sync.Mutex
+	stamp   uint64
+
+	mu      sync.RWMutex
+	term    uint64
+	applied position
+	base    position
+	entries []entryInfo // of base.Index+1 onwards
+	roster  []rpc.Peer  // as of applied
+}
+
+func pebbleOptions(fs vfs.FS, cacheSize int64) *pebble.Options {
+	opts := &pebble.Options{
+		FS:                          fs,
+		CacheSize:                   max(cacheSize, 64<<20), // memtables are charged to it
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Logger:                      pebbleLogger{},
+		MemTableSize:                16 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
+	}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	opts.Levels[0].BlockSize = 16 << 10
+	opts.Levels[0].IndexBlockSize = 64 << 10
+	return opts
+}
+
+// openStore opens the store in dir. A damaged one is set aside and counts as empty.
+func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
+	s, err := loadStore(fs, dir, cacheSize)
+	if err == nil || !isDamage(err) {
+		return s, err
+	}
+	if err := setAside(fs, dir, err); err != nil {
+		return nil, err
+	}
+	return loadStore(fs, dir, cacheSize)
+}
+
+// isDamage tells bad contents from a machine that cannot open good ones.
+func isDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno == syscall.ENOENT || errno == syscall.EIO
+	}
+	return !errors.Is(err, errFormat)
+}
+
+// setAside keeps the damaged files until the node has caught up again.
+func setAside(fs vfs.FS, dir string, cause error) error {
+	slog.Error("catalog damaged; starting empty and catching up from the other control nodes", "dir", dir, "cause", cause)
+	damagedStores.Inc()
+	if err := fs.RemoveAll(fs.PathJoin(dir, "damaged")); err != nil {
+		return err
+	}
+	return fs.Rename(fs.PathJoin(dir, "db"), fs.PathJoin(dir, "damaged"))
+}
+
+func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
+	s := &store{dir: dir, opts: pebbleOptions(fs, cacheSize)}
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.opts.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { s.damaged(info.Details) },
+		BackgroundError: func(err error) {
+			slog.Warn("catalog compaction failed", "err", s.check(err))
+		},
+	}
+	s.opts.EnsureDefaults()
+	var err error
+	if s.db, err = pebble.Open(fs.PathJoin(dir, "db"), s.opts); err != nil {
+		return nil, err
+	}
+	if err := s.load(); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *store) load() error {
+	var format, stamps int
+	err := scan(s.db, []byte{prefixStamp}, []byte{prefixStamp + 1}, func(key, _ []byte) error {
+		s.stamp = binary.BigEndian.Uint64(key[1:])
+		stamps++
+		return nil
+	})
+	if err = errors.Join(err, get(s.db, keyFormat, &format)); err != nil {
+		return err
+	}
+	switch {
+	case format == 0 && stamps == 0:
+		b := s.db.NewBatch()
+		put(b, keyFormat, storeFormat)
+		return errors.Join(s.commit(b), s.sync())
+	case format != 0 && format != storeFormat:
+		return fmt.Errorf("%w: %d, and this version reads %d", errFormat, format, storeFormat)
+	case format == 0 || stamps != 1:
+		return errors.New("some writes are missing from the middle")
+	}
+	return errors.Join(get(s.db, keyTerm, &s.term), get(s.db, keyApplied, &s.applied),
+		get(s.db, keyBase, &s.base), get(s.db, keyRoster, &s.roster), s.loadLog())
+}
+
+func (s *store) close() {
+	s.readers.Lock()
+	defer s.readers.Unlock()
+	s.closed = true
+	if err := s.db.Close(); err != nil {
+		slog.Warn("closing the catalog", "err", err)
+	}
+}
+
+func (s *store) damaged(err error) { s.fail(fmt.Errorf("%w: %w", errDamaged, err)) }
+
+// check notes the damage that err reports, if any.
+func (s *store) check(err error) error {
+	if pebble.IsCorruptionError(err) {
+		s.damaged(err)
+	}
+	return err
+}
+
+// absorb, when deferred, stops a panic that a failed store explains. Raft and
+// the machine both panic on a read error.
+func (s *store) absorb() {
+	if s.ctx.Err() != nil {
+		_ = recover()
+	}
+}
+
+// commit writes and closes b, without a sync. It refuses once damage has been
+// seen, because b may have been computed from a failed read.
+func (s *store) commit(b *pebble.Batch) error {
+	defer b.Close()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	_ = b.Delete(numbered(prefixStamp, s.stamp), nil)
+	s.stamp++
+	_ = b.Set(numbered(prefixStamp, s.stamp), nil, nil)
+	return b.Commit(pebble.NoSync)
+}
+
+func (s *store) sync() error { return s.db.LogData(nil, pebble.Sync) }
+
+// view runs f on a snapshot, and discards its answer if a read met damage.
+func (s *store) view(f func(pebble.Reader) error) (err error) {
+	s.readers.RLock()
+	defer s.readers.RUnlock()
+	if s.closed {
+		return ErrNotLeader
+	}
+	snap := s.db.NewSnapshot()
+	defer func() {
+		_ = snap.Close()
+		if cause := context.Cause(s.ctx); cause != nil {
+			err = fmt.Errorf("%w: %w", ErrNotLeader, cause)
+		}
+	}()
+	defer s.absorb()
+	return s.check(f(snap))
+}
+
+// diskFull reports whether the disk is down to the room that Pebble needs to
+// flush and compact. Pebble cannot survive a failed write, so we stop first.
+func (s *store) diskFull() bool {
+	usage, err := s.opts.FS.GetDiskUsage(s.dir)
+	return err == nil && usage.AvailBytes < min(512<<20, usage.TotalBytes/4)
+}
+
+func encode(v any) []byte {
+	b, err := cbor.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+func put(b *pebble.Batch, key []byte, v any) { _ = b.Set(key, encode(v), nil) }
+
+// get leaves v alone if the key is absent.
+func get(r pebble.Reader, key []byte, v any) error {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return cbor.Unmarshal(value, v)
+}
+
+func scan(r pebble.Reader, from, to []byte, visit func(key, value []byte) error) error {
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			err = visit(it.Key(), value)
+		}
+	}
+	return errors.Join(err, it.Close())
+}
