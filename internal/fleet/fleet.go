@@ -1,0 +1,150 @@
+// Package fleet writes and reads shards on hosts that may be slow, dead or
+// lying, and never waits for the slowest of them.
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/erasure"
+	"granary/internal/rpc"
+	"granary/internal/store"
+)
+
+// Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
+type Fleet struct {
+	client     store.Client
+	roster     func() *cluster.Roster
+	puts, gets *direction
+}
+
+// direction is what puts or gets have in common.
+type direction struct {
+	op string
+	*scores
+	budgetMu sync.Mutex
+	budget   budget
+}
+
+func (d *direction) earn(shards int) {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	d.budget.earn(shards)
+}
+
+func (d *direction) spend() bool {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	return d.budget.spend()
+}
+
+// New returns the fleet in c's roster, and reports its Scores with c's heartbeats.
+func New(c *cluster.Client) *Fleet {
+	f := NewWithRoster(c.RPC, c.Roster)
+	c.Report(ScoresReport, func() any { return f.Scores() })
+	return f
+}
+
+// NewWithRoster returns a fleet that needs no control node.
+func NewWithRoster(client *rpc.Client, roster func() *cluster.Roster) *Fleet {
+	return &Fleet{store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
+}
+
+// Damaged reports whether err shows that a host lacks a shard or has wrong
+// bytes for it, as opposed to not answering.
+func Damaged(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
+}
+
+// Check reads one whole shard from its host and verifies it. See Damaged.
+func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) error {
+	return f.fetch(ctx, g, index, io.Discard)
+}
+
+// Copy verifies one shard and places it on another host, at a tenth of the
+// reading that rebuilding it takes. If the error is Damaged, the source is.
+func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, index int) (Placement, error) {
+	shard := bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
+	if err := f.fetch(ctx, g, index, shard); err != nil {
+		return Placement{}, err
+	}
+	return f.place(ctx, g, attempt, []int{index}, func(w io.Writer, _ int) error {
+		_, err := w.Write(shard.Bytes())
+		return err
+	})
+}
+
+func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, w io.Writer) error {
+	host, ok := holder(f.roster(), g, index)
+	if !ok {
+		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
+	}
+	const slowest = 100 << 10 // bytes a second
+	size := erasure.ShardLen(g.Ref)
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second+time.Duration(size/slowest)*time.Second)
+	defer cancel()
+	body, err := f.client.Get(ctx, host.Peer(), shardName(g, index), 0, size)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := erasure.NewCoder(g.Ref, g.Key).CopyShard(w, body, index); err != nil {
+		return fmt.Errorf("%s: %w", host.Name, err)
+	}
+	bytesTotal.WithLabelValues("check").Add(float64(size))
+	return nil
+}
+
+func holder(roster *cluster.Roster, g catalog.Generation, index int) (cluster.Member, bool) {
+	if index < 0 || index >= len(g.Shards) {
+		return cluster.Member{}, false
+	}
+	return roster.Member(g.Shards[index].Node)
+}
+
+func shardName(g catalog.Generation, index int) store.Name {
+	return store.Name{Gen: g.Ref.Gen, Attempt: g.Shards[index].Attempt, Index: uint8(index)}
+}
+
+// ScoresReport is the name under which heartbeats carry Scores.
+const ScoresReport = "host-scores"
+
+// Scores is what one process has seen of the hosts lately. To keep heartbeats
+// small it names only the hosts that it avoids.
+type Scores struct {
+	Usual HostScore   // has no Name
+	Slow  []HostScore // the worst first, and at most 128
+}
+
+// HostScore is how a host performs, in its worse direction.
+type HostScore struct {
+	Name           string
+	Latency        time.Duration
+	BytesPerSecond int64
+	Slowness       float64 // the expected time for a full shard, as a multiple of the usual
+	Failing        bool    // requests to it have failed or been given up lately
+}
+
+// Scores returns the current scores.
+func (f *Fleet) Scores() Scores {
+	usual, slow := f.puts.report(time.Now())
+	getUsual, getSlow := f.gets.report(time.Now())
+	slow = append(slow, getSlow...)
+	slices.SortFunc(slow, func(a, b HostScore) int { return cmp.Compare(b.Slowness, a.Slowness) })
+	named := map[string]bool{}
+	slow = slices.DeleteFunc(slow, func(h HostScore) bool {
+		defer func() { named[h.Name] = true }()
+		return named[h.Name] || len(named) >= 128
+	})
+	return Scores{cmp.Or(usual, getUsual), slow}
+}

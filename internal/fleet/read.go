@@ -1,0 +1,222 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/erasure"
+)
+
+// ErrUnreadable means that fewer than 10 hosts would give their shards.
+var ErrUnreadable = errors.New("too few shards can be read")
+
+// Read fills dst with the stored bytes of g from off. The body starts at 0 and
+// the table at g.Ref.BodyLen. Every byte is authenticated.
+//
+// It streams from the 10 hosts that promise to be fastest, or from fewer for a
+// small range, and a spare takes over wherever a late or failed one stopped.
+// ready, unless nil, is called with the length of the prefix of dst that is
+// final, each time that grows. It must not block.
+//
+// damaged lists the shards found absent or corrupt, with or without an error.
+func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(n int)) (damaged []catalog.Location, err error) {
+	if off < 0 || off > g.Ref.Len()-int64(len(dst)) {
+		return nil, fmt.Errorf("%d bytes at %d are outside generation %d", len(dst), off, g.Ref.Gen)
+	}
+	if len(dst) == 0 {
+		return nil, nil
+	}
+	r := &reading{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), off: off, dst: dst, ready: ready, events: make(chan event, erasure.Shards)}
+	r.first = r.coder.StripeAt(off)
+	r.next, r.end = r.first, r.coder.StripeAt(off+int64(len(dst))-1)+1
+	r.stripes = make([]stripe, r.end-r.first)
+	blocks := 0
+	for s := r.first; s < r.end; s++ {
+		from, to := r.coder.Holders(s, off, int64(len(dst)))
+		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
+	}
+	r.direct = blocks < erasure.Data
+	r.rankSources()
+	f.gets.earn(min(blocks, erasure.Data))
+
+	err = r.run(ctx)
+	r.finish()
+	for i, src := range r.sources {
+		if src.damaged {
+			damaged = append(damaged, catalog.Location{Node: g.Shards[i].Node, Gen: g.Ref.Gen, Attempt: g.Shards[i].Attempt, Index: uint8(i)})
+		}
+	}
+	return damaged, err
+}
+
+// reading is the state of one read. Only its loop touches it.
+//
+// The loop keeps one condition true: every stripe still to be decoded has enough
+// blocks, counting those that have arrived and those that streams on time will
+// bring. Starting, hedging, retrying and routing round one rotten block are all
+// the same step: find the first stripe that falls short, and open a stream there.
+type reading struct {
+	*Fleet
+	gen   catalog.Generation
+	coder *erasure.Coder
+	off   int64
+	dst   []byte
+	ready func(int)
+
+	first, next, end int // stripes: those before next are decoded
+	stripes          []stripe
+	direct           bool // fetch only the data shards that hold the range
+	sources          [erasure.Shards]source
+	finished         []progress
+	running          int
+	slowestAnswer    float64
+	events           chan event
+	lastErr          error
+}
+
+// shardSet has bit i set for shard i.
+type shardSet uint32
+
+type stripe struct {
+	holders, have shardSet
+	blocks        [erasure.Shards]*erasure.Block
+}
+
+// decodable reports whether these shards' blocks give the wanted part of the stripe.
+func (s *stripe) decodable(set shardSet) bool {
+	return set&s.holders == s.holders || bits.OnesCount32(uint32(set)) >= erasure.Data
+}
+
+func (r *reading) stripe(s int) *stripe { return &r.stripes[s-r.first] }
+
+// stream is one ranged GET of the stripes from at up to end.
+type stream struct {
+	*transfer
+	at, end int
+	dropped bool
+}
+
+// event is a stream's next block, or its end.
+type event struct {
+	from  *stream
+	block *erasure.Block
+	err   error
+}
+
+func (r *reading) run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for replan := true; r.next < r.end; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if replan && !r.plan(ctx) {
+			// The hosts' errors are only quoted: the read as a whole must not match Damaged.
+			return fmt.Errorf("generation %d: %w (last error: %s)", r.gen.Ref.Gen, ErrUnreadable, fmt.Sprint(r.lastErr))
+		}
+		select {
+		case e := <-r.events:
+			if replan = e.block == nil; replan {
+				e.from.dropped = e.from.dropped || ctx.Err() != nil
+				r.settle(e.from, e.err)
+			} else if err := r.take(e.from, e.block); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			r.judge()
+			replan = true
+		}
+	}
+	return nil
+}
+
+// open starts a stream of shard index, from stripe at up to end.
+func (r *reading) open(ctx context.Context, index, at, end int) {
+	src, off := &r.sources[index], r.coder.ShardOffset(at)
+	ctx, t := begin(ctx, r.gets, src.host.Name, index, r.coder.ShardOffset(end)-off)
+	s, peer := &stream{transfer: t, at: at, end: end}, src.host.Peer()
+	src.stream, src.opened, r.running = s, src.opened+1, r.running+1
+	fetch := func() error {
+		body, err := r.client.Get(ctx, peer, shardName(r.gen, index), off, t.total)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		t.reach(0)
+		metered := &meter{r: body, t: t}
+		for stripe := at; stripe < end; stripe++ {
+			block, err := r.coder.ReadBlock(metered, index, stripe)
+			if err != nil {
+				return fmt.Errorf("%s: %w", peer.Name, err)
+			}
+			if stripe == end-1 {
+				t.complete()
+			}
+			r.events <- event{from: s, block: block}
+		}
+		return nil
+	}
+	go func() { r.events <- event{from: s, err: fetch()} }()
+}
+
+// take files a block, and decodes the stripes that it completes.
+func (r *reading) take(s *stream, block *erasure.Block) error {
+	st, bit := r.stripe(s.at), shardSet(1)<<s.index
+	if s.at++; s.at <= r.next || st.have&bit != 0 {
+		block.Free()
+		return nil
+	}
+	st.have, st.blocks[s.index] = st.have|bit, block
+	for r.next < r.end {
+		st := r.stripe(r.next)
+		if !st.decodable(st.have) {
+			break
+		}
+		if err := r.coder.Decode(r.dst, r.off, r.next, &st.blocks); err != nil {
+			return err
+		}
+		st.free()
+		decoded := r.coder.Stripe(r.next)
+		if r.next++; r.ready != nil {
+			r.ready(min(int(decoded.Off-r.off)+decoded.Len, len(r.dst)))
+		}
+	}
+	return nil
+}
+
+func (s *stripe) free() {
+	for i, b := range s.blocks {
+		if b != nil {
+			b.Free()
+			s.blocks[i] = nil
+		}
+	}
+}
+
+func (s *stream) drop() {
+	s.dropped = true
+	s.cancel(nil)
+}
+
+// finish ends the streams that still run, and gives back their blocks.
+func (r *reading) finish() {
+	for _, src := range r.sources {
+		if src.stream != nil {
+			src.stream.drop()
+		}
+	}
+	for r.running > 0 {
+		if e := <-r.events; e.block != nil {
+			e.block.Free()
+		} else {
+			r.settle(e.from, e.err)
+		}
+	}
+	for i := range r.stripes {
+		r.stripes[i].free()
+	}
+}
