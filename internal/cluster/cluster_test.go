@@ -1,0 +1,162 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/cluster/clustertest"
+	"granary/internal/rpc"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// through returns a client whose requests pass through h on their way to the catalog.
+func through(t *testing.T, control *clustertest.Control, h http.HandlerFunc) *cluster.Client {
+	return cluster.New(rpc.NewClient(control.Secret, "gateway-0"), []rpc.Peer{control.Serve(t, "control-0", h)})
+}
+
+func newEpoch(t *testing.T, c *cluster.Client) {
+	must(cluster.Do(t.Context(), c, catalog.ForgetBundles{Epoch: 1 << 60}))
+}
+
+func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
+	control := clustertest.New(t)
+	var sent atomic.Int32
+	c := through(t, control, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == string(cluster.ProposeMethod) && sent.Add(1) <= 3 {
+			control.Mux.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		control.Mux.ServeHTTP(w, r)
+	})
+	newEpoch(t, c)
+	if epoch := must(cluster.Read(t.Context(), c, catalog.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
+		t.Fatalf("after %d sends the command ran %d times", sent.Load(), epoch)
+	}
+}
+
+func TestFreshNeverSharesAnEarlierConfirmation(t *testing.T) {
+	control := clustertest.New(t)
+	answered, release := make(chan struct{}), make(chan struct{})
+	var hold atomic.Bool
+	reader := through(t, control, func(w http.ResponseWriter, r *http.Request) {
+		reply := httptest.NewRecorder()
+		control.Mux.ServeHTTP(reply, r)
+		if r.URL.Path == string(cluster.QueryMethod) && hold.CompareAndSwap(true, false) {
+			close(answered)
+			<-release
+		}
+		_, _ = w.Write(reply.Body.Bytes())
+	})
+	must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{}))
+
+	var wg sync.WaitGroup
+	hold.Store(true)
+	wg.Go(func() { must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})) })
+	<-answered
+	newEpoch(t, control.Client(t, "gateway-1"))
+	time.AfterFunc(50*time.Millisecond, func() { close(release) })
+	if epoch := must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); epoch != 1 {
+		t.Errorf("a read that began after the change saw epoch %d", epoch)
+	}
+	wg.Wait()
+}
+
+func TestFreshSeesEveryEarlierWriteInACrowd(t *testing.T) {
+	control := clustertest.New(t)
+	writer, reader := control.Client(t, "gateway-0"), control.Client(t, "gateway-1")
+	var written atomic.Uint64
+	var wg sync.WaitGroup
+	for range 50 {
+		wg.Go(func() {
+			for floor := uint64(0); floor < 100; {
+				floor = written.Load()
+				if got := must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); got < floor {
+					t.Errorf("read epoch %d after %d was acknowledged", got, floor)
+				}
+			}
+		})
+	}
+	for range 100 {
+		newEpoch(t, writer)
+		written.Add(1)
+	}
+	wg.Wait()
+}
+
+func TestCachedQueryRunsOncePerChange(t *testing.T) {
+	control := clustertest.New(t)
+	var queries atomic.Int32
+	c := through(t, control, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == string(cluster.QueryMethod) {
+			queries.Add(1)
+		}
+		control.Mux.ServeHTTP(w, r)
+	})
+	ctx := must(c.Confirm(t.Context()))
+	var wg sync.WaitGroup
+	for range 500 {
+		wg.Go(func() { must(cluster.Fresh(ctx, c, catalog.ListNodes{})) })
+	}
+	wg.Wait()
+	if n := queries.Load(); n != 2 {
+		t.Fatalf("the leader got %d queries, want one confirmation and one read", n)
+	}
+}
+
+func TestCallLeavesASilentLeader(t *testing.T) {
+	control := clustertest.New(t)
+	var paused atomic.Bool
+	old := control.Serve(t, "control-0", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if paused.Load() {
+			<-t.Context().Done()
+			return
+		}
+		control.Mux.ServeHTTP(w, r)
+	}))
+	next := control.Serve(t, "control-1", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !paused.Load() {
+			rpc.WriteError(w, cluster.ErrNotLeader)
+			return
+		}
+		control.Mux.ServeHTTP(w, r)
+	}))
+	c := cluster.New(rpc.NewClient(control.Secret, "gateway-0"), []rpc.Peer{old, next})
+	newEpoch(t, c)
+	paused.Store(true)
+	must(cluster.CallLong(t.Context(), c, cluster.QueryMethod, catalog.NewRequest(catalog.GetEpoch{})))
+	if c.Leader() != next {
+		t.Fatalf("the leader is %v", c.Leader())
+	}
+}
+
+func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
+	control := clustertest.New(t)
+	var cut atomic.Bool
+	c := through(t, control, func(w http.ResponseWriter, r *http.Request) {
+		if cut.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		control.Mux.ServeHTTP(w, r)
+	})
+	must(cluster.Fresh(t.Context(), c, catalog.GetEpoch{}))
+	cut.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := cluster.Fresh(ctx, c, catalog.GetEpoch{}); !errors.Is(err, cluster.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,87 @@
+// Package clustertest serves a real catalog from memory, without Raft, to tests
+// of the packages that call it.
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/rpc"
+)
+
+// Control stands for the control nodes. It reports every node as up.
+type Control struct {
+	Secret rpc.Secret
+	Mux    *http.ServeMux
+
+	mu sync.Mutex
+	db *pebble.DB
+}
+
+// New returns an empty catalog that lasts as long as the test.
+func New(t testing.TB) *Control {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Control{Secret: rpc.NewSecret(), Mux: http.NewServeMux(), db: db}
+	cluster.ProposeMethod.Handle(c.Mux, c.propose)
+	cluster.QueryMethod.Handle(c.Mux, func(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+		c.View(func(v *catalog.View) { reply = catalog.Answer(v, req) })
+		return reply, nil
+	})
+	cluster.ClaimMethod.Handle(c.Mux, func(context.Context, struct{}) (cluster.Claim, error) {
+		return cluster.Claim{Leading: true}, nil
+	})
+	cluster.HeartbeatMethod.Handle(c.Mux, func(context.Context, cluster.Heartbeat) (r cluster.Roster, err error) {
+		var nodes []catalog.Node
+		c.View(func(v *catalog.View) { nodes, err = catalog.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
+		for _, n := range nodes {
+			r.Members = append(r.Members, cluster.Member{Node: n, Up: true, Capacity: 1 << 40})
+		}
+		return r, err
+	})
+	return c
+}
+
+// Serve puts a handler on a socket, guarded as the named node.
+func (c *Control) Serve(t testing.TB, name string, h http.Handler) rpc.Peer {
+	server := httptest.NewServer(c.Secret.Identity(name).Guard(h))
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return rpc.Peer{Name: name, URL: server.URL}
+}
+
+// Client returns a client of the catalog for the named node.
+func (c *Control) Client(t testing.TB, name string) *cluster.Client {
+	return cluster.New(rpc.NewClient(c.Secret, name), []rpc.Peer{c.Serve(t, "control-0", c.Mux)})
+}
+
+// View runs f on the current state.
+func (c *Control) View(f func(*catalog.View)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(catalog.NewView(c.db))
+}
+
+func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Reply, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e.Time = time.Now()
+	b := c.db.NewIndexedBatch()
+	raw := catalog.Machine{}.Apply(b, 0, catalog.Marshal(e))
+	err = errors.Join(b.Commit(nil), catalog.Unmarshal(raw, &reply))
+	return reply, err
+}

@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+const echo Method[string, string] = "/echo"
+
+func serveTLS(t *testing.T, id Identity) string {
+	mux := http.NewServeMux()
+	echo.Handle(mux, func(_ context.Context, s string) (string, error) {
+		if s == "" {
+			return "", Errorf(http.StatusTeapot, "nothing to echo")
+		}
+		return s, nil
+	})
+	server := httptest.NewUnstartedServer(id.Guard(mux))
+	server.TLS, server.Config.ErrorLog = id.TLS(), log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestCallAndRefusal(t *testing.T) {
+	secret := NewSecret()
+	c, peer := NewClient(secret, "stager-0"), Peer{"host-0", serveTLS(t, secret.Identity("host-0"))}
+	if got, err := echo.Call(t.Context(), c, peer, "hello"); got != "hello" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if _, err := echo.Call(t.Context(), c, peer, ""); Status(err) != http.StatusTeapot {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNodeCannotPassForAnother(t *testing.T) {
+	secret := NewSecret()
+	c := NewClient(secret, "stager-0")
+	for name, id := range map[string]Identity{"another node": secret.Identity("host-1"), "another cluster": NewSecret().Identity("host-0")} {
+		if _, err := echo.Call(t.Context(), c, Peer{"host-0", serveTLS(t, id)}, "hello"); err == nil || Status(err) != 0 {
+			t.Errorf("%s: the handshake should fail, got %v", name, err)
+		}
+	}
+}
+
+func TestHostTokenOpensOnlyThatHost(t *testing.T) {
+	secret := NewSecret()
+	req := httptest.NewRequest(http.MethodGet, "/", nil)
+	req.Header.Set("Authorization", "Bearer "+secret.Identity("host-0").Token)
+	for name, want := range map[string]int{"host-0": 404, "host-1": 401, "control-0": 401} {
+		w := httptest.NewRecorder()
+		secret.Identity(name).Guard(http.NotFoundHandler()).ServeHTTP(w, req)
+		if w.Code != want {
+			t.Errorf("%s answered %d, want %d", name, w.Code, want)
+		}
+	}
+}
