@@ -23,6 +23,8 @@ var cli struct {
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
+	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
+	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 }

@@ -57,6 +57,8 @@ type Client struct {
 	Cache *Cache
 	// Observe, if set, is told of every try.
 	Observe func(Try)
+	// MaxPause, if set, shortens the stock client's pauses between tries.
+	MaxPause time.Duration
 	// Transport replaces the one that all clients share.
 	Transport http.RoundTripper
 }
@@ -140,7 +142,7 @@ func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) er
 			return err
 		}
 		select {
-		case <-time.After(r.retry(failures, err)):
+		case <-time.After(min(r.retry(failures, err), cmp.Or(c.MaxPause, time.Hour))):
 		case <-ctx.Done():
 			return errors.Join(err, ctx.Err())
 		}

@@ -110,6 +110,13 @@ func newCheck(e Entry) check {
 	return check{h, e.Path, e.OID}
 }
 
+// BlobID is the id under which a file that is kept inline is listed.
+func BlobID(content []byte) string {
+	c := newCheck(Entry{Size: int64(len(content))})
+	c.Write(content)
+	return hex.EncodeToString(c.Sum(nil))
+}
+
 func (c check) verify() error {
 	if got := hex.EncodeToString(c.Sum(nil)); got != c.want {
 		return fmt.Errorf("%w: %s hashes to %s, not %s", ErrWrongBytes, c.path, got, c.want)

@@ -40,17 +40,9 @@ func Bytes(path string, data []byte) Source {
 // Upload does all of a push but the commit: it asks how each file travels, sends
 // the chunks that the hub lacks, and then the manifest.
 func (c *Client) Upload(ctx context.Context, repo string, sources []Source) ([]Added, error) {
-	sources = slices.Clone(sources)
-	var added []Added
-	for batch := range slices.Chunk(sources, preuploadBatch) {
-		more, err := c.preupload(ctx, repo, batch)
-		if err != nil {
-			return nil, err
-		}
-		added = append(added, more...)
-	}
-	if !slices.ContainsFunc(added, func(a Added) bool { return !a.Inline }) {
-		return added, nil
+	sources, added, err := c.announce(ctx, repo, sources)
+	if err != nil || !slices.ContainsFunc(added, func(a Added) bool { return !a.Inline }) {
+		return added, err
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -93,7 +85,19 @@ func (c *Client) Upload(ctx context.Context, repo string, sources []Source) ([]A
 		Body: xet.AppendManifest(nil, files, u.listings)}, ManifestResult)
 }
 
-// preupload leaves each source's Data at its start, and reads the files that travel inline.
+// announce asks how each file travels, and reads those that go inline. It returns the others ready to be read.
+func (c *Client) announce(ctx context.Context, repo string, sources []Source) (ready []Source, added []Added, _ error) {
+	ready = slices.Clone(sources)
+	for batch := range slices.Chunk(ready, preuploadBatch) {
+		more, err := c.preupload(ctx, repo, batch)
+		if err != nil {
+			return nil, nil, err
+		}
+		added = append(added, more...)
+	}
+	return ready, added, nil
+}
+
 func (c *Client) preupload(ctx context.Context, repo string, batch []Source) ([]Added, error) {
 	var files []object
 	for i, s := range batch {

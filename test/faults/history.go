@@ -1,0 +1,206 @@
+// Package faults checks the hub's five promises while its nodes fail. A Workload
+// records what clients sent and got in a History, Check judges that record, and
+// Run adds faults and looks at the nodes' disks. docs/guarantees.md has the limits
+// that the faults keep to.
+package faults
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"granary/internal/hubclient"
+)
+
+// Kind is what a client did.
+type Kind string
+
+// The kinds of event. A push is an Upload and then, unless it is abandoned, a Commit.
+const (
+	Create Kind = "create"
+	Delete Kind = "delete"
+	Upload Kind = "upload"
+	Commit Kind = "commit"
+	Head   Kind = "head"  // look up main
+	List   Kind = "list"  // list a commit's files
+	Fetch  Kind = "fetch" // download from a commit
+)
+
+// Outcome is what the client learnt.
+type Outcome string
+
+// The outcomes.
+const (
+	OK      Outcome = "ok"
+	Absent  Outcome = "absent"  // the hub said that the repository does not exist
+	Refused Outcome = "refused" // any other final refusal
+	Unsent  Outcome = "unsent"  // the gateway took no connection
+	Unknown Outcome = "unknown" // a retryable error or none in time: it may yet take effect
+	Wrong   Outcome = "wrong"   // a download completed with other bytes
+)
+
+// markerPath is a small file whose content is new in every commit. Each commit
+// writes all its other paths too, so the marker's id stands for the whole tree.
+const markerPath = "push.txt"
+
+// noMarker is the Marker of a new repository.
+const noMarker = "none"
+
+// Event is one call by one client.
+type Event struct {
+	Kind         Kind
+	Repo         string
+	Gateway      string
+	Call, Return int64 // Unix nanoseconds
+	Outcome      Outcome
+	Status       int    `json:",omitempty"`
+	Error        string `json:",omitempty"`
+
+	Commit string            `json:",omitempty"`
+	Parent string            `json:",omitempty"` // the head that a Commit insisted on
+	Marker string            `json:",omitempty"` // as sent or seen
+	Files  map[string]string `json:",omitempty"` // as sent or listed: SHA-256 or blob id, by path
+}
+
+func (e Event) String() string {
+	clock := func(ns int64) string { return time.Unix(0, ns).Format("15:04:05.000") }
+	return fmt.Sprintf("%s-%s %s %s via %s: %s commit=%.8s marker=%.8s parent=%.8s %s",
+		clock(e.Call), clock(e.Return), e.Kind, e.Repo, e.Gateway, e.Outcome, e.Commit, e.Marker, e.Parent, e.Error)
+}
+
+func outcomeOf(err error) Outcome {
+	refusal, _ := errors.AsType[*hubclient.Error](err)
+	switch {
+	case err == nil:
+		return OK
+	case errors.Is(err, hubclient.ErrWrongBytes):
+		return Wrong
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return Unsent
+	case hubclient.Retryable(err):
+		return Unknown
+	case refusal.Status == http.StatusNotFound && refusal.Code == "RepoNotFound":
+		return Absent
+	}
+	return Refused
+}
+
+// History is the record of a run. Its zero value is empty.
+type History struct {
+	// Log, if set, gets every event as a line of JSON.
+	Log io.Writer
+
+	mu       sync.Mutex
+	events   []Event
+	deleting map[string]int // deletions under way, by repository
+	err      error
+}
+
+// ReadHistory reads what a History wrote to its Log.
+func ReadHistory(r io.Reader) (*History, error) {
+	h := &History{}
+	for dec := json.NewDecoder(r); dec.More(); {
+		var e Event
+		if err := dec.Decode(&e); err != nil {
+			return nil, err
+		}
+		h.events = append(h.events, e)
+	}
+	return h, nil
+}
+
+var started = time.Now()
+
+// now is the wall clock, without its jumps.
+func now() int64 { return started.UnixNano() + int64(time.Since(started)) }
+
+// record runs call, which may fill in what it learns, and adds the event.
+func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) Event {
+	if e.Kind == Delete {
+		h.countDeletion(e.Repo, +1)
+		defer h.countDeletion(e.Repo, -1)
+	}
+	e.Gateway, e.Call = c.Endpoint, now()
+	err := call(&e)
+	e.Return, e.Outcome, e.Status = now(), outcomeOf(err), hubclient.Status(err)
+	if err != nil {
+		e.Error = err.Error()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.events = append(h.events, e)
+	if h.Log != nil {
+		h.err = cmp.Or(h.err, json.NewEncoder(h.Log).Encode(e))
+	}
+	return e
+}
+
+func (h *History) countDeletion(repo string, delta int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.deleting == nil {
+		h.deleting = map[string]int{}
+	}
+	h.deleting[repo] += delta
+}
+
+// Err is the first failure to write the Log.
+func (h *History) Err() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.err
+}
+
+// Events returns the events so far, in the order of their return.
+func (h *History) Events() []Event {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clip(h.events)
+}
+
+// Saved returns the acknowledged commits that no deletion may have removed.
+func (h *History) Saved() (commits []Event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	deletions := deletionsIn(h.events)
+	for _, e := range h.events {
+		if e.Kind == Commit && e.Outcome == OK && h.deleting[e.Repo] == 0 && !deletions.between(e.Repo, e.Call, now()) {
+			commits = append(commits, e)
+		}
+	}
+	return commits
+}
+
+// deletions holds the deletions that took effect or may have, by repository.
+type deletions map[string][]Event
+
+func deletionsIn(events []Event) deletions {
+	d := deletions{}
+	for _, e := range events {
+		if e.Kind == Delete && (e.Outcome == OK || e.Outcome == Unknown) {
+			d[e.Repo] = append(d[e.Repo], e)
+		}
+	}
+	return d
+}
+
+// between reports whether the repository may have been deleted between two times.
+func (d deletions) between(repo string, from, to int64) bool {
+	return slices.ContainsFunc(d[repo], func(e Event) bool { return e.Call <= to && (e.Outcome == Unknown || e.Return >= from) })
+}
+
+// Summary counts the events by kind and outcome.
+func (h *History) Summary() map[string]int {
+	counts := map[string]int{}
+	for _, e := range h.Events() {
+		counts[string(e.Kind)+"_"+string(e.Outcome)]++
+	}
+	return counts
+}
