@@ -74,8 +74,8 @@ func (s *sample) read(off, n int64, choose func(stripe int) []int) ([]byte, erro
 
 func TestAnyRangeFromAnyTenOrItsHolders(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	for _, body := range []int{1, 9, 10, 11, 91, stripeLen - 1, stripeLen, stripeLen + 1, 2*stripeLen + 12345} {
-		for _, table := range []int{48, bundle.MaxTableLen, stripeLen + 3} {
+	for _, body := range []int{1, 9, 10, 11, 91, StripeLen - 1, StripeLen, StripeLen + 1, 2*StripeLen + 12345} {
+		for _, table := range []int{48, bundle.MaxTableLen, StripeLen + 3} {
 			s := encode(t, body, table)
 			if got := int64(len(s.shards[29])); got != ShardLen(s.ref) {
 				t.Fatalf("%d+%d: a shard has %d bytes, and ShardLen says %d", body, table, got, ShardLen(s.ref))
@@ -108,7 +108,7 @@ func TestNineShardsAreAnError(t *testing.T) {
 }
 
 func TestSameBytesWhoeverCodes(t *testing.T) {
-	s := encode(t, stripeLen+777, 92)
+	s := encode(t, StripeLen+777, 92)
 	for _, indexes := range [][]int{{3}, {17}, {29, 10}, allIndexes()[8:20]} {
 		e, _ := s.NewEncoder(s.stored, indexes)
 		for _, i := range slices.Concat(indexes, indexes) {
@@ -139,7 +139,7 @@ func TestEveryWrongBlockIsNamed(t *testing.T) {
 	other := s.ref
 	other.Gen++
 	check(NewCoder(other, testKey), s.shards[12], 12)
-	two := encode(t, 2*stripeLen, 48)
+	two := encode(t, 2*StripeLen, 48)
 	check(two.Coder, slices.Concat(two.shards[0][MaxSealedLen:], two.shards[0]), 0)
 }
 

@@ -14,10 +14,11 @@ const (
 	codecNone = 0 // the bundle is coded as it was uploaded
 
 	blockLen  = 64 << 10 // a shard's share of a full stripe
-	stripeLen = Data * blockLen
-	headerLen = 2 // version and codec
+	headerLen = 2        // version and codec
 	overhead  = headerLen + 16
 
+	// StripeLen is the length of every stripe but the last of the body and of the table.
+	StripeLen = Data * blockLen
 	// MaxSealedLen is the length of the longest sealed block.
 	MaxSealedLen = blockLen + overhead
 )
@@ -53,27 +54,27 @@ func (l Layout) Stripes() int { return stripesIn(l.body) + stripesIn(l.table) }
 
 // Stripe returns stripe s.
 func (l Layout) Stripe(s int) Stripe {
-	off, end := int64(s)*stripeLen, l.body
+	off, end := int64(s)*StripeLen, l.body
 	if n := stripesIn(l.body); s >= n {
-		off, end = l.body+int64(s-n)*stripeLen, l.body+l.table
+		off, end = l.body+int64(s-n)*StripeLen, l.body+l.table
 	}
-	return Stripe{off, int(min(end-off, stripeLen))}
+	return Stripe{off, int(min(end-off, StripeLen))}
 }
 
 // StripeAt is the stripe that holds byte off of the stored bundle.
 func (l Layout) StripeAt(off int64) int {
 	if off < l.body {
-		return int(off / stripeLen)
+		return int(off / StripeLen)
 	}
-	return stripesIn(l.body) + int((off-l.body)/stripeLen)
+	return stripesIn(l.body) + int((off-l.body)/StripeLen)
 }
 
 // ShardOffset is where the block of stripe s starts in every shard. s may be Stripes().
 func (l Layout) ShardOffset(s int) int64 {
 	if n := stripesIn(l.body); s > n {
-		return sealedLen(l.body) + sealedLen(min(int64(s-n)*stripeLen, l.table))
+		return sealedLen(l.body) + sealedLen(min(int64(s-n)*StripeLen, l.table))
 	}
-	return sealedLen(min(int64(s)*stripeLen, l.body))
+	return sealedLen(min(int64(s)*StripeLen, l.body))
 }
 
 // Holders returns the data shards [from, to) whose blocks of stripe s overlap
@@ -84,7 +85,7 @@ func (l Layout) Holders(s int, off, n int64) (from, to int) {
 	return int(first) / st.BlockLen(), int(last)/st.BlockLen() + 1
 }
 
-func stripesIn(n int64) int { return int((n + stripeLen - 1) / stripeLen) }
+func stripesIn(n int64) int { return int((n + StripeLen - 1) / StripeLen) }
 
 // sealedLen is what a section of n bytes takes in each shard.
 func sealedLen(n int64) int64 { return (n+Data-1)/Data + int64(stripesIn(n))*overhead }

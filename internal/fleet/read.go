@@ -20,23 +20,33 @@ var ErrUnreadable = errors.New("too few shards can be read")
 // It streams from the 10 hosts that promise to be fastest, or from fewer for a
 // small range, and a spare takes over wherever a late or failed one stopped.
 // ready, unless nil, is called with the length of the prefix of dst that is
-// final, each time that grows. It must not block.
+// final, each time that grows. It must not block. Nothing writes to dst after Read.
 //
 // damaged lists the shards found absent or corrupt, with or without an error.
 func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(n int)) (damaged []catalog.Location, err error) {
-	if off < 0 || off > g.Ref.Len()-int64(len(dst)) {
-		return nil, fmt.Errorf("%d bytes at %d are outside generation %d", len(dst), off, g.Ref.Gen)
+	return f.ReadParts(ctx, g, off, [][]byte{dst}, ready)
+}
+
+// ReadParts is Read into consecutive parts, which need not be adjacent in memory.
+// Parts that end where stripes do are the cheapest.
+func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, dst [][]byte, ready func(n int)) (damaged []catalog.Location, err error) {
+	var n int64
+	for _, part := range dst {
+		n += int64(len(part))
 	}
-	if len(dst) == 0 {
+	if off < 0 || off > g.Ref.Len()-n {
+		return nil, fmt.Errorf("%d bytes at %d are outside generation %d", n, off, g.Ref.Gen)
+	}
+	if n == 0 {
 		return nil, nil
 	}
-	r := &reading{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), off: off, dst: dst, ready: ready, events: make(chan event, erasure.Shards)}
+	r := &reading{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), off: off, length: n, dst: dst, ready: ready, events: make(chan event, erasure.Shards)}
 	r.first = r.coder.StripeAt(off)
-	r.next, r.end = r.first, r.coder.StripeAt(off+int64(len(dst))-1)+1
+	r.next, r.end = r.first, r.coder.StripeAt(off+n-1)+1
 	r.stripes = make([]stripe, r.end-r.first)
 	blocks := 0
 	for s := r.first; s < r.end; s++ {
-		from, to := r.coder.Holders(s, off, int64(len(dst)))
+		from, to := r.coder.Holders(s, off, n)
 		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
 	}
 	r.direct = blocks < erasure.Data
@@ -61,11 +71,12 @@ func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst [
 // the same step: find the first stripe that falls short, and open a stream there.
 type reading struct {
 	*Fleet
-	gen   catalog.Generation
-	coder *erasure.Coder
-	off   int64
-	dst   []byte
-	ready func(int)
+	gen    catalog.Generation
+	coder  *erasure.Coder
+	off    int64
+	length int64
+	dst    [][]byte
+	ready  func(int)
 
 	first, next, end int // stripes: those before next are decoded
 	stripes          []stripe
@@ -176,13 +187,18 @@ func (r *reading) take(s *stream, block *erasure.Block) error {
 		if !st.decodable(st.have) {
 			break
 		}
-		if err := r.coder.Decode(r.dst, r.off, r.next, &st.blocks); err != nil {
-			return err
+		span, off := r.coder.Stripe(r.next), r.off
+		for _, part := range r.dst {
+			if end := off + int64(len(part)); max(off, span.Off) < min(end, span.Off+int64(span.Len)) {
+				if err := r.coder.Decode(part, off, r.next, &st.blocks); err != nil {
+					return err
+				}
+			}
+			off += int64(len(part))
 		}
 		st.free()
-		decoded := r.coder.Stripe(r.next)
 		if r.next++; r.ready != nil {
-			r.ready(min(int(decoded.Off-r.off)+decoded.Len, len(r.dst)))
+			r.ready(int(min(span.Off+int64(span.Len)-r.off, r.length)))
 		}
 	}
 	return nil
