@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +21,7 @@ import (
 	"granary/internal/rpc"
 )
 
-const patience = 90 * time.Second
+const patience = 30 * time.Second
 
 func TestMain(m *testing.M) {
 	if os.Getenv("GRANARY_TEST_LOG") == "" {
@@ -69,6 +69,7 @@ type testMember struct {
 	node *Node // nil while down
 	mux  *http.ServeMux
 	stop func()
+	full atomic.Bool
 }
 
 func newCluster(t testing.TB, size int) *testCluster {
@@ -131,7 +132,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{}, fs: m.fs, keepLog: c.keepLog})
+		Machine: registers{}, fs: limitedFS{m.fs, &m.full}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -181,11 +182,11 @@ func (c *testCluster) wipe(nodes ...int) {
 }
 
 // flip changes one byte of each non-empty file in a store whose name contains part.
-func flip(t testing.TB, fs *vfs.MemFS, part string, rng *rand.Rand) {
+func flip(t testing.TB, fs *vfs.MemFS, part string, pick func(size int) int) {
 	names, _ := fs.List("/node/db")
 	for _, name := range names {
 		if data, err := fs.UnsafeGetFileDataBuffer("/node/db/" + name); err == nil && len(data) > 0 && strings.Contains(name, part) {
-			at := rng.IntN(len(data))
+			at := pick(len(data))
 			f, err := fs.OpenReadWrite("/node/db/"+name, vfs.WriteCategoryUnspecified)
 			if err != nil {
 				t.Fatal(err)
@@ -320,4 +321,16 @@ func (c *testCluster) reconfigure(change Change) error {
 	client := rpc.NewClient(c.secret, "operator")
 	defer client.Close()
 	return Reconfigure(c.t.Context(), client, c.peers, change)
+}
+
+type limitedFS struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (fs limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
 }

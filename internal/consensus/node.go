@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -164,10 +165,16 @@ func (n *Node) Run(ctx context.Context) error {
 
 // runOn takes one seat after another, until ctx ends or the store fails.
 func (n *Node) runOn(ctx context.Context, s *store) error {
+	var scrubber sync.WaitGroup
+	defer scrubber.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	for ctx.Err() == nil {
+	checking, passed := context.WithCancel(ctx)
+	defer passed()
+	scrubber.Go(func() { s.scrub(ctx, passed) })
+	sleep(checking, startupScrub)
+	for ctx.Err() == nil && s.ctx.Err() == nil {
 		id, conf, err := n.findSeat(ctx, s)
 		if err != nil {
 			return cmp.Or(context.Cause(s.ctx), err)

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// startupScrub is how long a starting node checks its files before it asks for a seat.
+const startupScrub = 2 * time.Second
+
+// scrub checks every table's checksums, at once and then for a hundredth of the
+// time. Otherwise rot in blocks that nobody reads would gather on all the nodes,
+// and the first snapshot would find it on one sender after another.
+func (s *store) scrub(ctx context.Context, passed func()) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		levels, _ := s.db.SSTables()
+		for _, table := range slices.Concat(levels...) {
+			if ctx.Err() != nil {
+				return
+			}
+			path := s.opts.FS.PathJoin(s.dir, "db", table.BackingSSTNum.String()+".sst")
+			switch err := s.checkTable(ctx, path); {
+			case err == nil || errors.Is(err, os.ErrNotExist) || ctx.Err() != nil: // compacted away, or stopping
+			case isDamage(err):
+				s.damaged(fmt.Errorf("%s: %w", path, err))
+			default:
+				slog.Warn("cannot check a catalog file", "path", path, "err", err)
+			}
+		}
+		passed()
+		sleep(ctx, max(10*time.Second, 100*time.Since(start)))
+	}
+}
+
+func (s *store) checkTable(ctx context.Context, path string) error {
+	f, err := s.opts.FS.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	r, err := sstable.NewReader(ctx, readable, s.opts.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(r.ValidateBlockChecksums(), r.Close())
+}
