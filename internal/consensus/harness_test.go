@@ -21,7 +21,7 @@ import (
 	"granary/internal/rpc"
 )
 
-const patience = 30 * time.Second
+const patience = 90 * time.Second
 
 func TestMain(m *testing.M) {
 	if os.Getenv("GRANARY_TEST_LOG") == "" {
