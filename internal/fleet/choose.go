@@ -24,11 +24,6 @@ const maxHostTries = 4
 
 // candidates lists the hosts that may take a shard of g, and counts by failure
 // domain the shards that stay where they are.
-//
-// Cost is the expected time, which covers speed and load. A random factor
-// spreads data over all hosts that are about as good, where taking the best 30
-// would make every stager fill the same ones. A fuller host costs more, so that
-// hosts of different sizes fill at about the same time.
 func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes []int, size int64) (hosts []*candidate, staying map[string]int) {
 	moving := map[int]bool{}
 	for _, i := range indexes {
@@ -49,14 +44,22 @@ func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes
 			store.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}
-		fullness := float64(m.Used) / float64(m.Capacity)
-		c := &candidate{Member: m, cost: (f.puts.expect(m.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)}
+		c := &candidate{Member: m, cost: f.cost(m, size, now)}
 		if holder {
 			c.tries = 1 // it has lost a shard of this bundle before
 		}
 		hosts = append(hosts, c)
 	}
 	return hosts, staying
+}
+
+// cost is the expected time, which covers speed and load. A random factor
+// spreads data over all hosts that are about as good, where taking the best 30
+// would make every stager fill the same ones. A fuller host costs more, so that
+// hosts of different sizes fill at about the same time.
+func (f *Fleet) cost(m cluster.Member, size int64, now time.Time) float64 {
+	fullness := float64(m.Used) / float64(m.Capacity)
+	return (f.puts.expect(m.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
 }
 
 // cheapest returns the best free host that allowed accepts, or nil. If pending, one will be free after a pause.

@@ -127,18 +127,24 @@ func (p *placing) run(ctx context.Context) error {
 func (p *placing) dispatch(ctx context.Context) (pending bool) {
 	now := time.Now()
 	for _, index := range p.open {
+		var worst *put
 		racing, onTime := 0, false
 		for _, s := range p.sends {
 			if s.index == index && !s.dropped {
 				racing, onTime = racing+1, onTime || !s.late
+				if worst == nil || s.progress(now).done < worst.progress(now).done {
+					worst = s
+				}
 			}
 		}
-		if onTime || racing >= maxRacing {
+		if onTime {
 			continue
 		}
 		host, later := cheapest(p.hosts, now, func(c *candidate) bool { return p.domainHasRoom(c.Domain, index) })
 		if pending = pending || later; host != nil && (racing == 0 || p.puts.spend()) {
-			p.send(ctx, index, host)
+			if p.send(ctx, index, host); racing == maxRacing {
+				worst.drop()
+			}
 		}
 	}
 	return pending
@@ -240,6 +246,7 @@ func (p *placing) settle(s *put) {
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
+	s.to.cost = p.cost(s.to.Member, p.size, time.Now())
 	if errors.Is(s.err, store.ErrFull) || errors.Is(s.err, errOtherBoot) {
 		s.to.tries = maxHostTries
 	}

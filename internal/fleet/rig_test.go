@@ -1,0 +1,135 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/erasure"
+	"granary/internal/rpc"
+	"granary/internal/sim"
+	"granary/internal/store"
+)
+
+// rig is a fleet of real stores behind real sockets, in this process.
+type rig struct {
+	*Fleet
+	t         *testing.T
+	ctx       context.Context
+	hosts     map[catalog.NodeID]*rigHost
+	members   []cluster.Member
+	domainCap int
+	lastID    uint64
+}
+
+type rigHost struct {
+	*sim.Node
+	store  *store.Store
+	server *httptest.Server
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newRig(t *testing.T, hosts int) *rig {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	r := &rig{t: t, ctx: ctx, hosts: map[catalog.NodeID]*rigHost{}, domainCap: 8}
+	for i := range hosts {
+		id, name := catalog.NodeID(i+1), fmt.Sprint("host-", i)
+		h, mux := &rigHost{Node: sim.New(name, sim.Faults{}, nil), store: must(store.Open(t.TempDir(), 0))}, http.NewServeMux()
+		h.store.Register(mux)
+		h.server = httptest.NewServer(h.Wrap(mux))
+		t.Cleanup(func() { h.Reset(); h.server.Close() })
+		health := must(h.store.Health())
+		r.hosts[id] = h
+		r.members = append(r.members, cluster.Member{Up: true, Capacity: health.Capacity,
+			Node: catalog.Node{ID: id, Name: name, Role: catalog.Host, URL: h.server.URL, Boot: health.Boot, Verified: true}})
+	}
+	r.forget()
+	return r
+}
+
+// forget makes the fleet one that has seen nothing yet.
+func (r *rig) forget() {
+	r.Fleet = NewWithRoster(rpc.NewClient(rpc.NewSecret(), "test"), func() *cluster.Roster { return cluster.NewRoster(r.members, r.domainCap) })
+}
+
+// faults are the ways in which a host fails without its roster entry saying so.
+var faults = map[string]func(*rigHost){
+	"dead":    func(h *rigHost) { h.server.Close() },
+	"stalled": func(h *rigHost) { h.Set(sim.Change{Stall: new(1.0)}) },
+	"failing": func(h *rigHost) { h.Set(sim.Change{Error: new(1.0)}) },
+	"far":     func(h *rigHost) { h.Set(sim.Change{Latency: new(time.Hour)}) },
+	"slow":    func(h *rigHost) { h.Set(sim.Change{Bandwidth: new(int64(200))}) },
+}
+
+func (r *rig) newBundle(bodyLen int) (catalog.Generation, []byte) {
+	r.lastID++
+	g := catalog.Generation{Ref: bundle.Ref{Gen: r.lastID, BodyLen: uint32(bodyLen), TableLen: 4444}, Key: [32]byte{byte(r.lastID)}}
+	stored := make([]byte, g.Ref.Len())
+	rand.NewChaCha8(g.Key).Read(stored)
+	return g, stored
+}
+
+func (r *rig) placeNew(bodyLen int) (catalog.Generation, []byte) {
+	r.t.Helper()
+	g, stored := r.newBundle(bodyLen)
+	r.lastID++
+	return r.record(g, must(r.Place(r.ctx, g, r.lastID, stored, nil))), stored
+}
+
+// record takes in the receipts of attempt lastID, and checks that all 30 shards are whole on 30 hosts.
+func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
+	r.t.Helper()
+	g.Shards = append(slices.Clone(g.Shards), make(catalog.Pieces, erasure.Shards-len(g.Shards))...)
+	for _, receipt := range p.Receipts {
+		g.Shards[receipt.Index] = catalog.Piece{Node: receipt.Node, Attempt: r.lastID}
+	}
+	seen := map[catalog.NodeID]bool{0: true}
+	for i, piece := range g.Shards {
+		if seen[piece.Node] {
+			r.t.Fatalf("shard %d has no host of its own: %v", i, g.Shards)
+		}
+		seen[piece.Node] = true
+		f := must(r.hosts[piece.Node].store.Open(shardName(g, i)))
+		must(0, erasure.NewCoder(g.Ref, g.Key).CopyShard(new(bytes.Buffer), f, i))
+		f.Close()
+		if slices.Contains(p.Strays, catalog.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: uint8(i)}) {
+			r.t.Fatalf("shard %d is called a stray", i)
+		}
+	}
+	return g
+}
+
+func (r *rig) holder(g catalog.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
+
+// expectRead checks the bytes, and that each prefix was right when it was announced.
+func (r *rig) expectRead(g catalog.Generation, stored []byte, off, n int) []catalog.Location {
+	r.t.Helper()
+	dst, final := make([]byte, n), 0
+	damaged, err := r.ReadParts(r.ctx, g, int64(off), [][]byte{dst[:n/3], nil, dst[n/3:]}, func(ready int) {
+		if ready <= final || !bytes.Equal(dst[final:ready], stored[off+final:off+ready]) {
+			r.t.Errorf("bytes %d to %d were announced wrong", final, ready)
+		}
+		final = ready
+	})
+	if err != nil || final != n || !bytes.Equal(dst, stored[off:off+n]) {
+		r.t.Fatalf("%d bytes at %d: %d arrived: %v", n, off, final, err)
+	}
+	return damaged
+}
