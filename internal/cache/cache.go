@@ -1,60 +1,172 @@
-// Package cache serves bundles to a gateway from checked memory.
+// Package cache serves bundles to a gateway from checked memory. Behind the
+// memory are the gateway's disk, the gateway that owns the bundle, and the
+// origin. docs/cache.md has the design.
 package cache
 
 import (
 	"context"
-	"net/http"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundle"
 	"granary/internal/cluster"
-	"granary/internal/origin"
+	"granary/internal/rpc"
 )
+
+// PageLen is the unit of caching. It is one stripe, the least that any ten shards can rebuild.
+const PageLen = 640 << 10
+
+// MinSize is the smallest cache.
+const MinSize = 32 << 20
+
+// Origin is what the cache needs of an origin.Reader.
+type Origin interface {
+	Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
+	Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte, progress func(int64)) error
+}
 
 // Config describes a gateway's cache.
 type Config struct {
 	Dir     string // the cache's own folder
 	Size    int64  // of memory and disk together
+	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
 	Cluster *cluster.Client
-	Origin  *origin.Reader
+	Origin  Origin
 }
 
 // Cache is one gateway's part of the shared cache. Its reads fail with
 // origin.ErrGone, origin.ErrUnreadable or the context's error.
-type Cache struct{ cfg Config }
+type Cache struct {
+	origin Origin
+	peers  *peers
+	disk   disk
 
-// New opens the cache.
-func New(cfg Config) (*Cache, error) { return &Cache{cfg}, nil }
+	ctx  context.Context // of work that outlives its caller
+	stop context.CancelFunc
 
-// Register adds the routes that other gateways call.
-func (c *Cache) Register(*http.ServeMux) {}
+	// Loads queue in order of arrival. Each source has its own queue, so that
+	// gateways waiting for each other cannot use up the turns of those they wait for.
+	diskTurns, peerTurns, originTurns *semaphore.Weighted
 
-// Run does the background work until ctx ends.
-func (c *Cache) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+	unsaved   chan *page
+	handovers chan bundle.Ref
+	reads     atomic.Uint64
+	counts    [sources]atomic.Int64
 
-// Table returns ref's chunk table. Callers share it and must not modify it.
-func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
-	return c.cfg.Origin.Table(ctx, ref)
+	mu     sync.Mutex
+	memory *memory
+	policy *policy
 }
 
-// Read passes fn the frames of chunks [from, to): checked, whole and in order,
-// some at a time. They are valid only during the call and must not be modified.
-func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(frames []byte) error) error {
-	t, err := c.Table(ctx, ref)
+// New opens the cache and takes stock of what its folder holds.
+func New(cfg Config) (*Cache, error) {
+	return newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
+}
+
+func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error) {
+	if cfg.Size < MinSize {
+		return nil, fmt.Errorf("a cache of %d bytes is too small: the least is 32MiB", cfg.Size)
+	}
+	m, err := newMemory(cfg.Size, cfg.Memory)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	b := make([]byte, t.Offset(to)-t.Offset(from))
-	if err := c.cfg.Origin.Read(ctx, ref, int64(t.Offset(from)), [][]byte{b}, nil); err != nil {
-		return err
+	c := &Cache{
+		origin: cfg.Origin, peers: newPeers(client, members),
+		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
+		unsaved: make(chan *page, m.most/PageLen+1024), handovers: make(chan bundle.Ref, 1024),
+		memory: m, policy: newPolicy(cfg.Size - m.least),
 	}
-	return fn(b)
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	if err := c.openDisk(cfg.Dir); err != nil {
+		return nil, fmt.Errorf("open the cache: %w", err)
+	}
+	return c, nil
+}
+
+// Run saves pages to disk and hands pushed bundles to their owners, until ctx ends.
+func (c *Cache) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.stop)()
+	var workers sync.WaitGroup
+	for range 4 {
+		workers.Go(c.saveLoop)
+		workers.Go(c.handoverLoop)
+	}
+	workers.Wait()
+	return nil
 }
 
 // Add puts a pushed bundle, already checked, in this cache and later in its owner's. It copies its arguments.
-func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {}
-
-// Prefetch loads chunks [from, to), and returns when they have arrived.
-func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) error { return nil }
+func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
+	owned := c.peers.owns(ref)
+	add := func(index int, data []byte) {
+		c.mu.Lock()
+		if c.holds(keyOf(ref, index)) {
+			c.mu.Unlock()
+			return
+		}
+		p := c.memory.create(ref, index, owned)
+		c.mu.Unlock()
+		c.allocate(p)
+		copy(p.data, data)
+		c.loaded(p, checksum(p.data), fromPush)
+		c.release(p)
+	}
+	add(tableIndex, table)
+	for i := range pagesIn(len(body)) {
+		add(i, body[i*PageLen:])
+	}
+	if !owned {
+		select {
+		case c.handovers <- ref:
+		default: // the owner will read it from the origin when someone asks
+		}
+	}
+}
 
 // Drop forgets everything.
-func (c *Cache) Drop() {}
+func (c *Cache) Drop() {
+	c.mu.Lock()
+	c.memory.clear()
+	files := c.policy.clear()
+	c.mu.Unlock()
+	c.disk.remove(files...)
+}
+
+// holds reports whether a page is in memory, on its way there, or on disk. The caller holds mu.
+func (c *Cache) holds(k key) bool {
+	_, saved := c.policy.find(k)
+	return saved || c.memory.pages[k] != nil
+}
+
+// key names a page. The table's digest is part of it because a catalog that
+// was restored from a backup may give a generation's number out again.
+type key struct {
+	gen, digest uint64
+	index       int
+}
+
+// tableIndex is the index of the page that holds the chunk table.
+const tableIndex = -1
+
+func keyOf(ref bundle.Ref, index int) key {
+	return key{ref.Gen, binary.BigEndian.Uint64(ref.TableSum[:]), index}
+}
+
+func pagesIn(n int) int { return (n + PageLen - 1) / PageLen }
+
+func pageLen(ref bundle.Ref, index int) int {
+	if index == tableIndex {
+		return int(ref.TableLen)
+	}
+	return min(int(ref.BodyLen)-index*PageLen, PageLen)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }

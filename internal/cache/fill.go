@@ -1,0 +1,134 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/bundle"
+	"granary/internal/origin"
+	"granary/internal/rpc"
+)
+
+// fill fetches consecutive pages of one bundle for all who wait for them. It
+// belongs to no request, so it finishes whoever hangs up. Each page is released
+// to its readers as it arrives, and a second source starts where the first failed.
+type fill struct {
+	*Cache
+	ref    bundle.Ref
+	holder rpc.Peer
+	pages  []*page // still to load; the fill has a pin on each
+}
+
+const (
+	// giveUpAfter is how long a source may take over one page.
+	giveUpAfter = time.Minute
+	// keepUnread is how long pages that were read ahead wait for their reader.
+	keepUnread = 3 * time.Second
+)
+
+func (f *fill) run() {
+	all := f.pages
+	err := f.fetch()
+	for _, p := range f.pages {
+		f.failed(p, err)
+		f.release(p)
+	}
+	time.AfterFunc(keepUnread, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, p := range all {
+			f.memory.read(p)
+		}
+	})
+}
+
+func (f *fill) fetch() error {
+	for _, s := range f.peers.sources(f.ref, f.holder) {
+		err := f.try(f.peerTurns, func(ctx context.Context, done func(uint32)) error {
+			return f.peers.read(ctx, s, f.ref, f.pages, done)
+		}, fromPeer)
+		if err == nil || errors.Is(err, origin.ErrGone) {
+			return err
+		}
+		if errors.Is(err, origin.ErrUnreadable) {
+			break // the next gateway would only ask the same one
+		}
+	}
+	return f.try(f.originTurns, f.readOrigin, fromOrigin)
+}
+
+// try runs one source, which calls done with the checksum of each page in turn.
+func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(uint32)) error, from source) error {
+	if err := turns.Acquire(f.ctx, 1); err != nil {
+		return fmt.Errorf("%w: the gateway is stopping", origin.ErrUnreadable)
+	}
+	defer turns.Release(1)
+	for _, p := range f.pages {
+		f.allocate(p)
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	stalled := time.AfterFunc(giveUpAfter, cancel)
+	defer stalled.Stop()
+	err := read(ctx, func(sum uint32) {
+		stalled.Reset(giveUpAfter)
+		p := f.pages[0]
+		f.pages = f.pages[1:]
+		f.loaded(p, sum, from)
+		f.release(p)
+	})
+	switch {
+	case len(f.pages) == 0:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("generation %d: %w: nothing arrived in time", f.ref.Gen, origin.ErrUnreadable)
+	}
+	return err
+}
+
+func (f *fill) readOrigin(ctx context.Context, done func(uint32)) error {
+	first := f.pages[0]
+	if first.index == tableIndex {
+		table, err := f.origin.Table(ctx, f.ref)
+		if err == nil {
+			copy(first.data, table)
+			done(checksum(table))
+		}
+		return err
+	}
+	dst := make([][]byte, len(f.pages))
+	for i, p := range f.pages {
+		dst[i] = p.data
+	}
+	var released int64
+	return f.origin.Read(ctx, f.ref, int64(first.index)*PageLen, dst, func(final int64) {
+		for len(f.pages) > 0 && released+int64(f.pages[0].len) <= final {
+			released += int64(f.pages[0].len)
+			done(checksum(f.pages[0].data))
+		}
+	})
+}
+
+// loaded releases a page to its readers.
+func (c *Cache) loaded(p *page, sum uint32, from source) {
+	c.count(from, p.len)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.sum, p.filling = sum, false
+	close(p.ready)
+	c.note(p)
+}
+
+// failed ends the wait of a page's readers. Later ones will start afresh.
+func (c *Cache) failed(p *page, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.err = err
+	close(p.ready)
+	c.memory.forget(p)
+	c.memory.read(p)
+}

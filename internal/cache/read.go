@@ -1,0 +1,255 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"granary/internal/bundle"
+	"granary/internal/rpc"
+)
+
+// Table returns ref's chunk table. Callers share it and must not modify it.
+func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
+	p, err := c.newReader(ref, tableIndex, tableIndex+1).get(ctx, tableIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer c.release(p)
+	return p.data, nil
+}
+
+// Bytes passes fn bytes [off, end) of ref's body: checked and in order, some at
+// a time. They are valid only during the call and must not be modified.
+func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func([]byte) error) error {
+	if off < 0 || off > end || end > int(ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", ref.Gen, off, end)
+	}
+	r := c.newReader(ref, off/PageLen, pagesIn(end))
+	for i := off / PageLen; off < end; i++ {
+		next := min((i+1)*PageLen, end)
+		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, func(b []byte, _ uint32) error { return fn(b) }); err != nil {
+			return err
+		}
+		c.count(served, next-off)
+		off = next
+	}
+	return nil
+}
+
+// Read is Bytes for the frames of chunks [from, to), and passes only whole frames.
+func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(frames []byte) error) error {
+	t, err := c.tableWith(ctx, ref, from, to)
+	if err != nil {
+		return err
+	}
+	spare := spares.Get().(*[spareLen]byte)
+	defer spares.Put(spare)
+	split := spare[:0] // the start of frame from, when it lies across two pages
+	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error {
+		if len(split) > 0 {
+			whole := t.Offset(from+1) - t.Offset(from)
+			n := min(whole-len(split), len(b))
+			if split, b = append(split, b[:n]...), b[n:]; len(split) < whole {
+				return nil
+			}
+			if err := fn(split); err != nil {
+				return err
+			}
+			from++
+		}
+		start := t.Offset(from)
+		for from < to && t.Offset(from+1)-start <= len(b) {
+			from++
+		}
+		n := t.Offset(from) - start
+		if split = append(split[:0], b[n:]...); n == 0 {
+			return nil
+		}
+		return fn(b[:n])
+	})
+}
+
+// Prefetch loads chunks [from, to), and returns when they have arrived.
+func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) error {
+	t, err := c.tableWith(ctx, ref, from, to)
+	if err != nil {
+		return err
+	}
+	return c.newReader(ref, t.Offset(from)/PageLen, pagesIn(t.Offset(to))).load(ctx)
+}
+
+func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bundle.Table, error) {
+	t, err := c.Table(ctx, ref)
+	if err == nil && (from < 0 || from > to || to > t.Chunks()) {
+		err = fmt.Errorf("generation %d has no chunks %d to %d", ref.Gen, from, to)
+	}
+	return t, err
+}
+
+// spareLen holds a frame, and is what a reader copies at a time when it may not keep a page.
+const spareLen = PageLen / 4
+
+var spares = sync.Pool{New: func() any { return new([spareLen]byte) }}
+
+// reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
+type reader struct {
+	*Cache
+	ref        bundle.Ref
+	owned      bool
+	first, end int
+	ahead      int      // the pages before it have been looked for
+	heldOnly   bool     // it neither starts a fill nor waits for one
+	holder     rpc.Peer // a gateway that is known to have the pages, if any
+}
+
+func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
+	c.reads.Add(1)
+	return &reader{Cache: c, ref: ref, owned: c.peers.owns(ref), first: first, end: end, ahead: first}
+}
+
+// load makes sure that every page has been in the cache.
+func (r *reader) load(ctx context.Context) error {
+	for i := r.first; i < r.end; i++ {
+		r.mu.Lock()
+		k := keyOf(r.ref, i)
+		_, saved := r.policy.find(k)
+		if saved = saved && r.memory.pages[k] == nil; saved {
+			r.readAhead(i)
+		}
+		r.mu.Unlock()
+		if saved {
+			continue
+		}
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		r.release(p)
+	}
+	return nil
+}
+
+// visit passes fn bytes [from, to) of page i, with the whole page's checksum.
+// Once slow readers hold their share of memory, it passes copies instead.
+func (r *reader) visit(ctx context.Context, i, from, to int, fn func([]byte, uint32) error) error {
+	for from < to {
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		n, err := r.pass(p, p.data[from:to], fn)
+		if err != nil {
+			return err
+		}
+		from += n
+	}
+	return nil
+}
+
+// pass gives fn the start of b, which lies in p, and releases p.
+func (r *reader) pass(p *page, b []byte, fn func([]byte, uint32) error) (n int, err error) {
+	r.mu.Lock()
+	lent := r.memory.lend(p)
+	r.mu.Unlock()
+	if lent {
+		defer func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.memory.takeBack(p)
+			r.memory.unpin(p)
+		}()
+		return len(b), fn(b, p.sum)
+	}
+	spare := spares.Get().(*[spareLen]byte)
+	defer spares.Put(spare)
+	n = copy(spare[:], b)
+	r.release(p)
+	r.count(copied, n)
+	return n, fn(spare[:n], p.sum)
+}
+
+// get returns page i, loaded and pinned.
+func (r *reader) get(ctx context.Context, i int) (*page, error) {
+	k := keyOf(r.ref, i)
+	for {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		if p := r.memory.pages[k]; r.heldOnly && (!r.holds(k) || p != nil && p.filling) {
+			r.mu.Unlock()
+			return nil, errNotHeld
+		}
+		if !r.holds(k) {
+			r.ahead = r.startFill(i, max(r.window(), 1))
+		}
+		p, f, fromFile := r.memory.pages[k], file{}, false
+		if p == nil {
+			f, fromFile = r.policy.find(k)
+			p = r.memory.create(r.ref, i, r.owned)
+		} else {
+			r.memory.pin(p)
+			r.memory.read(p)
+		}
+		p.owned = r.owned
+		r.readAhead(i)
+		select {
+		case <-p.ready:
+			r.note(p)
+			r.mu.Unlock()
+			return p, nil
+		default:
+			r.mu.Unlock()
+		}
+
+		if fromFile {
+			r.loadFile(p, f)
+		}
+		var err error
+		select {
+		case <-p.ready:
+			if err = p.err; err == nil {
+				return p, nil
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if r.release(p); !errors.Is(err, errRetry) {
+			return nil, err
+		}
+	}
+}
+
+// window is how many pages one fill may take: half of what is left to pin. The caller holds mu.
+func (r *reader) window() int { return int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen) }
+
+// readAhead starts a fill for the next missing pages, once they are closer than a window. The caller holds mu.
+func (r *reader) readAhead(i int) {
+	const leastWorthwhile = 4
+	for r.ahead = max(r.ahead, i+1); r.ahead < r.end; {
+		window := r.window()
+		if r.ahead-i > window || window < leastWorthwhile {
+			return
+		}
+		if r.holds(keyOf(r.ref, r.ahead)) {
+			r.ahead++
+		} else {
+			r.ahead = r.startFill(r.ahead, window)
+		}
+	}
+}
+
+// startFill fetches up to n missing pages in a row, from i, and returns the index after them. The caller holds mu.
+func (r *reader) startFill(i, n int) int {
+	f := &fill{Cache: r.Cache, ref: r.ref, holder: r.holder}
+	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
+		p := r.memory.create(r.ref, i, r.owned)
+		p.filling, p.unread = true, true
+		r.memory.pin(p)
+		f.pages = append(f.pages, p)
+	}
+	go f.run()
+	return i
+}
