@@ -15,11 +15,13 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/cluster"
+	"granary/internal/erasure"
+	"granary/internal/keeper"
 	"granary/internal/rpc"
 )
 
 // PageLen is the unit of caching. It is one stripe, the least that any ten shards can rebuild.
-const PageLen = 640 << 10
+const PageLen = erasure.StripeLen
 
 // MinSize is the smallest cache.
 const MinSize = 32 << 20
@@ -65,7 +67,11 @@ type Cache struct {
 
 // New opens the cache and takes stock of what its folder holds.
 func New(cfg Config) (*Cache, error) {
-	return newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
+	c, err := newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
+	if err == nil {
+		cfg.Cluster.Report(keeper.LoadReport, func() any { return c.reads.Load() })
+	}
+	return c, err
 }
 
 func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error) {

@@ -69,6 +69,3 @@ func (c *Cache) Stats() Stats {
 		FromDisk: c.counts[fromDisk].Load(), FromPeers: c.counts[fromPeer].Load(), FromOrigin: c.counts[fromOrigin].Load(),
 	}
 }
-
-// Reads counts the reads begun so far, which tells repair when to yield.
-func (c *Cache) Reads() uint64 { return c.reads.Load() }

@@ -15,6 +15,8 @@ import (
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
 	"granary/internal/store"
 )
 
@@ -25,15 +27,12 @@ var (
 	ErrUnreadable = errors.New("the bundle cannot be read now")
 )
 
-// Shards reads stored bytes from hosts, as Reader.Read describes, and names the pieces it found absent or corrupt.
-type Shards func(ctx context.Context, g catalog.Generation, off int64, dst [][]byte, progress func(int64)) (bad []catalog.Location, err error)
-
 // Reader reads generations. It is safe for concurrent use.
 type Reader struct {
 	cluster *cluster.Client
 	store   store.Client
-	shards  Shards
-	report  func([]catalog.Location)
+	fleet   *fleet.Fleet
+	telling chan struct{} // bounds the reports under way
 	records *expirable.LRU[uint64, catalog.Generation]
 	tables  *expirable.LRU[bundle.Ref, bundle.Table]
 }
@@ -46,10 +45,10 @@ const (
 	maxLookups = 4
 )
 
-// New returns a Reader. It passes pieces that are absent or corrupt to report, which must not block.
-func New(c *cluster.Client, shards Shards, report func([]catalog.Location)) *Reader {
+// New returns a Reader.
+func New(c *cluster.Client, f *fleet.Fleet) *Reader {
 	return &Reader{
-		cluster: c, store: store.Client{RPC: c.RPC}, shards: shards, report: report,
+		cluster: c, store: store.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
 		records: expirable.NewLRU[uint64, catalog.Generation](recordsKept, nil, keptFor),
 		tables:  expirable.NewLRU[bundle.Ref, bundle.Table](tablesKept, nil, keptFor),
 	}
@@ -166,14 +165,29 @@ func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error
 		return err
 	}
 	start := t.off
-	bad, err := r.shards(ctx, g, start, slices.Clone(t.dst), func(n int64) { t.advance(start + n - t.off) })
+	bad, err := r.fleet.ReadParts(ctx, g, start, slices.Clone(t.dst), func(n int) { t.advance(start + int64(n) - t.off) })
 	if len(bad) > 0 {
 		r.report(bad)
 	}
-	if err == nil {
-		t.advance(t.end() - t.off)
-	}
 	return err
+}
+
+// report tells the leader of pieces that are absent or corrupt. A report that
+// is dropped only leaves them to the next reader or audit.
+func (r *Reader) report(bad []catalog.Location) {
+	select {
+	case r.telling <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-r.telling }()
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		if _, err := cluster.Call(ctx, r.cluster, keeper.SuspectMethod, bad); err != nil {
+			slog.Warn("cannot report damaged pieces", "generation", bad[0].Gen, "error", err)
+		}
+	}()
 }
 
 // target is the part of a read that is still to do.
