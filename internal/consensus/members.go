@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err err
 		if i < 0 || ss[i].Voter == g.id {
 			return nil, rpc.Errorf(http.StatusForbidden, "%s is not a member; add it with `granary control add` or `granary control replace`", req.Name)
 		}
-		if term, err := g.store.Term(req.Applied.Index); err != raft.ErrCompacted && term != req.Applied.Term {
+		if term, err := g.store.Term(req.Applied.Index); !errors.Is(err, raft.ErrCompacted) && term != req.Applied.Term {
 			return nil, rpc.Errorf(http.StatusConflict, "the folder of %s holds changes that this cluster does not have; stop it, move the folder away and start it again", req.Name)
 		}
 		if ss[i].Voter != req.ID {

@@ -121,11 +121,15 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := cmp.Or(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	parent, err := fs.OpenDir(fs.PathDir(dir))
+	return syncDir(fs, fs.PathDir(dir))
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	f, err := fs.OpenDir(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // Register adds the routes that other control nodes and the operator's commands call.

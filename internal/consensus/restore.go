@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Restore fills the empty folder of a stopped node with a state from WriteState,
+// after letting amend change it. The node then founds a cluster with empty ones.
+// Its log starts at term and index from, which must be above any used before.
+func Restore(dir string, state io.Reader, from uint64, amend func(*pebble.DB) error) error {
+	fs := vfs.Default
+	lock, err := lockDir(fs, dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := openStore(fs, dir, 0)
+	if err != nil {
+		return err
+	}
+	_, _, last := s.progress()
+	if s.close(); last.Index > 0 {
+		return fmt.Errorf("%s holds a catalog; restore into an empty folder", dir)
+	}
+
+	work := fs.PathJoin(dir, "incoming")
+	defer func() { _ = fs.RemoveAll(work) }()
+	if s, err = loadStore(fs, work, 1<<30); err != nil {
+		return err
+	}
+	err = s.restore(state, position{from, from}, amend)
+	if s.close(); err != nil {
+		return err
+	}
+	if err := fs.RemoveAll(fs.PathJoin(dir, "db")); err != nil {
+		return err
+	}
+	return errors.Join(fs.Rename(fs.PathJoin(work, "db"), fs.PathJoin(dir, "db")), syncDir(fs, dir))
+}
+
+func (s *store) restore(state io.Reader, at position, amend func(*pebble.DB) error) error {
+	t := s.newTables()
+	defer t.discard()
+	if err := t.fill(state); err != nil {
+		return err
+	}
+	if err := s.replace(t, at, nil); err != nil {
+		return err
+	}
+	return errors.Join(amend(s.db), s.sync())
+}
