@@ -15,8 +15,8 @@ type Access uint8
 const (
 	NoAccess Access = iota
 	Read            // download, discuss, open pull requests
-	Write           // create repositories, commit, branch, tag, merge
-	Admin           // delete, move, publish, rewrite history, manage members
+	Write           // create repositories, commit, branch, tag, merge, squash, purge
+	Admin           // delete, move, publish, manage members
 )
 
 var roleNames = []string{"none", "read", "write", "admin"}

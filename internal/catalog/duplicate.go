@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"time"
+)
+
+// A repoCopy is a duplicate in the making. It has no name, so nothing can reach it.
+//
+// Copying is releasing in reverse. The new refs hold commits that are not there
+// yet and queue them; each step copies queued objects, holds what they name and
+// queues that. When the queue is empty the repository is whole and gets its name.
+// The source may change meanwhile: at worst an object is gone and the copy fails.
+type repoCopy struct {
+	Repo   Repo
+	Source RepoID
+}
+
+// abandonAfter is when cleanup gives up on a copy whose gateway has gone.
+const abandonAfter = 24 * time.Hour
+
+var (
+	repoCopies = newTable[repoCopy](0x56) // new repository
+	uncopied   = newTable[struct{}](0x57) // new repository, object
+)
+
+func init() {
+	registerCommand(BeginDuplicate{})
+	registerCommand(ContinueDuplicate{})
+}
+
+// BeginDuplicate starts copying a repository's branches and tags with their history.
+type BeginDuplicate struct {
+	User    UserID
+	Source  RepoID
+	Name    string
+	Private bool
+}
+
+// Apply returns the id for ContinueDuplicate.
+func (c BeginDuplicate) Apply(tx *Tx) (RepoID, error) {
+	src, err := tx.open(c.User, c.Source, Read)
+	if err != nil {
+		return 0, err
+	}
+	repo := Repo{
+		ID: RepoID(tx.newID()), Type: src.Type, Creator: c.User, Private: c.Private, Created: tx.Now, Modified: tx.Now,
+		Head: src.Head, Card: src.Card, Commits: src.Commits, Purges: src.Purges,
+	}
+	if err := tx.place(c.User, &repo, c.Name); err != nil {
+		return 0, err
+	}
+	for _, prefix := range []string{BranchPrefix, TagPrefix} {
+		for _, ref := range refs.scan(tx.View, idKey(src.ID).str(prefix), nil) {
+			repo.Refs++
+			refs.put(tx, idKey(repo.ID).str(ref.Name), ref)
+			tx.holdToCopy(repo.ID, ref.Commit.object())
+		}
+	}
+	repoCopies.put(tx, idKey(repo.ID), repoCopy{repo, src.ID})
+	return repo.ID, nil
+}
+
+func (tx *Tx) holdToCopy(repo RepoID, o object) {
+	if o == nil {
+		return
+	}
+	k := idKey(repo).bytes(o)
+	if !objectRefs.has(tx.View, k) && (o[0] != fileObject || !fileRefs.has(tx.View, idKey(repo).bytes(o[1:]))) {
+		uncopied.put(tx, k, struct{}{})
+	}
+	tx.hold(repo, o)
+}
+
+// ContinueDuplicate is one bounded step of a copy.
+type ContinueDuplicate struct {
+	User UserID
+	Repo RepoID
+}
+
+// Duplicated is the state of a copy.
+type Duplicated struct {
+	Done bool
+	Repo Repo
+	Weak []SHA256 // files of the source to stage again before the next step
+}
+
+// Apply implements Command.
+func (c ContinueDuplicate) Apply(tx *Tx) (out Duplicated, _ error) {
+	job, ok := repoCopies.get(tx.View, idKey(c.Repo))
+	if !ok || job.Repo.Creator != c.User {
+		return out, refuse(NotFound, "the copy was abandoned")
+	}
+	src, err := tx.open(c.User, job.Source, Read)
+	if err != nil {
+		return out, err
+	}
+	before := tx.meta.LogicalBytes
+	for found := true; found && !tx.spent() && out.Weak == nil; {
+		found = false
+		for k := range uncopied.scan(tx.View, idKey(c.Repo), nil) {
+			if found = true; tx.spent() || len(out.Weak) == MaxLargeFiles {
+				break
+			}
+			if err := tx.copyObject(job, object(k[8:])); CodeOf(err) == NotDurable {
+				out.Weak = append(out.Weak, SHA256(k[9:]))
+			} else if err != nil {
+				return out, err
+			} else {
+				uncopied.delete(tx, k)
+			}
+		}
+	}
+	job.Repo.Bytes += tx.meta.LogicalBytes - before
+	if _, more := uncopied.first(tx.View, idKey(c.Repo)); more {
+		repoCopies.put(tx, idKey(c.Repo), job)
+		return out, nil
+	}
+	if job.Repo.Purges != src.Purges {
+		return out, errSourceChanged
+	}
+	if err := tx.place(c.User, &job.Repo, job.Repo.Name); err != nil {
+		return out, err
+	}
+	repoCopies.delete(tx, idKey(c.Repo))
+	tx.publish(job.Repo)
+	return Duplicated{Done: true, Repo: job.Repo}, nil
+}
+
+var errSourceChanged = refuse(Invalid, "the repository's history was changed while it was being copied: try again")
+
+func (tx *Tx) copyObject(job repoCopy, o object) error {
+	repo := job.Repo.ID
+	from, to := idKey(job.Source).bytes(o[1:]), idKey(repo).bytes(o[1:])
+	var held []object
+	var found bool
+	switch o[0] {
+	case commitObject:
+		var c Commit
+		c, found = commits.get(tx.View, from)
+		commits.put(tx, to, c)
+		commitSeqs.put(tx, idKey(repo).u64(c.Seq), c.ID)
+		held = c.held()
+	case pageObject:
+		var p page
+		p, found = pages.get(tx.View, from)
+		pages.put(tx, to, p)
+		held = p.held()
+	case blobObject:
+		var content []byte
+		content, found = blobs.get(tx.View, from)
+		blobs.put(tx, to, content)
+	case fileObject:
+		if found = fileRefs.has(tx.View, from); found {
+			return tx.copyFile(job, SHA256(o[1:]))
+		}
+	}
+	if !found {
+		return errSourceChanged
+	}
+	for _, below := range held {
+		tx.holdToCopy(repo, below)
+	}
+	return nil
+}
+
+// copyFile leaves a purged file purged.
+func (tx *Tx) copyFile(job repoCopy, sum SHA256) error {
+	from := fileKey(job.Source, sum)
+	row, _ := files.get(tx.View, from)
+	if !row.Committed {
+		return nil
+	}
+	recipe, _ := recipes.get(tx.View, from)
+	if !tx.all(recipe.Bundles, Health.Durable) {
+		return refuse(NotDurable, "file %s is short of copies", sum)
+	}
+	row.NewBytes = 0
+	tx.recordFile(job.Repo.ID, job.Repo.Creator, File{row.FileInfo, recipe})
+	if large, ok := largeFiles.get(tx.View, from); ok {
+		largeFiles.put(tx, fileKey(job.Repo.ID, sum), large)
+	}
+	_, err := tx.commitFile(job.Repo.Creator, job.Repo.ID, sum)
+	return err
+}
+
+func (tx *Tx) abandonCopies() {
+	for k, job := range repoCopies.scan(tx.View, nil, nil) {
+		if tx.Now.Sub(job.Repo.Created) > abandonAfter && !tx.spent() {
+			repoCopies.delete(tx, k)
+			deadRepos.put(tx, k, struct{}{})
+		}
+	}
+}

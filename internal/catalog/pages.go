@@ -1,0 +1,263 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"granary/internal/xet"
+)
+
+// PageID names a page by its content. Zero is an empty folder.
+type PageID [20]byte
+
+// EntryKind says what a tree entry is and where its bytes are.
+type EntryKind uint8
+
+// The kinds of entry. Git sees both Inline and Stored as regular files.
+const (
+	NoEntry EntryKind = iota
+	Inline            // a tiny file, kept in the catalog
+	Stored            // a regular file, kept in bundles
+	Large             // an LFS file, kept in bundles; Oid is its pointer's
+	Folder
+	link // from an index page to a page below it
+)
+
+// TreeEntry is one name in a folder. In a page, a folder's Name ends in a slash,
+// which makes byte order git's order. In a query's answer, Name is the whole path.
+type TreeEntry struct {
+	_      struct{} `cbor:",toarray"`
+	Name   string
+	Kind   EntryKind
+	Oid    Oid
+	Size   int64    // of a file, or of all files below
+	Count  int64    // of the files and folders below
+	Seq    uint64   // of the commit that last changed it
+	Page   PageID   // a folder's top page, or a link's target
+	SHA256 SHA256   // of a file
+	Xet    xet.Hash // of a file in bundles
+}
+
+// IsFile reports whether the entry exists and is not a folder.
+func (e TreeEntry) IsFile() bool { return e.Kind == Inline || e.Kind == Stored || e.Kind == Large }
+
+// A page is part of one folder: a run of its entries at level 0, or above that
+// links to pages one level down, each named for the first entry under it.
+//
+// Pages never change. A commit rewrites only those between the root and what it
+// touches, and shares the rest with its parent, so it writes a few small rows
+// however large the folder or long the history. Cuts follow the names, so a page
+// that is written again comes out the same. Pages that deletions have shrunk are
+// not joined: git's id, not the layout, is what identifies a folder.
+type page struct {
+	Level   uint8
+	Entries []TreeEntry
+}
+
+const minPage, meanCut, maxPage = 16, 16, 96
+
+var pages = newTable[page](0x50) // repository, page id
+
+// forest reads one repository's trees during one request.
+type forest struct {
+	v    *View
+	repo RepoID
+	seen map[PageID]page
+}
+
+func (v *View) forest(repo RepoID) *forest { return &forest{v, repo, map[PageID]page{{}: {}}} }
+
+// page loads a page that something holds.
+func (f *forest) page(id PageID) page {
+	p, ok := f.seen[id]
+	if !ok {
+		if p, ok = pages.get(f.v, idKey(f.repo).bytes(id[:])); !ok {
+			panic("catalog: a tree names a page that is gone")
+		}
+		f.seen[id] = p
+	}
+	return p
+}
+
+// seek is the position of name in a leaf, or of the link that would lead to it.
+func (p page) seek(name string) (int, bool) {
+	i, found := slices.BinarySearchFunc(p.Entries, name, func(e TreeEntry, name string) int { return strings.Compare(e.Name, name) })
+	if p.Level > 0 && !found {
+		i = max(i-1, 0)
+	}
+	return i, found
+}
+
+// find looks for one name in a folder.
+func (f *forest) find(id PageID, name string) TreeEntry {
+	for {
+		p := f.page(id)
+		i, found := p.seek(name)
+		switch {
+		case p.Level > 0:
+			id = p.Entries[i].Page
+		case found:
+			return p.Entries[i]
+		default:
+			return TreeEntry{}
+		}
+	}
+}
+
+// stat looks for a file or folder by its path.
+func (f *forest) stat(id PageID, path string) (e TreeEntry) {
+	for rest := path; rest != ""; id = e.Page {
+		name, below, isFolder := strings.Cut(rest, "/")
+		if e = f.find(id, name+"/"); e.Kind == NoEntry && !isFolder {
+			e = f.find(id, name)
+		}
+		if rest = below; e.Kind == NoEntry {
+			return e
+		}
+	}
+	e.Name = strings.TrimSuffix(path, "/")
+	return e
+}
+
+// walk yields a folder's entries in git's order, named prefix+name, each folder
+// before its contents. It starts after the relative path `after`, in which a
+// folder ends in a slash, and reports whether it reached the end.
+func (f *forest) walk(id PageID, prefix, after string, recursive bool, yield func(TreeEntry) bool) bool {
+	first, below := after, ""
+	if i := strings.IndexByte(after, '/'); i >= 0 {
+		first, below = after[:i+1], after[i+1:]
+	}
+	p := f.page(id)
+	start, _ := p.seek(first)
+	for _, e := range p.Entries[start:] {
+		if p.Level > 0 {
+			if !f.walk(e.Page, prefix, after, recursive, yield) {
+				return false
+			}
+			continue
+		}
+		name, resume := e.Name, ""
+		if name == first {
+			resume = below
+		} else if e.Name = prefix + strings.TrimSuffix(name, "/"); !yield(e) {
+			return false
+		}
+		if recursive && e.Kind == Folder && !f.walk(e.Page, prefix+name, resume, true, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// leaves appends the ids of a folder's level 0 pages, in order.
+func (f *forest) leaves(out []PageID, id PageID) []PageID {
+	p := f.page(id)
+	if p.Level == 0 {
+		return append(out, id)
+	}
+	for _, e := range p.Entries {
+		if p.Level == 1 {
+			out = append(out, e.Page)
+		} else {
+			out = f.leaves(out, e.Page)
+		}
+	}
+	return out
+}
+
+// gitTree is the folder's git id. It is the one thing that has to see every entry.
+func (f *forest) gitTree(id PageID) Oid {
+	var body []byte
+	for _, leaf := range f.leaves(nil, id) {
+		for _, e := range f.page(leaf).Entries {
+			body = e.appendGit(body)
+		}
+	}
+	return gitHash("tree", body)
+}
+
+// rewrite applies edits, sorted by name, to one folder and returns its new entry
+// without a name. An edit of kind NoEntry removes its name.
+func (f *forest) rewrite(tx *Tx, id PageID, edits []TreeEntry) TreeEntry {
+	p := f.edited(tx, id, edits)
+	for len(p.Entries) > 1 || len(p.Entries) == 1 && p.Level == 0 {
+		p = page{p.Level + 1, f.store(tx, p)}
+	}
+	var top TreeEntry
+	if len(p.Entries) == 1 {
+		top = p.Entries[0]
+	}
+	return TreeEntry{Kind: Folder, Oid: f.gitTree(top.Page), Size: top.Size, Count: top.Count, Page: top.Page}
+}
+
+// edited stores the changed pages below one page, and returns what it should now hold.
+func (f *forest) edited(tx *Tx, id PageID, edits []TreeEntry) page {
+	old := f.page(id)
+	out := page{Level: old.Level}
+	if old.Level == 0 {
+		for _, edit := range edits {
+			i, found := old.seek(edit.Name)
+			out.Entries = append(out.Entries, old.Entries[:i]...)
+			if found {
+				i++
+			}
+			if old.Entries = old.Entries[i:]; edit.Kind != NoEntry {
+				out.Entries = append(out.Entries, edit)
+			}
+		}
+		out.Entries = append(out.Entries, old.Entries...)
+		return out
+	}
+	for i, child := range old.Entries {
+		n := len(edits)
+		if i+1 < len(old.Entries) {
+			n, _ = page{Entries: edits}.seek(old.Entries[i+1].Name)
+		}
+		if n == 0 {
+			out.Entries = append(out.Entries, child)
+		} else {
+			out.Entries = append(out.Entries, f.store(tx, f.edited(tx, child.Page, edits[:n]))...)
+		}
+		edits = edits[n:]
+	}
+	return out
+}
+
+// store cuts a run of entries into pages and returns links to them. Each new
+// page holds what it names, and the same step must go on to hold the page.
+func (f *forest) store(tx *Tx, run page) (links []TreeEntry) {
+	for rest := run.Entries; len(rest) > 0; {
+		n := min(minPage, len(rest))
+		for n < min(maxPage, len(rest)) && !cutsAfter(rest[n-1].Name, run.Level) {
+			n++
+		}
+		p := page{run.Level, rest[:n]}
+		rest = rest[n:]
+
+		sum := sha256.Sum256(Marshal(p))
+		l := TreeEntry{Name: p.Entries[0].Name, Kind: link, Page: PageID(sum[:20])}
+		for _, e := range p.Entries {
+			l.Size += e.Size
+			l.Count += e.Count
+		}
+		if p.Level == 0 {
+			l.Count += int64(n)
+		}
+		if k := idKey(f.repo).bytes(l.Page[:]); !pages.has(f.v, k) {
+			pages.put(tx, k, p)
+			for _, e := range p.Entries {
+				tx.hold(f.repo, e.target())
+			}
+		}
+		f.seen[l.Page] = p
+		links = append(links, l)
+	}
+	return links
+}
+
+// cutsAfter uses different bits at each level, so that the levels cut independently.
+func cutsAfter(name string, level uint8) bool {
+	return crc32.ChecksumIEEE([]byte(name))>>(level%8*4)%meanCut == 0
+}
