@@ -23,18 +23,9 @@ const (
 	footerOffset       = 24 * 8
 )
 
-// Hide returns the listing with each chunk's hash replaced by its keyed hash,
-// which only someone who has the chunk can match.
-func (l Listing) Hide(key *Keyed) Listing {
-	hidden := Listing{Bundle: l.Bundle, Chunks: make([]Chunk, len(l.Chunks))}
-	for i := range l.Chunks {
-		hidden.Chunks[i] = Chunk{key.Sum(l.Chunks[i].Hash[:]), l.Chunks[i].Size}
-	}
-	return hidden
-}
-
 // DedupAnswer returns the parts of an answer to a dedup query, to be sent in order.
-// Each of listings is the output of Listing.Append, hidden with key.
+// Each of listings is the output of Listing.Append, with each chunk's hash
+// hashed again under key, so that only someone who has the chunk can match it.
 func DedupAnswer(key Hash, listings [][]byte, created, expires time.Time) [][]byte {
 	end := uint64(3 * recordLen)
 	for _, l := range listings {

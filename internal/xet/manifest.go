@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 )
 
 // Term is the chunks [Start, End) of a bundle, which decode to Size bytes.
@@ -13,6 +14,7 @@ type Term struct {
 	Start, End   uint32
 	Size         uint32
 	Verification Hash
+	Listed       bool // the same manifest lists the bundle, as clients do with those they have just sent
 }
 
 // File is a manifest's description of one file.
@@ -89,6 +91,7 @@ func AppendManifest(b []byte, files []File, listings []Listing) []byte {
 
 // Append appends the listing's records.
 func (l Listing) Append(b []byte) []byte {
+	b = slices.Grow(b, (1+len(l.Chunks))*recordLen)
 	var total, offset uint32
 	for _, c := range l.Chunks {
 		total += c.Size
@@ -101,15 +104,21 @@ func (l Listing) Append(b []byte) []byte {
 	return b
 }
 
-// ReadManifest reads an uploaded manifest and returns its files. The listings
-// are checked for form and dropped: a hub learns chunks from the bundles themselves.
+// ReadManifest reads an uploaded manifest and returns its files. The listed chunks
+// are dropped: a hub learns chunks from the bundles themselves.
 // Memory grows only with the bytes read, which are at most MaxManifestLen.
 func ReadManifest(src io.Reader) ([]File, error) {
 	r := newRecordReader(src)
 	files := r.files()
-	r.listings(func(Listing) {})
+	listed := map[Hash]bool{}
+	r.listings(func(l Listing) { listed[l.Bundle] = true })
 	if r.err != nil {
 		return nil, r.err
+	}
+	for _, f := range files {
+		for i := range f.Terms {
+			f.Terms[i].Listed = listed[f.Terms[i].Bundle]
+		}
 	}
 	return files, nil
 }

@@ -124,15 +124,10 @@ func TestChunkerFollowsTheSpecification(t *testing.T) {
 
 func TestDedupAnswer(t *testing.T) {
 	key, plain := Hash{7}, listings(t, vectors(t)[0])[0]
-	body := bytes.Join(DedupAnswer(key, [][]byte{plain.Hide(NewKeyed(key)).Append(nil)}, time.Now(), time.Now()), nil)
+	body := bytes.Join(DedupAnswer(key, [][]byte{plain.Append(nil)}, time.Now(), time.Now()), nil)
 	gotKey, got, err := ParseDedupAnswer(body)
-	if err != nil || gotKey != key || len(got) != 1 || got[0].Bundle != plain.Bundle {
+	if err != nil || gotKey != key || !reflect.DeepEqual(got, []Listing{plain}) {
 		t.Fatal(got, err)
-	}
-	for i, c := range plain.Chunks {
-		if bytes.Contains(body, c.Hash[:]) || got[0].Chunks[i] != (Chunk{NewKeyed(key).Sum(c.Hash[:]), c.Size}) {
-			t.Errorf("chunk %d is not hidden by the key", i)
-		}
 	}
 	footer := body[len(body)-footerLen:]
 	if le.Uint64(footer[footerFileLookup:]) != uint64(len(body)-footerLen) {
@@ -171,8 +166,9 @@ func FuzzManifest(f *testing.F) {
 			}
 			return
 		}
-		again, err := ReadManifest(bytes.NewReader(AppendManifest(nil, files, nil)))
-		if err != nil || !reflect.DeepEqual(files, again) {
+		encoded := AppendManifest(nil, files, nil)
+		again, err := ReadManifest(bytes.NewReader(encoded))
+		if err != nil || !bytes.Equal(encoded, AppendManifest(nil, again, nil)) {
 			t.Fatalf("changed in a round trip: %v", err)
 		}
 	})

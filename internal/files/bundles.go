@@ -1,0 +1,51 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"granary/internal/catalog"
+	"granary/internal/staging"
+	"granary/internal/xet"
+)
+
+// PutBundle checks, stages and caches a bundle. See staging.Upload for received, and for the errors.
+func (s *Store) PutBundle(ctx context.Context, to Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
+	_, err := s.Staging.Put(ctx, staging.Upload{
+		Flow: to.flow(), Hash: hash, Len: size, Body: body, Received: received, Stored: s.Cache.Add,
+	})
+	return err
+}
+
+// AwaitRoom returns when staging can take the user's uploads, or has had no room for too long.
+func (s *Store) AwaitRoom(ctx context.Context, to Target) { s.Staging.AwaitRoom(ctx, to.flow()) }
+
+func (s *Store) putPacked(ctx context.Context, to Target, hash xet.Hash, body []byte) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, staging.MaxWait, staging.ErrFull)
+	defer cancel()
+	for {
+		if err := s.PutBundle(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, staging.ErrResend) {
+			return err
+		}
+	}
+}
+
+// restage gives bundles three staged copies again, so that a commit may rest on them.
+func (s *Store) restage(ctx context.Context, to Target, short []catalog.Bundle) error {
+	const atOnce = 8
+	return inParallel(ctx, len(short), atOnce, func(ctx context.Context, i int) error {
+		ref := short[i].Ref
+		table, err := s.Cache.Table(ctx, ref)
+		if err != nil {
+			return err
+		}
+		return s.Staging.Restage(ctx, to.flow(), ref, table, func(body []byte) error {
+			return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
+				body = body[copy(body, frames):]
+				return nil
+			})
+		})
+	})
+}

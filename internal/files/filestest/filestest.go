@@ -1,0 +1,101 @@
+// Package filestest runs a files.Store on a real catalog, stagers and cache in one process.
+package filestest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/cluster/clustertest"
+	"granary/internal/files"
+	"granary/internal/fleet"
+	"granary/internal/origin"
+	"granary/internal/staging"
+	"granary/internal/store"
+)
+
+// Rig is a hub with no hosts, so every bundle stays staged.
+type Rig struct {
+	*files.Store
+	T       testing.TB
+	Control *clustertest.Control
+	admin   catalog.UserID
+}
+
+// Must panics on an error, which fails the test with its position.
+func Must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Do runs a command that must succeed.
+func Do[R any](r *Rig, cmd catalog.Command[R]) R {
+	return Must(cluster.Do(r.T.Context(), r.Cluster, cmd))
+}
+
+// Get runs a query that must succeed.
+func Get[R any](r *Rig, q catalog.Query[R]) R { return Must(cluster.Read(r.T.Context(), r.Cluster, q)) }
+
+// New starts a rig that ends with the test.
+func New(t testing.TB) *Rig {
+	const cacheSize = 256 << 20
+	control := clustertest.New(t)
+	c := control.Client(t, "gateway-0")
+	for i := range 5 {
+		s, mux := Must(store.Open(t.TempDir(), 0)), http.NewServeMux()
+		s.Register(mux)
+		peer := control.Serve(t, fmt.Sprint("stager-", i), mux)
+		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: Must(s.Health()).Boot}
+		Must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))
+	}
+	mux := http.NewServeMux()
+	Must(0, c.Join(t.Context(), catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: control.Serve(t, "gateway-0", mux).URL, Boot: 1}))
+	r := &Rig{T: t, Control: control, Store: files.New(files.Config{
+		Cluster: c, Staging: staging.New(c, 0), Secret: control.Secret, CacheSize: cacheSize,
+		Cache: Must(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: origin.New(c, fleet.New(c))})),
+	})}
+	stopped := make(chan error)
+	go func() { stopped <- r.Cache.Run(t.Context()) }()
+	t.Cleanup(func() { <-stopped })
+	Do(r, catalog.Found{Token: catalog.HashToken("admin")})
+	r.admin = Get(r, catalog.Identify{Hash: catalog.HashToken("admin")}).ID
+	return r
+}
+
+// User adds a user, whose token is their name, and their private repository NAME/model.
+func (r *Rig) User(name string) files.Target {
+	user := Do(r, catalog.AddAccount{By: r.admin, Name: name, Kind: catalog.Person}).ID
+	Do(r, catalog.CreateToken{By: r.admin, User: name, Hash: catalog.HashToken(name)})
+	repo := Do(r, catalog.CreateRepo{User: user, Type: catalog.Model, Name: name + "/model", Private: true})
+	return files.Target{User: user, Repo: repo.ID}
+}
+
+// Commit puts recorded files on main, as file-0, file-1 and so on.
+func (r *Rig) Commit(to files.Target, sums ...catalog.SHA256) error {
+	commit := catalog.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
+	for i, sum := range sums {
+		commit.Changes = append(commit.Changes, catalog.Change{Path: fmt.Sprint("file-", i), Kind: catalog.Large, SHA256: sum, Size: -1})
+	}
+	_, err := cluster.Do(r.T.Context(), r.Cluster, commit)
+	return err
+}
+
+// Push stores and commits one file.
+func (r *Rig) Push(to files.Target, data []byte) catalog.Located {
+	sum := Must(r.PutBytes(r.T.Context(), to, data))[0].SHA256
+	Must(0, r.Commit(to, sum))
+	return Get(r, catalog.GetFile{Repo: to.Repo, SHA256: sum})
+}
+
+// Noise returns n bytes that depend only on seed.
+func Noise(seed byte, n int) []byte {
+	b := make([]byte, n)
+	Must(rand.NewChaCha8([32]byte{seed}).Read(b))
+	return b
+}

@@ -1,0 +1,195 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/xet"
+)
+
+// maxManifestBytes bounds the work that one manifest can ask for. The stock
+// client's largest commit is far smaller.
+const maxManifestBytes = 64 * MaxFileSize
+
+// draft is a file on its way to the catalog, with all its terms inline.
+type draft struct {
+	catalog.File
+	refs []bundle.Ref // in the order of Bundles
+}
+
+func (d *draft) layout() layout { return layout{d.refs, d.Terms} }
+
+// AddManifest checks a manifest's files against the stored bundles, computes
+// their SHA-256 and records them, ready for a commit. A refusal with the code
+// catalog.BundleMissing means that the client must forget the bundles it knows.
+func (s *Store) AddManifest(ctx context.Context, to Target, manifest []xet.File) error {
+	clock := startStages()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	bundles, err := s.lookUp(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	placed := s.awaitPlacement(ctx, unplaced(bundles))
+	drafts, err := s.checkManifest(ctx, to.User, manifest, bundles)
+	if err != nil {
+		return err
+	}
+	clock.done("check")
+
+	g, gctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.computeSums(gctx, drafts) })
+	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for i, d := range drafts {
+		if claim := catalog.SHA256(manifest[i].SHA256); claim != (catalog.SHA256{}) && claim != d.SHA256 {
+			return changed(claim, d.SHA256)
+		}
+	}
+	clock.done("sha256")
+
+	if err := s.record(ctx, to, drafts); err != nil {
+		return err
+	}
+	clock.done("record")
+	<-placed
+	clock.done("placement")
+	return nil
+}
+
+func changed(claim, got catalog.SHA256) error {
+	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
+}
+
+// errForgotten does not say whether the bundle is gone or is someone else's.
+func errForgotten(hash xet.Hash) error {
+	return &catalog.Error{Code: catalog.BundleMissing, Message: fmt.Sprintf(
+		"the client's cache names bundle %s, which the hub no longer has: run the same command again", hash)}
+}
+
+// lookUp finds every bundle that the manifest names.
+func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]catalog.Bundle, error) {
+	bundles := map[xet.Hash]catalog.Bundle{}
+	var hashes []xet.Hash
+	var total int64
+	for _, f := range manifest {
+		var size int64
+		for _, t := range f.Terms {
+			// A chunk costs some work however small it is.
+			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
+			if _, ok := bundles[t.Bundle]; !ok {
+				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
+			}
+		}
+		if size > MaxFileSize || total > maxManifestBytes {
+			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", MaxFileSize, maxManifestBytes)
+		}
+	}
+	for batch := range slices.Chunk(hashes, queryBatch) {
+		found, err := cluster.Read(ctx, s.Cluster, catalog.GetBundles{Hashes: batch})
+		if err != nil {
+			return nil, err
+		}
+		for i, b := range found {
+			if !b.Health.Readable() {
+				return nil, errForgotten(batch[i])
+			}
+			bundles[batch[i]] = b
+		}
+	}
+	return bundles, nil
+}
+
+// checkManifest makes sure that the user holds every chunk of every file.
+func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]catalog.Bundle) ([]*draft, error) {
+	var singles []xet.Hash
+	for hash, b := range bundles {
+		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
+			singles = append(singles, hash)
+		}
+	}
+	for batch := range slices.Chunk(singles, queryBatch) {
+		allowed, err := cluster.Read(ctx, s.Cluster, catalog.MayUseSingles{User: user, Hashes: batch})
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.Index(allowed, false); i >= 0 {
+			return nil, errForgotten(batch[i])
+		}
+	}
+	drafts := make([]*draft, len(manifest))
+	return drafts, inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		drafts[i], err = s.checkFile(ctx, manifest[i], bundles)
+		return err
+	})
+}
+
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle) (*draft, error) {
+	d := &draft{}
+	d.Hash, d.Terms = f.Hash, make([]catalog.Term, len(f.Terms))
+	indexes := map[xet.Hash]uint32{}
+	for i, t := range f.Terms {
+		index, ok := indexes[t.Bundle]
+		if !ok {
+			index = uint32(len(d.refs))
+			indexes[t.Bundle] = index
+			d.Bundles, d.refs = append(d.Bundles, t.Bundle), append(d.refs, bundles[t.Bundle].Ref)
+		}
+		d.Terms[i] = catalog.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
+		if d.Size += int64(t.Size); t.Listed {
+			d.NewBytes += int64(t.Size)
+		}
+	}
+	if len(d.Bundles) > catalog.MaxFileBundles {
+		return nil, invalid("file %s is spread over more than %d bundles", f.Hash, catalog.MaxFileBundles)
+	}
+
+	var id identifier
+	err := s.eachTerm(ctx, d.layout(), func(i int, table bundle.Table) error {
+		t := f.Terms[i]
+		start, end := int(t.Start), int(t.End)
+		if end > table.Chunks() || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
+			xet.VerificationHash(start, end, table.Hash) != t.Verification {
+			return invalid("term %d of file %s does not match bundle %s", i, f.Hash, t.Bundle)
+		}
+		for c := start; c < end; c++ {
+			id.add(table.Hash(c), chunkSize(table, c))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if d.Hash, d.Samples = id.finish(); d.Hash != f.Hash {
+		return nil, invalid("the chunks of file %s have the hash %s", f.Hash, d.Hash)
+	}
+	return d, nil
+}
+
+func chunkSize(t bundle.Table, i int) int { return t.DecodedOffset(i+1) - t.DecodedOffset(i) }
+
+// identifier derives a file's hash and dedup samples from its chunks.
+type identifier struct {
+	tree    xet.Tree
+	samples []uint64
+}
+
+func (id *identifier) add(hash xet.Hash, size int) {
+	id.tree.Add(hash, size)
+	if len(id.samples) == 0 || hash.Sampled() && len(id.samples) < catalog.MaxSamples {
+		id.samples = append(id.samples, catalog.Sample(hash))
+	}
+}
+
+func (id *identifier) finish() (xet.Hash, []uint64) {
+	slices.Sort(id.samples)
+	return id.tree.FileHash(), slices.Compact(id.samples)
+}

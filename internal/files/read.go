@@ -1,0 +1,196 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/xet"
+)
+
+const (
+	// blockLen is how many decoded bytes pass to the writer at a time. A few fit in a core's cache.
+	blockLen    = 512 << 10
+	blocksAhead = 2
+
+	// Fetching runs ahead of decoding by at most this many bytes and terms.
+	maxReadAhead = 512 << 20
+	termsAhead   = 32
+)
+
+var (
+	blocks   = sync.Pool{New: func() any { return new([blockLen]byte) }}
+	decoders = sync.Pool{New: func() any { return new(xet.Decoder) }}
+)
+
+// Read writes length bytes of the file, from offset, to w. Every byte has been checked before it is written.
+func (s *Store) Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error {
+	if offset < 0 || length < 0 || length > f.Size-offset {
+		return invalid("bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)
+	}
+	l, err := s.layout(ctx, f)
+	if err != nil {
+		return err
+	}
+	return s.copyRange(ctx, w, l, offset, offset+length)
+}
+
+// copyRange writes bytes [from, to) to w. Fetching, decoding and writing overlap.
+func (s *Store) copyRange(ctx context.Context, w io.Writer, l layout, from, to int64) error {
+	if from == to {
+		return nil
+	}
+	l, skip, err := s.trim(ctx, l, from, to)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	decoded := make(chan []byte, blocksAhead)
+	var g errgroup.Group
+	g.Go(func() error {
+		defer close(decoded)
+		return s.decode(ctx, l, decoded)
+	})
+	left := to - from
+	for block := range decoded {
+		part := block[min(skip, len(block)):]
+		part = part[:min(int64(len(part)), left)]
+		skip, left = skip-min(skip, len(block)), left-int64(len(part))
+		_, err = w.Write(part)
+		blocks.Put((*[blockLen]byte)(block[:blockLen]))
+		if err != nil {
+			break
+		}
+	}
+	cancel()
+	if readErr := g.Wait(); err == nil {
+		err = readErr
+	}
+	if err == nil && left != 0 {
+		err = fmt.Errorf("a file's terms are %d bytes short: %w", left, bundle.ErrCorrupt)
+	}
+	return err
+}
+
+// trim keeps the chunks that overlap bytes [from, to), and says how much of the first lies before them.
+func (s *Store) trim(ctx context.Context, l layout, from, to int64) (_ layout, skip int, _ error) {
+	l, start := l.within(from, to)
+	l.terms = slices.Clone(l.terms)
+	if extra := int(start + l.size() - to); extra > 0 {
+		t := &l.terms[len(l.terms)-1]
+		table, err := s.Cache.Table(ctx, l.refs[t.Bundle])
+		if err != nil {
+			return l, 0, err
+		}
+		t.End = chunkAt(table, table.DecodedOffset(int(t.End))-extra-1) + 1
+		t.Size = uint32(table.DecodedOffset(int(t.End)) - table.DecodedOffset(int(t.Start)))
+	}
+	if from > start {
+		t := &l.terms[0]
+		table, err := s.Cache.Table(ctx, l.refs[t.Bundle])
+		if err != nil {
+			return l, 0, err
+		}
+		first := table.DecodedOffset(int(t.Start)) + int(from-start)
+		t.Start = chunkAt(table, first)
+		t.Size = uint32(table.DecodedOffset(int(t.End)) - table.DecodedOffset(int(t.Start)))
+		skip = first - table.DecodedOffset(int(t.Start))
+	}
+	return l, skip, nil
+}
+
+// chunkAt finds the chunk that holds a decoded offset.
+func chunkAt(table bundle.Table, offset int) uint32 {
+	return uint32(sort.Search(table.Chunks(), func(i int) bool { return table.DecodedOffset(i+1) > offset }))
+}
+
+// decode sends the layout's bytes in pooled blocks.
+func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
+	ahead := s.readAhead(ctx, l)
+	defer ahead.stop()
+	d := decoders.Get().(*xet.Decoder)
+	defer decoders.Put(d)
+	block := blocks.Get().(*[blockLen]byte)[:0]
+	send := func() error {
+		select {
+		case out <- block:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for _, t := range l.terms {
+		err := s.Cache.Read(ctx, l.refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
+			for len(frames) > 0 {
+				h, err := xet.ParseFrameHeader(frames)
+				if err != nil {
+					return err
+				}
+				if len(block)+h.Size > blockLen {
+					if err := send(); err != nil {
+						return err
+					}
+					block = blocks.Get().(*[blockLen]byte)[:0]
+				}
+				if block, err = d.Append(block, frames[:h.Len]); err != nil {
+					return err
+				}
+				frames = frames[h.Len:]
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		ahead.consumed()
+	}
+	return send()
+}
+
+// lookahead loads terms into the cache shortly before a reader needs them.
+type lookahead struct {
+	budget int64
+	room   *semaphore.Weighted
+	cancel context.CancelFunc
+	passed chan catalog.Term
+}
+
+func (s *Store) readAhead(ctx context.Context, l layout) *lookahead {
+	a := &lookahead{budget: min(s.CacheSize/16, maxReadAhead) + 1, passed: make(chan catalog.Term, termsAhead)}
+	a.room = semaphore.NewWeighted(a.budget)
+	ctx, a.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(a.passed)
+		for i, t := range l.terms {
+			if a.room.Acquire(ctx, min(int64(t.Size), a.budget)) != nil {
+				return
+			}
+			select {
+			case a.passed <- t:
+			case <-ctx.Done():
+				return
+			}
+			if i > 0 {
+				// The reader meets any error itself.
+				go func() { _ = s.Cache.Prefetch(ctx, l.refs[t.Bundle], int(t.Start), int(t.End)) }()
+			}
+		}
+	}()
+	return a
+}
+
+func (a *lookahead) consumed() {
+	if t, ok := <-a.passed; ok {
+		a.room.Release(min(int64(t.Size), a.budget))
+	}
+}
+
+func (a *lookahead) stop() { a.cancel() }

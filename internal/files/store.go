@@ -1,0 +1,119 @@
+// Package files turns bundles into files: it checks manifests, computes each
+// file's SHA-256, chunks what clients send whole, and reads files back.
+// A file is recorded in the catalog only after the hub has hashed it.
+package files
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/rpc"
+	"granary/internal/staging"
+	"granary/internal/xet"
+)
+
+// MaxFileSize is twice what the public Hub allows.
+const MaxFileSize = 1 << 40
+
+const (
+	queryBatch    = 4096 // hashes in one catalog query
+	filesPerQuery = 256
+	filesAtOnce   = 32 // of one manifest
+
+	// chunkingMemory bounds the buffers of all server-side chunking together.
+	chunkingMemory = 1 << 30
+)
+
+// Config is what a gateway gives its Store.
+type Config struct {
+	Cluster *cluster.Client
+	Staging *staging.Writer
+	Cache   *cache.Cache
+	Secret  rpc.Secret
+	// CacheSize is the cache's, from which the limits of reading ahead are derived.
+	CacheSize int64
+	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
+	PlacementWait time.Duration
+}
+
+// Store is one gateway's access to files.
+type Store struct {
+	Config
+	dedupKey  xet.Hash
+	chunking  *semaphore.Weighted // bytes
+	hashing   *semaphore.Weighted // files
+	answering *semaphore.Weighted // chunks in dedup answers
+	heads     singleflight.Group
+	termLists *lru.Cache[termListID, []catalog.Term]
+	warmed    *lru.Cache[warmedID, time.Time]
+	warming   *semaphore.Weighted
+}
+
+// Target is who is uploading, and to where.
+type Target struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+	// Rev is the revision that the upload is likely to resemble. Empty means main.
+	Rev string
+}
+
+func (t Target) flow() staging.Flow { return staging.Flow{User: t.User, Repo: t.Repo} }
+
+// New returns a Store.
+func New(cfg Config) *Store {
+	s := &Store{
+		Config:    cfg,
+		dedupKey:  cfg.Secret.Derive("dedup answers"),
+		chunking:  semaphore.NewWeighted(chunkingMemory),
+		hashing:   semaphore.NewWeighted(hashingAtOnce()),
+		answering: semaphore.NewWeighted(4 * maxAnswerChunks),
+		warming:   semaphore.NewWeighted(warmingAtOnce),
+	}
+	s.termLists, _ = lru.New[termListID, []catalog.Term](32)
+	s.warmed, _ = lru.New[warmedID, time.Time](4096)
+	return s
+}
+
+func invalid(format string, args ...any) error {
+	return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf(format, args...)}
+}
+
+// inParallel runs do for 0 to n-1, and stops at the first error.
+func inParallel(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
+	g, running := errgroup.WithContext(ctx)
+	g.SetLimit(limit)
+	for i := 0; i < n && running.Err() == nil; i++ {
+		g.Go(func() error { return do(running, i) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+var stageSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name: "granary_manifest_stage_seconds", Help: "Time that a manifest spends in each stage.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 2, 20),
+}, []string{"stage"})
+
+// stages times consecutive steps.
+type stages struct{ since time.Time }
+
+func startStages() *stages { return &stages{time.Now()} }
+
+func (s *stages) done(stage string) {
+	now := time.Now()
+	stageSeconds.WithLabelValues(stage).Observe(now.Sub(s.since).Seconds())
+	s.since = now
+}

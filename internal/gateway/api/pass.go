@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+)
+
+// Pass is a caller's admission to one repository, to be signed into a Xet token
+// or an upload URL. It stops working when the caller's own token or access does.
+type Pass struct {
+	_     struct{} `cbor:",toarray"`
+	User  catalog.UserID
+	Repo  catalog.RepoID
+	Token catalog.TokenHash // zero if the caller had none
+}
+
+// NewPass is for a request that Authenticate and Repo have admitted.
+func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
+	p := Pass{User: c.ID, Repo: repo.ID}
+	if c.ID != 0 {
+		_, token, basic := r.BasicAuth()
+		if !basic {
+			_, token, _ = strings.Cut(r.Header.Get("Authorization"), " ")
+			token = strings.TrimSpace(token)
+		}
+		p.Token = catalog.HashToken(token)
+	}
+	return p
+}
+
+// Check confirms that the holder can still read the repository, which is also
+// all that uploading needs: the commit checks the right to write. Cached reads
+// under the returned request's context share the confirmation.
+func (p Pass) Check(r *http.Request, c *cluster.Client) (*http.Request, error) {
+	ctx, cancel := Hold(r)
+	defer cancel()
+	ctx, err := c.Confirm(ctx)
+	if err != nil {
+		return r, err
+	}
+	if p.User != 0 {
+		bearer, err := cluster.Fresh(ctx, c, catalog.Identify{Hash: p.Token})
+		if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+			return r, errBadToken
+		} else if err != nil {
+			return r, err
+		}
+	}
+	access, err := cluster.Fresh(ctx, c, catalog.GetAccess{User: p.User, Repo: p.Repo})
+	if err == nil && access < catalog.Read {
+		err = catalog.ErrNoRepo
+	}
+	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), err
+}

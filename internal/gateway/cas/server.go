@@ -1,0 +1,75 @@
+// Package cas serves the Xet API: tokens, bundle and manifest uploads, dedup
+// queries, reconstructions and bundle downloads.
+package cas
+
+import (
+	"net/http"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/files"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/signed"
+	"granary/internal/rpc"
+	"granary/internal/xet"
+)
+
+// Prefix starts every path of the Xet API.
+const Prefix = "/api/xet/"
+
+// Server is the Xet API of one gateway.
+type Server struct {
+	cluster *cluster.Client
+	cache   *cache.Cache
+	files   *files.Store
+	secret  rpc.Secret
+
+	clusterID []byte
+	tokens    signed.Codec[grant]
+	manifests *semaphore.Weighted // bytes being worked on
+
+	mu     sync.Mutex
+	offers *simplelru.LRU[offerID, *offer]
+}
+
+// New returns a server that works through store.
+func New(store *files.Store) *Server {
+	id := store.Secret.Derive("cluster id")
+	s := &Server{
+		clusterID: id[:4],
+		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
+		tokens:    signed.New[grant](store.Secret, "xet token"),
+		manifests: semaphore.NewWeighted(4 * xet.MaxManifestLen),
+	}
+	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
+	return s
+}
+
+// Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
+func (s *Server) Register(mux *http.ServeMux) {
+	const base = Prefix + "{era}"
+	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(catalog.Write, s.putBundle))
+	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
+	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
+	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.needs(catalog.Read, s.dedup))
+	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+	})
+	// On a 404, clients fall back from routes that only the public Hub has.
+	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
+		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
+	}))
+}
+
+func pathHash(r *http.Request) (xet.Hash, error) {
+	hash, err := xet.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		return hash, api.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return hash, nil
+}

@@ -1,0 +1,158 @@
+// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The
+// hub chunks them itself, so they share storage with files that came by Xet.
+package lfs
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/cas"
+	"granary/internal/gateway/signed"
+)
+
+const (
+	maxObjects   = 1000 // in one batch
+	maxBatchBody = 1 << 20
+	// A part is one bundle's worth, or more if the batch would need too many URLs.
+	minPartSize   = 64 << 20
+	maxBatchParts = 10_000
+	// urlLife covers the slowest batch: the stock client asks for all its URLs first.
+	urlLife = 7 * 24 * time.Hour
+)
+
+// Server is the LFS API of one gateway.
+type Server struct {
+	files   *files.Store
+	xet     *cas.Server
+	tickets signed.Codec[ticket]
+}
+
+// New returns a server that stores through store, and sends clients that speak Xet to xet.
+func New(store *files.Store, xet *cas.Server) *Server {
+	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
+}
+
+type batchRequest struct {
+	Operation string   `json:"operation"`
+	Transfers []string `json:"transfers"`
+	HashAlgo  string   `json:"hash_algo"`
+	Ref       struct {
+		Name string `json:"name"`
+	} `json:"ref"`
+	Objects []object `json:"objects"`
+}
+
+type object struct {
+	OID     string            `json:"oid"`
+	Size    int64             `json:"size"`
+	Actions map[string]action `json:"actions,omitempty"` // none for an object that is stored
+	Error   *objectError      `json:"error,omitempty"`
+}
+
+type action struct {
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header,omitempty"`
+}
+
+type objectError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func parseSHA256(text string) (sum catalog.SHA256, err error) {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != len(sum) || catalog.SHA256(b) == sum {
+		return sum, api.Errorf(http.StatusUnprocessableEntity, "%.80q is not a SHA-256", text)
+	}
+	return catalog.SHA256(b), nil
+}
+
+func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
+	switch {
+	case b.Operation != "upload":
+		return nil, 0, api.Errorf(http.StatusNotImplemented, "LFS serves only uploads here; download with `hf download`")
+	case b.HashAlgo != "" && b.HashAlgo != "sha256":
+		return nil, 0, api.Errorf(http.StatusConflict, "the only hash is sha256")
+	case len(b.Objects) > maxObjects:
+		return nil, 0, api.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d objects", maxObjects)
+	case len(b.Ref.Name) > 1024:
+		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the ref's name is too long")
+	}
+	for _, o := range b.Objects {
+		sum, err := parseSHA256(o.OID)
+		if err != nil {
+			return nil, 0, err
+		}
+		if o.Size < 0 || o.Size > files.MaxFileSize {
+			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", files.MaxFileSize, o.Size)
+		}
+		sums, total = append(sums, sum), total+o.Size
+	}
+	return sums, total, nil
+}
+
+// Batch answers R.git/info/lfs/objects/batch for a caller who may upload to the repository.
+func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, _ string) error {
+	var req batchRequest
+	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
+		return err
+	}
+	sums, total, err := req.check()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: time.Now().Add(urlLife).Unix()}
+	stored, err := s.files.Find(ctx, t.target(), sums)
+	if err != nil {
+		return err
+	}
+
+	transfer, upload := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
+	if slices.Contains(req.Transfers, "xet") {
+		header, err := s.xet.WriteHeaders(r, caller, repo, t.Rev)
+		if err != nil {
+			return err
+		}
+		href := api.BaseURL(r) + repo.APIPath() + "/xet-write-token/" + url.PathEscape(cmp.Or(t.Rev, "main"))
+		transfer, upload = "xet", func(ticket) action { return action{href, header} }
+	} else if slices.Contains(req.Transfers, "multipart") {
+		transfer, upload = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
+	}
+
+	objects := make([]object, len(sums))
+	for i, o := range req.Objects {
+		objects[i] = object{OID: o.OID, Size: o.Size}
+		if stored[i].SHA256 != sums[i] {
+			t.SHA256, t.Size = sums[i], o.Size
+			objects[i].Actions = map[string]action{"upload": upload(t)}
+		} else if stored[i].Size != o.Size {
+			objects[i].Error = &objectError{http.StatusUnprocessableEntity, fmt.Sprintf(
+				"the file changed during upload: that SHA-256 belongs to %d bytes, not %d", stored[i].Size, o.Size)}
+		}
+	}
+	w.Header().Set("Content-Type", "application/vnd.git-lfs+json")
+	return api.JSON(w, http.StatusOK, map[string]any{"transfer": transfer, "objects": objects})
+}
+
+func (s *Server) multipart(r *http.Request, t ticket, partSize int64) action {
+	if t.Size <= partSize {
+		return action{Href: s.url(r, t, 0)}
+	}
+	t.PartSize = partSize
+	a := action{s.url(r, t, 0), map[string]string{"chunk_size": strconv.FormatInt(partSize, 10)}}
+	for n := 1; n <= t.parts(); n++ {
+		a.Header[strconv.Itoa(n)] = s.url(r, t, n)
+	}
+	return a
+}

@@ -1,0 +1,112 @@
+package lfs
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/gateway/api"
+)
+
+// The ticket travels in the query, which is kept out of logs.
+const uploadPath = "/api/lfs/upload"
+
+// ticket is the content of an upload URL, which the client uses with no credentials.
+//
+// An upload in parts keeps no state on any gateway. Each part is stored as a
+// file of its own that is never committed, and its ETag is that file's SHA-256.
+type ticket struct {
+	_        struct{} `cbor:",toarray"`
+	Pass     api.Pass
+	Rev      string
+	SHA256   catalog.SHA256
+	Size     int64
+	PartSize int64 // zero for an upload in one piece
+	Expires  int64
+}
+
+func (t ticket) target() files.Target {
+	return files.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
+}
+
+func (t ticket) parts() int {
+	if t.PartSize == 0 {
+		return 0
+	}
+	return int((t.Size + t.PartSize - 1) / t.PartSize)
+}
+
+func (s *Server) url(r *http.Request, t ticket, part int) string {
+	u := api.BaseURL(r) + uploadPath + "?ticket=" + s.tickets.Sign(t)
+	if part > 0 {
+		u += "&part=" + strconv.Itoa(part)
+	}
+	return u
+}
+
+// Register adds the signed URLs to a gateway's public routes.
+func (s *Server) Register(mux *http.ServeMux) {
+	mux.Handle("PUT "+uploadPath, s.signedURL(s.put))
+	mux.Handle("POST "+uploadPath, s.signedURL(s.complete))
+}
+
+func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket) error) http.Handler {
+	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		t, ok := s.tickets.Open(r.URL.Query().Get("ticket"))
+		if !ok || time.Now().Unix() > t.Expires {
+			return api.Errorf(http.StatusForbidden, "the upload URL is wrong or has expired")
+		}
+		if _, err := t.Pass.Check(r, s.files.Cluster); err != nil {
+			return err
+		}
+		return serve(w, r, t)
+	})
+}
+
+func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
+	src := files.Source{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
+	if t.PartSize > 0 {
+		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
+		if n < 1 || n > t.parts() {
+			return api.Errorf(http.StatusBadRequest, "this upload has parts 1 to %d", t.parts())
+		}
+		src.Offset = int64(n-1) * t.PartSize
+		src.Size, src.SHA256 = min(t.PartSize, t.Size-src.Offset), catalog.SHA256{}
+	}
+	stored, err := s.files.Put(r.Context(), t.target(), src)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("ETag", `"`+stored[0].SHA256.String()+`"`)
+	return nil
+}
+
+func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) error {
+	var req struct {
+		Parts []struct {
+			Number int    `json:"partNumber"`
+			ETag   string `json:"etag"`
+		} `json:"parts"`
+	}
+	if err := api.ReadJSON(w, r, 256*(maxBatchParts+1), &req); err != nil {
+		return err
+	}
+	parts := make([]catalog.SHA256, t.parts())
+	if len(parts) == 0 || len(req.Parts) != len(parts) {
+		return api.Errorf(http.StatusBadRequest, "this upload has %d parts, not %d", len(parts), len(req.Parts))
+	}
+	for _, p := range req.Parts {
+		sum, err := parseSHA256(strings.Trim(p.ETag, `"`))
+		if err != nil || p.Number < 1 || p.Number > len(parts) {
+			return api.Errorf(http.StatusBadRequest, "part %d has a wrong number or ETag", p.Number)
+		}
+		parts[p.Number-1] = sum
+	}
+	if err := s.files.Join(r.Context(), t.target(), parts, t.SHA256, t.Size); err != nil {
+		return err
+	}
+	return api.JSON(w, http.StatusOK, struct{}{})
+}
