@@ -8,6 +8,8 @@ import (
 // DefaultGCGrace outlasts the longest upload and the oldest catalog backup.
 const DefaultGCGrace = 7 * 24 * time.Hour
 
+const defaultAuditEvery = 90 * 24 * time.Hour
+
 // Settings are the operator's choices. A zero field means its production default.
 type Settings struct {
 	// GCGrace is how long unreferenced data stays retired before a pass may delete it.
@@ -33,6 +35,6 @@ func (s Settings) withDefaults() Settings {
 	s.GCEvery = cmp.Or(s.GCEvery, 24*time.Hour)
 	s.HostLostAfter = cmp.Or(s.HostLostAfter, time.Hour)
 	s.StagerLostAfter = cmp.Or(s.StagerLostAfter, 15*time.Second)
-	s.AuditEvery = cmp.Or(s.AuditEvery, 90*24*time.Hour)
+	s.AuditEvery = cmp.Or(s.AuditEvery, defaultAuditEvery)
 	return s
 }

@@ -1,37 +1,130 @@
-// Package stager is the role that holds bundles until they are placed.
+// Package stager is the role that holds bundles until they are placed. It is a
+// piece store, and it runs the leader's jobs: placing, copying, repair and audits.
 package stager
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+	"granary/internal/origin"
 	"granary/internal/store"
 )
+
+var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_job_seconds",
+	Help: "Time that a stager took over a job.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 15)}, []string{"kind"})
 
 // Config describes one stager.
 type Config struct {
 	Name, URL string
 	Dir       string
 	Capacity  int64 // of staging; 0 means the whole disk
-	Memory    int64 // for the bundles that jobs hold; 0 means 1 GiB
+	Memory    int64 // for jobs; 0 means 2 GiB
 	Cluster   *cluster.Client
 }
 
-// Stager is a piece store that also runs the leader's jobs.
+// Stager serves the staged copies in one folder, and works for the leader.
 type Stager struct {
-	cfg   Config
-	store *store.Store
+	Config
+	store  *store.Store
+	stores store.Client
+	fleet  *fleet.Fleet
+	origin *origin.Reader
+
+	// room bounds the bundles held in memory, even if two leaders hand out jobs.
+	// It is half of Memory: the rest is for their parity shards.
+	room     *semaphore.Weighted
+	roomSize int64
+	work     sync.WaitGroup
+
+	mu      sync.Mutex
+	running map[uint64]keeper.Ticket
 }
 
 // New opens the stager's folder.
 func New(cfg Config) (*Stager, error) {
 	st, err := store.Open(cfg.Dir, cfg.Capacity)
-	return &Stager{cfg, st}, err
+	if err != nil {
+		return nil, err
+	}
+	f, room := fleet.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
+	return &Stager{Config: cfg, store: st, stores: store.Client{RPC: cfg.Cluster.RPC}, fleet: f, origin: origin.New(cfg.Cluster, f),
+		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]keeper.Ticket{}}, nil
 }
 
 // Register adds the store's routes.
 func (s *Stager) Register(mux *http.ServeMux) { s.store.Register(mux) }
 
 // Run joins the cluster, sends heartbeats and runs jobs until ctx ends.
-func (s *Stager) Run(ctx context.Context) error { return s.cfg.Cluster.Run(ctx) }
+func (s *Stager) Run(ctx context.Context) error {
+	health, err := s.store.Health()
+	if err == nil {
+		err = s.Cluster.Join(ctx, catalog.Node{Name: s.Name, Role: catalog.Stager, URL: s.URL, Boot: health.Boot})
+	}
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer s.work.Wait()
+	s.work.Go(func() {
+		for ctx.Err() == nil {
+			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot get jobs", "error", err)
+				sleep(ctx, time.Second)
+			}
+		}
+	})
+	return s.Cluster.Run(ctx)
+}
+
+// poll asks the leader for jobs, and starts them.
+func (s *Stager) poll(ctx context.Context) error {
+	self := s.Cluster.Self().ID
+	s.mu.Lock()
+	running := slices.Collect(maps.Values(s.running))
+	s.mu.Unlock()
+	jobs, err := cluster.Call(ctx, s.Cluster, keeper.PollMethod, keeper.Poll{Stager: self, Memory: s.roomSize, Running: running})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, job := range jobs {
+		s.running[job.ID] = job.Ticket
+		s.work.Go(func() {
+			began := time.Now()
+			result := keeper.Result{Stager: self, ID: job.ID}
+			if err := s.run(ctx, job, &result); err != nil {
+				result.Error = err.Error()
+			}
+			jobSeconds.WithLabelValues(job.Kind.String()).Observe(time.Since(began).Seconds())
+			// If this fails, the next poll shows the leader that the job has ended.
+			_, _ = cluster.Call(ctx, s.Cluster, keeper.DoneMethod, result)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.running, job.ID)
+		})
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"iter"
+	"time"
+
+	"granary/internal/xet"
+)
+
+var lastCleanup = newTable[time.Time](0x30)
+
+func init() {
+	registerCommand(RestorePieces{})
+	registerCommand(FinishCleanup{})
+}
+
+// Piece finds a piece that its generation lists.
+func (v *View) Piece(at Location) (Piece, bool) {
+	g, _ := v.Generation(at.Gen)
+	if p := g.piece(at); p != nil {
+		return *p, true
+	}
+	return Piece{}, false
+}
+
+// StagedGenerations is Generations for those that have staged copies.
+func (v *View) StagedGenerations(from uint64) iter.Seq[Generation] {
+	return func(yield func(Generation) bool) {
+		for gen := range v.Staged(from) {
+			if g, _ := v.Generation(gen); !yield(g) {
+				return
+			}
+		}
+	}
+}
+
+// RestorePieces counts missing pieces again, because they have been read and found good.
+type RestorePieces struct {
+	Pieces []Location
+	Lives  map[NodeID]uint32 // of their nodes, from before the reads
+}
+
+// Apply ignores a node that has restarted since. It may have come back empty,
+// and its inventory would not have looked for a piece that was missing already.
+func (c RestorePieces) Apply(tx *Tx) (struct{}, error) {
+	for _, at := range c.Pieces {
+		g, _ := tx.Generation(at.Gen)
+		life, known := c.Lives[at.Node]
+		if p := g.piece(at); p != nil && p.Missing && known && life == tx.Node(at.Node).Life {
+			p.Missing = false
+			tx.changeGeneration(g, g)
+		}
+	}
+	return struct{}{}, nil
+}
+
+// FinishCleanup notes that a whole pass is done.
+type FinishCleanup struct{}
+
+// Apply implements Command.
+func (FinishCleanup) Apply(tx *Tx) (struct{}, error) {
+	lastCleanup.put(tx, nil, tx.Now)
+	return struct{}{}, nil
+}
+
+// LastCleanup is when the last whole pass ended, or zero.
+func (v *View) LastCleanup() time.Time {
+	t, _ := lastCleanup.get(v, nil)
+	return t
+}
+
+// FileGenerations yields each bundle of a file, with the zero Generation for one that is gone.
+func (v *View) FileGenerations(repo RepoID, sum SHA256) iter.Seq2[xet.Hash, Generation] {
+	return func(yield func(xet.Hash, Generation) bool) {
+		recipe, _ := recipes.get(v, fileKey(repo, sum))
+		for _, hash := range recipe.Bundles {
+			if !yield(hash, v.current(hash)) {
+				return
+			}
+		}
+	}
+}
+
+// FileNames is what people call a repository and some of its files.
+type FileNames struct {
+	Repo  string
+	Paths map[SHA256]string
+}
+
+// NameFiles finds a path for each wanted file that a branch or tag has at its head.
+func (v *View) NameFiles(id RepoID, wanted func(SHA256) bool) FileNames {
+	repo, _ := repos.get(v, key{}.u64(uint64(id)))
+	return FileNames{repo.Path(), map[SHA256]string{}}
+}

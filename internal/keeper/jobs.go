@@ -1,0 +1,104 @@
+package keeper
+
+import (
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/erasure"
+	"granary/internal/rpc"
+	"granary/internal/store"
+)
+
+// The leader's routes for stagers.
+const (
+	// PollMethod answers as soon as there are jobs, or after a second with none.
+	PollMethod rpc.Method[Poll, []Job]      = "/v1/keeper/poll"
+	DoneMethod rpc.Method[Result, struct{}] = "/v1/keeper/done"
+)
+
+// Kind is what a job does. The kinds are in the order in which they get a stager's room.
+type Kind uint8
+
+// The kinds of job.
+const (
+	Copy    Kind = iota // take one more staged copy
+	Place               // write the missing shards of a bundle that is staged
+	Repair              // the same for one that is not, and move shards off draining hosts
+	Recheck             // read pieces that are in doubt
+	Audit               // read pieces for a scrub
+	kinds
+)
+
+func (k Kind) String() string { return [...]string{"copy", "place", "repair", "recheck", "audit"}[k] }
+
+// Writes reports whether the job needs an attempt.
+func (k Kind) Writes() bool { return k <= Repair }
+
+// Ticket identifies a job.
+type Ticket struct {
+	ID     uint64
+	Kind   Kind
+	Gen    uint64
+	Memory int64 // what it may use on the stager
+}
+
+// Job is work on one generation. Running one twice, or late, is harmless.
+type Job struct {
+	Ticket
+	Generation catalog.Generation
+	Write      []uint8            // shards to code and place
+	Move       []uint8            // shards to copy to other hosts
+	Check      []catalog.Location // pieces to read in full
+	Rebuild    bool               // also put the bundle together, and check it
+}
+
+// Poll asks for jobs, and shows that the stager is alive.
+type Poll struct {
+	Stager  catalog.NodeID
+	Memory  int64
+	Running []Ticket // every job whose Result the leader has not yet taken
+}
+
+// Result ends a job.
+type Result struct {
+	Stager catalog.NodeID
+	ID     uint64
+	Error  string
+	Stored int // pieces that the catalog accepted
+
+	Good   []catalog.Location
+	Bad    []catalog.Location // absent or corrupt on every try
+	Silent []catalog.Location // their nodes gave no answer
+	// Broken means that the pieces could be read, but do not make the bundle.
+	Broken bool
+}
+
+// PieceName is what a piece is called on its node.
+func PieceName(at catalog.Location) store.Name {
+	return store.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
+}
+
+func locate(node catalog.NodeID, names []store.Name) (pieces []catalog.Location) {
+	for _, n := range names {
+		pieces = append(pieces, catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
+	}
+	return pieces
+}
+
+func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
+	if at.Index == catalog.CopyIndex {
+		return ref.Len()
+	}
+	return erasure.ShardLen(ref)
+}
+
+// Health counts the pieces that were found good.
+func (r Result) Health() (h catalog.Health) {
+	for _, at := range r.Good {
+		if at.Index == catalog.CopyIndex {
+			h.Copies++
+		} else if !r.Broken {
+			h.Shards++
+		}
+	}
+	return h
+}

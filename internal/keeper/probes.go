@@ -1,0 +1,136 @@
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+)
+
+// refresh publishes a new picture.
+func (s *spell) refresh() error {
+	s.refreshing.Lock()
+	defer s.refreshing.Unlock()
+	var records []catalog.Node
+	var meta catalog.Meta
+	if err := s.View(func(v *catalog.View) (err error) {
+		meta = *v.Meta()
+		records, err = catalog.ListNodes{}.Run(v)
+		return err
+	}); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	p := s.live.look(records, meta, time.Now())
+	s.mu.Unlock()
+	if old := s.picture.Load(); old != nil {
+		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) {
+			p.version++
+		}
+		if p.cutOff && !old.cutOff {
+			slog.Warn("most hosts are silent: none will be declared lost until that ends")
+		}
+	}
+	s.picture.Store(p)
+	return nil
+}
+
+func (s *spell) startProbes() error {
+	if err := s.refresh(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, n := range s.live.nodes {
+		if !n.probing && !now.Before(n.probeAt) {
+			n.probing = true
+			node, patience := n.Node, n.patience()
+			s.work.Go(func() {
+				s.probe(s.ctx, node, patience)
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				n.probing = false
+			})
+		}
+	}
+	return nil
+}
+
+// probe says nothing about the node if ctx ends first.
+func (s *spell) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
+	began := time.Now()
+	try, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	h, err := s.stores.Probe(try, n.Peer())
+	if ctx.Err() == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.live.observe(n.ID, h, err, n.Life, began, time.Now())
+	}
+}
+
+// probeNow probes the chosen nodes out of turn, and waits for at most the given time.
+func (s *spell) probeNow(ctx context.Context, wait time.Duration, choose func(*vitals) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	var probes sync.WaitGroup
+	s.mu.Lock()
+	for _, n := range s.live.nodes {
+		if choose(n) {
+			node, patience := n.Node, n.patience()
+			probes.Go(func() { s.probe(ctx, node, patience) })
+		}
+	}
+	s.mu.Unlock()
+	probes.Wait()
+	return s.refresh()
+}
+
+// recordNodes tells the catalog which nodes have restarted, returned or been lost.
+func (s *spell) recordNodes() error {
+	s.mu.Lock()
+	booted, lost := s.live.changes(time.Now())
+	s.mu.Unlock()
+	if len(booted)+len(lost) == 0 {
+		return nil
+	}
+	if len(booted) > 0 {
+		if _, err := cluster.Do(s.ctx, s.Cluster, catalog.NodesBooted{Boots: booted}); err != nil {
+			return err
+		}
+	}
+	if len(lost) > 0 {
+		if _, err := cluster.Do(s.ctx, s.Cluster, catalog.NodesLost{IDs: lost}); err != nil {
+			return err
+		}
+		for _, id := range lost {
+			slog.Warn("node is lost", "node", s.picture.Load().node(id).Name)
+		}
+	}
+	return s.refresh()
+}
+
+func (s *spell) heartbeat(_ context.Context, beat cluster.Heartbeat) (cluster.Roster, error) {
+	if int(beat.Node) >= len(s.picture.Load().nodes) {
+		if err := s.refresh(); err != nil {
+			return cluster.Roster{}, err
+		}
+	}
+	var load uint64
+	_ = catalog.Unmarshal(beat.Reports[LoadReport], &load) // a stager sends none
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.live.nodes[beat.Node]; n != nil {
+		if load != n.load {
+			s.busyAt = time.Now()
+		}
+		n.reports, n.load = beat.Reports, load
+	}
+	p := s.picture.Load()
+	return cluster.Roster{Members: p.members, DomainCap: p.domainCap}, nil
+}

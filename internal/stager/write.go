@@ -1,0 +1,132 @@
+package stager
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+	"granary/internal/store"
+)
+
+const deleteTime = 10 * time.Second // the leader's inventories find what is left after that
+
+// patience is how long a job may read and write. What it has stored by then is kept.
+func patience(job keeper.Job) time.Duration {
+	const slowest = 512 << 10 // bytes a second
+	return 30*time.Second + time.Duration(job.Generation.Ref.Len()/slowest)*time.Second
+}
+
+// run does one job, and fills in what it finds even if it fails.
+func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result) error {
+	memory := min(job.Memory, s.roomSize)
+	if err := s.room.Acquire(ctx, memory); err != nil {
+		return err
+	}
+	defer s.room.Release(memory)
+	if !job.Kind.Writes() {
+		return s.check(ctx, job, result)
+	}
+
+	opened, err := cluster.Do(ctx, s.Cluster, catalog.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
+	if err != nil || len(opened) == 0 {
+		return err
+	}
+	attempt, g := opened[0].Attempt, opened[0].Generation
+	writing, cancel := context.WithTimeout(ctx, patience(job))
+	wrote, failure := s.write(writing, job, g, attempt, result)
+	cancel()
+
+	recorded, err := cluster.Do(ctx, s.Cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
+	if err != nil {
+		return err
+	}
+	result.Stored = len(wrote.Receipts)
+	for _, at := range recorded[0].Condemned {
+		if at.Attempt == attempt {
+			result.Stored--
+		}
+	}
+	s.delete(ctx, recorded[0].Condemned)
+	if len(wrote.Strays) > 0 {
+		strays, _ := cluster.Read(ctx, s.Cluster, catalog.FilterCondemned{Pieces: wrote.Strays})
+		s.delete(ctx, strays)
+	}
+	if result.Stored < len(wrote.Receipts) || failure != nil {
+		_ = s.Cluster.Refresh(ctx) // an old roster is the likely cause, and the heartbeat renews it anyway
+	}
+	return failure
+}
+
+// write stores the job's pieces under the attempt's name.
+func (s *Stager) write(ctx context.Context, job keeper.Job, g catalog.Generation, attempt uint64, result *keeper.Result) (fleet.Placement, error) {
+	if job.Kind != keeper.Copy && len(job.Write) == 0 {
+		return s.move(ctx, g, attempt, job.Move, result)
+	}
+	// Another job may have done some of the work since this one was planned.
+	var indexes []int
+	for _, i := range slices.Concat(job.Write, job.Move) {
+		if attemptOf(g, i) == attemptOf(job.Generation, i) {
+			indexes = append(indexes, int(i))
+		}
+	}
+	if job.Kind == keeper.Copy && len(g.Copies) == 0 || job.Kind != keeper.Copy && len(indexes) == 0 {
+		return fleet.Placement{}, nil
+	}
+	stored, release := borrow(g.Ref.Len())
+	defer release()
+	if err := s.load(ctx, g, stored, result); err != nil {
+		return fleet.Placement{}, err
+	}
+	if job.Kind != keeper.Copy {
+		return s.fleet.Place(ctx, g, attempt, stored, indexes)
+	}
+	name := store.Name{Gen: g.Ref.Gen, Attempt: attempt, Index: store.Copy}
+	receipt, err := s.store.Put(store.Put{Name: name, Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
+	if err != nil {
+		return fleet.Placement{}, err
+	}
+	return fleet.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil
+}
+
+func attemptOf(g catalog.Generation, index uint8) uint64 {
+	if len(g.Shards) == 0 {
+		return 0
+	}
+	return g.Shards[index].Attempt
+}
+
+// move copies shards off draining hosts, one at a time so that no two go to one host.
+func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *keeper.Result) (all fleet.Placement, failure error) {
+	for _, i := range indexes {
+		from := g.Shards[i]
+		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
+		if failure = errors.Join(failure, err); fleet.Damaged(err) {
+			result.Bad = append(result.Bad, catalog.Location{Node: from.Node, Gen: g.Ref.Gen, Attempt: from.Attempt, Index: i})
+		}
+		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
+		for _, r := range wrote.Receipts {
+			to, _ := s.Cluster.Roster().Member(r.Node)
+			g.Shards[i] = catalog.Piece{Node: r.Node, Attempt: attempt, Life: to.Life}
+		}
+	}
+	return all, failure
+}
+
+// delete removes condemned pieces at once, since uploads may be waiting for the room.
+func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
+	for _, at := range condemned {
+		if m, ok := s.Cluster.Roster().Member(at.Node); ok && !m.Lost {
+			s.work.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, deleteTime)
+				defer cancel()
+				_ = s.stores.Delete(ctx, m.Peer(), []store.Name{keeper.PieceName(at)})
+			})
+		}
+	}
+}
