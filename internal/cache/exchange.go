@@ -147,7 +147,7 @@ func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages
 	}()
 	call, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(silenceLimit, func() { cancel(errors.New("it has gone silent")) })
+	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
 	body, err := cbor.Marshal(pagesRequest{span{ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly})
@@ -163,7 +163,7 @@ func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages
 		return err
 	}
 	defer resp.Body.Close()
-	in := &watched{resp.Body, silence}
+	in := &watched{resp.Body, func() { silence.Reset(p.silence) }}
 	for _, page := range pages {
 		sum, err := readPage(in, page.data)
 		if err != nil {
@@ -179,11 +179,11 @@ func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages
 // watched puts off a timer for as long as bytes arrive.
 type watched struct {
 	io.Reader
-	silence *time.Timer
+	putOff func()
 }
 
 func (w *watched) Read(b []byte) (int, error) {
-	w.silence.Reset(silenceLimit)
+	w.putOff()
 	return w.Reader.Read(b)
 }
 

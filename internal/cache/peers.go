@@ -30,6 +30,7 @@ type peers struct {
 	rpc     *rpc.Client
 	members membership
 	started time.Time
+	silence time.Duration // after which a gateway counts as stalled
 	view    atomic.Pointer[view]
 	shunned sync.Map // names of gateways that have failed us and not answered since
 }
@@ -56,7 +57,7 @@ func (g gateway) score(ref bundle.Ref) uint64 {
 }
 
 func newPeers(client *rpc.Client, members membership) *peers {
-	return &peers{rpc: client, members: members, started: time.Now()}
+	return &peers{rpc: client, members: members, started: time.Now(), silence: silenceLimit}
 }
 
 func (p *peers) current() *view {
@@ -136,7 +137,7 @@ func (p *peers) shun(peer rpc.Peer, cause error) {
 		defer p.shunned.Delete(peer.Name)
 		for slices.ContainsFunc(p.current().others, func(g gateway) bool { return g.Peer == peer }) {
 			time.Sleep(time.Second)
-			ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+			ctx, cancel := context.WithTimeout(context.Background(), p.silence)
 			_, err := rpc.Probe.Call(ctx, p.rpc, peer, struct{}{})
 			cancel()
 			if err == nil || rpc.Status(err) != 0 {

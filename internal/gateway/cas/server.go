@@ -31,6 +31,7 @@ type Server struct {
 
 	clusterID []byte
 	tokens    signed.Codec[grant]
+	urls      signed.Codec[pass]
 	manifests *semaphore.Weighted // bytes being worked on
 
 	mu     sync.Mutex
@@ -44,6 +45,7 @@ func New(store *files.Store) *Server {
 		clusterID: id[:4],
 		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
 		tokens:    signed.New[grant](store.Secret, "xet token"),
+		urls:      signed.New[pass](store.Secret, "bundle url"),
 		manifests: semaphore.NewWeighted(4 * xet.MaxManifestLen),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
@@ -57,6 +59,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.needs(catalog.Read, s.dedup))
+	s.registerPull(mux, base)
 	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	})

@@ -1,0 +1,199 @@
+package cas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+	"granary/internal/origin"
+)
+
+// interval is a range of chunks without its End, or of bytes with it.
+type interval struct {
+	Start int `json:"start"`
+	End   int `json:"end"`
+}
+
+type planTerm struct {
+	Hash   string   `json:"hash"`
+	Size   int      `json:"unpacked_length"`
+	Chunks interval `json:"range"`
+}
+
+type planRange struct {
+	Chunks interval `json:"chunks"`
+	Bytes  interval `json:"bytes"`
+}
+
+type planFetch struct {
+	URL    string      `json:"url"`
+	Ranges []planRange `json:"ranges"`
+}
+
+// plan is a reconstruction in its second version: the fewest whole chunks that
+// cover a range of a file, and where to fetch them. Apart from the expiry in its
+// URLs it is the same every time, because a client matches a refreshed one by position.
+type plan struct {
+	Skip    int                    `json:"offset_into_first_range"`
+	Terms   []planTerm             `json:"terms"`
+	Bundles map[string][]planFetch `json:"xorbs"`
+}
+
+// reconstruction serves a file's plan in the form that one version of the API wants.
+func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, *http.Request, grant) error {
+	return func(w http.ResponseWriter, r *http.Request, g grant) error {
+		hash, err := pathHash(r)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := api.Hold(r)
+		defer cancel()
+		file, err := cluster.Stable(ctx, s.cluster, catalog.GetFile{Repo: g.Pass.Repo, Hash: hash})
+		if err != nil {
+			return err
+		}
+		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
+		if err != nil {
+			return err
+		}
+		if len(ranges) > 1 {
+			return api.Errorf(http.StatusBadRequest, "a reconstruction covers one range")
+		}
+		plan, err := s.plan(ctx, file, ranges[0], api.BaseURL(r))
+		if errors.Is(err, origin.ErrGone) || errors.Is(err, origin.ErrUnreadable) {
+			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		} else if err != nil {
+			return err
+		}
+		w.Header().Set("Cache-Control", "private, no-store")
+		return api.JSON(w, http.StatusOK, form(plan))
+	}
+}
+
+// tablesInFlight bounds the chunk tables that one reconstruction holds.
+const tablesInFlight = 64
+
+func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange, base string) (*plan, error) {
+	terms, err := s.files.Terms(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	terms, before, after := overlapping(terms, want)
+	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
+	users := map[uint32][]int{} // of each bundle, as indexes of terms
+	for i, t := range terms {
+		users[t.Bundle] = append(users[t.Bundle], i)
+	}
+
+	expires := time.Now().Add(passLifetime).Unix()
+	fetches := make([][]planFetch, len(file.Refs))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(tablesInFlight)
+	for b, indexes := range users {
+		g.Go(func() error {
+			ref := file.Refs[b]
+			table, err := s.cache.Table(ctx, ref)
+			if err != nil {
+				return err
+			}
+			name, chunks := ref.Hash.String(), make([]interval, len(indexes))
+			for n, i := range indexes {
+				c := interval{int(terms[i].Start), int(terms[i].End)}
+				if i == len(terms)-1 {
+					end := table.DecodedOffset(c.End) - after
+					c.End = chunkAt(table, end-1) + 1
+				}
+				if i == 0 {
+					start := table.DecodedOffset(c.Start) + before
+					c.Start = chunkAt(table, start)
+					out.Skip = start - table.DecodedOffset(c.Start)
+				}
+				out.Terms[i], chunks[n] = planTerm{name, table.DecodedOffset(c.End) - table.DecodedOffset(c.Start), c}, c
+			}
+			fetches[b] = s.fetches(pass{Expires: expires, Ref: ref}, table, merged(chunks), base)
+			return nil
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	for b, indexes := range users {
+		out.Bundles[out.Terms[indexes[0]].Hash] = fetches[b]
+	}
+	return out, nil
+}
+
+// overlapping keeps the terms that overlap want, and says how many of their bytes lie before and after it.
+func overlapping(terms []catalog.Term, want byteRange) (_ []catalog.Term, before, after int) {
+	var at int64
+	for len(terms) > 0 && at+int64(terms[0].Size) <= want.From {
+		at, terms = at+int64(terms[0].Size), terms[1:]
+	}
+	before = int(want.From - at)
+	n := 0
+	for ; n < len(terms) && at < want.To; n++ {
+		at += int64(terms[n].Size)
+	}
+	return terms[:n], before, int(at - want.To)
+}
+
+// chunkAt is the chunk that holds a decoded offset.
+func chunkAt(t bundle.Table, offset int) int {
+	return sort.Search(t.Chunks(), func(i int) bool { return t.DecodedOffset(i+1) > offset })
+}
+
+// merged joins the intervals that touch or overlap. It leaves gaps, however
+// small: their chunks may belong to a file that the caller cannot read.
+func merged(all []interval) []interval {
+	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
+	out := all[:1]
+	for _, c := range all[1:] {
+		if last := &out[len(out)-1]; c.Start <= last.End {
+			last.End = max(last.End, c.End)
+		} else {
+			out = append(out, c)
+		}
+	}
+	return out
+}
+
+func (s *Server) fetches(blank pass, table bundle.Table, chunks []interval, base string) (out []planFetch) {
+	for group := range slices.Chunk(chunks, rangesPerPass) {
+		pass, ranges := blank, make([]planRange, len(group))
+		for i, c := range group {
+			from, to := table.Offset(c.Start), table.Offset(c.End)
+			ranges[i] = planRange{c, interval{from, to - 1}}
+			pass.Ranges = append(pass.Ranges, byteRange{From: int64(from), To: int64(to)})
+		}
+		out = append(out, planFetch{base + dataPath + s.urls.Sign(pass), ranges})
+	}
+	return out
+}
+
+// firstVersion is the same plan with a URL beside each range.
+func (p *plan) firstVersion() any {
+	type fetch struct {
+		Chunks interval `json:"range"`
+		URL    string   `json:"url"`
+		Bytes  interval `json:"url_range"`
+	}
+	fetches := map[string][]fetch{}
+	for name, list := range p.Bundles {
+		for _, f := range list {
+			for _, r := range f.Ranges {
+				fetches[name] = append(fetches[name], fetch{r.Chunks, f.URL, r.Bytes})
+			}
+		}
+	}
+	return map[string]any{"offset_into_first_range": p.Skip, "terms": p.Terms, "fetch_info": fetches}
+}
