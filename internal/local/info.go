@@ -3,8 +3,9 @@
 // The cluster's folder holds:
 //
 //	cluster.json   addresses, pids and the admin token, while the cluster is up
-//	layout.json    the secret and the ports, kept across restarts
-//	config/NAME    each node's flags
+//	cluster.key    the cluster's secret
+//	layout.json    the nodes and their ports, kept across restarts
+//	config/NAME.*  each node's flags, and each host's key
 //	logs/NAME.log  each node's log
 //	nodes/NAME     each node's own state, and nothing else
 package local
@@ -17,21 +18,23 @@ import (
 
 // Info is the content of cluster.json.
 type Info struct {
-	Endpoint string `json:"endpoint"`
-	User     string `json:"user"`
-	Token    string `json:"token"`
-	Nodes    []Node `json:"nodes"`
+	Endpoint   string `json:"endpoint"`
+	User       string `json:"user"`
+	Token      string `json:"token"`
+	Nodes      []Node `json:"nodes"`
+	Supervisor string `json:"supervisor"` // where `sim` finds `up`
 }
 
 // Node is one process of the cluster. A gateway's URL is its public one.
 type Node struct {
-	Name   string `json:"name"`
-	Role   string `json:"role"`
-	URL    string `json:"url"`
-	Ops    string `json:"ops"` // serves /metrics, /healthz, /readyz and /debug/pprof
-	PID    int    `json:"pid"` // of the last process started, which may have ended
-	Dir    string `json:"dir"`
-	Domain string `json:"domain,omitempty"`
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	URL     string `json:"url"`
+	PeerURL string `json:"peer_url"` // where other nodes call it
+	Ops     string `json:"ops"`      // serves /metrics, /healthz, /readyz and /debug/pprof
+	PID     int    `json:"pid"`      // of the last process started, which may have ended
+	Dir     string `json:"dir"`
+	Domain  string `json:"domain,omitempty"`
 }
 
 // ReadInfo reads the cluster.json of the cluster running in dir.

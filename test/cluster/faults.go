@@ -150,7 +150,7 @@ func (c *Cluster) end(sig syscall.Signal, names []string) error {
 // runs also checks whose pid it is: that of a node long dead may have been reused.
 func runs(n Node) bool {
 	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.PID))
-	return strings.Contains(string(args), filepath.Join(filepath.Dir(filepath.Dir(n.Dir)), "config", n.Name))
+	return strings.Contains(string(args), filepath.Join(filepath.Dir(filepath.Dir(n.Dir)), "config", n.Name+".json"))
 }
 
 func replaceDir(dst, src string) error {

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"granary/internal/gateway/admin"
+	"granary/internal/keeper"
+)
+
+func init() {
+	addCommand(operating, "gc", "Run one whole cleanup pass, and wait for it.", &gcCmd{})
+	addCommand(operating, "fsck", "Check that every committed file can be rebuilt.", &fsckCmd{})
+}
+
+type gcCmd struct{ report }
+
+func (*gcCmd) Help() string {
+	return "A pass retires what nothing refers to, and deletes what an earlier pass retired at least --gc-grace ago. It is safe beside uploads."
+}
+
+func (c *gcCmd) Run(ctx context.Context) error {
+	stop := waiting(func() string { return "Cleaning up" })
+	r, err := admin.GCRoute.Call(ctx, c.Client, struct{}{})
+	stop()
+	return c.print(r, err, func(t *table) {
+		t.row("Deleted", fmt.Sprintf("%s and %s (%s), and %s", count(r.DeletedFiles, "file"),
+			count(r.DeletedBundles, "bundle"), size(r.DeletedBytes), count(r.StrayPieces, "stray piece")))
+		t.row("Retired", fmt.Sprintf("%s and %s, which a pass deletes after the grace",
+			count(r.RetiredFiles, "file"), count(r.RetiredBundles, "bundle")))
+		if len(r.Unreached) > 0 {
+			t.row("Unreached", some(r.Unreached)+"; they are cleaned when they return")
+		}
+	})
+}
+
+type fsckCmd struct {
+	report
+	Deep bool `help:"Read every piece and rebuild every bundle. Otherwise nodes only list what they hold."`
+}
+
+func (c *fsckCmd) Run(ctx context.Context) error {
+	stop := waiting(func() string { return "Checking" })
+	r, err := admin.FsckRoute.Call(ctx, c.Client, keeper.FsckRequest{Deep: c.Deep})
+	stop()
+	err = c.print(r, err, func(t *table) {
+		if len(r.Problems) > 0 {
+			t.row("STATE", "SHARDS", "COPIES", "REPOSITORY", "FILE")
+		}
+		for _, p := range r.Problems {
+			state := "at risk"
+			if p.Lost {
+				state = "LOST"
+			}
+			t.row(state, p.Shards, p.Copies, p.Repo, cmp.Or(p.Path, "sha256:"+p.SHA256))
+		}
+		if len(r.Unreached) > 0 {
+			t.row("Not counted, as they did not answer: " + some(r.Unreached))
+		}
+		t.row(fmt.Sprintf("Checked %s in %s: %d lost, %d short of pieces; %s newly found.",
+			count(r.Files, "file"), count(r.Bundles, "bundle"), r.Lost, r.AtRisk, count(r.BadPieces, "bad piece")))
+	})
+	if err == nil && r.Lost > 0 {
+		return fmt.Errorf("%s cannot be rebuilt", count(r.Lost, "file"))
+	}
+	return err
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

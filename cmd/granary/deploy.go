@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"granary/internal/cluster"
+	"granary/internal/consensus"
+	"granary/internal/node"
+	"granary/internal/rpc"
+)
+
+func init() {
+	addCommand(deploying, "init", "Write the key file of a new cluster.", &initCmd{})
+	addCommand(deploying, "admin-token", "Print a new token of the operator 'admin', given the cluster's key.", &adminTokenCmd{})
+	addCommand(deploying, "control", "See and change the set of control nodes, even with no leader.", &controlCmd{})
+}
+
+type initCmd struct {
+	Key      string     `required:"" env:"GRANARY_KEY" placeholder:"FILE" help:"The file to write. It must not exist."`
+	Controls node.Peers `required:"" placeholder:"NAME=ADDR,..." help:"The control nodes, such as control-0=10.0.0.1:7000,... Five survive the loss of two."`
+}
+
+func (c *initCmd) Run() error {
+	if len(c.Controls) < 5 {
+		fmt.Fprintln(os.Stderr, "With fewer than five control nodes, the loss of two can lose the catalog.")
+	}
+	return confirm(writeKey(c.Key, node.ClusterKey(rpc.NewSecret(), c.Controls)), `Wrote %s. Keep a copy somewhere safe. Next:
+  1. Copy it to every control node, stager and gateway, but to no host.
+  2. Create an empty file named %q in each control node's folder.
+  3. Start the nodes with 'granary node', then run 'granary admin-token'.`, c.Key, node.BootstrapFile)
+}
+
+// writeKey never replaces a file: a lost key is a lost cluster.
+func writeKey(path string, key node.Key) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(f).Encode(key), f.Close())
+}
+
+// keyHolder is embedded by commands that call the control nodes directly.
+type keyHolder struct{ node.Access }
+
+func (k keyHolder) connect() (*rpc.Client, []rpc.Peer, error) {
+	secret, controls, err := k.Open()
+	return rpc.NewClient(secret, "operator"), controls, err
+}
+
+type adminTokenCmd struct{ keyHolder }
+
+func (c *adminTokenCmd) Run(ctx context.Context) error {
+	client, controls, err := c.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	stop := waiting(func() string { return "Waiting for the control nodes" })
+	token, err := node.AdminToken(ctx, cluster.New(client, controls))
+	stop()
+	if errors.Is(err, cluster.ErrUnavailable) {
+		return fmt.Errorf("%w: `granary control status` says why", cluster.ErrUnavailable)
+	}
+	return confirm(err, "%s", token)
+}
+
+type controlCmd struct {
+	Status  controlStatus  `cmd:"" help:"Ask each control node what it is doing or waiting for."`
+	Replace controlReplace `cmd:"" help:"Declare a control node gone for good, and let an empty one take its seat."`
+	Add     controlAdd     `cmd:"" help:"Give a new, empty control node a seat."`
+	Remove  controlRemove  `cmd:"" help:"Take a control node's seat away, unless commits would then rest on fewer than three disks."`
+}
+
+type controlStatus struct {
+	keyHolder
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *controlStatus) Run(ctx context.Context) error {
+	client, controls, err := c.connect()
+	if err != nil {
+		return err
+	}
+	views := consensus.Survey(ctx, client, controls)
+	if len(views) == 0 {
+		return errors.New("no control node answers; check the addresses and the key")
+	}
+	// The leader knows the most. Without one, any node can say what is awaited.
+	best := views[0]
+	for _, v := range views {
+		if v.Self == v.Leader {
+			best = v
+		}
+	}
+	err = report{JSON: c.JSON}.print(views, nil, func(t *table) {
+		t.row("NAME", "ADDRESS", "STATE")
+		for _, m := range best.Members {
+			t.row(m.Name, m.URL, m.State)
+		}
+		if best.Waiting != "" {
+			t.row(best.Waiting)
+		}
+	})
+	if err == nil && best.Leader == "" {
+		return errors.New("there is no leader")
+	}
+	return err
+}
+
+type controlReplace struct {
+	keyHolder
+	Old        string `arg:"" help:"The node that is gone."`
+	New        string `arg:"" optional:"" help:"NAME=ADDR of its successor (default: the same name and address)."`
+	AcceptLoss bool   `help:"Go on although most of the disks are empty or gone, which can lose the latest commits."`
+}
+
+func (c *controlReplace) Run(ctx context.Context) error {
+	return c.reconfigure(ctx, consensus.Change{Old: c.Old, AcceptLoss: c.AcceptLoss}, c.New)
+}
+
+type controlAdd struct {
+	keyHolder
+	New string `arg:"" help:"NAME=ADDR of the new node."`
+}
+
+func (c *controlAdd) Run(ctx context.Context) error {
+	return c.reconfigure(ctx, consensus.Change{}, c.New)
+}
+
+type controlRemove struct {
+	keyHolder
+	Name string `arg:"" help:"The node to remove."`
+}
+
+func (c *controlRemove) Run(ctx context.Context) error {
+	return c.reconfigure(ctx, consensus.Change{Old: c.Name, Remove: true}, "")
+}
+
+func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, successor string) error {
+	client, controls, err := k.connect()
+	if err != nil {
+		return err
+	}
+	if successor != "" {
+		if change.New, err = node.ParsePeer("control", successor); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	return confirm(consensus.Reconfigure(ctx, client, controls, change),
+		"Done. Follow it with 'granary control status', and bring \"controls\" up to date in every copy of the key file.")
+}

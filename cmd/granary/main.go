@@ -1,0 +1,53 @@
+// Granary is a self-hosted hub for models and datasets. This one binary runs
+// every kind of node, a whole cluster on one machine, and the operator's commands.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"granary/internal/gateway"
+)
+
+var version = "dev" // set by the Makefile
+
+// Each file of this package adds its commands here.
+var commands []kong.Option
+
+const description = `A self-hosted hub for models and datasets that speaks the Hugging Face API.
+
+To try it, run 'granary up --dir cluster' and paste the two lines that it prints into another shell.`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var cli struct {
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	parser := kong.Must(&cli, append(commands, kong.Name("granary"), kong.Description(description),
+		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(command.Run())
+}
+
+// The headings of the list of commands.
+const (
+	oneMachine = "A whole cluster on one machine"
+	deploying  = "Deploying on separate machines"
+	operating  = "Operating (these read HF_ENDPOINT and HF_TOKEN)"
+)
+
+func addCommand(group, name, help string, command any) {
+	commands = append(commands, kong.DynamicCommand(name, help, group, command))
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/gateway/admin"
+	"granary/internal/keeper"
+	"granary/internal/node"
+)
+
+func init() {
+	addCommand(deploying, "host", "Issue hosts' keys, and add hosts to the cluster.", &struct {
+		Key hostKey `cmd:"" help:"Write NAME.key for each host. It opens nothing but that host."`
+		Add hostAdd `cmd:"" help:"Add hosts, or change their addresses and domains. This reads HF_ENDPOINT and HF_TOKEN."`
+	}{})
+	addCommand(operating, "nodes", "List the stagers, gateways and hosts.", &nodesCmd{})
+	addCommand(operating, "drain", "Move everything off a host or stager, and wait until it is empty.", &drainCmd{})
+	addCommand(operating, "remove", "Forget a drained host or stager, or a stopped gateway.", &removeCmd{})
+}
+
+type hostKey struct {
+	node.Access
+	Names []string `arg:"" name:"name" help:"Names such as host-7."`
+	Out   string   `default:"." type:"existingdir" help:"Folder to write to."`
+}
+
+func (c *hostKey) Run() error {
+	secret, _, err := c.Open()
+	if err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		if err := node.CheckName("host", name); err != nil {
+			return err
+		}
+		path := filepath.Join(c.Out, name+".key")
+		if err := confirm(writeKey(path, node.HostKey(secret, name)), "Wrote %s", path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type hostAdd struct {
+	admin.Client
+	Hosts  []string `arg:"" name:"name=addr" help:"Such as host-7=203.0.113.7:7000."`
+	Domain string   `help:"Their failure domain: a provider or site (default: each host is its own)."`
+}
+
+func (c *hostAdd) Run(ctx context.Context) error {
+	var hosts []admin.Host
+	for _, text := range c.Hosts {
+		peer, err := node.ParsePeer("host", text)
+		if err != nil {
+			return err
+		}
+		hosts = append(hosts, admin.Host{Name: peer.Name, URL: peer.URL, Domain: c.Domain})
+	}
+	_, err := admin.AddHostsRoute.Call(ctx, c.Client, hosts)
+	return confirm(err, "Added %s. 'granary nodes' shows whether they answer.", count(len(hosts), "host"))
+}
+
+type nodesCmd struct{ report }
+
+func (c *nodesCmd) Run(ctx context.Context) error {
+	st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+	return c.print(st.Nodes, err, func(t *table) {
+		t.row("NAME", "ADDRESS", "DOMAIN", "STATE", "USED", "CAPACITY", "NOTE")
+		for _, n := range st.Nodes {
+			t.row(n.Name, n.URL, n.Domain, n.State, size(n.Used), size(n.Capacity), st.Note(n))
+		}
+	})
+}
+
+type drainCmd struct {
+	admin.Client
+	Names  []string `arg:"" name:"node" help:"Hosts or stagers. A dead one's pieces are rebuilt from the others."`
+	NoWait bool     `help:"Return at once. 'granary nodes' shows the progress."`
+	Cancel bool     `help:"Stop draining, and use the nodes again."`
+}
+
+func (c *drainCmd) Run(ctx context.Context) error {
+	for _, name := range c.Names {
+		if _, err := admin.DrainRoute.Call(ctx, c.Client, admin.Drain{Name: name, Cancel: c.Cancel}); err != nil {
+			return err
+		}
+	}
+	if c.NoWait || c.Cancel {
+		return nil
+	}
+	var left atomic.Int64
+	stop := waiting(func() string { return "Draining: " + count(left.Load(), "piece") + " left" })
+	err := c.await(ctx, &left)
+	stop()
+	return confirm(err, "Empty, and ready for 'granary remove': %s", some(c.Names))
+}
+
+func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
+	for ; ; time.Sleep(time.Second) {
+		st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+		if err != nil {
+			return fmt.Errorf("the drain goes on, but this command lost track of it: %w", err)
+		}
+		busy := slices.DeleteFunc(st.Nodes, func(n keeper.NodeStatus) bool {
+			return !slices.Contains(c.Names, n.Name) || n.Draining && n.PiecesLeft == 0
+		})
+		if len(busy) == 0 {
+			return nil
+		}
+		var sum int64
+		for _, n := range busy {
+			if !n.Draining {
+				return errors.New("someone cancelled the drain of " + n.Name)
+			}
+			sum += max(n.PiecesLeft, 0)
+		}
+		left.Store(sum)
+	}
+}
+
+type removeCmd struct {
+	admin.Client
+	Name  string `arg:"" name:"node" help:"A host, stager or gateway."`
+	Force bool   `help:"Give up what the node still holds. That can lose files."`
+}
+
+func (c *removeCmd) Run(ctx context.Context) error {
+	_, err := admin.RemoveRoute.Call(ctx, c.Client, admin.Removal{Name: c.Name, Force: c.Force})
+	return confirm(err, "Removed %s. Its process can be stopped and its folder deleted.", c.Name)
+}

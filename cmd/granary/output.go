@@ -1,0 +1,120 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"granary/internal/gateway/admin"
+)
+
+// report is embedded by commands that print for people or, with --json, for scripts.
+type report struct {
+	admin.Client
+	JSON bool `help:"Print JSON."`
+}
+
+// print shows v, unless getting it failed.
+func (r report) print(v any, err error, forPeople func(*table)) error {
+	if err != nil {
+		return err
+	}
+	if r.JSON {
+		return printJSON(v)
+	}
+	t := newTable()
+	forPeople(t)
+	return t.Flush()
+}
+
+func printJSON(v any) error {
+	enc := json.NewEncoder(os.Stdout)
+	enc.SetIndent("", "  ")
+	return enc.Encode(v)
+}
+
+// confirm prints a line if there was no error.
+func confirm(err error, format string, args ...any) error {
+	if err == nil {
+		_, err = fmt.Printf(format+"\n", args...)
+	}
+	return err
+}
+
+// table aligns columns. A row of one cell ends the columns above it.
+type table struct{ *tabwriter.Writer }
+
+func newTable() *table { return &table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)} }
+
+func (t *table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = printable(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t, strings.Join(texts, "\t"))
+}
+
+// printable keeps text chosen by a user or a host from steering the terminal.
+func printable(s string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsGraphic(r) {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, s)
+}
+
+// waiting shows on a terminal that a long command is alive, until stop is called.
+func waiting(what func() string) (stop func()) {
+	if info, err := os.Stderr.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
+		return func() {}
+	}
+	const clearLine = "\r\x1b[K"
+	done, start := make(chan struct{}), time.Now()
+	go func() {
+		for tick := time.Tick(time.Second); ; {
+			select {
+			case <-tick:
+				fmt.Fprintf(os.Stderr, "%s%s (%v)", clearLine, what(), time.Since(start).Round(time.Second))
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() {
+		done <- struct{}{}
+		fmt.Fprint(os.Stderr, clearLine)
+	}
+}
+
+func size(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
+
+// count is a number with its noun, such as "1 bundle" or "1,200 bundles".
+func count[N int | int64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return humanize.Comma(int64(n)) + " " + noun
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s) * time.Second }
+
+func when(t time.Time) string {
+	if t.IsZero() {
+		return "never"
+	}
+	return t.Local().Format("2006-01-02 15:04")
+}
+
+func yesNo(b bool) string {
+	if b {
+		return "yes"
+	}
+	return "no"
+}

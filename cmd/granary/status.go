@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/consensus"
+	"granary/internal/gateway/admin"
+	"granary/internal/keeper"
+)
+
+func init() {
+	addCommand(operating, "status", "Say whether the data is safe, and what is slow.", &statusCmd{})
+}
+
+// mostNotes keeps the status to about one screen.
+const mostNotes = 15
+
+type statusCmd struct{ report }
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+	return c.print(st, err, func(t *table) {
+		_, verdict := st.Safety()
+		t.row(verdict)
+		for _, warning := range st.Warnings {
+			t.row(warning)
+		}
+		t.row()
+		printData(t, st)
+		printNodes(t, st)
+	})
+}
+
+func printData(t *table, st admin.Status) {
+	line := func(label, format string, args ...any) { t.row(label, fmt.Sprintf(format, args...)) }
+	line("Data", "%s of files, stored as %s before coding%s", size(st.LogicalBytes), size(st.UniqueBytes),
+		share(st.LogicalBytes-st.UniqueBytes, st.LogicalBytes, " (%.0f%% saved)"))
+	line("Bundles", "%d placed, %d staged, %d degraded, %d lost", st.Bundles.Placed, st.Bundles.Staged, st.Bundles.Degraded, st.Bundles.Lost)
+	if st.Bundles.Degraded > 0 {
+		var groups []string
+		for shards, bundles := range st.ShardsLeft {
+			if bundles > 0 {
+				groups = append(groups, fmt.Sprintf("%d with %d", bundles, shards))
+			}
+		}
+		line("Shards left", "%s (counted %v ago)", strings.Join(groups, ", "), seconds(st.CensusAgeSeconds))
+	}
+	backlog := "no backlog"
+	if st.Staging.BacklogBytes > 0 {
+		backlog = fmt.Sprintf("%s to place, the oldest for %v", size(st.Staging.BacklogBytes), seconds(st.Staging.BacklogAgeSeconds))
+	}
+	line("Staging", "%s of %s used; %s", size(st.Staging.Used), size(st.Staging.Capacity), backlog)
+	repair := "idle"
+	if r := st.Repair; r.Waiting > 0 || r.Running > 0 {
+		repair = fmt.Sprintf("%s (%s) to go, %d under way, at up to %s/s", count(r.Waiting, "bundle"), size(r.WaitingBytes), r.Running, size(r.BytesPerSecond))
+	}
+	line("Repair", "%s; %s rebuilt and %s found under this leader", repair, count(st.Repair.ShardsRebuilt, "shard"), count(st.Repair.BadPieces, "bad piece"))
+	line("Cache", "%s in memory and %s on disk, of %s; %s served%s", size(st.Cache.Memory), size(st.Cache.Disk), size(st.Cache.Size),
+		size(st.Cache.Served), share(st.Cache.Served-st.Cache.FromOrigin, st.Cache.Served, ", %.0f%% from cache"))
+	line("Cleanup", "last pass: %s", when(st.LastCleanup))
+}
+
+// share formats part as a percentage of whole, or is empty if either is nothing.
+func share(part, whole int64, format string) string {
+	if part <= 0 || whole <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, 100*float64(part)/float64(whole))
+}
+
+func printNodes(t *table, st admin.Status) {
+	var notes [][2]string
+	for _, m := range st.Controls {
+		if m.State != consensus.StateLeader && m.State != consensus.StateVoter {
+			notes = append(notes, [2]string{m.Name, m.State})
+		}
+	}
+	t.row("Control", fmt.Sprintf("%d of %d vote; %s leads", len(st.Controls)-len(notes), len(st.Controls), st.Leader))
+	for _, r := range []struct {
+		role  catalog.Role
+		label string
+	}{{catalog.Gateway, "Gateways"}, {catalog.Stager, "Stagers"}, {catalog.Host, "Hosts"}} {
+		var all, up int
+		var used, capacity int64
+		for _, n := range st.Nodes {
+			if n.Role != r.role {
+				continue
+			}
+			if all++; n.State != keeper.Down && n.State != keeper.Lost {
+				up, used, capacity = up+1, used+n.Used, capacity+n.Capacity
+			}
+			if note := st.Note(n); note != "" {
+				notes = append(notes, [2]string{n.Name, note})
+			}
+		}
+		text := fmt.Sprintf("%d of %d answer", up, all)
+		if r.role == catalog.Host {
+			text += fmt.Sprintf("; %s of %s used", size(used), size(capacity))
+		}
+		t.row(r.label, text)
+	}
+	if len(notes) > 0 {
+		t.row()
+	}
+	for _, note := range notes[:min(len(notes), mostNotes)] {
+		t.row(note[0], note[1])
+	}
+	if len(notes) > mostNotes {
+		t.row(fmt.Sprintf("and %d more: see 'granary nodes'", len(notes)-mostNotes))
+	}
+}

@@ -1,0 +1,127 @@
+package admin
+
+import (
+	"net/http"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+)
+
+// Operators manage accounts. People manage their own tokens too, and an
+// organisation's admins its members; the catalog decides.
+const (
+	AddAccountRoute   Route[Account, Account]     = "accounts/add"
+	ListAccountsRoute Route[struct{}, []Account]  = "accounts/list"
+	SetMemberRoute    Route[Membership, struct{}] = "members/set"
+	ListMembersRoute  Route[string, []Membership] = "members/list"
+	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
+	ListTokensRoute   Route[string, []Token]      = "tokens/list"
+	RevokeTokenRoute  Route[Token, struct{}]      = "tokens/revoke"
+)
+
+// Account is a user, a service account or an organisation.
+type Account struct {
+	Name     string              `json:"name"`
+	Kind     catalog.AccountKind `json:"kind"`
+	Operator bool                `json:"operator"`
+}
+
+// Membership is a user's role in an organisation: read, write, admin or none.
+type Membership struct {
+	Org  string `json:"org"`
+	User string `json:"user"`
+	Role string `json:"role"`
+}
+
+var roles = map[string]catalog.Access{"none": catalog.NoAccess, "read": catalog.Read, "write": catalog.Write, "admin": catalog.Admin}
+
+// NewToken asks for a token.
+type NewToken struct {
+	User     string        `json:"user"`
+	Name     string        `json:"name"`
+	ReadOnly bool          `json:"read_only"`
+	Lifetime time.Duration `json:"lifetime_ns"` // zero for no end
+}
+
+// Token describes a token. Only the reply that creates it has the secret.
+type Token struct {
+	ID       uint64    `json:"id"`
+	User     string    `json:"user"`
+	Name     string    `json:"name"`
+	ReadOnly bool      `json:"read_only"`
+	Created  time.Time `json:"created"`
+	Expires  time.Time `json:"expires,omitzero"`
+	Secret   string    `json:"secret,omitempty"`
+}
+
+func describeToken(user string, t catalog.Token, secret string) Token {
+	return Token{t.ID, user, t.Name, t.ReadOnly, t.Created, t.Expires, secret}
+}
+
+func (s *Server) registerAccounts() {
+	AddAccountRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Account) (Account, error) {
+		_, err := cluster.Do(r.Context(), s.cluster, catalog.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
+		return in, err
+	})
+	ListAccountsRoute.handle(s, observer, s.listAccounts)
+	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
+		role, ok := roles[in.Role]
+		if !ok {
+			return struct{}{}, api.Errorf(http.StatusBadRequest, "the role must be read, write, admin or none")
+		}
+		return cluster.Do(r.Context(), s.cluster, catalog.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+	})
+	ListMembersRoute.handle(s, anyone, s.listMembers)
+	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
+		secret := api.NewToken()
+		t, err := cluster.Do(r.Context(), s.cluster, catalog.CreateToken{By: c.ID, User: in.User,
+			Hash: catalog.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: in.Lifetime})
+		return describeToken(in.User, t, secret), err
+	})
+	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
+		tokens, err := cluster.Read(r.Context(), s.cluster, catalog.ListTokens{By: c.ID, User: user})
+		out := []Token{}
+		for _, t := range tokens {
+			out = append(out, describeToken(user, t, ""))
+		}
+		return out, err
+	})
+	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
+		return cluster.Do(r.Context(), s.cluster, catalog.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
+	})
+}
+
+func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []Account, _ error) {
+	for q := (catalog.ListAccounts{}); ; {
+		page, err := cluster.Read(r.Context(), s.cluster, q)
+		for _, a := range page {
+			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator}), a.Name
+		}
+		if len(page) < catalog.MaxAccountPage {
+			return out, err
+		}
+	}
+}
+
+func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+	org, err := cluster.Read(r.Context(), s.cluster, catalog.GetAccount{Name: name})
+	switch {
+	case err != nil:
+		return nil, err
+	case org.Kind != catalog.Organisation:
+		return nil, api.Errorf(http.StatusBadRequest, "%s is not an organisation", org.Name)
+	case !c.Operator && c.AccessIn(org.ID) == catalog.NoAccess:
+		return nil, api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
+	}
+	out := []Membership{}
+	for _, m := range org.Members {
+		for role, access := range roles {
+			if access == m.Access {
+				out = append(out, Membership{org.Name, m.Name, role})
+			}
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+	"granary/internal/keeper"
+)
+
+// The operators' routes for the members. Stagers and gateways add themselves.
+const (
+	AddHostsRoute Route[[]Host, struct{}]  = "nodes/add-hosts"
+	DrainRoute    Route[Drain, struct{}]   = "nodes/drain"
+	RemoveRoute   Route[Removal, struct{}] = "nodes/remove"
+)
+
+// Host is a host to add, or a new address and domain for one that is known.
+type Host struct {
+	Name   string `json:"name"`
+	URL    string `json:"url"`
+	Domain string `json:"domain"`
+}
+
+// Drain starts emptying a node, or with Cancel stops.
+type Drain struct {
+	Name   string `json:"name"`
+	Cancel bool   `json:"cancel"`
+}
+
+// Removal forgets a node. Force gives up what it still holds.
+type Removal struct {
+	Name  string `json:"name"`
+	Force bool   `json:"force"`
+}
+
+func (s *Server) registerNodes() {
+	AddHostsRoute.handle(s, operator, func(r *http.Request, _ api.Caller, hosts []Host) (struct{}, error) {
+		var add catalog.AddNodes
+		for _, h := range hosts {
+			add.Nodes = append(add.Nodes, catalog.Node{Name: h.Name, Role: catalog.Host, URL: h.URL, Domain: h.Domain})
+		}
+		_, err := cluster.Do(r.Context(), s.cluster, add)
+		return struct{}{}, err
+	})
+	DrainRoute.handle(s, operator, s.drain)
+	RemoveRoute.handle(s, operator, s.remove)
+}
+
+// drain refuses to start what could never finish, and would stop uploads.
+func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, _ error) {
+	n, all, err := s.findNode(r, in.Name)
+	if err != nil {
+		return none, err
+	}
+	others := 0
+	for _, o := range all {
+		if o.Role == n.Role && o.Name != n.Name && !o.Draining && o.State != keeper.Lost {
+			others++
+		}
+	}
+	need := map[catalog.Role]int{catalog.Host: catalog.Shards, catalog.Stager: catalog.Copies}[n.Role]
+	switch {
+	case n.Role == catalog.Gateway:
+		return none, api.Errorf(http.StatusBadRequest, "a gateway holds only a cache: stop it, and it lets its clients finish")
+	case !in.Cancel && others < need:
+		return none, api.Errorf(http.StatusConflict, "that would leave %d %ss, and a bundle needs %d: add one first", others, n.Role, need)
+	}
+	_, err = cluster.Do(r.Context(), s.cluster, catalog.DrainNode{Name: in.Name, Draining: !in.Cancel})
+	return none, err
+}
+
+func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{}, _ error) {
+	n, _, err := s.findNode(r, in.Name)
+	switch {
+	case err != nil:
+		return none, err
+	case in.Force:
+	case n.Role == catalog.Gateway && n.State != keeper.Down && n.State != keeper.Lost:
+		return none, api.Errorf(http.StatusConflict, "%s is running: stop it first", n.Name)
+	case n.Role != catalog.Gateway && (!n.Draining || n.PiecesLeft != 0):
+		return none, api.Errorf(http.StatusConflict, "%s may still hold data: run `granary drain %[1]s` first, which works on a dead node too", n.Name)
+	}
+	return cluster.Do(r.Context(), s.cluster, catalog.RemoveNode{Name: in.Name})
+}
+
+func (s *Server) findNode(r *http.Request, name string) (n keeper.NodeStatus, all []keeper.NodeStatus, _ error) {
+	st, err := cluster.Call(r.Context(), s.cluster, keeper.StatusMethod, struct{}{})
+	if err != nil {
+		return n, nil, err
+	}
+	i := slices.IndexFunc(st.Nodes, func(n keeper.NodeStatus) bool { return n.Name == name })
+	if i < 0 {
+		return n, nil, api.Errorf(http.StatusNotFound, "no host, stager or gateway is named %.100q", name)
+	}
+	return st.Nodes[i], st.Nodes, nil
+}

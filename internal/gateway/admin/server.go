@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"granary/internal/cluster"
+	"granary/internal/consensus"
+	"granary/internal/gateway/api"
+	"granary/internal/rpc"
+)
+
+// leaderWait outlasts an election. After it, an operator wants to know what is wrong.
+const leaderWait = 15 * time.Second
+
+// Server serves every path under Prefix.
+type Server struct {
+	auth     *api.Auth
+	cluster  *cluster.Client
+	controls []rpc.Peer
+	mux      *http.ServeMux
+}
+
+// New returns the API. It asks controls what they wait for when none of them leads.
+func New(auth *api.Auth, controls []rpc.Peer) *Server {
+	s := &Server{auth: auth, cluster: auth.Cluster, controls: controls, mux: http.NewServeMux()}
+	s.registerData()
+	s.registerNodes()
+	s.registerAccounts()
+	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
+	s.mux.Handle("/", api.Handler(func(http.ResponseWriter, *http.Request) error {
+		return api.Errorf(http.StatusNotFound, "this gateway has no such operator route; it may be older than your granary command")
+	}))
+	return s
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+func (s *Server) authenticate(r *http.Request) (*http.Request, api.Caller, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
+	defer cancel()
+	if _, err := s.cluster.Versions(ctx); err != nil {
+		return r, api.Caller{}, s.explain(r.Context(), err)
+	}
+	return s.auth.Authenticate(r)
+}
+
+// explain says why there is no leader, if that is the error. No token can be
+// checked then, so anyone may hear it; it gives names but no addresses.
+func (s *Server) explain(ctx context.Context, err error) error {
+	if status := rpc.Status(err); status >= 400 && status < 500 && status != http.StatusUnauthorized && !errors.Is(err, cluster.ErrUnavailable) {
+		return api.Errorf(status, "%v", err)
+	}
+	if !errors.Is(err, cluster.ErrUnavailable) {
+		return err
+	}
+	why := "This gateway reaches no control node."
+	for _, st := range consensus.Survey(ctx, s.cluster.RPC, s.controls) {
+		if why = st.Waiting; why != "" {
+			break
+		}
+		why = "This gateway gets no answer from the leader, " + st.Leader + "."
+	}
+	return api.Errorf(http.StatusServiceUnavailable, "the catalog is not available. %s", why)
+}

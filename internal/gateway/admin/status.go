@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/consensus"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+)
+
+// StatusRoute is for operators.
+const StatusRoute Route[struct{}, Status] = "status"
+
+// CacheReport names the heartbeat report that holds a gateway's cache.Stats.
+const CacheReport = "cache"
+
+// Status is the keeper's view, with what the other nodes report.
+type Status struct {
+	keeper.Status
+	Controls  []consensus.Member `json:"controls"`
+	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
+	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
+}
+
+// SlowHost is a host that stagers or gateways avoid, as the least pleased sees it.
+type SlowHost struct {
+	Name           string  `json:"name"`
+	Slowness       float64 `json:"slowness"` // its time for a shard, as a multiple of the usual
+	LatencySeconds float64 `json:"latency_seconds"`
+	BytesPerSecond int64   `json:"bytes_per_second"`
+	Failing        bool    `json:"failing"`
+}
+
+// Status asks the leader. The caller checks access.
+func (s *Server) Status(ctx context.Context) (st Status, err error) {
+	if st.Status, err = cluster.Call(ctx, s.cluster, keeper.StatusMethod, struct{}{}); err != nil {
+		return st, err
+	}
+	group, err := cluster.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
+	st.Controls = group.Members
+	st.addReports()
+	return st, err
+}
+
+// addReports skips a report that does not decode: a node may lack it.
+func (st *Status) addReports() {
+	worst := map[string]fleet.HostScore{}
+	for _, n := range st.Nodes {
+		if n.State == keeper.Down || n.State == keeper.Lost {
+			continue
+		}
+		var c cache.Stats
+		if catalog.Unmarshal(n.Reports[CacheReport], &c) == nil {
+			sum := &st.Cache
+			sum.Size, sum.Memory, sum.Disk = sum.Size+c.Size, sum.Memory+c.Memory, sum.Disk+c.Disk
+			sum.Served, sum.ToPeers = sum.Served+c.Served, sum.ToPeers+c.ToPeers
+			sum.FromDisk, sum.FromPeers, sum.FromOrigin = sum.FromDisk+c.FromDisk, sum.FromPeers+c.FromPeers, sum.FromOrigin+c.FromOrigin
+		}
+		var scores fleet.Scores
+		if catalog.Unmarshal(n.Reports[fleet.ScoresReport], &scores) == nil {
+			for _, h := range scores.Slow {
+				if h.Slowness >= worst[h.Name].Slowness {
+					worst[h.Name] = h
+				}
+			}
+		}
+	}
+	st.SlowHosts = []SlowHost{}
+	for _, h := range worst {
+		st.SlowHosts = append(st.SlowHosts, SlowHost{h.Name, h.Slowness, h.Latency.Seconds(), h.BytesPerSecond, h.Failing})
+	}
+	slices.SortFunc(st.SlowHosts, func(a, b SlowHost) int {
+		return cmp.Or(cmp.Compare(b.Slowness, a.Slowness), strings.Compare(a.Name, b.Name))
+	})
+}
+
+// FewestShards is how many shards the weakest placed bundle has within reach.
+func (st Status) FewestShards() int {
+	for shards, bundles := range st.ShardsLeft {
+		if bundles > 0 {
+			return shards
+		}
+	}
+	return catalog.Shards
+}
+
+// Safety answers "is my data safe?" in a sentence or two.
+func (st Status) Safety() (safe bool, why string) {
+	voters := 0
+	for _, m := range st.Controls {
+		if m.State == consensus.StateLeader || m.State == consensus.StateVoter {
+			voters++
+		}
+	}
+	fewest := st.FewestShards()
+	switch {
+	case st.Bundles.Lost > 0:
+		return false, fmt.Sprintf("LOST: %d of %d bundles cannot be rebuilt unless nodes return. `granary fsck` names the files.",
+			st.Bundles.Lost, st.Bundles.Total)
+	case fewest < catalog.ShardsNeeded:
+		return false, fmt.Sprintf("At risk: the weakest bundle has %d shards within reach and needs %d. Bring hosts back.",
+			fewest, catalog.ShardsNeeded)
+	case st.Bundles.Degraded > 0:
+		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-catalog.ShardsNeeded)
+	case st.Bundles.Staged > 0:
+		why = "Safe: every bundle is on 30 hosts, or in staging on its way there."
+	default:
+		why = "Safe: every bundle is on 30 hosts, and can lose any 20."
+	}
+	if voters < len(st.Controls) {
+		why += fmt.Sprintf(" Only %d of %d control nodes vote.", voters, len(st.Controls))
+	}
+	return true, why
+}
+
+// Note says what is the matter with a node, or is empty.
+func (st Status) Note(n keeper.NodeStatus) string {
+	var notes []string
+	add := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }
+	silent := n.State == keeper.Down || n.State == keeper.Lost
+	if silent {
+		add("silent for %v (%.80s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
+	} else if n.State == keeper.Verifying {
+		add("restarted; its pieces count after an inventory")
+	}
+	if n.BadPieces > 0 {
+		add("%d bad pieces", n.BadPieces)
+	}
+	if i := slices.IndexFunc(st.SlowHosts, func(h SlowHost) bool { return h.Name == n.Name }); i >= 0 && !silent {
+		if h := st.SlowHosts[i]; h.Failing {
+			add("requests fail or hang")
+		} else {
+			add("%.0f times slower than usual (%s/s, %.0f ms)", h.Slowness, humanize.Bytes(uint64(h.BytesPerSecond)), h.LatencySeconds*1000)
+		}
+	}
+	if n.Role != catalog.Gateway && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
+		add("over 90%% full")
+	}
+	switch {
+	case n.Draining && n.PiecesLeft == 0:
+		add("drained, and ready to remove")
+	case n.Draining && n.PiecesLeft > 0:
+		add("draining, %d pieces left", n.PiecesLeft)
+	case n.Draining:
+		add("draining")
+	}
+	return strings.Join(notes, "; ")
+}

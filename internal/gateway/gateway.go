@@ -1,0 +1,88 @@
+// Package gateway puts the parts of the gateway role together.
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/fleet"
+	"granary/internal/gateway/admin"
+	"granary/internal/gateway/api"
+	"granary/internal/origin"
+	"granary/internal/rpc"
+)
+
+// DefaultPlacementWait is the default of --placement-wait.
+const DefaultPlacementWait = 0 * time.Second
+
+// DropCache makes a gateway forget its cached data.
+const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"
+
+// Config describes one gateway.
+type Config struct {
+	Self          catalog.Node // Name, Role and URL
+	Dir           string
+	Secret        rpc.Secret
+	Cluster       *cluster.Client
+	Controls      []rpc.Peer
+	AnonymousRead bool
+	CacheSize     int64
+	Memory        int64
+	PlacementWait time.Duration
+}
+
+// Gateway serves clients as an http.Handler, and other nodes through Register.
+type Gateway struct {
+	http.Handler
+	cfg   Config
+	cache *cache.Cache
+}
+
+// New opens the gateway's folder.
+func New(cfg Config) (g *Gateway, err error) {
+	cfg.Self.Boot = rand.Uint64() | 1
+	g = &Gateway{cfg: cfg}
+	reader := origin.New(cfg.Cluster, fleet.New(cfg.Cluster))
+	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cfg.Memory / 2,
+		Cluster: cfg.Cluster, Origin: reader})
+	if err != nil {
+		return nil, err
+	}
+	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
+	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
+	mux := http.NewServeMux()
+	mux.Handle(admin.Prefix, admin.New(auth, cfg.Controls))
+	g.Handler = observe(mux)
+	return g, nil
+}
+
+// Register adds the routes that other nodes call.
+func (g *Gateway) Register(mux *http.ServeMux) {
+	g.cache.Register(mux)
+	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
+		return rpc.Health{Boot: g.cfg.Self.Boot, Capacity: g.cfg.CacheSize}, nil
+	})
+	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
+		g.cache.Drop()
+		return none, nil
+	})
+}
+
+// Run joins the cluster and does the background work until ctx ends.
+func (g *Gateway) Run(ctx context.Context) error {
+	if err := g.cfg.Cluster.Join(ctx, g.cfg.Self); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{g.cfg.Cluster.Run, g.cache.Run} {
+		group.Go(func() error { return run(ctx) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/consensus"
+	"granary/internal/control"
+	"granary/internal/gateway/api"
+	"granary/internal/keeper"
+	"granary/internal/rpc"
+)
+
+// BootstrapFile, in a control node's folder, lets it found a new cluster. It is a
+// file that the node removes, and not a flag, because a flag would stay in a unit
+// file and turn five wiped disks into an empty hub.
+const BootstrapFile = "bootstrap"
+
+// Admin is the operator's account that every cluster starts with.
+const Admin = "admin"
+
+// Control holds the flags of a control node.
+type Control struct {
+	Common
+	Access
+	Memory Size `default:"8GiB" help:"Memory to stay within."`
+
+	GCGrace         time.Duration `name:"gc-grace" placeholder:"TIME" help:"How long unreferenced data is kept before cleanup may take it (default: 168h)."`
+	GCEvery         time.Duration `name:"gc-every" placeholder:"TIME" help:"Time between cleanup passes (default: 24h)."`
+	HostLostAfter   time.Duration `placeholder:"TIME" help:"How long a host is silent before its shards are rebuilt (default: 1h)."`
+	StagerLostAfter time.Duration `placeholder:"TIME" help:"The same for stagers and gateways (default: 15s)."`
+	AuditEvery      time.Duration `placeholder:"TIME" help:"Time in which every shard is read once (default: 2160h)."`
+	RepairBandwidth Size          `placeholder:"SIZE" help:"Bytes a second for repair and audits (default: 3MB for each host)."`
+}
+
+// Run serves until ctx ends.
+func (f *Control) Run(ctx context.Context) error { return f.run(ctx, "control", f.Memory, f.build) }
+
+func (f *Control) build() (service, error) {
+	secret, controls, err := f.Open()
+	if err != nil {
+		return service{}, err
+	}
+	if !slices.ContainsFunc(controls, func(p rpc.Peer) bool { return p.Name == f.Name }) {
+		return service{}, fmt.Errorf("%s is not among the control nodes %s: give --controls a list that has it", f.Name, controls)
+	}
+	marker := filepath.Join(f.Dir, BootstrapFile)
+	_, noMarker := os.Stat(marker)
+	n, err := control.Open(control.Config{
+		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
+			RPC: rpc.NewClient(secret, f.Name), CacheSize: int64(f.Memory) / 4},
+		Keeper: keeper.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
+			StagerLostAfter: f.StagerLostAfter, AuditEvery: f.AuditEvery, RepairBandwidth: int64(f.RepairBandwidth)},
+	})
+	if err != nil {
+		return service{}, err
+	}
+	mux := http.NewServeMux()
+	n.Register(mux)
+	work := func(ctx context.Context) error {
+		if err := os.RemoveAll(marker); err != nil {
+			return err
+		}
+		return n.Run(ctx)
+	}
+	ready := func(context.Context) error {
+		if st := n.Raft.Status(); !st.Voting {
+			return errors.New("not voting. " + st.Waiting)
+		}
+		return nil
+	}
+	return service{id: secret.Identity(f.Name), routes: f.simulated(mux, nil), work: work, ready: ready}, nil
+}
+
+// AdminToken returns a new token of Admin, and makes that account in a new cluster.
+func AdminToken(ctx context.Context, c *cluster.Client) (string, error) {
+	token := api.NewToken()
+	if founded, err := cluster.Do(ctx, c, catalog.Found{Token: catalog.HashToken(token)}); founded || err != nil {
+		return token, err
+	}
+	admin, err := cluster.Read(ctx, c, catalog.GetAccount{Name: Admin})
+	if err == nil {
+		_, err = cluster.Do(ctx, c, catalog.CreateToken{By: admin.ID, User: Admin, Hash: catalog.HashToken(token), Name: "admin-token"})
+	}
+	return token, err
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"granary/internal/rpc"
+)
+
+// Size is a count of bytes, written like 512MiB or 4GB.
+type Size int64
+
+// UnmarshalText parses a size.
+func (s *Size) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	if err != nil || n > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 4GB", text)
+	}
+	*s = Size(n)
+	return nil
+}
+
+// Peers lists the control nodes, written like control-0=10.0.0.1:7000,control-1=10.0.0.2:7000.
+type Peers []rpc.Peer
+
+// UnmarshalText parses a list of nodes.
+func (p *Peers) UnmarshalText(text []byte) error {
+	*p = nil
+	for item := range strings.SplitSeq(string(text), ",") {
+		peer, err := ParsePeer("control", strings.TrimSpace(item))
+		if err != nil {
+			return err
+		}
+		for _, other := range *p {
+			if other.Name == peer.Name || other.URL == peer.URL {
+				return fmt.Errorf("%s repeats the name or the address of %s", peer.Name, other.Name)
+			}
+		}
+		*p = append(*p, peer)
+	}
+	return nil
+}
+
+// ParsePeer parses NAME=ADDR.
+func ParsePeer(role, text string) (peer rpc.Peer, err error) {
+	name, addr, ok := strings.Cut(text, "=")
+	if !ok {
+		return peer, fmt.Errorf("%q is not a name and an address, such as %s-0=10.0.0.1:7000", text, role)
+	}
+	if err := CheckName(role, name); err != nil {
+		return peer, err
+	}
+	url, err := URL(addr)
+	return rpc.Peer{Name: name, URL: url}, err
+}
+
+func (p Peers) String() string {
+	items := make([]string, len(p))
+	for i, peer := range p {
+		items[i] = peer.Name + "=" + peer.URL
+	}
+	return strings.Join(items, ",")
+}
+
+// URL turns a node's address into its URL. HOST:PORT means TLS unless the host
+// is a loopback one; a prefix of http:// or https:// says it outright.
+func URL(addr string) (string, error) {
+	scheme, hostPort, explicit := strings.Cut(addr, "://")
+	if !explicit {
+		scheme, hostPort = "https", addr
+	}
+	u, err := url.Parse(scheme + "://" + hostPort)
+	if err != nil || u.Host != hostPort || u.Hostname() == "" || u.Port() == "" || (scheme != "http" && scheme != "https") {
+		return "", fmt.Errorf("%q is not an address such as 10.0.0.1:7000", addr)
+	}
+	if ip := net.ParseIP(u.Hostname()); ip.IsUnspecified() {
+		return "", fmt.Errorf("other machines cannot reach %q: give this machine's name or address", addr)
+	}
+	if !explicit && isLoopback(u.Hostname()) {
+		u.Scheme = "http"
+	}
+	return u.String(), nil
+}
+
+func isLoopback(host string) bool {
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.IsLoopback()
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway"
+)
+
+// Gateway holds the flags of a gateway.
+type Gateway struct {
+	Common
+	Member
+	PublicListen  string        `default:":8080" help:"Where clients call."`
+	TLSCert       string        `name:"tls-cert" placeholder:"FILE" help:"Certificate chain, in PEM, to serve clients over TLS. SIGHUP reads it again."`
+	TLSKey        string        `name:"tls-key" placeholder:"FILE" help:"Its private key."`
+	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
+	CacheSize     Size          `default:"32GiB" help:"The most that the cache may take, in memory and on disk together."`
+	Memory        Size          `default:"8GiB" help:"Memory to stay within."`
+	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
+	StopNotice    time.Duration `default:"5s" help:"On SIGTERM, how long /readyz fails before the gateway stops accepting clients, for a load balancer to notice."`
+	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
+}
+
+// Run serves until ctx ends.
+func (f *Gateway) Run(ctx context.Context) error { return f.run(ctx, "gateway", f.Memory, f.build) }
+
+func (f *Gateway) build() (service, error) {
+	m, err := f.link(f.Common, catalog.Gateway)
+	if err != nil {
+		return service{}, err
+	}
+	clientTLS, err := f.clientTLS()
+	if err != nil {
+		return service{}, err
+	}
+	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client, Controls: m.controls,
+		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait})
+	if err != nil {
+		return service{}, err
+	}
+	s := m.service(f.Common, g.Register, g.Run)
+	s.public = &public{listen: f.PublicListen, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
+	return s, nil
+}
+
+// clientTLS is nil for plain HTTP.
+func (f *Gateway) clientTLS() (*tls.Config, error) {
+	if f.TLSCert == "" && f.TLSKey == "" {
+		return nil, nil
+	}
+	if f.TLSCert == "" || f.TLSKey == "" {
+		return nil, errors.New("--tls-cert and --tls-key go together")
+	}
+	var current atomic.Pointer[tls.Certificate]
+	load := func() error {
+		cert, err := tls.LoadX509KeyPair(f.TLSCert, f.TLSKey)
+		if err == nil {
+			current.Store(&cert)
+		}
+		return err
+	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			if err := load(); err != nil {
+				slog.Error("keeping the old certificate", "err", err)
+			}
+		}
+	}()
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }}, load()
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"net/http"
+
+	"granary/internal/host"
+)
+
+// hostMemory is a soft limit. A host only copies between sockets and files.
+const hostMemory = 256 << 20
+
+// Host holds the flags of a host.
+type Host struct {
+	Common
+	Key      string `required:"" placeholder:"FILE" help:"This host's key file, from 'granary host key'."`
+	Capacity Size   `placeholder:"SIZE" help:"The most that shards may take (default: the whole disk)."`
+}
+
+// Run serves until ctx ends.
+func (f *Host) Run(ctx context.Context) error {
+	return f.run(ctx, "host", hostMemory, func() (service, error) {
+		id, err := readIdentity(f.Key, f.Name)
+		if err != nil {
+			return service{}, err
+		}
+		h, err := host.New(f.Dir, int64(f.Capacity))
+		if err != nil {
+			return service{}, err
+		}
+		mux := http.NewServeMux()
+		h.Register(mux)
+		ready := func(context.Context) error {
+			_, err := h.Health()
+			return err
+		}
+		return service{id: id, routes: f.simulated(mux, h.StoredBytes), ready: ready}, nil
+	})
+}

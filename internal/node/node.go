@@ -1,0 +1,124 @@
+// Package node runs one role as a process: its flags, key, listeners and shutdown.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/rpc"
+	"granary/internal/sim"
+)
+
+// Common holds the flags of every role.
+type Common struct {
+	Name      string     `required:"" help:"This node's name, such as gateway-2. It starts with the role."`
+	Dir       string     `required:"" help:"Folder for this node's state, and nothing else."`
+	Listen    string     `default:":7000" placeholder:"ADDR" help:"Where other nodes call this one (default ${default}). TLS is on except on loopback; a prefix of http:// or https:// overrides that."`
+	OpsListen string     `placeholder:"ADDR" help:"Where to serve /metrics, /healthz, /readyz and /debug/pprof. There is no access check, so keep it private."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
+
+	// `granary up` sets these.
+	Sim          bool          `hidden:"" help:"Let 'granary sim' inject faults."`
+	SimLatency   time.Duration `hidden:""`
+	SimBandwidth Size          `hidden:""`
+}
+
+// Member holds the flags of the roles that join the cluster by themselves.
+type Member struct {
+	Access
+	Advertise string `placeholder:"ADDR" help:"The address at which other nodes reach --listen (default: the same)."`
+}
+
+func (c Common) setUpLog() {
+	opts := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, opts)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, opts)
+	}
+	slog.SetDefault(slog.New(handler).With("node", c.Name))
+}
+
+// listenOn splits Listen into a scheme and an address.
+func (c Common) listenOn() (scheme, addr string) {
+	for _, scheme := range []string{"http", "https"} {
+		if addr, ok := strings.CutPrefix(c.Listen, scheme+"://"); ok {
+			return scheme, addr
+		}
+	}
+	if host, _, _ := net.SplitHostPort(c.Listen); isLoopback(host) {
+		return "http", c.Listen
+	}
+	return "https", c.Listen
+}
+
+// simulated puts the fault injector in front of routes, if it was asked for.
+func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler {
+	if !c.Sim {
+		return routes
+	}
+	return sim.New(c.Name, sim.Faults{Latency: c.SimLatency, Bandwidth: int64(c.SimBandwidth)}, stored).Wrap(routes)
+}
+
+// member is a stager's or gateway's link to the cluster.
+type member struct {
+	secret   rpc.Secret
+	controls Peers
+	client   *cluster.Client
+	self     catalog.Node
+}
+
+func (m Member) link(c Common, role catalog.Role) (member, error) {
+	secret, controls, err := m.Open()
+	if err != nil {
+		return member{}, err
+	}
+	scheme, addr := c.listenOn()
+	addr = cmp.Or(m.Advertise, addr)
+	if !strings.Contains(addr, "://") {
+		addr = scheme + "://" + addr
+	}
+	url, err := URL(addr)
+	if err != nil {
+		return member{}, fmt.Errorf("--advertise: %w", err)
+	}
+	client := cluster.New(rpc.NewClient(secret, c.Name), controls)
+	return member{secret, controls, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
+}
+
+// Refresh makes a stager or gateway fetch the roster now. It fails until the node has joined.
+const Refresh rpc.Method[struct{}, struct{}] = "/v1/node/refresh"
+
+// service serves the routes that register adds.
+func (m member) service(c Common, register func(*http.ServeMux), work func(context.Context) error) service {
+	mux := http.NewServeMux()
+	register(mux)
+	Refresh.Handle(mux, func(ctx context.Context, none struct{}) (struct{}, error) {
+		if err := m.ready(ctx); err != nil {
+			return none, err
+		}
+		return none, m.client.Refresh(ctx)
+	})
+	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), work: work, ready: m.ready}
+}
+
+// ready succeeds if the node has joined and can reach a leader.
+func (m member) ready(ctx context.Context) error {
+	if m.client.Self().ID == 0 {
+		return errors.New("this node has not joined the cluster yet")
+	}
+	if _, err := m.client.Versions(ctx); err != nil {
+		return cluster.ErrUnavailable // without the addresses in err, as clients can ask
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/rpc"
+)
+
+// closeTime is how long calls from other nodes may go on once a node stops.
+// Callers retry elsewhere, so it is short.
+const closeTime = 2 * time.Second
+
+// service is what a role gives to serve.
+type service struct {
+	id     rpc.Identity
+	routes http.Handler                // for other nodes
+	work   func(context.Context) error // in the background, until the node stops; may be nil
+	ready  func(context.Context) error // nil if listening is enough
+	public *public                     // only on a gateway
+}
+
+// public is a gateway's side for clients.
+type public struct {
+	listen  string
+	handler http.Handler
+	tls     *tls.Config
+	// A stopping gateway fails its readiness check for notice, and then lets requests go on for wait.
+	notice, wait time.Duration
+}
+
+// routes adds the health checks, which a load balancer makes on the clients' port.
+func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if stopping.Load() {
+			// The client then reconnects, to another gateway, before its connection is closed under it.
+			w.Header().Set("Connection", "close")
+		}
+		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
+			ops.ServeHTTP(w, r)
+		} else {
+			p.handler.ServeHTTP(w, r)
+		}
+	})
+}
+
+// run builds a role on the locked folder, and serves it until ctx ends.
+func (c Common) run(ctx context.Context, role string, memory Size, build func() (service, error)) error {
+	if err := CheckName(role, c.Name); err != nil {
+		return err
+	}
+	c.setUpLog()
+	debug.SetMemoryLimit(int64(memory))
+	lock, err := LockDir(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := build()
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, s)
+}
+
+// serve stops in the order that fails no client: it lets clients finish while
+// everything else still works, then ends the background work, in which a leader
+// hands over, and only then stops answering other nodes.
+func (c Common) serve(ctx context.Context, s service) error {
+	group, working := errgroup.WithContext(context.WithoutCancel(ctx))
+	working, stopWork := context.WithCancel(working)
+	defer stopWork()
+
+	var nodeTLS *tls.Config
+	scheme, addr := c.listenOn()
+	if scheme == "https" {
+		nodeTLS = s.id.TLS()
+	}
+	nodes, err := listen(addr, s.id.Guard(s.routes), nodeTLS)
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
+	var stopping atomic.Bool
+	ops := opsRoutes(s.ready, &stopping)
+	var clients *http.Server
+	if p := s.public; p != nil {
+		if clients, err = listen(p.listen, p.routes(ops, &stopping), p.tls); err != nil {
+			return err
+		}
+		defer clients.Close()
+	}
+	if c.OpsListen != "" {
+		srv, err := listen(c.OpsListen, ops, nil)
+		if err != nil {
+			return err
+		}
+		defer srv.Close()
+	}
+	if s.work != nil {
+		group.Go(func() error { return s.work(working) })
+	}
+	slog.Info("started", "listen", c.Listen, "tls", nodeTLS != nil)
+
+	select {
+	case <-working.Done():
+	case <-ctx.Done():
+		slog.Info("stopping")
+		stopping.Store(true)
+		if clients != nil {
+			time.Sleep(s.public.notice)
+			shutDown(clients, s.public.wait)
+		}
+	}
+	stopWork()
+	err = group.Wait()
+	shutDown(nodes, closeTime)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// listen serves HTTP/1.1 in the background. It sets no timeout on bodies, since
+// uploads are held open on purpose; each handler bounds its own.
+func listen(addr string, handler http.Handler, config *tls.Config) (*http.Server, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	if config != nil {
+		l = tls.NewListener(l, config)
+	}
+	srv := &http.Server{Handler: handler, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
+		MaxHeaderBytes: 64 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)}
+	go func() {
+		if err := srv.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("stopped listening", "address", addr, "err", err)
+			os.Exit(1)
+		}
+	}()
+	return srv, nil
+}
+
+func shutDown(srv *http.Server, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	if srv.Shutdown(ctx) != nil {
+		slog.Info("cutting off the requests that are left", "after", limit)
+	}
+}
+
+// opsRoutes have no access check, so they get a listener of their own.
+func opsRoutes(ready func(context.Context) error, stopping *atomic.Bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if stopping.Load() {
+			fmt.Fprintln(w, "stopping")
+		} else {
+			fmt.Fprintln(w, "ok")
+		}
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), 10*time.Second)
+		defer cancel()
+		var err error
+		if stopping.Load() {
+			err = errors.New("stopping")
+		} else if ready != nil {
+			err = ready(ctx)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+// LockDir creates a folder if need be, and keeps other processes out of it until
+// the result is closed. The lock is on the folder itself, so it leaves no file.
+func LockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another granary process is using %s", dir)
+		}
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	return f, nil
+}

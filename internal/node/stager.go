@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+
+	"granary/internal/catalog"
+	"granary/internal/stager"
+)
+
+// Stager holds the flags of a stager.
+type Stager struct {
+	Common
+	Member
+	StagingSize Size `placeholder:"SIZE" help:"The most that staged bundles may take (default: the whole disk)."`
+	Memory      Size `default:"4GiB" help:"Memory to stay within. More places more bundles at once."`
+}
+
+// Run serves until ctx ends.
+func (f *Stager) Run(ctx context.Context) error {
+	return f.run(ctx, "stager", f.Memory, func() (service, error) {
+		m, err := f.link(f.Common, catalog.Stager)
+		if err != nil {
+			return service{}, err
+		}
+		s, err := stager.New(stager.Config{Name: f.Name, URL: m.self.URL, Dir: f.Dir,
+			Capacity: int64(f.StagingSize), Memory: int64(f.Memory) / 4 * 3, Cluster: m.client})
+		if err != nil {
+			return service{}, err
+		}
+		return m.service(f.Common, s.Register, s.Run), nil
+	})
+}
