@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -20,6 +21,8 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 10)}, []string{"route", "status"})
 	sentBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_sent_bytes_total",
 		Help: "Bytes of response bodies sent to clients."})
+	receivedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_received_bytes_total",
+		Help: "Bytes of request bodies read from clients."})
 	inFlight = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_gateway_requests_in_flight",
 		Help: "Clients' requests under way."})
 )
@@ -30,6 +33,10 @@ func observe(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		start, id, rec, finished := time.Now(), api.RequestID(w), &recorder{ResponseWriter: w}, false
 		inFlight.Inc()
+		if r.ContentLength != 0 {
+			r = r.WithContext(r.Context()) // a copy: the server looks at its own request's body
+			r.Body = countedBody{r.Body}
+		}
 		defer func() {
 			inFlight.Dec()
 			took, status := time.Since(start), 0
@@ -57,6 +64,14 @@ func loggable(r *http.Request) string {
 		return r.Pattern
 	}
 	return r.URL.Path
+}
+
+type countedBody struct{ io.ReadCloser }
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	receivedBytes.Add(float64(n))
+	return n, err
 }
 
 type recorder struct {
