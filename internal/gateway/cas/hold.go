@@ -7,7 +7,7 @@ import (
 )
 
 // heartbeat is far below the client's 300 s, and below the idle limits of load balancers.
-var heartbeat = 10 * time.Second
+const heartbeat = 10 * time.Second
 
 // hold keeps a client waiting for as long as it takes. If the work ends within
 // one heartbeat it writes nothing, and the handler may choose any status. After

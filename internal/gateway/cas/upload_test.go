@@ -1,0 +1,176 @@
+package cas
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/files/filestest"
+	"granary/internal/gateway/api"
+	"granary/internal/xet"
+)
+
+// uploadRig serves the API, and the token routes as /{read|write}/{owner}/model.
+type uploadRig struct {
+	*filestest.Rig
+	server *Server
+	url    string
+	ann    files.Target
+}
+
+func newUploadRig(t *testing.T) *uploadRig {
+	r := &uploadRig{Rig: filestest.New(t)}
+	r.server, r.ann = New(r.Store), r.User("ann")
+	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
+	r.server.Register(mux)
+	for scope, issue := range map[string]func(http.ResponseWriter, *http.Request, api.Caller, catalog.Repo, string) error{
+		"read": r.server.ReadToken, "write": r.server.WriteToken,
+	} {
+		mux.Handle("/"+scope+"/{repo...}", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
+			req, caller, _ := auth.Authenticate(req)
+			return issue(w, req, caller, filestest.Must(auth.Repo(req, caller, catalog.Model, req.PathValue("repo"), catalog.Read)), "main")
+		}))
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	r.url = server.URL
+	return r
+}
+
+func (r *uploadRig) call(method, url, bearer string, body []byte) (int, string) {
+	req := filestest.Must(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+bearer)
+	resp := filestest.Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return resp.StatusCode, string(filestest.Must(io.ReadAll(resp.Body)))
+}
+
+func (r *uploadRig) token(scope, user string) (t token) {
+	_, body := r.call(http.MethodGet, r.url+"/"+scope+"/"+user+"/model", user, nil)
+	filestest.Must(0, json.Unmarshal([]byte(body), &t))
+	return t
+}
+
+func (r *uploadRig) post(t token, path string, body []byte, status int, text string) {
+	r.T.Helper()
+	if got, reply := r.call(http.MethodPost, t.URL+path, t.Token, body); got != status || !strings.Contains(reply, text) {
+		r.T.Fatalf("%s: %d %s, want %d %s", path, got, reply, status, text)
+	}
+}
+
+// captured returns what the stock client sent for one upload.
+func captured(name string) (bundlePath string, body, manifest []byte, file xet.File) {
+	body = filestest.Must(os.ReadFile("../../xet/testdata/" + name + "/xorb.bin"))
+	manifest = filestest.Must(os.ReadFile("../../xet/testdata/" + name + "/shard.bin"))
+	file = filestest.Must(xet.ReadManifest(bytes.NewReader(manifest)))[0]
+	for _, t := range file.Terms {
+		if t.Listed {
+			bundlePath = "/v1/xorbs/default/" + t.Bundle.String()
+		}
+	}
+	return bundlePath, body, manifest, file
+}
+
+func TestCapturedUploads(t *testing.T) {
+	r := newUploadRig(t)
+	tok := r.token("write", "ann")
+	for _, name := range []string{"none", "lz4", "bg4", "edit", "packed", "single"} {
+		path, body, manifest, file := captured(name)
+		r.post(tok, path, body, http.StatusOK, `"was_inserted":true`)
+		r.post(tok, "/v2/shards", manifest, http.StatusOK, `"type":"result"`)
+		r.post(tok, "/v1/shards", manifest, http.StatusOK, `"result":1`)
+		filestest.Must(0, r.Commit(r.ann, file.SHA256))
+	}
+}
+
+func TestMalformedUploadsChangeNothing(t *testing.T) {
+	r := newUploadRig(t)
+	tok := r.token("write", "ann")
+	path, body, manifest, _ := captured("none")
+	flipped := bytes.Clone(body)
+	flipped[1000]++
+	for _, bad := range [][]byte{nil, flipped, body[:len(body)-1], body[:92_018], append(bytes.Clone(body), 0)} {
+		r.post(tok, path, bad, http.StatusBadRequest, "malformed")
+	}
+	r.post(tok, "/v1/xorbs/default/abc", body, http.StatusBadRequest, "not a hash")
+	r.post(tok, "/v2/shards", manifest[:200], http.StatusBadRequest, "cut short")
+	r.post(tok, "/v1/shards", body, http.StatusBadRequest, "not a version 2 manifest")
+	r.post(tok, "/v1/xorb-grants/default/abc", nil, http.StatusNotFound, "")
+	for _, path := range []string{path, "/v2/shards"} {
+		req, w := httptest.NewRequest(http.MethodPost, tok.URL+path, nil), httptest.NewRecorder()
+		req.Header.Set("Authorization", "Bearer "+tok.Token)
+		req.ContentLength = 1 << 30
+		mux := http.NewServeMux()
+		r.server.Register(mux)
+		if mux.ServeHTTP(w, req); w.Code != http.StatusRequestEntityTooLarge {
+			t.Errorf("%s of 1 GiB: %d", path, w.Code)
+		}
+	}
+	if n := filestest.Get(r.Rig, catalog.GetMeta{}).Bundles; n != 0 {
+		t.Errorf("%d bundles were stored", n)
+	}
+}
+
+func TestAMissingBundleGivesTheClientANewCache(t *testing.T) {
+	r := newUploadRig(t)
+	r.User("bob")
+	first := r.token("write", "ann")
+	if r.token("write", "ann").URL != first.URL || r.token("write", "bob").URL == first.URL {
+		t.Fatal("a casUrl should be stable, and one user's own")
+	}
+	_, _, manifest, _ := captured("none")
+	r.post(first, "/v2/shards", manifest, http.StatusOK, `run the same command again","retryable":false`)
+	second := r.token("write", "ann")
+	r.post(first, "/v1/shards", manifest, http.StatusBadRequest, "run the same command again")
+	if second.URL == first.URL || r.token("write", "ann").URL != second.URL {
+		t.Fatal("the casUrl should change exactly once")
+	}
+}
+
+func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
+	r := newUploadRig(t)
+	path, body, _, _ := captured("single")
+	good := r.token("write", "ann")
+	g, _ := r.server.tokens.Open(good.Token)
+	old, forged := good, good
+	old.sign(r.server, g, -2*tokenSlack)
+	forged.Token = "A" + good.Token[1:]
+	for _, tok := range []token{old, forged, {URL: good.URL, Token: "ann"}} {
+		r.post(tok, path, body, http.StatusUnauthorized, "Xet token")
+	}
+	r.post(r.token("read", "ann"), path, body, http.StatusForbidden, "write token")
+	r.post(good, path, body, http.StatusOK, "")
+
+	id := filestest.Get(r.Rig, catalog.Identify{Hash: catalog.HashToken("ann")}).Token.ID
+	filestest.Do(r.Rig, catalog.RevokeToken{By: r.ann.User, User: "ann", ID: id})
+	r.post(good, path, body, http.StatusUnauthorized, "Invalid credentials")
+}
+
+func TestTheHeadIsOfferedUntilTheClientHasIt(t *testing.T) {
+	r := newUploadRig(t)
+	r.Push(r.ann, filestest.Noise(1, 1<<20))
+	miss := func(tok token) int {
+		status, _ := r.call(http.MethodGet, tok.URL+"/v1/chunks/default/"+xet.Hash{1}.String(), tok.Token, nil)
+		return status
+	}
+	tok := r.token("write", "ann")
+	if miss(tok) != http.StatusOK {
+		t.Fatal("the first miss did not get the head")
+	}
+	for deadline := time.Now().Add(time.Minute); miss(tok) != http.StatusNotFound; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the head is offered for ever")
+		}
+	}
+	if miss(r.token("write", "ann")) != http.StatusOK {
+		t.Fatal("another client did not get the head")
+	}
+}

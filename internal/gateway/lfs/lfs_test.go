@@ -1,0 +1,134 @@
+package lfs
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/files/filestest"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/cas"
+)
+
+type rig struct {
+	*filestest.Rig
+	url    string
+	server *Server
+	ann    files.Target
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{Rig: filestest.New(t)}
+	r.server, r.ann = New(r.Store, cas.New(r.Store)), r.User("ann")
+	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
+	r.server.Register(mux)
+	mux.Handle("/batch", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
+		req.SetBasicAuth("", "ann")
+		req, caller, _ := auth.Authenticate(req)
+		return r.server.Batch(w, req, caller, filestest.Must(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)), "")
+	}))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	r.url = server.URL
+	return r
+}
+
+func (r *rig) send(method, url string, body []byte, status int) (reply []byte, etag string) {
+	r.T.Helper()
+	resp := filestest.Must(http.DefaultClient.Do(filestest.Must(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))))
+	defer resp.Body.Close()
+	if reply = filestest.Must(io.ReadAll(resp.Body)); resp.StatusCode != status {
+		r.T.Fatalf("%s: %d %s, want %d", method, resp.StatusCode, reply, status)
+	}
+	return reply, resp.Header.Get("ETag")
+}
+
+func (r *rig) batch(transfer string, sum catalog.SHA256, size int) object {
+	reply, _ := r.send(http.MethodPost, r.url+"/batch", fmt.Appendf(nil,
+		`{"operation":"upload","transfers":["basic",%q],"objects":[{"oid":"%s","size":%d}]}`, transfer, sum, size), http.StatusOK)
+	var out struct {
+		Transfer string
+		Objects  []object
+	}
+	if filestest.Must(0, json.Unmarshal(reply, &out)); out.Transfer != transfer || bytes.Contains(reply, []byte("null")) {
+		r.T.Fatalf("%s", reply)
+	}
+	return out.Objects[0]
+}
+
+func TestBasicUpload(t *testing.T) {
+	r := newRig(t)
+	data := filestest.Noise(1, 300_000)
+	sum := catalog.SHA256(sha256.Sum256(data))
+	href := r.batch("basic", sum, len(data)).Actions["upload"].Href
+	r.send(http.MethodPut, strings.Replace(href, "=", "=A", 1), data, http.StatusForbidden)
+	r.send(http.MethodPut, href, filestest.Noise(2, len(data)), http.StatusBadRequest)
+	r.send(http.MethodPut, href, data[1:], http.StatusBadRequest)
+	r.send(http.MethodPost, href, []byte("{}"), http.StatusBadRequest)
+	r.send(http.MethodPut, href, data, http.StatusOK)
+	if o := r.batch("basic", sum, len(data)); o.Actions != nil || o.Error != nil {
+		t.Errorf("a stored object: %+v", o)
+	}
+	if o := r.batch("basic", sum, 5); o.Error == nil {
+		t.Errorf("a stored object with the wrong size: %+v", o)
+	}
+	filestest.Must(0, r.Commit(r.ann, sum))
+	filestest.Do(r.Rig, catalog.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
+	r.send(http.MethodPut, href, data, http.StatusNotFound)
+}
+
+func TestPartsInAnyOrder(t *testing.T) {
+	r := newRig(t)
+	data := filestest.Noise(1, 2_500_000)
+	sum := catalog.SHA256(sha256.Sum256(data))
+	if h := r.batch("multipart", sum, 2*minPartSize+1).Actions["upload"].Header; len(h) != 4 || h["chunk_size"] != fmt.Sprint(minPartSize) {
+		t.Fatalf("a file of just over two parts: %v", h)
+	}
+	ticket, _ := r.server.tickets.Open(strings.Split(r.batch("multipart", sum, len(data)).Actions["upload"].Href, "=")[1])
+	a := r.server.multipart(httptest.NewRequest(http.MethodPost, r.url, nil), ticket, 1_000_000)
+	var parts []string
+	for _, n := range []int{3, 1, 2} {
+		_, etag := r.send(http.MethodPut, a.Header[fmt.Sprint(n)], data[(n-1)*1_000_000:min(n*1_000_000, len(data))], http.StatusOK)
+		parts = append(parts, fmt.Sprintf(`{"partNumber":%d,"etag":%q}`, n, etag))
+	}
+	complete := func(status int, parts ...string) {
+		r.send(http.MethodPost, a.Href, []byte(`{"parts":[`+strings.Join(parts, ",")+`]}`), status)
+	}
+	r.send(http.MethodPut, a.Href+"&part=4", nil, http.StatusBadRequest)
+	complete(http.StatusBadRequest, parts[:2]...)
+	complete(http.StatusBadRequest, parts[0], parts[1], parts[1])
+	if r.Commit(r.ann, sum) == nil {
+		t.Fatal("committed before completion")
+	}
+	complete(http.StatusOK, parts...)
+	complete(http.StatusOK, parts...)
+	filestest.Must(0, r.Commit(r.ann, sum))
+}
+
+func TestClientsThatOfferXetGetAToken(t *testing.T) {
+	a := newRig(t).batch("xet", catalog.SHA256{1}, 5).Actions["upload"]
+	if !strings.HasSuffix(a.Href, "/api/models/ann/model/xet-write-token/main") || a.Header["X-Xet-Access-Token"] == "" {
+		t.Fatalf("%+v", a)
+	}
+}
+
+func TestBadBatches(t *testing.T) {
+	r := newRig(t)
+	one := fmt.Sprintf(`{"oid":"%s","size":1}`, catalog.SHA256{1})
+	for objects, status := range map[string]int{
+		`{"oid":"xyz","size":1}`:                  http.StatusUnprocessableEntity,
+		strings.Replace(one, ":1}", ":-1}", 1):    http.StatusUnprocessableEntity,
+		strings.Repeat(one+",", maxObjects) + one: http.StatusRequestEntityTooLarge,
+		`{`: http.StatusBadRequest,
+	} {
+		r.send(http.MethodPost, r.url+"/batch", []byte(`{"operation":"upload","objects":[`+objects+`]}`), status)
+	}
+}
