@@ -6,13 +6,53 @@ import (
 	"fmt"
 	"strings"
 
+	"granary/internal/catalog"
 	"granary/internal/gateway/admin"
 	"granary/internal/keeper"
 )
 
 func init() {
+	addCommand(operating, "inspect", "Show where a file's bytes lie.", &inspectCmd{})
 	addCommand(operating, "gc", "Run one whole cleanup pass, and wait for it.", &gcCmd{})
 	addCommand(operating, "fsck", "Check that every committed file can be rebuilt.", &fsckCmd{})
+}
+
+// revision is embedded by commands that name a repository at some revision.
+type revision struct {
+	Repo     string           `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
+	Revision string           `default:"main" help:"A branch, tag or commit id."`
+	RepoType catalog.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
+}
+
+func (r revision) repo() (catalog.RepoType, string) {
+	if name, ok := strings.CutPrefix(r.Repo, "datasets/"); ok {
+		return catalog.Dataset, name
+	}
+	return r.RepoType, r.Repo
+}
+
+type inspectCmd struct {
+	report
+	revision
+	Path string `arg:"" help:"The file's path in the repository."`
+}
+
+func (c *inspectCmd) Run(ctx context.Context) error {
+	kind, name := c.repo()
+	f, err := admin.InspectRoute.Call(ctx, c.Client, admin.Inspection{Type: kind, Repo: name, Revision: c.Revision, Path: c.Path})
+	return c.print(f, err, func(t *table) {
+		t.row("SHA-256", f.SHA256)
+		t.row("Size", size(f.Size)+share(f.Size-f.NewBytes, f.Size, ", of which %.0f%% was already stored"))
+		t.row()
+		if len(f.Bundles) == 0 {
+			t.row("It is small enough to be kept in the catalog.")
+			return
+		}
+		t.row("BUNDLE", "SIZE", "STATE", "STAGERS", "HOSTS")
+		for _, b := range f.Bundles {
+			t.row(b.Hash[:16], size(b.Size), b.State, cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
+		}
+	})
 }
 
 type gcCmd struct{ report }
@@ -70,7 +110,7 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 
 // some lists the first few names.
 func some(names []string) string {
-	const most = 8
+	const most = 5
 	if len(names) > most {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 	}

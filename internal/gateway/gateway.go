@@ -12,11 +12,15 @@ import (
 	"granary/internal/cache"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/files"
 	"granary/internal/fleet"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/cas"
+	"granary/internal/gateway/lfs"
 	"granary/internal/origin"
 	"granary/internal/rpc"
+	"granary/internal/staging"
 )
 
 // DefaultPlacementWait is the default of --placement-wait.
@@ -57,7 +61,14 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
+	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, cfg.Memory/4), Cache: g.cache,
+		Secret: cfg.Secret, CacheSize: cfg.CacheSize, PlacementWait: cfg.PlacementWait})
+	xet := cas.New(store)
+	large := lfs.New(store, xet)
+
 	mux := http.NewServeMux()
+	xet.Register(mux)
+	large.Register(mux)
 	mux.Handle(admin.Prefix, admin.New(auth, cfg.Controls))
 	g.Handler = observe(mux)
 	return g, nil

@@ -15,6 +15,7 @@ const (
 )
 
 func (s *Server) registerData() {
+	InspectRoute.handle(s, anyone, s.inspect)
 	GCRoute.handleSlow(s, operator, func(r *http.Request, _ api.Caller, in struct{}) (keeper.GCReport, error) {
 		return cluster.CallLong(r.Context(), s.cluster, keeper.GCMethod, in)
 	})

@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+	"granary/internal/keeper"
+	"granary/internal/xet"
+)
+
+// InspectRoute is for operators, and for whoever can read the repository.
+const InspectRoute Route[Inspection, File] = "inspect"
+
+// Inspection names a file.
+type Inspection struct {
+	Type     catalog.RepoType `json:"type"`
+	Repo     string           `json:"repo"`
+	Revision string           `json:"revision"`
+	Path     string           `json:"path"`
+}
+
+// File says where a file's bytes lie. A tiny file has no bundles: it is in the catalog.
+type File struct {
+	SHA256   string              `json:"sha256"`
+	Size     int64               `json:"size"`
+	NewBytes int64               `json:"new_bytes"` // of Size, how much its first upload had to send
+	Bundles  []keeper.BundleInfo `json:"bundles"`
+}
+
+func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, error) {
+	ctx := r.Context()
+	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+	if c.Operator {
+		repo, err = cluster.Read(ctx, s.cluster, catalog.GetRepo{Type: in.Type, Name: in.Repo})
+	}
+	if err != nil {
+		return File{}, err
+	}
+	rev := cmp.Or(in.Revision, "main")
+	found, err := cluster.Read(ctx, s.cluster, catalog.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
+	switch {
+	case err != nil:
+		return File{}, err
+	case !found[0].Entry.IsFile():
+		return File{}, api.Errorf(http.StatusNotFound, "%s has no file %.200q at %s", in.Repo, in.Path, rev)
+	case found[0].Purged:
+		return File{}, api.Errorf(http.StatusGone, "the bytes of %.200q have been purged", in.Path)
+	}
+	return s.Inspect(ctx, repo.ID, found[0].Entry)
+}
+
+// Inspect locates a committed file. The caller checks access.
+func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.TreeEntry) (File, error) {
+	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []keeper.BundleInfo{}}
+	if e.Xet == (xet.Hash{}) {
+		return out, nil
+	}
+	file, err := cluster.Read(ctx, s.cluster, catalog.GetFile{Repo: repo, SHA256: e.SHA256})
+	if err != nil {
+		return out, err
+	}
+	out.NewBytes = file.NewBytes
+	for hashes := range slices.Chunk(file.Bundles, 1000) {
+		bundles, err := cluster.Call(ctx, s.cluster, keeper.InspectMethod, hashes)
+		if err != nil {
+			return out, err
+		}
+		out.Bundles = append(out.Bundles, bundles...)
+	}
+	return out, nil
+}
