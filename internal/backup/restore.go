@@ -104,13 +104,11 @@ func (r Restore) find(ctx context.Context) (best index, _ error) {
 					continue
 				}
 				x, err := r.fetchIndex(ctx, host, p)
-				if err != nil {
-					lastErr = err
+				if err != nil || x.ID != id {
+					lastErr = cmp.Or(err, lastErr)
 					break // so a lying host costs one request
 				}
-				if seen[x.ID] = true; x.ID != id {
-					break
-				}
+				seen[id] = true
 				if x.ID == r.ID || (r.ID == 0 || best.ID != r.ID) && x.ID > best.ID {
 					best = x
 				}
