@@ -61,6 +61,7 @@ type testCluster struct {
 	mu      sync.Mutex
 	members []*testMember
 	cut     map[[2]string]bool // from, to
+	muted   string             // takes part in a census, but not in Raft
 }
 
 type testMember struct {
@@ -107,6 +108,7 @@ func (c *testCluster) addMachine() rpc.Peer {
 		for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 			c.mu.Lock()
 			mux, cut := m.mux, c.cut[[2]string{rpc.Caller(r), m.peer.Name}]
+			cut = cut || r.URL.Path == string(deliver) && (c.muted == m.peer.Name || c.muted == rpc.Caller(r))
 			c.mu.Unlock()
 			if mux == nil || time.Now().After(deadline) {
 				panic(http.ErrAbortHandler)
@@ -203,6 +205,12 @@ func (c *testCluster) setCut(from, to int, cut bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut[[2]string{c.members[from].peer.Name, c.members[to].peer.Name}] = cut
+}
+
+func (c *testCluster) mute(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.muted = name
 }
 
 func (c *testCluster) isolate(i int, cut bool) {

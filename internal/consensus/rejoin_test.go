@@ -31,7 +31,11 @@ func TestOldDisksDoNotOutvoteTheOnlyCopy(t *testing.T) {
 		t.Fatal("a node that has not caught up answers")
 	}
 
+	// Once counted, the only copy still cannot be outvoted if it falls silent.
+	c.mute(c.peers[has[2]].Name)
 	c.start(has[2])
+	c.expectWait(has[0], "An election is under way")
+	c.mute("")
 	c.expect("k", "new")
 	c.settle()
 }

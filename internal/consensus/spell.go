@@ -44,6 +44,7 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	case sp == nil:
 		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex()}
 		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
+		g.tendMembers() // so that no command precedes the roster in the log
 		g.node.elected.fire()
 		slog.Info("leading", "node", g.node.cfg.Self, "term", e.GetTerm())
 		spells.Inc()
