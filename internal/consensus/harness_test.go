@@ -57,6 +57,7 @@ type testCluster struct {
 	secret  rpc.Secret
 	peers   []rpc.Peer
 	keepLog int64
+	drops   atomic.Int64 // adding to it drops the requests that cut links hold
 
 	mu      sync.Mutex
 	members []*testMember
@@ -105,12 +106,13 @@ func (c *testCluster) addMachine() rpc.Peer {
 	c.members = append(c.members, m)
 	server := &http.Server{Handler: c.secret.Identity(m.peer.Name).Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A cut link holds requests and delivers them late, as a pause does.
+		drops := c.drops.Load()
 		for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 			c.mu.Lock()
 			mux, cut := m.mux, c.cut[[2]string{rpc.Caller(r), m.peer.Name}]
 			cut = cut || r.URL.Path == string(deliver) && (c.muted == m.peer.Name || c.muted == rpc.Caller(r))
 			c.mu.Unlock()
-			if mux == nil || time.Now().After(deadline) {
+			if mux == nil || c.drops.Load() != drops || time.Now().After(deadline) {
 				panic(http.ErrAbortHandler)
 			}
 			if !cut {

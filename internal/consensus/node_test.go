@@ -142,7 +142,7 @@ func TestFlippedBytesLeaveAPrefix(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i := range 35 {
+	for i := range 50 {
 		b := s.db.NewBatch()
 		_ = b.Set([]byte{0x10, byte(i)}, nil, nil)
 		err := errors.Join(s.commit(b), s.sync())

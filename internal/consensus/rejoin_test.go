@@ -24,6 +24,7 @@ func TestOldDisksDoNotOutvoteTheOnlyCopy(t *testing.T) {
 	c.members[has[0]].fs = before
 	c.wipe(has[1])
 	c.start(has[0], has[1])
+	c.drops.Add(1)
 	c.isolate(lacks[0], false)
 	c.isolate(lacks[1], false)
 	c.expectWait(has[0], "granary control replace "+c.peers[has[2]].Name)
