@@ -196,8 +196,11 @@ func BenchmarkEncode(b *testing.B) {
 			b.SetBytes(s.ref.Len())
 			for b.Loop() {
 				e, _ := s.NewEncoder(s.stored, shared)
-				for i := range Shards {
-					e.WriteShard(io.Discard, i)
+				var out []byte
+				for stripe := range s.Stripes() { // as writers that keep pace with each other do
+					for i := range Shards {
+						out = e.appendBlock(out[:0], i, stripe)
+					}
 				}
 			}
 		})

@@ -197,3 +197,26 @@ func FuzzName(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkMillionPieces has the pieces of one host in a hub of 20 million bundles.
+func BenchmarkMillionPieces(b *testing.B) {
+	dir := b.TempDir()
+	s := must(Open(dir, 0))
+	for i := range uint64(1_000_000) {
+		n := Name{Gen: 40 * i, Attempt: 40*i + 1}
+		if n.Gen%(1<<bucketBits) < 40 {
+			must(0, os.MkdirAll(filepath.Dir(s.path(n)), 0o700))
+		}
+		must(0, os.WriteFile(s.path(n), nil, 0o600))
+	}
+	b.Run("start", func(b *testing.B) {
+		for b.Loop() {
+			s = must(Open(dir, 0))
+		}
+	})
+	b.Run("page", func(b *testing.B) {
+		for b.Loop() {
+			must(s.List(Range{FromGen: 20_000_000, ToGen: math.MaxUint64}))
+		}
+	})
+}
