@@ -25,6 +25,7 @@ var cli struct {
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
+	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 }

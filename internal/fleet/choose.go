@@ -58,6 +58,9 @@ func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes
 // would make every stager fill the same ones. A fuller host costs more, so that
 // hosts of different sizes fill at about the same time.
 func (f *Fleet) cost(m cluster.Member, size int64, now time.Time) float64 {
+	if f.blind() {
+		return rand.Float64()
+	}
 	fullness := float64(m.Used) / float64(m.Capacity)
 	return (f.puts.expect(m.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
 }

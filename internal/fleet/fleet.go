@@ -23,10 +23,19 @@ import (
 
 // Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
 type Fleet struct {
+	// Policy picks a rival for measurement: wait, resend, score, twice or wider. Anything else is the product.
+	Policy string
+
 	client     store.Client
 	roster     func() *cluster.Roster
 	puts, gets *direction
 }
+
+func (f *Fleet) hedges() bool {
+	return f.Policy != "wait" && f.Policy != "score" && f.Policy != "twice" && f.Policy != "wider"
+}
+
+func (f *Fleet) blind() bool { return f.Policy == "wait" || f.Policy == "resend" }
 
 // direction is what puts or gets have in common.
 type direction struct {
@@ -57,7 +66,7 @@ func New(c *cluster.Client) *Fleet {
 
 // NewWithRoster returns a fleet that needs no control node.
 func NewWithRoster(client *rpc.Client, roster func() *cluster.Roster) *Fleet {
-	return &Fleet{store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
+	return &Fleet{"", store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong

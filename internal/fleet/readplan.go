@@ -45,6 +45,9 @@ func (r *reading) rankSources() {
 			continue
 		}
 		src.cost = (r.gets.expect(src.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
+		if r.blind() {
+			src.cost = 1 + rand.Float64()
+		}
 		if !src.host.Up || r.gen.Shards[i].Missing {
 			src.cost += suspect
 		}
@@ -107,6 +110,16 @@ func (r *reading) plan(ctx context.Context) bool {
 		}
 		r.open(ctx, best, s, r.end)
 	}
+	for extra := map[string]int{"twice": 20, "wider": 12}[r.Policy]; r.running < extra && !r.widened; {
+		best := -1
+		for i := range r.sources {
+			if src := &r.sources[i]; src.usable && src.stream == nil && (best < 0 || src.before(&r.sources[best])) {
+				best = i
+			}
+		}
+		r.open(ctx, best, r.next, r.end)
+	}
+	r.widened = true
 	return true
 }
 
@@ -171,9 +184,12 @@ func (r *reading) judge() {
 		redo := t.total - t.done
 		s.late = pack.late(t, redo) || t.silence > 2+4*usual.latency ||
 			untried && pack.capped(usual).late(t, redo) && (s.late || r.gets.spend())
+		if !r.hedges() {
+			s.late = t.silence > putSilence
+		}
 	}
 	for _, s := range streams {
-		if wasLate := s.late; s.at < r.next && s.at < s.end {
+		if wasLate := s.late; s.at < r.next && s.at < s.end && r.hedges() {
 			if s.late = true; wasLate || r.firstGap(r.next) == r.end {
 				s.drop()
 			}

@@ -1,0 +1,212 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/erasure"
+	"granary/internal/fleet"
+	"granary/internal/node"
+	"granary/internal/rpc"
+	"granary/internal/store"
+)
+
+// placeCmd drives internal/fleet itself against a cluster's host processes. It
+// deletes each bundle once it has read it back, so it can place more full bundles
+// than the machine could hold.
+type placeCmd struct {
+	Seed     uint64        `default:"${seed}" help:"Decides all data, the arrivals and which hosts are slow."`
+	Bundle   size          `default:"64MB" help:"Size of a bundle."`
+	Rate     float64       `default:"9" help:"Bundles a second, arriving at random whether or not the last is done."`
+	Duration time.Duration `default:"30s" help:"Of each case."`
+	Cases    []string      `default:"0,0.05" help:"Run in turn. Each is a share of slow hosts, or xN for a whole fleet that turns N times slower."`
+	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone"`
+	Target   targetFlags   `embed:""`
+	Slow     slowFlags     `embed:""`
+}
+
+func (c *placeCmd) Run(ctx context.Context, out *figures) error {
+	out.set("seed", c.Seed)
+	return c.Target.with(func(t *target) error {
+		if t.cluster == nil {
+			return errors.New("this needs the cluster's folder")
+		}
+		secret, controls, err := node.Access{Key: filepath.Join(t.cluster.Dir, "cluster.key")}.Open()
+		if err != nil {
+			return err
+		}
+		p := &placer{placeCmd: c, secret: secret, rng: rand.New(rand.NewPCG(c.Seed, 0)), data: make([]byte, 2*c.Bundle+1<<20)}
+		_, _ = rand.NewChaCha8([32]byte([]byte(fmt.Sprintf("%32d", c.Seed)))).Read(p.data)
+		if p.roster, err = hostsUp(ctx, cluster.New(rpc.NewClient(secret, "bench"), controls)); err != nil {
+			return err
+		}
+		for _, condition := range c.Cases {
+			for _, policy := range c.Policies {
+				p.policy = policy
+				if err := p.runCase(ctx, t, condition, out); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func hostsUp(ctx context.Context, c *cluster.Client) (*cluster.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for ; ; sleep(ctx, 100*time.Millisecond) {
+		if err := c.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		if r := c.Roster(); !slices.ContainsFunc(r.WithRole(catalog.Host), func(m cluster.Member) bool { return !m.Up || m.Boot == 0 }) {
+			return r, nil
+		}
+	}
+}
+
+// placer stands in for the stagers and gateways, each with scores of its own.
+// Its roster is that of the healthy fleet, so only those scores reveal a slow host.
+type placer struct {
+	*placeCmd
+	secret            rpc.Secret
+	roster            *cluster.Roster
+	rng               *rand.Rand
+	data              []byte
+	policy            string
+	stagers, gateways []*fleet.Fleet
+	deletes           sync.WaitGroup
+}
+
+func (p *placer) runCase(ctx context.Context, t *target, condition string, out *figures) error {
+	client := rpc.NewClient(p.secret, "bench")
+	defer client.Close()
+	fleets := func(n int) (all []*fleet.Fleet) {
+		for range n {
+			f := fleet.NewWithRoster(client, func() *cluster.Roster { return p.roster })
+			f.Policy = p.policy
+			all = append(all, f)
+		}
+		return all
+	}
+	p.stagers, p.gateways = fleets(p.Target.Stagers), fleets(p.Target.Gateways)
+	hosts := store.Client{RPC: client}
+	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // so that the slowness comes as a surprise
+		return err
+	}
+	s, cpu := &samples{}, cpuSeconds(os.Getpid())
+	spent, err := t.spend(func() error {
+		return p.under(t, condition, func() error { return p.offer(ctx, hosts, p.Duration, s) })
+	})
+	p.deletes.Wait()
+	n := s.count("place")
+	shards := float64(n) * float64(erasure.ShardLen(p.ref()))
+	var line figures
+	for _, f := range []*figures{&line, out} {
+		name := p.policy + "_" + condition + "_"
+		if f == &line {
+			name = ""
+		}
+		for _, step := range []string{"place", "read"} {
+			f.set(name+step+"_p50_s", s.median(step))
+			f.set(name+step+"_p99_s", s.quantile(step, 0.99))
+		}
+		f.set(name+"put_x", float64(spent.hostIn)/shards/erasure.Shards)
+		f.set(name+"get_x", float64(spent.hostOut)/shards/erasure.Data)
+	}
+	stored := gb(int64(n) * int64(p.Bundle))
+	fmt.Printf("%s %s n=%d %s cpu=%.1f host_cpu=%.1f\n", p.policy, condition, n, line.String(), (cpuSeconds(os.Getpid())-cpu)/stored, spent.cpu["host"]/stored)
+	return err
+}
+
+func (p *placer) under(t *target, condition string, job func() error) (err error) {
+	number, whole := strings.CutPrefix(condition, "x")
+	x, err := strconv.ParseFloat(number, 64)
+	if err != nil || x < 0 || whole && x < 1 {
+		return fmt.Errorf("%q is neither a share nor xN", condition)
+	}
+	if !whole {
+		slow := p.Slow
+		slow.SlowShare = x
+		return slow.on(t, p.rng).during(job)
+	}
+	all := t.cluster.Names("host")
+	if err := t.cluster.Sim(slices.Concat([]string{"set"}, all, []string{"--bandwidth", fmt.Sprint(int64(float64(t.bandwidth) / x))})...); err != nil {
+		return err
+	}
+	return errors.Join(job(), t.cluster.Sim(append([]string{"reset"}, all...)...))
+}
+
+// ref's generation is one that the catalog will never reach, so the hub leaves its shards alone.
+func (p *placer) ref() bundle.Ref {
+	return bundle.Ref{Gen: 1<<62 + p.rng.Uint64N(1<<16), BodyLen: uint32(p.Bundle), TableLen: uint32(p.Bundle/1500 + 48)}
+}
+
+func (p *placer) offer(ctx context.Context, hosts store.Client, d time.Duration, s *samples) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, next, end := 0, time.Now(), time.Now().Add(d); next.Before(end) && ctx.Err() == nil; i++ {
+		g, attempt := catalog.Generation{Ref: p.ref(), Shards: make(catalog.Pieces, erasure.Shards)}, 1<<62+p.rng.Uint64N(1<<62)
+		copy(g.Key[:], fmt.Sprint(attempt))
+		stored := p.data[p.rng.Int64N(int64(len(p.data))-g.Ref.Len()):][:g.Ref.Len()]
+		group.Go(func() error { return p.cycle(ctx, hosts, i, g, attempt, stored, s) })
+		next = next.Add(time.Duration(p.rng.ExpFloat64() / p.Rate * float64(time.Second)))
+		sleep(ctx, time.Until(next))
+	}
+	return group.Wait()
+}
+
+var readBuffers sync.Pool
+
+// cycle places one bundle, reads it back and deletes it.
+func (p *placer) cycle(ctx context.Context, hosts store.Client, i int, g catalog.Generation, attempt uint64, stored []byte, s *samples) error {
+	start := time.Now()
+	placed, err := p.stagers[i%len(p.stagers)].Place(ctx, g, attempt, stored, nil)
+	if err != nil {
+		return err
+	}
+	s.add("place", time.Since(start).Seconds())
+	for _, r := range placed.Receipts {
+		placed.Strays = append(placed.Strays, catalog.Location{Node: r.Node, Index: r.Index})
+		if r.Index < erasure.Shards {
+			g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt}
+		}
+	}
+	got, ok := readBuffers.Get().(*[]byte)
+	if !ok {
+		got = new(make([]byte, len(stored)))
+	}
+	defer readBuffers.Put(got)
+	start = time.Now()
+	if _, err := p.gateways[i%len(p.gateways)].Read(ctx, g, 0, *got, nil); err != nil {
+		return err
+	}
+	s.add("read", time.Since(start).Seconds())
+	if !bytes.Equal(*got, stored) {
+		return errors.New("a bundle read back wrong")
+	}
+	for _, at := range placed.Strays {
+		host, _ := p.roster.Member(at.Node)
+		p.deletes.Go(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+			defer cancel()
+			// A stalled host deletes too: only its answer hangs.
+			_ = hosts.Delete(ctx, host.Peer(), []store.Name{{Gen: g.Ref.Gen, Attempt: attempt, Index: at.Index}})
+		})
+	}
+	return nil
+}
