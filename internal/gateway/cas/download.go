@@ -22,13 +22,13 @@ const dataPath = Prefix + "data/"
 func (s *Server) registerPull(mux *http.ServeMux, base string) {
 	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
 	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
-	mux.Handle("GET "+dataPath+"{pass}", api.Handler(s.download))
+	mux.Handle("GET "+dataPath+"{grant}", api.Handler(s.download))
 }
 
 // download serves a signed URL. It refuses with 403 whenever a new
 // reconstruction would help, because no other status makes the client ask for one.
 func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
-	pass, ok := s.urls.Open(r.PathValue("pass"))
+	pass, ok := s.urls.Open(r.PathValue("grant"))
 	if !ok || time.Now().Unix() > pass.Expires {
 		return api.Errorf(http.StatusForbidden, "the URL is wrong or has expired")
 	}

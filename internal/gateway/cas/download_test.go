@@ -1,0 +1,228 @@
+package cas
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/files/filestest"
+	"granary/internal/gateway/api"
+	"granary/internal/origin"
+	"granary/internal/xet"
+)
+
+// pullRig serves a file whose terms repeat and skip chunks of one bundle.
+type pullRig struct {
+	*filestest.Rig
+	server     *Server
+	url, token string
+	data       []byte
+	file       catalog.Located
+}
+
+func newPullRig(t *testing.T) *pullRig {
+	r := &pullRig{Rig: filestest.New(t)}
+	r.server = New(r.Store)
+	mux := http.NewServeMux()
+	r.server.Register(mux)
+	listener := httptest.NewServer(mux)
+	t.Cleanup(listener.Close)
+	r.url = listener.URL
+
+	to, old := r.User("ann"), filestest.Noise(1, 12<<20)
+	r.Push(to, old)
+	r.data = slices.Concat(old[:3<<20], filestest.Noise(2, 300_000), old[8<<20:], old[1<<20:4<<20])
+	r.file = r.Push(to, r.data)
+	r.token = r.tokenFor("ann", to.User, to.Repo)
+	return r
+}
+
+func (r *pullRig) tokenFor(name string, user catalog.UserID, repo catalog.RepoID) string {
+	return r.server.tokens.Sign(grant{Pass: api.Pass{User: user, Repo: repo, Token: catalog.HashToken(name)}, Expires: time.Now().UnixNano()})
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (r *pullRig) get(url, ranges string) answer {
+	req := filestest.Must(http.NewRequestWithContext(r.T.Context(), http.MethodGet, url, nil))
+	if ranges != "" {
+		req.Header.Set("Range", "bytes="+ranges)
+	}
+	if !strings.Contains(url, dataPath) {
+		req.Header.Set("Authorization", "Bearer "+r.token)
+	}
+	resp := filestest.Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return answer{resp.StatusCode, resp.Header, filestest.Must(io.ReadAll(resp.Body))}
+}
+
+func (r *pullRig) reconstruct(version int, ranges string) answer {
+	return r.get(fmt.Sprintf("%s%sera/v%d/reconstructions/%s", r.url, Prefix, version, r.file.Hash), ranges)
+}
+
+// plan reads either version of a reconstruction as the second.
+func (r *pullRig) plan(version int, ranges string) plan {
+	var p struct {
+		plan
+		Info map[string][]struct {
+			Chunks interval `json:"range"`
+			URL    string   `json:"url"`
+			Bytes  interval `json:"url_range"`
+		} `json:"fetch_info"`
+	}
+	p.Bundles = map[string][]planFetch{}
+	filestest.Must(0, json.Unmarshal(r.reconstruct(version, ranges).body, &p))
+	for name, fetches := range p.Info {
+		for _, f := range fetches {
+			p.Bundles[name] = append(p.Bundles[name], planFetch{f.URL, []planRange{{f.Chunks, f.Bytes}}})
+		}
+	}
+	return p.plan
+}
+
+func (i interval) text() string { return fmt.Sprintf("%d-%d", i.Start, i.End) }
+
+// assemble does what a client does with a plan, and returns the chunks in file order.
+func (r *pullRig) assemble(p plan) (out [][]byte) {
+	chunks := map[string][]byte{}
+	for name, fetches := range p.Bundles {
+		for _, f := range fetches {
+			for _, part := range f.Ranges {
+				frames := r.get(f.URL, part.Bytes.text()).body
+				for i := part.Chunks.Start; i < part.Chunks.End; i++ {
+					n := filestest.Must(xet.ParseFrameHeader(frames)).Len
+					chunks[fmt.Sprint(name, i)], frames = filestest.Must(new(xet.Decoder).Append(nil, frames[:n])), frames[n:]
+				}
+				if len(frames) > 0 {
+					r.T.Fatalf("%d bytes after the last chunk", len(frames))
+				}
+			}
+		}
+	}
+	for _, t := range p.Terms {
+		for i := t.Chunks.Start; i < t.Chunks.End; i++ {
+			chunk := chunks[fmt.Sprint(t.Hash, i)]
+			out, t.Size = append(out, chunk), t.Size-len(chunk)
+		}
+		if t.Size != 0 {
+			r.T.Fatalf("a term's length is out by %d", t.Size)
+		}
+	}
+	return out
+}
+
+func TestReconstructionCoversExactlyItsRange(t *testing.T) {
+	r, rng := newPullRig(t), rand.New(rand.NewPCG(1, 2))
+	size, boundary := len(r.data), int(r.file.Terms[0].Size)
+	ranges := []interval{{0, size - 1}, {0, 0}, {size - 1, size + 1000}, {boundary - 1, boundary - 1}, {boundary, boundary}, {boundary - 1, boundary}}
+	for range 10 {
+		from := rng.IntN(size)
+		ranges = append(ranges, interval{from, from + rng.IntN(size/2)})
+	}
+	for i, want := range ranges {
+		if i%3 == 0 {
+			r.Cache.Drop()
+		}
+		p := r.plan(1+i%2, want.text())
+		chunks, data := r.assemble(p), r.data[want.Start:min(want.End+1, size)]
+		got := bytes.Join(chunks, nil)[p.Skip:]
+		if !bytes.HasPrefix(got, data) || p.Skip >= len(chunks[0]) || len(got)-len(data) >= len(chunks[len(chunks)-1]) {
+			t.Fatalf("bytes %s: got %d after skipping %d", want.text(), len(got), p.Skip)
+		}
+	}
+	for ranges, status := range map[string]int{"": 200, "-5": 200, fmt.Sprint(size, "-"): 416, "5-4": 400, "x": 400, "0-1,5-6": 400} {
+		if got := r.reconstruct(2, ranges).status; got != status {
+			t.Errorf("bytes=%s: status %d, not %d", ranges, got, status)
+		}
+	}
+	bob := r.User("bob")
+	if r.token = r.tokenFor("bob", bob.User, bob.Repo); r.reconstruct(2, "").status != http.StatusNotFound {
+		t.Error("a token for another repository opened the file")
+	}
+}
+
+func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
+	r := newPullRig(t)
+	p := r.plan(2, "")
+	f := p.Bundles[p.Terms[0].Hash][0]
+	if len(f.Ranges) != 2 {
+		t.Fatalf("the old bundle has ranges %v", f.Ranges)
+	}
+	first, second := f.Ranges[0].Bytes, f.Ranges[1].Bytes
+
+	both := r.get(f.URL, first.text()+","+second.text())
+	_, params, _ := mime.ParseMediaType(both.header.Get("Content-Type"))
+	parts := multipart.NewReader(bytes.NewReader(both.body), params["boundary"])
+	for _, want := range []interval{first, second} {
+		part, alone := filestest.Must(parts.NextPart()), r.get(f.URL, want.text())
+		if !bytes.Equal(filestest.Must(io.ReadAll(part)), alone.body) || part.Header.Get("Content-Range") != alone.header.Get("Content-Range") {
+			t.Fatalf("part %s differs from the same range alone", want.text())
+		}
+	}
+
+	resigned := func(change func(*pass)) string {
+		p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
+		change(&p)
+		return r.url + dataPath + r.server.urls.Sign(p)
+	}
+	for name, got := range map[string]answer{
+		"no range":     r.get(f.URL, ""),
+		"one past":     r.get(f.URL, interval{first.Start, first.End + 1}.text()),
+		"one before":   r.get(f.URL, interval{second.Start - 1, second.End}.text()),
+		"over the gap": r.get(f.URL, interval{first.Start, second.End}.text()),
+		"cut short":    r.get(f.URL[:len(f.URL)-1], first.text()),
+		"expired":      r.get(resigned(func(p *pass) { p.Expires = time.Now().Unix() - 1 }), first.text()),
+		"gone":         r.get(resigned(func(p *pass) { p.Ref.Gen += 1000 }), first.text()),
+	} {
+		if got.status != http.StatusForbidden {
+			t.Errorf("%s: status %d", name, got.status)
+		}
+	}
+}
+
+func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {
+	listener := httptest.NewServer(api.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		out := &lazyResponse{w: w, status: http.StatusOK}
+		_, err := out.Write(make([]byte, 1<<20))
+		return out.finish(errors.Join(err, origin.ErrUnreadable))
+	}))
+	defer listener.Close()
+	resp, err := http.DefaultClient.Do(filestest.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, listener.URL, nil)))
+	if err == nil {
+		defer resp.Body.Close()
+		_, err = io.ReadAll(resp.Body)
+	}
+	if err == nil {
+		t.Fatal("the response ended as if it were whole")
+	}
+}
+
+func FuzzParseRanges(f *testing.F) {
+	for _, header := range []string{"bytes=0-", "bytes=-3", "bytes=1-2, 5-18446744073709551615"} {
+		f.Add(header, uint32(100))
+	}
+	f.Fuzz(func(t *testing.T, header string, size uint32) {
+		ranges, _ := parseRanges(header, int64(size)+1)
+		for _, r := range ranges {
+			if r.From < 0 || r.From >= r.To || r.To > int64(size)+1 {
+				t.Fatalf("%q gave %+v", header, r)
+			}
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/cluster/clustertest"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+	"granary/internal/sim"
+	"granary/internal/staging"
+	"granary/internal/store"
+	"granary/internal/xet"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type holder struct {
+	*sim.Node
+	store *store.Store
+	dir   string
+}
+
+// rig is one staged bundle, with real stagers, hosts and catalog.
+type rig struct {
+	*Reader
+	t        *testing.T
+	ctx      context.Context
+	holders  map[catalog.NodeID]holder
+	suspects sync.Map
+	ref      bundle.Ref
+	body     []byte
+}
+
+func newRig(t *testing.T, hosts int) *rig {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	r, control := &rig{t: t, ctx: ctx, holders: map[catalog.NodeID]holder{}}, clustertest.New(t)
+	keeper.SuspectMethod.Handle(control.Mux, func(_ context.Context, bad []catalog.Location) (struct{}, error) {
+		for _, at := range bad {
+			r.suspects.Store(at, true)
+		}
+		return struct{}{}, nil
+	})
+	c := control.Client(t, "gateway-0")
+	for i := range catalog.Copies + hosts {
+		node := catalog.Node{Role: catalog.Host}
+		if i < catalog.Copies {
+			node.Role = catalog.Stager
+		}
+		node.Name = fmt.Sprint(node.Role, "-", i)
+		h, mux := holder{Node: sim.New(node.Name, sim.Faults{}, nil), dir: t.TempDir()}, http.NewServeMux()
+		h.store = must(store.Open(h.dir, 0))
+		h.store.Register(mux)
+		node.URL, node.Boot = control.Serve(t, node.Name, h.Wrap(mux)).URL, must(h.store.Health()).Boot
+		t.Cleanup(h.Reset)
+		r.holders[must(cluster.Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0].ID] = h
+	}
+	must(0, c.Join(ctx, catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
+	r.Reader = New(c, fleet.New(c))
+
+	var tree xet.Tree
+	var enc xet.Encoder
+	source := rand.NewChaCha8([32]byte{})
+	for i := range 40 {
+		chunk := make([]byte, 9000+3000*i)
+		must(source.Read(chunk))
+		tree.Add(xet.ChunkHash(chunk), len(chunk))
+		r.body = enc.Append(r.body, chunk, xet.LZ4)
+	}
+	r.ref = must(staging.New(c, 0).Put(ctx, staging.Upload{Hash: tree.BundleHash(), Len: int64(len(r.body)), Body: bytes.NewReader(r.body)}))
+	return r
+}
+
+func (r *rig) generation() catalog.Generation {
+	return must(cluster.Read(r.ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{r.ref.Gen}}))[0]
+}
+
+func (r *rig) copies() (all []catalog.Location) {
+	g := r.generation()
+	for at := range g.Pieces() {
+		all = append(all, at)
+	}
+	return all
+}
+
+func nameOf(at catalog.Location) store.Name {
+	return store.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
+}
+
+// flip changes one bit of a piece on its holder's disk.
+func (r *rig) flip(at catalog.Location, off int) {
+	must(0, filepath.WalkDir(r.holders[at.Node].dir, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.Name() != nameOf(at).String() {
+			return err
+		}
+		b := must(os.ReadFile(path))
+		b[off] ^= 1
+		return os.WriteFile(path, b, 0o600)
+	}))
+}
+
+// read reads a range into uneven buffers, and checks each prefix as it is declared final.
+func (r *rig) read(off, n int) error {
+	dst, final := make([]byte, n), int64(0)
+	err := r.Read(r.ctx, r.ref, int64(off), slices.Collect(slices.Chunk(dst, 100_003)), func(now int64) {
+		if now <= final || !bytes.Equal(dst[final:now], r.body[off:][final:now]) {
+			r.t.Errorf("bytes %d to %d of the read at %d are wrong", final, now, off)
+		}
+		final = now
+	})
+	if err == nil && final != int64(n) {
+		r.t.Errorf("%d bytes of %d were declared final", final, n)
+	}
+	return err
+}
+
+func (r *rig) readRanges() {
+	rng := rand.New(rand.NewPCG(1, 1))
+	must(0, r.read(0, len(r.body)))
+	for range 10 {
+		off := rng.IntN(len(r.body))
+		must(0, r.read(off, rng.IntN(len(r.body)-off)>>rng.IntN(20)))
+	}
+}
+
+func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
+	r := newRig(t, catalog.Shards)
+	r.readRanges()
+	stored := make([]byte, r.ref.Len())
+	must(0, r.Stored(r.ctx, r.ref, stored))
+
+	staged := r.generation()
+	opened := must(cluster.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0]
+	placed := must(r.fleet.Place(r.ctx, staged, opened.Attempt, stored, nil))
+	outcome := catalog.Outcome{Attempt: opened.Attempt, Gen: r.ref.Gen, Receipts: placed.Receipts}
+	for _, at := range must(cluster.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))[0].Condemned {
+		must(0, r.holders[at.Node].store.Delete(nameOf(at)))
+	}
+	if g := r.generation(); len(g.Copies) > 0 {
+		t.Fatal("the bundle is still staged")
+	}
+	r.records.Add(r.ref.Gen, staged)
+	r.tables.Purge()
+	r.readRanges()
+	if table := must(r.Table(r.ctx, r.ref)); !bytes.Equal(table, stored[r.ref.BodyLen:]) {
+		t.Fatal("the table from the hosts differs")
+	}
+}
+
+func TestOneGoodCopyIsEnough(t *testing.T) {
+	r := newRig(t, 0)
+	copies := r.copies()
+	r.holders[copies[0].Node].Set(sim.Change{Stall: new(1.0)})
+	r.flip(copies[1], len(r.body)/2)
+	r.flip(copies[1], len(r.body)+50)
+	must(cluster.Do(r.ctx, r.cluster, catalog.MarkPieces{Missing: copies[2:]}))
+	r.readRanges()
+	for _, told := r.suspects.Load(copies[1]); !told && r.ctx.Err() == nil; _, told = r.suspects.Load(copies[1]) {
+		time.Sleep(time.Millisecond)
+	}
+	if _, told := r.suspects.Load(copies[2]); told || r.ctx.Err() != nil {
+		t.Fatal("the leader was not told of exactly the corrupt copy")
+	}
+}
+
+func TestUnreadableIsNotGone(t *testing.T) {
+	r := newRig(t, 0)
+	for _, at := range r.copies() {
+		r.flip(at, len(r.body)-1)
+	}
+	if err := r.read(0, len(r.body)); !errors.Is(err, ErrUnreadable) {
+		t.Fatalf("three corrupt copies gave %v", err)
+	}
+	must(0, r.read(0, 1000))
+	r.ref.Gen += 100
+	if err := r.read(0, 1000); !errors.Is(err, ErrGone) {
+		t.Fatalf("an unknown generation gave %v", err)
+	}
+}
