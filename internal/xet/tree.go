@@ -85,7 +85,7 @@ func (t *Tree) closeGroup(depth int) {
 
 // BundleHash ends the sequence and returns its hash as a bundle.
 func (t *Tree) BundleHash() Hash {
-	for depth := 0; depth < len(t.levels); depth++ {
+	for depth := 0; depth < len(t.levels); depth++ { //nolint:intrange // closing a group can add a level
 		if t.levels[depth].nodes == 1 {
 			return t.levels[depth].last
 		}

@@ -62,7 +62,7 @@ func New(t testing.TB) *Rig {
 	})}
 	stopped := make(chan error)
 	go func() { stopped <- r.Cache.Run(t.Context()) }()
-	t.Cleanup(func() { <-stopped })
+	t.Cleanup(func() { Must(0, <-stopped) })
 	Do(r, catalog.Found{Token: catalog.HashToken("admin")})
 	r.admin = Get(r, catalog.Identify{Hash: catalog.HashToken("admin")}).ID
 	return r
