@@ -191,26 +191,24 @@ func (v *View) merge(g Generation, o Outcome) Generation {
 // putShard fills slot i, unless it needs no filling or the shard would share a
 // host or overfill a domain. A host gives up a shard that it is missing for one it has.
 func (v *View) putShard(slots Pieces, i int, p Piece) {
-	if v.counts(slots[i]) && !v.Node(slots[i].Node).Draining {
-		return
-	}
-	domain, inDomain, missing := v.Node(p.Node).Domain, 0, -1
-	for j, q := range slots {
-		switch {
-		case j == i:
-		case q.Node == p.Node && !q.Missing:
-			return
-		case q.Node == p.Node:
-			missing = j
-		case domain != "" && v.Node(q.Node).Domain == domain && v.counts(q):
-			inDomain++
+	// full reports whether a host's domain has its share of the other slots.
+	full := func(host NodeID) bool {
+		domain, n := v.Node(host).Domain, 0
+		for j, q := range slots {
+			if domain != "" && j != i && v.Node(q.Node).Domain == domain && v.counts(q) {
+				n++
+			}
 		}
+		return n >= v.Meta().DomainCap
 	}
-	if inDomain >= v.Meta().DomainCap {
+	if old := slots[i]; v.counts(old) && !v.Node(old.Node).Draining && !full(old.Node) || full(p.Node) {
 		return
 	}
-	if missing >= 0 {
-		slots[missing] = Piece{}
+	if j := slices.IndexFunc(slots, func(q Piece) bool { return q.Node == p.Node }); j >= 0 && j != i {
+		if !slots[j].Missing {
+			return
+		}
+		slots[j] = Piece{}
 	}
 	slots[i] = p
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"strings"
 	"time"
 
 	"granary/internal/xet"
@@ -81,14 +82,9 @@ func (v *View) FileGenerations(repo RepoID, sum SHA256) iter.Seq2[xet.Hash, Gene
 	}
 }
 
-// FileNames is what people call a repository and some of its files.
-type FileNames struct {
-	Repo  string
-	Paths map[SHA256]string
-}
-
-// NameFiles finds a path for each wanted file that a branch or tag has at its head.
-func (v *View) NameFiles(id RepoID, wanted func(SHA256) bool) FileNames {
-	repo, _ := repos.get(v, key{}.u64(uint64(id)))
-	return FileNames{repo.Path(), map[SHA256]string{}}
+// NameFile gives a file's repository, and the path under which it was first committed there.
+func (v *View) NameFile(id RepoID, sum SHA256) (repo, path string) {
+	r, _ := v.Repo(id)
+	f, _ := largeFiles.get(v, fileKey(id, sum))
+	return strings.TrimPrefix(r.Path(), "/"), f.Path
 }

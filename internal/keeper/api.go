@@ -40,6 +40,7 @@ type Status struct {
 	CensusAgeSeconds float64      `json:"census_age_seconds"`
 	Repair           RepairStatus `json:"repair"`
 	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
+	LastBackup       time.Time    `json:"last_backup,omitzero"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -150,7 +151,7 @@ type FsckReport struct {
 // FileProblem is a file and its weakest bundle.
 type FileProblem struct {
 	Repo   string `json:"repo"`
-	Path   string `json:"path"` // empty if no branch or tag has the file at its head
+	Path   string `json:"path"` // under which it was first committed
 	SHA256 string `json:"sha256"`
 	Lost   bool   `json:"lost"`
 	Bundle string `json:"bundle"`

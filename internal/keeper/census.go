@@ -50,7 +50,8 @@ func newSurvey(p *picture) *survey {
 }
 
 func (c *survey) add(g *catalog.Generation) {
-	p, moving := c.p, false
+	p := c.p
+	_, moving := p.crowded(g)
 	if len(c.draining) > 0 {
 		for at, piece := range g.Pieces() {
 			if p.holds(*piece) && p.node(at.Node).Draining {

@@ -24,13 +24,14 @@ const (
 // Repair gets half of that, and a quarter of its share while users are served.
 // The caller holds s.mu.
 func (s *spell) limits(now time.Time) limits {
-	hosts := int64(s.picture.Load().hosts)
+	p := s.picture.Load()
+	hosts := int64(p.hosts)
 	place := max(hosts/4, 8) * fullBundle
 	repair, rate := place/2, cmp.Or(s.RepairBandwidth, max(hosts, 1)*hostBudget)
 	if now.Sub(s.busyAt) < busyFor && !s.queue.urgent() {
 		repair, rate = repair/4, rate/4
 	}
-	return limits{[kinds]int64{Copy: place, Place: place, Repair: repair, Recheck: repair / 2, Audit: repair}, rate}
+	return limits{[kinds]int64{Copy: place, Place: place, Repair: repair, Recheck: repair / 2, Audit: repair}, rate, p.suits}
 }
 
 func (s *spell) dispatch() {
@@ -165,7 +166,7 @@ func (s *spell) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool
 			for _, at := range job.Check {
 				t.lives[at.Node] = v.Node(at.Node).Life
 			}
-			if t.failures > 0 { // a draining host may not give up its shards
+			if t.failures%2 == 1 { // a draining host may not give up its shards
 				job.Write, job.Move = append(job.Write, job.Move...), nil
 			}
 			job.Ticket, job.Rebuild = t.Ticket, t.rebuild

@@ -16,9 +16,8 @@ const (
 // checkup is what an fsck has learnt that the catalog does not say.
 type checkup struct {
 	unreached map[catalog.NodeID]bool
-	// unproven has the shards and copies that a deep check could read, for each
-	// generation where that is fewer than the catalog counts.
-	unproven map[uint64]catalog.Health
+	silent    map[catalog.Location]bool // pieces that a deep check could not read
+	broken    map[uint64]bool           // generations whose shards do not make the bundle
 }
 
 // fsck brings the catalog up to date with what nodes hold, and then judges each file by its weakest bundle.
@@ -26,7 +25,7 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 	if err := s.confirm(ctx); err != nil {
 		return r, err
 	}
-	bad, c := s.badPieces.Load(), checkup{unproven: map[uint64]catalog.Health{}}
+	bad, c := s.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
 	if _, c.unreached, err = s.inventoryAll(ctx); err != nil {
 		return r, err
 	}
@@ -38,8 +37,13 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 		}); err != nil {
 			return r, err
 		}
-		if err := s.prove(ctx, tasks, c); err != nil {
-			return r, err
+		for _, n := range p.nodes {
+			if !n.up && n.ID != 0 && n.Role != catalog.Gateway {
+				c.unreached[n.ID] = true
+			}
+		}
+		if s.auditAll(ctx, tasks, forOperator, c.note); ctx.Err() != nil {
+			return r, ctx.Err()
 		}
 	}
 	if err := s.confirm(ctx); err != nil {
@@ -50,41 +54,28 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 	return r, s.judgeFiles(ctx, c, &r)
 }
 
-// prove reads bundles in full. One that seems unreadable is read again as it
-// lies now: placement or repair may have moved it under the first reading.
-func (s *spell) prove(ctx context.Context, tasks []*task, c checkup) error {
-	for try := 0; try < 3 && len(tasks) > 0; try++ {
-		var again []uint64
-		s.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
-			h := r.Health()
-			if delete(c.unproven, t.Gen); len(r.Silent) > 0 || r.Broken {
-				c.unproven[t.Gen] = h
-			}
-			if !h.Readable() {
-				again = append(again, t.Gen)
-			}
-		})
-		if tasks = nil; ctx.Err() != nil {
-			return ctx.Err()
-		}
-		p := s.picture.Load()
-		if err := s.read(func(v *catalog.View) {
-			for _, gen := range again {
-				if g, ok := v.Generation(gen); ok {
-					tasks = append(tasks, p.check(&g, Audit, p.readable(&g, 0), true))
-				}
-			}
-		}); err != nil {
-			return err
+func (c checkup) note(t *task, r Result) {
+	for _, at := range r.Silent {
+		if len(c.silent) < windowPieces {
+			c.silent[at] = true
+		} else {
+			c.unreached[at.Node] = true
 		}
 	}
-	return nil
+	if r.Broken {
+		c.broken[t.Gen] = true
+	}
 }
 
-func (c checkup) health(p *picture, g *catalog.Generation) catalog.Health {
-	h := health(g, func(piece catalog.Piece) bool { return p.reaches(piece) && !c.unreached[piece.Node] })
-	if proven, ok := c.unproven[g.Ref.Gen]; ok {
-		return catalog.Health{Copies: min(h.Copies, proven.Copies), Shards: min(h.Shards, proven.Shards)}
+func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
+	for at, piece := range g.Pieces() {
+		switch {
+		case !p.reaches(*piece) || c.unreached[at.Node] || c.silent[at]:
+		case at.Index == catalog.CopyIndex:
+			h.Copies++
+		case !c.broken[at.Gen]:
+			h.Shards++
+		}
 	}
 	return h
 }
@@ -116,6 +107,9 @@ func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error 
 					repo, from, more = id, info.SHA256, true
 					return
 				}
+				if _, exists := v.Repo(id); !exists {
+					continue // deleted, and not yet released
+				}
 				r.Files++
 				if problem, ok := c.weakest(p, v, id, info.SHA256); ok {
 					if weak = append(weak, weakFile{problem, id, info.SHA256}); problem.Lost {
@@ -132,14 +126,8 @@ func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error 
 		weak = weak[:min(len(weak), maxProblems)]
 	}
 	return s.read(func(v *catalog.View) {
-		names := map[catalog.RepoID]catalog.FileNames{}
 		for _, f := range weak {
-			if _, ok := names[f.repo]; !ok {
-				names[f.repo] = v.NameFiles(f.repo, func(sum catalog.SHA256) bool {
-					return slices.ContainsFunc(weak, func(o weakFile) bool { return o.repo == f.repo && o.sum == sum })
-				})
-			}
-			f.Repo, f.Path = names[f.repo].Repo, names[f.repo].Paths[f.sum]
+			f.Repo, f.Path = v.NameFile(f.repo, f.sum)
 			r.Problems = append(r.Problems, f.FileProblem)
 		}
 	})

@@ -90,15 +90,3 @@ func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
 	}
 	return erasure.ShardLen(ref)
 }
-
-// Health counts the pieces that were found good.
-func (r Result) Health() (h catalog.Health) {
-	for _, at := range r.Good {
-		if at.Index == catalog.CopyIndex {
-			h.Copies++
-		} else if !r.Broken {
-			h.Shards++
-		}
-	}
-	return h
-}

@@ -150,14 +150,37 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 	return job, ok
 }
 
+// crowded lists shards beyond their domain's cap. They come about because the
+// cap loosens while a domain is lost, and tightens when one returns or is added.
+func (p *picture) crowded(g *catalog.Generation) (excess [catalog.Shards]bool, any bool) {
+	if len(p.targets) < 2 {
+		return excess, false
+	}
+	var domains [catalog.Shards]string
+	for i, piece := range g.Shards {
+		if n := p.node(piece.Node); n.Domain != "" && p.reaches(piece) && !n.Draining {
+			domains[i] = n.Domain
+			earlier := 0
+			for _, d := range domains[:i] {
+				if d == n.Domain {
+					earlier++
+				}
+			}
+			excess[i] = earlier >= p.domainCap
+			any = any || excess[i]
+		}
+	}
+	return excess, any
+}
+
 // shortfall lists the shards to write and to move, as far as there are hosts for them.
 func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
+	excess, _ := p.crowded(g)
 	for i := range uint8(catalog.Shards) {
 		switch {
 		case len(g.Shards) == 0 || !p.holds(g.Shards[i]):
 			write = append(write, i)
-		case !p.node(g.Shards[i].Node).Draining:
-		case p.reaches(g.Shards[i]):
+		case excess[i] || p.node(g.Shards[i].Node).Draining && p.reaches(g.Shards[i]):
 			move = append(move, i)
 		}
 	}
@@ -167,6 +190,12 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 	room := p.room(g)
 	write = write[:min(len(write), room)]
 	return write, move[:min(len(move), room-len(write))]
+}
+
+// suits reports whether the catalog would accept a stager's work on a kind of job.
+func (p *picture) suits(stager catalog.NodeID, kind Kind) bool {
+	n := p.node(stager)
+	return n.ID != 0 && !n.Lost && (kind != Copy || n.target)
 }
 
 // holders lists the stagers that hold a copy of g.

@@ -28,7 +28,7 @@ func (s *spell) refresh() error {
 	p := s.live.look(records, meta, time.Now())
 	s.mu.Unlock()
 	if old := s.picture.Load(); old != nil {
-		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) {
+		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
 			p.version++
 		}
 		if p.cutOff && !old.cutOff {

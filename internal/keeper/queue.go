@@ -59,6 +59,7 @@ type worker struct {
 type limits struct {
 	memory [kinds]int64 // over all stagers
 	rate   int64        // bytes a second
+	suits  func(catalog.NodeID, Kind) bool
 }
 
 // queue decides which stager runs which job, and when.
@@ -238,7 +239,7 @@ func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
 		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > Place && q.credit < 0 {
 			break
 		}
-		w := q.choose(t, now)
+		w := q.choose(t, lim, now)
 		if w == nil && kind == Copy {
 			continue // it may be only this one that no stager suits
 		} else if w == nil {
@@ -256,7 +257,7 @@ func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
 
 // choose picks the least loaded stager with room, favouring one that has the
 // bundle on its own disk and has not just failed.
-func (q *queue) choose(t *task, now time.Time) (best *worker) {
+func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 	var least float64
 	for _, w := range q.workers {
 		var used int64
@@ -266,7 +267,7 @@ func (q *queue) choose(t *task, now time.Time) (best *worker) {
 		holds := slices.Contains(t.holders, w.id)
 		// No kind may take a whole stager, or stalled hosts would hold up every other.
 		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
-		if w.hungUp || used > 0 && full || t.Kind == Copy && holds {
+		if w.hungUp || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
 			continue
 		}
 		cost := float64(used) / float64(w.memory)

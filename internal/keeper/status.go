@@ -37,6 +37,9 @@ func (s *spell) describe() (Status, error) {
 		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
+		if b, _ := (catalog.GetBackups{}).Run(v); len(b.Kept) > 0 {
+			out.LastBackup = b.Kept[len(b.Kept)-1].Time
+		}
 		n := 0
 		for _, since := range v.Staged(0) {
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())

@@ -98,7 +98,7 @@ func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Resul
 		}
 	}
 	reads.Wait()
-	if !job.Rebuild || result.Health().Shards < catalog.ShardsNeeded {
+	if !job.Rebuild || len(result.Good) < catalog.ShardsNeeded+len(g.Copies) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
