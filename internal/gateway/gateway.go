@@ -69,7 +69,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	mux.Handle(admin.Prefix, admin.New(auth, cfg.Controls))
+	operators := admin.New(auth, cfg.Controls)
+	operators.ServeWarm(store)
+	mux.Handle(admin.Prefix, operators)
 	g.Handler = observe(mux)
 	return g, nil
 }

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/files"
+	"granary/internal/gateway/api"
+	"granary/internal/xet"
+)
+
+// Warming is open to whoever can read the repository, as a download would have
+// the same effect. The caller lists a revision and then asks for it slice by
+// slice, so it sees the progress, and no gateway keeps any state.
+const (
+	ReleaseRoute Route[Revision, Release] = "warm/list"
+	WarmRoute    Route[Slice, struct{}]   = "warm/load"
+)
+
+// Revision names a commit.
+type Revision struct {
+	Type     catalog.RepoType `json:"type"`
+	Repo     string           `json:"repo"`
+	Revision string           `json:"revision"`
+}
+
+// Release is a commit's distinct files that lie in bundles.
+type Release struct {
+	Commit string  `json:"commit"`
+	Files  []Slice `json:"files"`
+}
+
+// Slice is bytes [From, To) of a file.
+type Slice struct {
+	Type   catalog.RepoType `json:"type"`
+	Repo   string           `json:"repo"`
+	SHA256 catalog.SHA256   `json:"sha256"`
+	From   int64            `json:"from"`
+	To     int64            `json:"to"`
+}
+
+// ServeWarm adds the routes that load store's cache.
+func (s *Server) ServeWarm(store *files.Store) {
+	ReleaseRoute.handle(s, anyone, s.release)
+	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
+		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+		if err != nil {
+			return none, err
+		}
+		return none, warm(r.Context(), store, repo.ID, in)
+	})
+}
+
+func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Release, _ error) {
+	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+	if err != nil {
+		return out, err
+	}
+	commit, err := cluster.Fresh(r.Context(), s.cluster, catalog.Resolve{Repo: repo.ID, Rev: in.Revision})
+	if err != nil {
+		return out, err
+	}
+	out.Commit = commit.ID.String()
+	seen := map[catalog.SHA256]bool{}
+	for page := (catalog.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
+		list, err := cluster.Forever(r.Context(), s.cluster, page)
+		for _, e := range list.Entries {
+			if e.Xet != (xet.Hash{}) && !seen[e.SHA256] {
+				seen[e.SHA256] = true
+				out.Files = append(out.Files, Slice{in.Type, in.Repo, e.SHA256, 0, e.Size})
+			}
+		}
+		if page.After = list.Next; err != nil || list.Next == "" {
+			return out, err
+		}
+	}
+}
+
+// warm loads the terms that start within the slice, each at its owner.
+func warm(ctx context.Context, store *files.Store, repo catalog.RepoID, in Slice) error {
+	file, err := cluster.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
+	if err != nil {
+		return err
+	}
+	terms, err := store.Terms(ctx, file)
+	if err != nil {
+		return err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(8)
+	var at int64
+	for _, t := range terms {
+		if in.From <= at && at < in.To {
+			g.Go(func() error { return warmTerm(ctx, store, file.Refs[t.Bundle], t) })
+		}
+		at += int64(t.Size)
+	}
+	return g.Wait()
+}
+
+func warmTerm(ctx context.Context, store *files.Store, ref bundle.Ref, t catalog.Term) error {
+	table, err := store.Cache.Table(ctx, ref)
+	if err != nil {
+		return err
+	}
+	return store.Cache.Warm(ctx, ref, table.Offset(int(t.Start)), table.Offset(int(t.End)))
+}
