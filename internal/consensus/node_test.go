@@ -149,6 +149,9 @@ func TestFlippedBytesLeaveAPrefix(t *testing.T) {
 		if i%15 == 14 {
 			err = errors.Join(err, s.db.Flush())
 		}
+		if i == 29 { // so that the MANIFEST ends with a flush, whose loss Pebble cannot see
+			err = errors.Join(err, s.db.Compact(t.Context(), keyFormat, []byte{0xff}, false))
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

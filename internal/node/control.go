@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/backup"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/consensus"
@@ -65,10 +67,14 @@ func (f *Control) build() (service, error) {
 	}
 	mux := http.NewServeMux()
 	n.Register(mux)
+	backups := backup.NewWriter(backup.Config{Secret: secret, Cluster: cluster.New(rpc.NewClient(secret, f.Name), controls),
+		View: n.Raft.View, GCGrace: cmp.Or(f.GCGrace, keeper.DefaultGCGrace)})
+	backups.Register(mux)
 	work := func(ctx context.Context) error {
 		if err := os.RemoveAll(marker); err != nil {
 			return err
 		}
+		go n.Raft.Lead(ctx, backups.Lead)
 		return n.Run(ctx)
 	}
 	ready := func(context.Context) error {
