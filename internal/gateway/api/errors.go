@@ -35,12 +35,15 @@ func Errorf(status int, format string, args ...any) *Error {
 
 // statuses maps the catalog's codes. Any other is a 400.
 var statuses = map[catalog.Code]int{
-	catalog.NotFound:     http.StatusNotFound,
-	catalog.RepoNotFound: http.StatusNotFound,
-	catalog.Exists:       http.StatusConflict,
-	catalog.Forbidden:    http.StatusForbidden,
-	catalog.Expired:      http.StatusServiceUnavailable,
-	catalog.NotDurable:   http.StatusServiceUnavailable,
+	catalog.NotFound:         http.StatusNotFound,
+	catalog.RepoNotFound:     http.StatusNotFound,
+	catalog.RevisionNotFound: http.StatusNotFound,
+	catalog.EntryNotFound:    http.StatusNotFound,
+	catalog.StaleParent:      http.StatusPreconditionFailed,
+	catalog.Exists:           http.StatusConflict,
+	catalog.Forbidden:        http.StatusForbidden,
+	catalog.Expired:          http.StatusServiceUnavailable,
+	catalog.NotDurable:       http.StatusServiceUnavailable,
 }
 
 // Explain turns any error into what the client should be told.

@@ -1,0 +1,88 @@
+package hub
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// A commit reserves a multiple of its length, up to what reading one line and
+	// storing one batch can hold. Small ones reserve nothing, so they never wait.
+	commitMemory    = 512 << 20
+	mostPerCommit   = 128 << 20
+	smallCommitBody = 256 << 10
+
+	commitTries = 4
+)
+
+func (c *call) commit() error {
+	if _, err := c.mayCommit(); err != nil {
+		return err
+	}
+	if n := c.r.ContentLength; n < 0 || n > smallCommitBody {
+		need := int64(mostPerCommit)
+		if n > 0 && n < mostPerCommit/4 {
+			need = 4 * n
+		}
+		if err := c.bodies.Acquire(c.r.Context(), need); err != nil {
+			return err
+		}
+		defer c.bodies.Release(need)
+	}
+	body := commitBody{
+		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")},
+		kind: c.kind,
+		store: func(contents [][]byte) ([]catalog.FileInfo, error) {
+			return c.Files.PutBytes(c.r.Context(), c.target(), contents...)
+		},
+	}
+	if err := body.read(http.MaxBytesReader(c.w, io.NopCloser(api.Body(c.w, c.r)), maxCommitBody)); err != nil {
+		return err
+	}
+	var sums []catalog.SHA256
+	for _, change := range body.cmd.Changes {
+		if change.Kind == catalog.Stored || change.Kind == catalog.Large {
+			sums = append(sums, change.SHA256)
+		}
+	}
+	made, err := withFiles(c, body.cmd, sums)
+	if catalog.CodeOf(err) == catalog.FileMissing {
+		return invalid("%v (the file changed during upload, or was never uploaded)", err)
+	} else if err != nil {
+		return err
+	}
+	page := c.url(c.repo.Path())
+	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
+	if made.Pull != 0 {
+		out["pullRequestUrl"] = fmt.Sprint(page, "/discussions/", made.Pull)
+	}
+	return c.reply(out)
+}
+
+// withFiles runs a command that commits files, and cures what it can of a
+// refusal: it stages weak bundles again, and brings in files that the caller can
+// read in other repositories.
+func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
+	for try, searched := 1, false; ; try++ {
+		out, err = do(c, cmd)
+		var cure error
+		switch code := catalog.CodeOf(err); {
+		case try == commitTries:
+			return out, err
+		case code == catalog.NotDurable:
+			cure = c.Files.MakeDurable(c.r.Context(), c.target(), sums)
+		case code == catalog.FileMissing && !searched:
+			searched = true
+			_, cure = c.Files.Find(c.r.Context(), c.target(), sums)
+		default:
+			return out, err
+		}
+		if cure != nil {
+			return out, cure
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package hub
+
+import (
+	"fmt"
+	"html"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// num is the discussion that the URL names, or zero, which is none.
+func (c *call) num() int {
+	n, _ := strconv.Atoi(c.r.PathValue("num"))
+	return n
+}
+
+func (c *call) discussionJSON(d catalog.Discussion) object {
+	return object{
+		"num": d.Num, "title": d.Title, "status": d.Status, "isPullRequest": d.Target != "", "author": object{"name": d.Author},
+		"createdAt": api.Time(d.Created), "repo": object{"name": c.repo.Name, "type": c.repo.Type},
+	}
+}
+
+func eventJSON(e catalog.Event) object {
+	author := object{"name": e.Author}
+	out := object{"id": objectID(e.Num), "type": e.Type, "author": author, "createdAt": api.Time(e.Created)}
+	switch e.Type {
+	case catalog.Commented:
+		latest := object{"raw": e.Text, "html": html.EscapeString(e.Text), "author": author, "updatedAt": api.Time(e.Created)}
+		if !e.Edited.IsZero() {
+			latest["updatedAt"] = api.Time(e.Edited)
+		}
+		out["data"] = object{"edited": !e.Edited.IsZero(), "hidden": e.Hidden, "latest": latest, "history": []object{latest}}
+	case catalog.StatusChanged:
+		out["data"] = object{"status": e.Text}
+	case catalog.Retitled:
+		out["data"] = object{"from": e.Was, "to": e.Text}
+	case catalog.Pushed:
+		out["data"] = object{"subject": e.Text, "oid": e.Commit.String()}
+	}
+	return out
+}
+
+func (c *call) discussions() error {
+	query := c.r.URL.Query()
+	page, _ := strconv.ParseUint(query.Get("p"), 10, 20)
+	q := catalog.ListDiscussions{
+		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * catalog.DiscussionPage,
+		Pulls: query.Get("type") == "pull_request", NoPulls: query.Get("type") == "discussion",
+	}
+	if status := query.Get("status"); status != "all" {
+		q.Status = catalog.DiscussionStatus(status)
+	}
+	found, err := fresh(c, q)
+	if err != nil {
+		return err
+	}
+	out := make([]object, len(found.Page))
+	for i, d := range found.Page {
+		out[i] = c.discussionJSON(d)
+	}
+	return c.reply(object{"discussions": out, "count": found.Count, "start": q.Start})
+}
+
+func (c *call) discussion() error {
+	t, err := fresh(c, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	if err != nil {
+		return err
+	}
+	out, events := c.discussionJSON(t.Discussion), make([]object, len(t.Events))
+	for i, e := range t.Events {
+		events[i] = eventJSON(e)
+	}
+	out["events"] = events
+	if d := t.Discussion; d.Target != "" {
+		changes := object{"base": d.Target}
+		if d.Status == catalog.Merged {
+			changes["mergeCommitId"] = d.Merge.String()
+		}
+		out["changes"], out["filesWithConflicts"] = changes, append([]string{}, t.Conflicts...)
+		if c.flag("diff") {
+			if out["diff"], err = c.patch(t.Changes); err != nil {
+				return err
+			}
+		}
+	}
+	return c.reply(out)
+}
+
+func (c *call) openDiscussion() error {
+	var req struct {
+		Title, Description string
+		PullRequest        bool
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	d, err := do(c, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
+	if err != nil {
+		return err
+	}
+	return c.reply(object{"num": d.Num, "pullRequest": req.PullRequest, "url": fmt.Sprint(c.url(c.repo.Path()), "/discussions/", d.Num)})
+}
+
+func (c *call) comment() error   { return c.discuss(catalog.Commented, "newMessage") }
+func (c *call) retitle() error   { return c.discuss(catalog.Retitled, "newTitle") }
+func (c *call) setStatus() error { return c.discuss(catalog.StatusChanged, "newStatus") }
+
+func (c *call) discuss(t catalog.EventType, field string) error {
+	var req struct{ Comment, Title, Status string }
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	cmd := catalog.Discuss{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Type: t, Value: req.Status, Comment: req.Comment}
+	if t == catalog.Retitled {
+		cmd.Value = req.Title
+	}
+	e, err := do(c, cmd)
+	if err != nil {
+		return err
+	}
+	return c.reply(object{field: eventJSON(e)})
+}
+
+func (c *call) editComment() error {
+	var req struct{ Content string }
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	num, _ := strconv.ParseInt(c.r.PathValue("event"), 16, 32)
+	e, err := do(c, catalog.EditComment{
+		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.r.URL.Path, "/hide"),
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply(object{"updatedComment": eventJSON(e)})
+}
+
+func (c *call) merge() error {
+	var req struct{ Comment string }
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	t, err := fresh(c, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	if err != nil {
+		return err
+	}
+	var sums []catalog.SHA256
+	for _, d := range t.Changes {
+		if d.New.Kind == catalog.Stored || d.New.Kind == catalog.Large {
+			sums = append(sums, d.New.SHA256)
+		}
+	}
+	id, err := withFiles(c, catalog.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
+	if err != nil {
+		return err
+	}
+	return c.reply(object{"commitOid": id.String()})
+}

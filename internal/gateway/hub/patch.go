@@ -1,0 +1,50 @@
+package hub
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/aymanbagabas/go-udiff"
+
+	"granary/internal/catalog"
+)
+
+// Limits of the text that one patch compares. Other files are only named.
+const (
+	maxPatchFile  = 128 << 10
+	maxPatchFiles = 100
+)
+
+// patch shows changes as git would, with large files as their pointers.
+func (c *call) patch(changes []catalog.Difference) (string, error) {
+	var out strings.Builder
+	for i, d := range changes {
+		names, texts, shown := [2]string{"a/" + d.Path, "b/" + d.Path}, [2]string{}, i < maxPatchFiles
+		fmt.Fprintf(&out, "diff --git %s %s\n", names[0], names[1])
+		for side, e := range []catalog.TreeEntry{d.Old, d.New} {
+			switch {
+			case e.Kind == catalog.NoEntry:
+				names[side] = "/dev/null"
+				fmt.Fprintf(&out, "%s file mode 100644\n", []string{"new", "deleted"}[side])
+			case e.Kind == catalog.Large:
+				texts[side] = string(catalog.Pointer(e.SHA256, e.Size))
+			case shown && e.Size <= maxPatchFile:
+				text, err := c.whole(e)
+				if err != nil {
+					return "", err
+				}
+				texts[side], shown = text, utf8.ValidString(text) && !strings.Contains(text, "\x00")
+			default:
+				shown = false
+			}
+		}
+		fmt.Fprintf(&out, "index %s..%s\n", d.Old.Oid, d.New.Oid)
+		if shown {
+			out.WriteString(udiff.Unified(names[0], names[1], texts[0], texts[1]))
+		} else {
+			fmt.Fprintf(&out, "Binary files %s and %s differ\n", names[0], names[1])
+		}
+	}
+	return out.String(), nil
+}

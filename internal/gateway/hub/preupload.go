@@ -1,0 +1,98 @@
+package hub
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+func (c *call) mayCommit() (catalog.Commit, error) {
+	return fresh(c, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+}
+
+// writeToken ignores the revision when it can: for a new pull request it may be the word None.
+func (c *call) writeToken() error {
+	if c.caller.AccessTo(c.repo) < catalog.Write && !c.flag("create_pr") {
+		if _, err := c.mayCommit(); err != nil {
+			return err
+		}
+	}
+	return c.CAS.WriteToken(c.w, c.r, c.caller, c.repo, c.rev())
+}
+
+// lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
+func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.r, c.caller, c.repo, "") }
+
+// maxText is the largest text file that clients are told to send inside the commit.
+const maxText = 1 << 20
+
+// largeTypes are large files at any size, as on the public Hub.
+var largeTypes = strings.Fields(`.7z .arrow .bin .bz2 .ckpt .gguf .gz .h5 .joblib .model .msgpack .npy .npz .onnx
+	.parquet .pb .pickle .pkl .pt .pth .safetensors .tar .tflite .tgz .xz .zip .zst`)
+
+func uploadMode(name string, size int64, sample []byte) string {
+	switch {
+	case size == 0 || size <= maxRegular && (name == catalog.CardPath || name == gitignorePath):
+	case size > maxText || bytes.IndexByte(sample, 0) >= 0 || slices.Contains(largeTypes, strings.ToLower(path.Ext(name))):
+		return "lfs"
+	}
+	return "regular"
+}
+
+func (c *call) preupload() error {
+	var req struct {
+		Files []struct {
+			Path   string
+			Size   int64
+			Sample []byte
+		}
+		GitIgnore *string
+	}
+	if err := api.ReadJSON(c.w, c.r, maxJSON, &req); err != nil {
+		return err
+	}
+	if len(req.Files) > maxPreupload {
+		return invalid("ask about at most %d files at a time", maxPreupload)
+	}
+	head, err := c.mayCommit()
+	if err != nil {
+		return err
+	}
+	if req.GitIgnore == nil {
+		committed, err := c.text(head, gitignorePath, maxGitignore)
+		if req.GitIgnore = &committed; err != nil {
+			return err
+		}
+	}
+	ignore, err := parseGitignore(*req.GitIgnore)
+	if err != nil {
+		return err
+	}
+	paths := make([]string, len(req.Files))
+	for i, f := range req.Files {
+		paths[i] = f.Path
+	}
+	existing, err := read(c, catalog.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
+	if err != nil {
+		return err
+	}
+	out := make([]object, len(req.Files))
+	for i, f := range req.Files {
+		if err := catalog.CheckPath(f.Path); err != nil {
+			return err
+		}
+		// As in git, the rules do not apply to a file that is already committed.
+		e := existing[i].Entry
+		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": !e.IsFile() && ignore.ignores(f.Path)}
+		if e.IsFile() && !existing[i].Purged {
+			out[i]["oid"] = etag(e)
+		}
+	}
+	return c.reply(object{"files": out, "commitOid": head.ID.String()})
+}
+
+const maxPreupload = 1000

@@ -1,0 +1,118 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+func (c *call) largeFiles() (err error) {
+	q := catalog.ListLargeFiles{Repo: c.repo.ID}
+	if cursor := c.r.URL.Query().Get("cursor"); cursor != "" {
+		if q.From, err = parseSHA256(cursor); err != nil {
+			return err
+		}
+	}
+	page, err := fresh(c, q)
+	if err != nil {
+		return err
+	}
+	out := make([]object, len(page.Files))
+	for i, f := range page.Files {
+		out[i] = object{
+			"fileOid": f.SHA256.String(), "oid": catalog.BlobOid(catalog.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
+			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": strings.TrimPrefix(f.Ref, catalog.BranchPrefix),
+		}
+	}
+	if page.Next != (catalog.SHA256{}) {
+		c.linkNext(c.repo.APIPath()+"/lfs-files", page.Next.String())
+	}
+	return c.reply(out)
+}
+
+// purge never changes an existing commit's id. Instead of rewriting history it
+// adds a commit to each branch that has the files, so every head stays whole.
+func (c *call) purge() error {
+	var req struct {
+		Deletions struct {
+			SHA            []string
+			RewriteHistory *bool
+		}
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	if len(req.Deletions.SHA) > catalog.MaxLargeFiles {
+		return invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
+	}
+	cmd, doomed := catalog.Purge{User: c.caller.ID, Repo: c.repo.ID}, map[catalog.SHA256]bool{}
+	for _, s := range req.Deletions.SHA {
+		sum, err := parseSHA256(s)
+		if err != nil {
+			return err
+		}
+		cmd.SHA256s, doomed[sum] = append(cmd.SHA256s, sum), true
+	}
+	if rewrite := req.Deletions.RewriteHistory; rewrite == nil || *rewrite {
+		refs, err := fresh(c, catalog.ListRefs{Repo: c.repo.ID})
+		for _, ref := range refs {
+			if err == nil && strings.HasPrefix(ref.Name, catalog.BranchPrefix) {
+				err = c.removeFrom(ref.Name, doomed)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var freed catalog.Freed
+	for len(cmd.SHA256s) > 0 {
+		step, err := do(c, cmd)
+		if err != nil {
+			return err
+		}
+		freed.Add(step.Freed)
+		cmd.SHA256s = cmd.SHA256s[step.Done:]
+	}
+	return c.reportFreed(freed, object{})
+}
+
+// removeFrom deletes the files from a branch, starting again if someone else commits meanwhile.
+func (c *call) removeFrom(branch string, doomed map[catalog.SHA256]bool) error {
+	for try := 1; ; try++ {
+		head, err := read(c, catalog.Resolve{Repo: c.repo.ID, Rev: branch})
+		if err != nil {
+			return err
+		}
+		var changes []catalog.Change
+		err = c.eachFile(c.repo.ID, head, func(e *catalog.TreeEntry) {
+			if doomed[e.SHA256] && e.Kind != catalog.Inline {
+				changes = append(changes, catalog.Change{Path: e.Name})
+			}
+		})
+		made := catalog.Committed{ID: head.ID}
+		for batch := range slices.Chunk(changes, catalog.MaxChanges) {
+			if err == nil {
+				made, err = do(c, catalog.MakeCommit{
+					User: c.caller.ID, Repo: c.repo.ID, Rev: branch, Parent: made.ID.String(),
+					Summary: "Permanently delete large files", Changes: batch,
+				})
+			}
+		}
+		if catalog.CodeOf(err) != catalog.StaleParent || try == commitTries {
+			return err
+		}
+	}
+}
+
+// reportFreed also says it in the header that the stock client prints.
+func (c *call) reportFreed(freed catalog.Freed, out object) error {
+	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
+	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
+		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
+	return c.reply(out)
+}

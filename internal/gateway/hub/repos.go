@@ -1,0 +1,228 @@
+package hub
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/gateway/api"
+)
+
+func repoType(s string) (catalog.RepoType, error) {
+	switch t := catalog.RepoType(cmp.Or(s, "model")); t {
+	case catalog.Model, catalog.Dataset:
+		return t, nil
+	case "space", "kernel", "bucket":
+		return "", notImplemented(features[s+"s"])
+	}
+	return "", invalid("unknown repository type %.20q", s)
+}
+
+// visibility comes in either form, depending on the client's version.
+type visibility struct {
+	Visibility string
+	Private    *bool
+}
+
+// private errs towards hiding when the two forms disagree.
+func (v visibility) private(otherwise bool) (bool, error) {
+	switch {
+	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
+		return false, invalid("visibility must be public or private, not %.20q", v.Visibility)
+	case v.Visibility == "" && v.Private == nil:
+		return otherwise, nil
+	}
+	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
+}
+
+type repoRequest struct {
+	Name, Organization, Type string
+	ResourceGroupID          string
+	visibility
+}
+
+// named reads a request that names a repository in its body.
+func (c *call) named() (req repoRequest, t catalog.RepoType, name string, err error) {
+	if err = cmp.Or(c.caller.MayChange(), c.body(&req)); err != nil {
+		return req, "", "", err
+	}
+	if name = req.Name; req.Organization != "" || !strings.Contains(name, "/") {
+		name = cmp.Or(req.Organization, c.caller.Name) + "/" + name
+	}
+	t, err = repoType(req.Type)
+	return req, t, name, err
+}
+
+// created answers with the repository's URL, which the client needs even from a conflict.
+func (c *call) created(repo catalog.Repo, err error) error {
+	if catalog.CodeOf(err) == catalog.Exists {
+		e := api.Explain(err)
+		e.Fields = object{"url": c.url(repo.Path())}
+		return e
+	} else if err != nil {
+		return err
+	}
+	return c.reply(object{"url": c.url(repo.Path()), "name": repo.Name, "id": objectID(repo.ID)})
+}
+
+func (c *call) createRepo() error {
+	req, t, name, err := c.named()
+	if err != nil {
+		return err
+	}
+	if req.ResourceGroupID != "" {
+		return notImplemented("resource groups")
+	}
+	private, err := req.private(false)
+	if err != nil {
+		return err
+	}
+	// Every upload starts by creating its repository, so spare the log the usual conflict.
+	if repo, err := c.exactly(t, name, catalog.Write); err == nil {
+		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
+	}
+	repo, err := do(c, catalog.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
+	if err != nil {
+		repo = catalog.Repo{Type: t, Name: name}
+	}
+	return c.created(repo, err)
+}
+
+// exactly does not follow a former name: nobody means to delete or move what it now leads to.
+func (c *call) exactly(t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
+	repo, err := c.Auth.Repo(c.r, c.caller, t, name, need)
+	if err == nil && !strings.EqualFold(repo.Name, name) {
+		err = catalog.ErrNoRepo
+	}
+	return repo, err
+}
+
+func (c *call) deleteRepo() error {
+	_, t, name, err := c.named()
+	if err != nil {
+		return err
+	}
+	repo, err := c.exactly(t, name, catalog.Admin)
+	if err != nil {
+		return err
+	}
+	return finish(c, catalog.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
+}
+
+func (c *call) moveRepo() error {
+	var req struct{ FromRepo, ToRepo, Type string }
+	if err := cmp.Or(c.caller.MayChange(), c.body(&req)); err != nil {
+		return err
+	}
+	t, err := repoType(req.Type)
+	if err != nil {
+		return err
+	}
+	repo, err := c.exactly(t, req.FromRepo, catalog.Admin)
+	if err != nil {
+		return err
+	}
+	return finish(c, catalog.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
+}
+
+func (c *call) settings() error {
+	var req struct {
+		Gated any
+		visibility
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	if req.Gated != nil && req.Gated != false {
+		return notImplemented("gated access: make the repository private instead")
+	}
+	private, err := req.private(c.repo.Private)
+	if err != nil {
+		return err
+	}
+	if req.visibility != (visibility{}) {
+		if _, err := do(c, catalog.SetPrivate{User: c.caller.ID, Repo: c.repo.ID, Private: private}); err != nil {
+			return err
+		}
+	}
+	return c.reply(object{"private": private})
+}
+
+func (c *call) duplicate() error {
+	var req struct {
+		Repository, ResourceGroupID string
+		visibility
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	if req.ResourceGroupID != "" {
+		return notImplemented("resource groups")
+	}
+	private, err := req.private(c.repo.Private)
+	if err != nil {
+		return err
+	}
+	id, err := do(c, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
+	var lastWeak catalog.SHA256
+	for tries := 0; err == nil; {
+		var step catalog.Duplicated
+		if step, err = do(c, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id}); step.Done {
+			return c.created(step.Repo, nil)
+		}
+		if len(step.Weak) == 0 {
+			continue
+		}
+		if tries++; step.Weak[0] != lastWeak {
+			tries, lastWeak = 0, step.Weak[0]
+		} else if tries == commitTries {
+			return api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
+		}
+		err = c.Files.MakeDurable(c.r.Context(), c.target(), step.Weak)
+	}
+	return c.created(catalog.Repo{Type: c.kind, Name: req.Repository}, err)
+}
+
+// copyFiles lets another repository commit large files of this one.
+func (c *call) copyFiles() error {
+	var req struct {
+		Target struct{ Type, Name string }
+		Files  []struct{ XetHash, SHA256 string }
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	t, err := repoType(req.Target.Type)
+	if err != nil {
+		return err
+	}
+	// A reader may copy files in too, for a pull request.
+	to, err := c.Auth.Repo(c.r, c.caller, t, req.Target.Name, catalog.Read)
+	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
+		return err
+	}
+	if len(req.Files) > catalog.MaxLargeFiles {
+		return invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
+	}
+	found, failed := []catalog.Located{}, []object{}
+	for _, f := range req.Files {
+		sum, err := parseSHA256(f.SHA256)
+		if err != nil {
+			return err
+		}
+		file, err := stable(c, catalog.GetFile{Repo: c.repo.ID, SHA256: sum})
+		if catalog.CodeOf(err) == catalog.NotFound {
+			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
+		} else if err != nil {
+			return err
+		} else {
+			found = append(found, file)
+		}
+	}
+	if err := c.Files.Copy(c.r.Context(), files.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+		return err
+	}
+	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})
+}

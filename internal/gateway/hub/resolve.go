@@ -1,0 +1,176 @@
+package hub
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+func (c *call) readToken() error { return c.CAS.ReadToken(c.w, c.r, c.caller, c.repo, c.rev()) }
+
+// etag names a file in the client's cache.
+func etag(e catalog.TreeEntry) string {
+	if e.Kind == catalog.Large {
+		return e.SHA256.String()
+	}
+	return e.Oid.String()
+}
+
+// content writes part of a file.
+type content func(w io.Writer, offset, length int64) error
+
+// open refuses a file whose bytes have been purged.
+func (c *call) open(e catalog.TreeEntry) (content, error) {
+	if e.Kind == catalog.Inline {
+		blob, err := forever(c, catalog.GetBlob{Repo: c.repo.ID, SHA256: e.SHA256})
+		return func(w io.Writer, offset, length int64) error {
+			_, err := w.Write(blob[offset : offset+length])
+			return err
+		}, err
+	}
+	file, err := stable(c, catalog.GetFile{Repo: c.repo.ID, SHA256: e.SHA256})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		// Not EntryNotFound, which clients remember: the file can be committed again.
+		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
+	}
+	return func(w io.Writer, offset, length int64) error {
+		return c.Files.Read(c.r.Context(), w, file, offset, length)
+	}, err
+}
+
+// text reads a small file of a revision, or nothing if there is none within the limit.
+func (c *call) text(at catalog.Commit, name string, limit int64) (string, error) {
+	e, err := forever(c, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
+	if err != nil || !e.IsFile() || e.Size > limit {
+		return "", err
+	}
+	return c.whole(e)
+}
+
+func (c *call) whole(e catalog.TreeEntry) (string, error) {
+	var b bytes.Buffer
+	send, err := c.open(e)
+	if err == nil {
+		err = send(&b, 0, e.Size)
+	}
+	return b.String(), err
+}
+
+func (c *call) resolve() error {
+	at, err := c.revision()
+	if err != nil {
+		return err
+	}
+	name := c.r.PathValue("path")
+	e, err := forever(c, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("X-Repo-Commit", at.ID.String())
+	if !e.IsFile() {
+		return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
+	}
+	var send content
+	if c.r.Method != http.MethodHead || c.repo.Purges > 0 {
+		if send, err = c.open(e); err != nil {
+			return err
+		}
+	}
+	out := &lateResponse{w: c.w, header: c.fileHeader(at, e), status: http.StatusOK}
+	offset, length, tag := int64(0), e.Size, out.header.Get("ETag")
+	if c.r.Header.Get("If-None-Match") == tag {
+		out.status, length = http.StatusNotModified, 0
+	} else if e.Size == 0 && c.r.Header.Get("Range") != "" {
+		out.header.Set("Content-Range", "bytes */0")
+	} else if same := c.r.Header.Get("If-Range"); same == "" || same == tag {
+		if from, to, ok := parseRange(c.r.Header.Get("Range"), e.Size); ok && from >= e.Size {
+			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", e.Size))
+			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", e.Size)
+		} else if ok {
+			out.status, offset, length = http.StatusPartialContent, from, to-from
+			out.header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, e.Size))
+		}
+	}
+	out.header.Set("Content-Length", strconv.FormatInt(length, 10))
+	if c.r.Method == http.MethodHead || length == 0 {
+		out.start()
+		return nil
+	}
+	if err = send(out, offset, length); err != nil && c.r.Context().Err() == nil {
+		slog.Warn("download failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "path", name, "err", err)
+	}
+	if err != nil && out.started {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
+	h := http.Header{}
+	h.Set("ETag", `"`+etag(e)+`"`)
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Cache-Control", "private, no-cache")
+	// A browser must never run a user's file as a page of the hub.
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
+	if e.Kind == catalog.Large {
+		h.Set("X-Linked-Etag", h.Get("ETag"))
+		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
+		h.Set("X-Xet-Hash", e.Xet.String())
+		h.Set("Link", "<"+c.url(c.repo.APIPath())+"/xet-read-token/"+at.ID.String()+`>; rel="xet-auth"`)
+	}
+	return h
+}
+
+// parseRange reads one range of bytes as [from, to). It is not ok for anything
+// else, which HTTP answers with the whole file. from may lie past the end.
+func parseRange(header string, size int64) (from, to int64, ok bool) {
+	spec, isBytes := strings.CutPrefix(header, "bytes=")
+	first, last, isRange := strings.Cut(strings.TrimSpace(spec), "-")
+	a, errA := strconv.ParseUint(first, 10, 64)
+	b, errB := strconv.ParseUint(last, 10, 64)
+	within := func(n uint64) int64 { return int64(min(n, uint64(size))) }
+	switch {
+	case !isBytes || !isRange:
+	case first == "" && errB == nil:
+		return size - within(b), size, true
+	case errA == nil && last == "":
+		return within(a), size, true
+	case errA == nil && errB == nil && a <= b:
+		return within(a), min(within(b)+1, size), true
+	}
+	return 0, 0, false
+}
+
+// lateResponse sends its header with the first bytes, so that a read which
+// fails before then can still be refused with a reason.
+type lateResponse struct {
+	w       http.ResponseWriter
+	header  http.Header
+	status  int
+	started bool
+}
+
+func (l *lateResponse) start() {
+	if !l.started {
+		l.started = true
+		maps.Copy(l.w.Header(), l.header)
+		l.w.WriteHeader(l.status)
+	}
+}
+
+func (l *lateResponse) Write(p []byte) (int, error) {
+	l.start()
+	return l.w.Write(p)
+}

@@ -1,0 +1,184 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+)
+
+// Filter chooses repositories. The zero value matches all.
+type Filter struct {
+	Type   catalog.RepoType
+	Author string
+	Words  string   // each must be in the name
+	Tags   []string // each must be in the card's tags
+}
+
+// Search returns the matching repositories that the caller can read, oldest
+// first. They are shared with other callers and must not be modified.
+func Search(ctx context.Context, auth *api.Auth, caller api.Caller, f Filter) (out []*catalog.Repo, _ error) {
+	if err := auth.MayBrowse(caller); err != nil {
+		return nil, err
+	}
+	words := strings.Fields(strings.ToLower(f.Words))
+	if len(words)+len(f.Tags) > 64 {
+		return nil, invalid("a search can have at most 64 words and tags")
+	}
+	for q := (catalog.ListRepos{}); ; {
+		page, err := cluster.Fresh(ctx, auth.Cluster, q)
+		if err != nil {
+			return nil, err
+		}
+		for i := range page {
+			if repo := &page[i]; f.matches(repo, words) && caller.AccessTo(*repo) >= catalog.Read {
+				out = append(out, repo)
+			}
+		}
+		if len(page) < catalog.MaxRepoPage {
+			return out, nil
+		}
+		q.After = page[len(page)-1].ID
+	}
+}
+
+func (f Filter) matches(repo *catalog.Repo, words []string) bool {
+	owner, _, _ := strings.Cut(repo.Name, "/")
+	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, owner) {
+		return false
+	}
+	return !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(strings.ToLower(repo.Name), w) }) &&
+		!slices.ContainsFunc(f.Tags, func(t string) bool { return !slices.Contains(repo.Card.Tags, t) })
+}
+
+const searchPage = 1000
+
+// repoPage orders what a search found, newest first, and cuts out the requested
+// page. The cursor is a position in that order, so changes meanwhile shift nothing.
+func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
+	ctx, cancel := api.Hold(c.r)
+	defer cancel()
+	found, err := Search(ctx, c.Auth, c.caller, f)
+	if err != nil {
+		return nil, err
+	}
+	query := c.r.URL.Query()
+	sign, byChange := int64(-1), query.Get("sort") == "lastModified"
+	if query.Get("direction") == "1" {
+		sign = 1
+	}
+	position := func(r *catalog.Repo) [2]int64 {
+		if byChange {
+			return [2]int64{sign * r.Modified.UnixNano(), sign * int64(r.ID)}
+		}
+		return [2]int64{0, sign * int64(r.ID)}
+	}
+	compare := func(a, b [2]int64) int { return slices.Compare(a[:], b[:]) }
+	if cursor := query.Get("cursor"); cursor != "" {
+		var last [2]int64
+		if _, err := fmt.Sscanf(cursor, "%d,%d", &last[0], &last[1]); err != nil {
+			return nil, invalid("malformed cursor")
+		}
+		found = slices.DeleteFunc(found, func(r *catalog.Repo) bool { return compare(position(r), last) <= 0 })
+	}
+	slices.SortFunc(found, func(a, b *catalog.Repo) int { return compare(position(a), position(b)) })
+	if len(found) > limit {
+		found = found[:limit]
+		last := position(found[limit-1])
+		c.linkNext(c.r.URL.EscapedPath(), fmt.Sprintf("%d,%d", last[0], last[1]))
+	}
+	return found, nil
+}
+
+// limit is the page size that the caller asked for, within most.
+func (c *call) limit(most int) int {
+	if n, err := strconv.Atoi(c.r.URL.Query().Get("limit")); err == nil && n > 0 {
+		return min(n, most)
+	}
+	return most
+}
+
+// expanded reports whether the caller asked for an optional field.
+func (c *call) expanded(field string) bool {
+	query := c.r.URL.Query()
+	return slices.Contains(query["expand"], field) || slices.Contains(query["expand[]"], field)
+}
+
+func (c *call) search() error {
+	query := c.r.URL.Query()
+	for _, name := range []string{"num_parameters", "inference", "inference_provider", "apps"} {
+		if query.Has(name) {
+			return notImplemented("searching by " + name)
+		}
+	}
+	if c.flag("gated") {
+		return c.reply([]object{})
+	}
+	f := Filter{Type: c.kind, Author: query.Get("author"), Words: query.Get("search"), Tags: append(query["filter"], query["pipeline_tag"]...)}
+	files, card, limit := c.flag("full") || c.expanded("siblings"), c.flag("cardData") || c.expanded("cardData"), searchPage
+	card = card || c.flag("full") && c.kind == catalog.Dataset
+	if files || card {
+		limit /= 10
+	}
+	found, err := c.repoPage(f, c.limit(limit))
+	if err != nil {
+		return err
+	}
+	out := make([]repoJSON, len(found))
+	for i, repo := range found {
+		head := catalog.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
+		if files {
+			head, err = fresh(c, catalog.Resolve{Repo: repo.ID})
+		}
+		if out[i] = describe(*repo, head); err == nil {
+			// A listing leaves out the files of a huge repository rather than some of them.
+			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= catalog.MaxTreePage)
+		}
+		if err != nil && catalog.CodeOf(err) == "" {
+			return err
+		}
+		err = nil // deleted since the search: what was true then will do
+	}
+	return c.reply(out)
+}
+
+// storage lists the repositories of the caller, or of an organisation, with the space they use.
+func (c *call) storage() error {
+	if err := c.caller.SignedIn(); err != nil {
+		return err
+	}
+	f := Filter{Author: cmp.Or(c.r.PathValue("account"), c.caller.Name)}
+	if _, err := fresh(c, catalog.GetAccount{Name: f.Author}); err != nil {
+		return err
+	}
+	ctx, cancel := api.Hold(c.r)
+	defer cancel()
+	found, err := Search(ctx, c.Auth, c.caller, f)
+	if err != nil {
+		return err
+	}
+	var total int64
+	for _, repo := range found {
+		total += repo.Bytes
+	}
+	if found, err = c.repoPage(f, c.limit(searchPage)); err != nil {
+		return err
+	}
+	out := make([]object, len(found))
+	for i, repo := range found {
+		out[i] = object{
+			"id": repo.Name, "type": repo.Type, "updatedAt": api.Time(repo.Modified), "visibility": "public",
+			"storage": repo.Bytes, "storagePercent": 100 * float64(repo.Bytes) / float64(max(total, 1)),
+		}
+		if repo.Private {
+			out[i]["visibility"] = "private"
+		}
+	}
+	return c.reply(out)
+}

@@ -1,0 +1,113 @@
+package hub
+
+import (
+	"mime"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+type entryJSON struct {
+	Type       string   `json:"type"`
+	Oid        string   `json:"oid"`
+	Size       int64    `json:"size"`
+	Path       string   `json:"path"`
+	LFS        *lfsJSON `json:"lfs,omitempty"`
+	XetHash    string   `json:"xetHash,omitempty"`
+	LastCommit object   `json:"lastCommit,omitempty"`
+}
+
+type lfsJSON struct {
+	Oid         string `json:"oid"`
+	Size        int64  `json:"size"`
+	PointerSize int    `json:"pointerSize"`
+}
+
+// entries answers with a revision's entries, and if expand with the commit that last changed each.
+func (c *call) entries(at catalog.Commit, entries []catalog.TreeEntry, expand bool) error {
+	last := map[uint64]object{}
+	if expand {
+		q := catalog.LastCommits{Repo: c.repo.ID, FirstSeq: at.FirstSeq}
+		for _, e := range entries {
+			q.Seqs = append(q.Seqs, e.Seq)
+		}
+		slices.Sort(q.Seqs)
+		q.Seqs = slices.Compact(q.Seqs)
+		commits, err := forever(c, q)
+		if err != nil {
+			return err
+		}
+		for seq, commit := range commits {
+			last[seq] = object{"id": commit.ID.String(), "title": commit.Summary, "date": api.Time(commit.Time)}
+		}
+	}
+	out := make([]entryJSON, len(entries))
+	for i, e := range entries {
+		out[i] = entryJSON{Type: "file", Oid: e.Oid.String(), Size: e.Size, Path: e.Name, LastCommit: last[e.Seq]}
+		switch e.Kind {
+		case catalog.Folder:
+			out[i].Type, out[i].Size = "directory", 0
+		case catalog.Large:
+			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(catalog.Pointer(e.SHA256, e.Size))}
+			out[i].XetHash = e.Xet.String()
+		}
+	}
+	return c.reply(out)
+}
+
+func (c *call) tree() error {
+	at, err := c.revision()
+	if err != nil {
+		return err
+	}
+	q := catalog.ListTree{
+		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.r.PathValue("path"), "/"),
+		Recursive: c.flag("recursive"), After: c.r.URL.Query().Get("cursor"), Limit: c.limit(catalog.MaxTreePage),
+	}
+	list, err := forever(c, q)
+	if err != nil {
+		return err
+	}
+	if list.Next != "" {
+		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
+	}
+	return c.entries(at, list.Entries, c.flag("expand"))
+}
+
+// pathsInfo takes a form from Python and JSON from JavaScript.
+func (c *call) pathsInfo() error {
+	var req struct {
+		Paths  []string
+		Expand bool
+	}
+	if kind, _, _ := mime.ParseMediaType(c.r.Header.Get("Content-Type")); kind == "application/json" {
+		if err := c.body(&req); err != nil {
+			return err
+		}
+	} else {
+		c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxJSON)
+		if err := c.r.ParseForm(); err != nil {
+			return api.BadBody(err)
+		}
+		req.Paths, req.Expand = c.r.PostForm["paths"], api.Flag(c.r.PostForm.Get("expand"))
+	}
+	at, err := c.revision()
+	if err != nil {
+		return err
+	}
+	infos, err := fresh(c, catalog.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
+	if err != nil {
+		return err
+	}
+	var found []catalog.TreeEntry
+	for _, info := range infos {
+		if info.Entry.Kind != catalog.NoEntry {
+			found = append(found, info.Entry)
+		}
+	}
+	return c.entries(at, found, req.Expand)
+}

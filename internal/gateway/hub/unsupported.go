@@ -1,0 +1,57 @@
+package hub
+
+import (
+	"net/http"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// features names what the first part of an unserved API path is for.
+var features = map[string]string{
+	"spaces": "Spaces", "jobs": "Jobs", "scheduled-jobs": "Jobs", "papers": "papers", "daily_papers": "papers",
+	"collections": "collections", "buckets": "buckets", "kernels": "kernels", "webhooks": "webhooks",
+	"like": "likes", "likes": "likes", "likers": "likes", "followers": "followers", "following": "followers",
+	"user-access-request": "gated access", "billing": "billing", "resource-group": "resource groups",
+	"resource-groups": "resource groups", "parquet": "the dataset viewer", "leaderboard": "leaderboards",
+	"safetensors-metadata": "server-side safetensors metadata (get_safetensors_metadata works)",
+}
+
+func notImplemented(feature string) error {
+	return api.Errorf(http.StatusNotImplemented, "Granary stores models and datasets, and does not support %s", feature)
+}
+
+// unsupported needs no catalog call: the stock CLI probes an optional route each time it starts.
+func unsupported(_ http.ResponseWriter, r *http.Request) error { return explainAbsence(r, r.URL.Path) }
+
+func (c *call) unsupported() error { return explainAbsence(c.r, c.r.PathValue("rest")) }
+
+func explainAbsence(r *http.Request, path string) error {
+	for part := range strings.SplitSeq(path, "/") {
+		if feature := features[part]; feature != "" {
+			return notImplemented(feature)
+		}
+	}
+	return notImplemented(r.Method + " " + r.URL.Path[:min(len(r.URL.Path), 200)])
+}
+
+func noGit(http.ResponseWriter, *http.Request) error {
+	return notImplemented("git over HTTP: use `hf download` and `hf upload`")
+}
+
+// notAPI hands a request to the web pages, unless it is a client's download
+// from a repository with no owner, as some on the public Hub are.
+func (s *Server) notAPI(w http.ResponseWriter, r *http.Request) error {
+	parts := strings.Split(strings.TrimPrefix(r.URL.Path, "/datasets"), "/")
+	switch {
+	case len(parts) > 4 && parts[2] == "resolve" && !strings.Contains(r.Header.Get("Accept"), "text/html"):
+		return catalog.ErrNoRepo
+	case len(parts) > 2 && (parts[1] == "spaces" || parts[1] == "kernels"):
+		return notImplemented(features[parts[1]])
+	case s.Fallback == nil:
+		return api.Errorf(http.StatusNotFound, "there is no such page")
+	}
+	s.Fallback.ServeHTTP(w, r)
+	return nil
+}
