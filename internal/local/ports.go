@@ -11,17 +11,17 @@ import (
 // Ports are chosen below the range that the kernel gives to outgoing connections.
 const firstPort, endPort = 10000, 32768
 
-// reservation keeps the cluster's ports while its nodes are down. It holds each
+// Reservation keeps the cluster's ports while its nodes are down. It holds each
 // port bound but not listening, so callers are refused as by a dead machine. The
 // node can still listen there, as both sockets have SO_REUSEADDR. A search for
 // free ports binds without that option, and so passes over other clusters' ports.
-type reservation []int
+type Reservation []int
 
-// reserve holds the given ports, and fills in those that are zero.
-func reserve(ports []*int) (r reservation, err error) {
+// Reserve holds the given ports, and fills in those that are zero.
+func Reserve(ports []*int) (r Reservation, err error) {
 	defer func() {
 		if err != nil {
-			r.release()
+			r.Release()
 		}
 	}()
 	for _, port := range ports {
@@ -50,7 +50,7 @@ func reserve(ports []*int) (r reservation, err error) {
 }
 
 // bind holds one port. A port of our own may still have closed connections on it.
-func (r *reservation) bind(port int, own bool) error {
+func (r *Reservation) bind(port int, own bool) error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -67,7 +67,8 @@ func (r *reservation) bind(port int, own bool) error {
 	return nil
 }
 
-func (r reservation) release() {
+// Release gives the ports up.
+func (r Reservation) Release() {
 	for _, fd := range r {
 		_ = unix.Close(fd)
 	}

@@ -37,11 +37,11 @@ func (o *Options) Run(ctx context.Context) error {
 	if s.layout, err = openLayout(*o); err != nil {
 		return err
 	}
-	ports, err := reserve(s.layout.ports())
+	ports, err := Reserve(s.layout.ports())
 	if err != nil {
 		return err
 	}
-	defer ports.release()
+	defer ports.Release()
 	if err := s.prepare(); err != nil {
 		return err
 	}

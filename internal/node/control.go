@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"granary/internal/backup"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/consensus"
@@ -65,6 +68,8 @@ func (f *Control) build() (service, error) {
 	if err != nil {
 		return service{}, err
 	}
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_control_voting", Help: "1 while this control node has caught up and votes."},
+		func() float64 { return map[bool]float64{true: 1}[n.Raft.Status().Voting] })
 	mux := http.NewServeMux()
 	n.Register(mux)
 	backups := backup.NewWriter(backup.Config{Secret: secret, Cluster: cluster.New(rpc.NewClient(secret, f.Name), controls),

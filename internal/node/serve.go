@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"sync/atomic"
 	"syscall"
@@ -64,6 +65,7 @@ func (c Common) run(ctx context.Context, role string, memory Size, build func() 
 		return err
 	}
 	c.setUpLog()
+	signal.Ignore(syscall.SIGHUP) // a request to reload, which only a gateway with a certificate heeds
 	debug.SetMemoryLimit(int64(memory))
 	lock, err := LockDir(c.Dir)
 	if err != nil {

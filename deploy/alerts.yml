@@ -1,0 +1,90 @@
+# Prometheus rules. Scrape each node's --ops-listen under the job name granary.
+# Figures of the whole hub come from the leader alone.
+groups:
+  - name: granary
+    rules:
+      - alert: GranaryDataLost
+        expr: granary_bundles{state="lost"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} bundles cannot be rebuilt. Bring hosts back; granary fsck names the files."
+      - alert: GranaryBundlesNearLoss
+        expr: sum(granary_bundles_by_shards_left{shards=~"[0-9]|1[0-9]"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} bundles have fewer than 20 shards within reach, and need 10."
+      - alert: GranaryNoLeader
+        expr: absent(granary_raft_leading == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No control node leads. granary control status says what they wait for.
+      - alert: GranaryControlNodeOut
+        expr: sum(granary_control_voting) < 5
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} control nodes vote, and the catalog needs 3."
+      - alert: GranaryTooFewStagers
+        expr: sum(granary_nodes{role="stager",state!~"down|lost"}) < 4
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} stagers answer, and uploads need 3."
+      - alert: GranaryRequestsFail
+        expr: >
+          sum(rate(granary_gateway_request_seconds_count{status=~"0|50[0234]"}[5m]))
+          / sum(rate(granary_gateway_request_seconds_count[5m])) > 0.02
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail. The gateways' logs give the reasons."
+      - alert: GranaryBacklogOld
+        expr: granary_backlog_age_seconds > 900
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A bundle has been in staging for {{ $value | humanizeDuration }}. granary status says why."
+      - alert: GranaryStagingNearlyFull
+        expr: granary_hub_bytes{of="staging_used"} / ignoring(of) granary_hub_bytes{of="staging_capacity"} > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Staging is over 80% full. Uploads wait once it is full.
+      - alert: GranaryHostsNearlyFull
+        expr: granary_hub_bytes{of="hosts_used"} / ignoring(of) granary_hub_bytes{of="hosts_capacity"} > 0.85
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The hosts are over 85% full. Add some.
+      - alert: GranaryManyHostsOut
+        expr: sum(granary_nodes{role="host",state=~"down|lost|sick"}) / sum(granary_nodes{role="host"}) > 0.05
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the hosts are silent or return bad data."
+      - alert: GranaryRepairBehind
+        expr: max(granary_hub_bytes{of="awaiting_repair"}) > 0 and max(granary_hub_bytes{of="awaiting_repair"}) >= max(granary_hub_bytes{of="awaiting_repair"} offset 6h)
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: Repair is not catching up. Raise --repair-bandwidth, or add stagers or hosts.
+      - alert: GranaryCleanupLate
+        expr: time() - granary_last_cleanup_timestamp_seconds > 3 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No cleanup pass has finished for three days.
+      - alert: GranaryBackupLate
+        expr: time() - max(granary_backup_timestamp_seconds) > 2 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The newest catalog backup is over two days old.
+      - alert: GranaryNodeDown
+        expr: up{job="granary"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
