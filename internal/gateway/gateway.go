@@ -17,6 +17,7 @@ import (
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cas"
+	"granary/internal/gateway/hub"
 	"granary/internal/gateway/lfs"
 	"granary/internal/origin"
 	"granary/internal/rpc"
@@ -72,6 +73,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators := admin.New(auth, cfg.Controls)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large}))
 	g.Handler = observe(mux)
 	return g, nil
 }
