@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/backup"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"granary/internal/backup"
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
