@@ -12,9 +12,9 @@ import (
 // A page that it has never seen always gets in, because a release or a pushed
 // checkpoint is about to be read again. Three rules keep that from being LRU:
 //
-//   - A page that was evicted or refused gets back in only if its previous use
-//     is later than the victim's last. In a loop larger than the cache that is
-//     never so, and the part that is cached stays cached.
+//   - A page that was evicted or refused gets back in only if the victim has
+//     been idle half as long again as it has. In a loop larger than the cache
+//     that is never so, and the part that is cached stays cached.
 //   - Pages used again since they came in have half the space to themselves,
 //     out of the reach of a scan.
 //   - Borrowed pages go first and displace no owned ones, since the owner's is
@@ -85,13 +85,16 @@ func (p *policy) admit(f file, owned bool, now time.Time) (evicted []file, ok bo
 	previous, seen := p.ghosts.Peek(f.key)
 	for p.bytes()+f.cost() > p.capacity {
 		v := p.victim(now)
+		if old := p.again.oldest(); seen && owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
+			v = old // having come back, the page is its equal
+		}
 		if ok = v != nil; ok {
 			switch borrowed := v.queue == &p.borrowed; {
 			case now.Sub(v.used) > staleAfter:
 			case owned != !borrowed:
 				ok = owned
 			case seen:
-				ok = previous.After(v.used)
+				ok = now.Sub(v.used) > now.Sub(previous)*3/2
 			}
 		}
 		if !ok {
