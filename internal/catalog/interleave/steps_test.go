@@ -1,0 +1,165 @@
+package interleave
+
+import (
+	"slices"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+)
+
+// These are the steps that gateways, stagers and the leader take. Each is one
+// event, so that a script or the simulation can put others between them.
+
+// openUpload opens a generation whose body has the given length, as if compressed in its own way.
+func (w *world) openUpload(letter rune, length uint32) bundle.Ref {
+	return bundle.Ref{Gen: must(w, catalog.OpenUpload{Hash: hashOf(letter)}).Gen, Hash: hashOf(letter), BodyLen: length}
+}
+
+func (w *world) stage(gen, attempt uint64, on ...nodeID) (receipts []catalog.Receipt) {
+	for _, node := range on {
+		receipts = append(receipts, w.put(location{Node: node, Gen: gen, Attempt: attempt, Index: catalog.CopyIndex}))
+	}
+	return receipts
+}
+
+func (w *world) recordUpload(ref bundle.Ref, receipts []catalog.Receipt) (catalog.Uploaded, error) {
+	out, err := do(w, catalog.RecordUpload{Ref: ref, User: w.user, Receipts: receipts})
+	w.condemn(out.Condemned)
+	return out, err
+}
+
+func (w *world) recordFile(repo catalog.RepoID, f file) error {
+	record := catalog.File{FileInfo: catalog.FileInfo{SHA256: f.sum(), Hash: [32]byte(f.sum()), Size: 1}}
+	for _, letter := range f {
+		record.Bundles = append(record.Bundles, hashOf(letter))
+	}
+	_, err := do(w, catalog.RecordFiles{Repo: repo, User: w.user, Files: []catalog.File{record}})
+	return err
+}
+
+// commit adds a file, and holds the catalog to its promise if it succeeds.
+func (w *world) commit(i int, f file) error {
+	_, err := do(w, catalog.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: "add",
+		Changes: []catalog.Change{{Path: string(f), Kind: catalog.Large, SHA256: f.sum(), Size: -1}}})
+	if err == nil && !w.saved[i][f] {
+		w.saved[i][f] = true
+		for _, letter := range f {
+			h := w.view.Health(w.generation(letter))
+			w.expect(h.Copies >= 3 || h.Shards == 30, "file %q was committed on %+v", f, h)
+		}
+	}
+	return err
+}
+
+// open opens an attempt, or returns the zero Opened if the generation is gone.
+func (w *world) open(gen uint64) (o catalog.Opened) {
+	if opened := must(w, catalog.OpenAttempts{Owner: 1, Gens: []uint64{gen}}); len(opened) > 0 {
+		o = opened[0]
+	}
+	return o
+}
+
+// place writes up to limit of the shards that the attempt found wanting, trying hosts from the nth on.
+func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Receipt) {
+	g := o.Generation
+	var free []nodeID
+	for i := range hosts {
+		n := w.view.Node(nodeID(1 + stagers + (nth+i)%hosts))
+		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node == n.ID && !p.Missing }) {
+			free = append(free, n.ID)
+		}
+	}
+	for i := range uint8(catalog.Shards) {
+		if len(g.Shards) > 0 {
+			if n := w.view.Node(g.Shards[i].Node); n.Counts(g.Shards[i]) && !n.Draining {
+				continue
+			}
+		}
+		if len(receipts) < min(limit, len(free)) {
+			receipts = append(receipts, w.put(location{Node: free[len(receipts)], Gen: g.Ref.Gen, Attempt: o.Attempt, Index: i}))
+		}
+	}
+	return receipts
+}
+
+// record returns the orders to delete.
+func (w *world) record(o catalog.Opened, receipts []catalog.Receipt) []location {
+	gen := o.Generation.Ref.Gen
+	before, _ := w.view.Generation(gen)
+	out := must(w, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: o.Attempt, Gen: gen, Receipts: receipts}}})[0]
+	if after, _ := w.view.Generation(gen); len(before.Copies) > 0 && len(after.Copies) == 0 {
+		w.expect(w.view.Health(after).Shards == 30, "generation %d left staging with %+v", gen, w.view.Health(after))
+	}
+	return w.condemn(out.Condemned)
+}
+
+// pass runs a cleanup pass, calls between after each of its steps, and returns the orders to delete.
+func (w *world) pass(between func()) (orders []location) {
+	for must(w, catalog.Release{}) {
+		between()
+	}
+	for step := (&catalog.Sweep{Grace: grace}); step != nil; between() {
+		swept := must(w, *step)
+		step, orders = swept.Next, append(orders, w.condemn(swept.Condemned)...)
+	}
+	return orders
+}
+
+func (w *world) probe(node nodeID) {
+	must(w, catalog.NodesBooted{Boots: map[nodeID]uint64{node: w.disks[node].boot}})
+}
+
+// inventory is the keeper's: read the catalog, list the node, mark, verify.
+func (w *world) inventory(node nodeID, between func()) {
+	n := w.view.Node(node)
+	var listed []location
+	for g := range w.view.Generations(0) {
+		for at, p := range g.Pieces() {
+			if at.Node == node && !p.Missing {
+				listed = append(listed, at)
+			}
+		}
+	}
+	if between(); w.disks[node].boot != n.Boot {
+		return
+	}
+	absent := slices.DeleteFunc(listed, func(at location) bool { return w.disks[node].pieces[at] })
+	if between(); len(absent) > 0 {
+		must(w, catalog.MarkPieces{Missing: absent})
+		between()
+	}
+	if !n.Verified {
+		must(w, catalog.NodesVerified{Lives: map[nodeID]uint32{node: n.Life}})
+	}
+}
+
+// The rest take several steps with nothing between.
+
+func (w *world) upload(letter rune) bundle.Ref {
+	ref := w.openUpload(letter, 100)
+	out, err := w.recordUpload(ref, w.stage(ref.Gen, ref.Gen, 1, 2, 3))
+	w.expect(err == nil, "%v", err)
+	w.erase(out.Condemned)
+	return out.Ref
+}
+
+func (w *world) mend(gen uint64) {
+	o := w.open(gen)
+	w.erase(w.record(o, w.place(o, 0, 30)))
+}
+
+func (w *world) save(i int, f file) {
+	w.expect(w.recordFile(w.repos[i], f) == nil && w.commit(i, f) == nil, "cannot save %q", f)
+}
+
+// collect runs a pass once the grace period is over.
+func (w *world) collect() {
+	w.now = w.now.Add(grace)
+	w.erase(w.pass(w.check))
+}
+
+func (w *world) sweepStrays() {
+	for node := range nodeID(len(w.disks)) {
+		w.erase(w.strays(w.list(node)))
+	}
+}

@@ -1,0 +1,260 @@
+// Package interleave drives the real catalog through scripted and random orders
+// of events, against a model of the nodes' disks. It has only tests.
+package interleave
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/catalog"
+	"granary/internal/xet"
+)
+
+type (
+	location = catalog.Location
+	nodeID   = catalog.NodeID
+)
+
+const (
+	stagers = 4  // nodes 1 to 4
+	hosts   = 34 // the rest
+	grace   = time.Hour
+)
+
+// disk is what a node really is, which the catalog may not know yet.
+type disk struct {
+	boot   uint64
+	pieces map[location]bool
+}
+
+// file is a file's bundles, each named by a letter.
+type file string
+
+func (f file) sum() (s catalog.SHA256) { copy(s[:], f); return s }
+
+func hashOf(letter rune) xet.Hash { return xet.Hash{byte(letter)} }
+
+// world is a catalog, the disks, and what clients have been promised.
+type world struct {
+	t     *testing.T
+	batch *pebble.Batch
+	view  *catalog.View
+	now   time.Time
+	trace []any
+
+	user      catalog.UserID
+	repos     [2]catalog.RepoID
+	disks     [1 + stagers + hosts]disk
+	saved     [2]map[file]bool  // by repository: files whose commit succeeded
+	condemned map[location]bool // every piece that the catalog has ever said may go
+}
+
+// newCatalog returns a store with an account and the nodes, from which many worlds can start.
+func newCatalog(t *testing.T) *pebble.DB {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	w := &world{t: t, batch: db.NewIndexedBatch()}
+	w.view = catalog.NewView(w.batch)
+	must(w, catalog.Found{})
+	var nodes []catalog.Node
+	for i := range stagers + hosts {
+		n := catalog.Node{Name: fmt.Sprint("node-", i+1), Role: catalog.Host, URL: "http://node", Boot: 1}
+		if i < stagers {
+			n.Role = catalog.Stager
+		}
+		nodes = append(nodes, n)
+	}
+	must(w, catalog.AddNodes{Nodes: nodes})
+	if err := w.batch.Commit(nil); err != nil {
+		t.Fatal(err)
+	}
+	return db
+}
+
+func newWorld(t *testing.T, db *pebble.DB) *world {
+	w := &world{t: t, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{}}
+	w.view = catalog.NewView(w.batch)
+	admin, _ := catalog.GetAccount{Name: "admin"}.Run(w.view)
+	w.user = admin.ID
+	for i := range w.disks {
+		w.disks[i] = disk{1, map[location]bool{}}
+	}
+	for i := range w.repos {
+		w.createRepo(i)
+	}
+	return w
+}
+
+func (w *world) failf(format string, args ...any) {
+	w.t.Helper()
+	for _, step := range w.trace[max(len(w.trace)-200, 0):] {
+		w.t.Logf("%T %.300s", step, fmt.Sprintf("%+v", step))
+	}
+	w.t.Fatalf(format, args...)
+}
+
+func (w *world) expect(ok bool, format string, args ...any) {
+	if !ok {
+		w.t.Helper()
+		w.failf(format, args...)
+	}
+}
+
+// do applies one command as a log entry.
+func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
+	step := w.view.Meta().Step
+	e := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: step, Time: w.now}
+	binary.BigEndian.PutUint64(e.ID[:], step)
+	w.trace = append(w.trace, cmd)
+	var reply catalog.Reply
+	err := catalog.Unmarshal(catalog.Machine{}.Apply(w.batch, 0, catalog.Marshal(e)), &reply)
+	w.expect(err == nil, "%v", err)
+	w.view = catalog.NewView(w.batch)
+	return catalog.Result[R](reply)
+}
+
+func must[R any](w *world, cmd catalog.Command[R]) R {
+	out, err := do(w, cmd)
+	w.expect(err == nil, "%T: %v", cmd, err)
+	return out
+}
+
+func (w *world) createRepo(i int) {
+	w.repos[i] = must(w, catalog.CreateRepo{User: w.user, Type: catalog.Model, Name: fmt.Sprint("admin/repo", i)}).ID
+	w.saved[i] = map[file]bool{}
+}
+
+func (w *world) deleteRepo(i int) {
+	must(w, catalog.DeleteRepo{User: w.user, Repo: w.repos[i]})
+	w.createRepo(i)
+}
+
+func (w *world) generation(letter rune) catalog.Generation {
+	g, _ := w.view.Generation(w.view.Bundle(hashOf(letter)).Ref.Gen)
+	return g
+}
+
+// put writes a piece to a node's disk.
+func (w *world) put(at location) catalog.Receipt {
+	w.disks[at.Node].pieces[at] = true
+	return catalog.Receipt{Node: at.Node, Boot: w.disks[at.Node].boot, Index: at.Index}
+}
+
+// condemn notes the catalog's word that pieces may be deleted.
+func (w *world) condemn(pieces []location) []location {
+	for _, at := range pieces {
+		w.expect(w.view.Condemned(at), "%+v was handed out for deletion, but is not condemned", at)
+		w.condemned[at] = true
+	}
+	return pieces
+}
+
+// erase carries out an order to delete, however old.
+func (w *world) erase(pieces []location) {
+	for _, at := range pieces {
+		delete(w.disks[at.Node].pieces, at)
+	}
+	w.trace = append(w.trace, pieces)
+}
+
+// list is what a node holds, in order.
+func (w *world) list(node nodeID) []location {
+	return slices.SortedFunc(maps.Keys(w.disks[node].pieces), func(a, b location) int {
+		return int(a.Attempt<<8|uint64(a.Index)) - int(b.Attempt<<8|uint64(b.Index))
+	})
+}
+
+// strays asks the catalog which of these pieces may go.
+func (w *world) strays(pieces []location) []location {
+	condemned, _ := catalog.FilterCondemned{Pieces: pieces}.Run(w.view)
+	return w.condemn(condemned)
+}
+
+// restart gives a node a new incarnation, with the given pieces on its disk.
+func (w *world) restart(node nodeID, pieces map[location]bool) {
+	w.disks[node] = disk{w.disks[node].boot + 1, pieces}
+	w.trace = append(w.trace, fmt.Sprintf("node %d restarts with %d pieces", node, len(pieces)))
+}
+
+// onDisk counts the pieces that g lists and that are really there.
+func (w *world) onDisk(g catalog.Generation) (h catalog.Health) {
+	for at := range g.Pieces() {
+		switch {
+		case !w.disks[at.Node].pieces[at]:
+		case at.Index == catalog.CopyIndex:
+			h.Copies++
+		default:
+			h.Shards++
+		}
+	}
+	return h
+}
+
+func (w *world) stored() (pieces int) {
+	for _, d := range w.disks {
+		pieces += len(d.pieces)
+	}
+	return pieces
+}
+
+// check tests everything that must hold between any two events.
+func (w *world) check() {
+	var sum catalog.Meta
+	gens := map[uint64]catalog.Generation{}
+	for g := range w.view.Generations(0) {
+		gens[g.Ref.Gen] = g
+		w.checkGeneration(g)
+		sum.Bundles++
+		sum.UniqueBytes += int64(g.Ref.BodyLen)
+		if g.Placed {
+			sum.Placed++
+		}
+		if len(g.Copies) > 0 {
+			sum.Staged++
+		}
+	}
+	m, staged := w.view.Meta(), int64(0)
+	for gen := range w.view.Staged(0) {
+		w.expect(len(gens[gen].Copies) > 0, "generation %d is in the staged index without copies", gen)
+		staged++
+	}
+	w.expect(m.Bundles == sum.Bundles && m.UniqueBytes == sum.UniqueBytes && m.Placed == sum.Placed && m.Staged == sum.Staged && staged == sum.Staged,
+		"the counters say %+v, but the rows %+v", m, sum)
+
+	for i, files := range w.saved {
+		for f := range files {
+			found, err := catalog.GetFile{Repo: w.repos[i], SHA256: f.sum()}.Run(w.view)
+			w.expect(err == nil, "saved file %q is gone: %v", f, err)
+			for _, ref := range found.Refs {
+				w.expect(w.onDisk(gens[ref.Gen]).Readable(), "saved file %q cannot be rebuilt: generation %d has %+v", f, ref.Gen, w.onDisk(gens[ref.Gen]))
+			}
+		}
+	}
+}
+
+func (w *world) checkGeneration(g catalog.Generation) {
+	var holds [len(w.disks)]bool
+	for at, p := range g.Pieces() {
+		n, d := w.view.Node(at.Node), w.disks[at.Node]
+		switch {
+		case w.condemned[at]:
+			w.failf("%+v is listed after it was condemned", at)
+		case holds[at.Node]:
+			w.failf("node %d has two pieces of generation %d", at.Node, at.Gen)
+		case n.Counts(*p) && n.Boot == d.boot && !d.pieces[at]:
+			w.failf("%+v counts, but the incarnation that the catalog knows does not have it", at)
+		}
+		holds[at.Node] = true
+	}
+	w.expect(g.Placed || len(g.Copies) >= catalog.Copies, "generation %d has %d copies and was never placed", g.Ref.Gen, len(g.Copies))
+}
