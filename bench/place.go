@@ -35,7 +35,7 @@ type placeCmd struct {
 	Rate     float64       `default:"9" help:"Bundles a second, arriving at random whether or not the last is done."`
 	Duration time.Duration `default:"30s" help:"Of each case."`
 	Cases    []string      `default:"0,0.05" help:"Run in turn. Each is a share of slow hosts, or xN for a whole fleet that turns N times slower."`
-	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone"`
+	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone,unshared"`
 	Target   targetFlags   `embed:""`
 	Slow     slowFlags     `embed:""`
 }
@@ -104,7 +104,10 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 		}
 		return all
 	}
-	p.stagers, p.gateways = fleets(p.Target.Stagers), fleets(p.Target.Gateways)
+	p.stagers, p.gateways = fleets(len(p.roster.WithRole(catalog.Stager))), fleets(p.Target.Gateways)
+	for i, m := range p.roster.WithRole(catalog.Stager) {
+		p.stagers[i].Self = func() catalog.NodeID { return m.ID }
+	}
 	hosts := store.Client{RPC: client}
 	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // so that the slowness comes as a surprise
 		return err

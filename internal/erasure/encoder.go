@@ -3,6 +3,7 @@ package erasure
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -83,7 +84,7 @@ func (e *Encoder) appendBlock(out []byte, index, s int) []byte {
 	b := e.takeShared(index, s)
 	if b == nil {
 		b = NewBlock()
-		e.encode(rowCodes()[index], st, b)
+		e.encode(rowCodes()[index-Data], st, b)
 	}
 	defer b.Free()
 	return e.coder.seal(out, index, s, b.plain(st))
@@ -101,7 +102,9 @@ func (e *Encoder) takeShared(index, s int) *Block {
 		for i := Data; i < Shards; i++ {
 			p.blocks[i] = NewBlock()
 		}
-		e.encode(code(), e.coder.Stripe(s), p.blocks[Data:]...)
+		for half, code := range halfCodes() {
+			e.encode(code, e.coder.Stripe(s), p.blocks[Data+half*Data:][:Data]...)
+		}
 		for i := Data; i < Shards; i++ {
 			if !e.wanted[i] {
 				p.blocks[i].Free()
@@ -137,9 +140,15 @@ func (e *Encoder) dataBlock(st Stripe, i int) []byte {
 	return block
 }
 
-// rowCodes holds for each parity shard a code that yields that shard alone.
-// Coding the identity matrix reveals the rows of the full code.
-var rowCodes = sync.OnceValue(func() (codes [Shards]reedsolomon.Encoder) {
+var (
+	// rowCodes has a code for each parity shard alone.
+	rowCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(1) })
+	// halfCodes yield 10 parity shards each, the most for which the library uses its GFNI kernel.
+	halfCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(Data) })
+)
+
+// splitCode cuts the code into ones that yield n parity shards each. Coding the identity matrix reveals its rows.
+func splitCode(n int) (codes []reedsolomon.Encoder) {
 	rows := make([][]byte, Shards)
 	for i := range rows {
 		if rows[i] = make([]byte, Data); i < Data {
@@ -147,8 +156,8 @@ var rowCodes = sync.OnceValue(func() (codes [Shards]reedsolomon.Encoder) {
 		}
 	}
 	must(0, code().Encode(rows))
-	for i := Data; i < Shards; i++ {
-		codes[i] = must(reedsolomon.New(Data, 1, reedsolomon.WithCustomMatrix(rows[i:i+1]), reedsolomon.WithMaxGoroutines(1)))
+	for part := range slices.Chunk(rows[Data:], n) {
+		codes = append(codes, must(reedsolomon.New(Data, n, reedsolomon.WithCustomMatrix(part), reedsolomon.WithMaxGoroutines(1))))
 	}
 	return codes
-})
+}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 type candidate struct {
 	cluster.Member
 	cost    float64 // lower is better
+	foreign bool    // it is in another stager's share
 	taken   bool    // it has, or is being sent, a shard
 	tries   int     // that came to nothing
 	retryAt time.Time
@@ -37,14 +39,15 @@ func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes
 			staying[m.Domain]++ // the catalog counts a shard that is moving until its own receipt comes
 		}
 	}
-	now := time.Now()
+	now, ours := time.Now(), f.share(roster)
 	for _, m := range roster.Members {
 		p, holder := holds[m.ID]
 		if m.Role != catalog.Host || !m.Up || m.Lost || m.Draining || holder && !p.Missing ||
 			store.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}
-		c := &candidate{Member: m, cost: f.cost(m, size, now)}
+		c := &candidate{Member: m, foreign: !ours(m.ID)}
+		f.price(c, size, now)
 		if holder {
 			c.tries = 1 // it has lost a shard of this bundle before
 		}
@@ -53,16 +56,41 @@ func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes
 	return hosts, staying
 }
 
-// cost is the expected time, which covers speed and load. A random factor
+// share deals the hosts out among the stagers, and tells which are this one's.
+//
+// A stager sees only its own load. Choosing from the whole fleet, it nearly
+// always finds one of its 30 hosts busy with another stager's shard, which
+// doubles the bundle's time. Within its own share it knows who is idle, and it
+// alone has to find out who is slow.
+func (f *Fleet) share(roster *cluster.Roster) func(catalog.NodeID) bool {
+	var stagers, rank uint64
+	for _, m := range roster.Members {
+		if m.Role == catalog.Stager && m.Up {
+			if stagers++; f.Self != nil && m.ID == f.Self() {
+				rank = stagers
+			}
+		}
+	}
+	return func(host catalog.NodeID) bool {
+		// Fibonacci hashing deals evenly, whatever pattern failure domains follow in the ids.
+		share, _ := bits.Mul64(uint64(host)*0x9e3779b97f4a7c15, stagers)
+		return rank == 0 || share+1 == rank || f.Policy == "unshared"
+	}
+}
+
+// price sets the cost: the expected time, which covers speed and load. A random factor
 // spreads data over all hosts that are about as good, where taking the best 30
 // would make every stager fill the same ones. A fuller host costs more, so that
 // hosts of different sizes fill at about the same time.
-func (f *Fleet) cost(m cluster.Member, size int64, now time.Time) float64 {
-	if f.blind() {
-		return rand.Float64()
+func (f *Fleet) price(c *candidate, size int64, now time.Time) {
+	fullness := float64(c.Used) / float64(c.Capacity)
+	c.cost = (f.puts.expect(c.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
+	if c.foreign {
+		c.cost *= 1.6 // after any idle host of ours, and before a busy one
 	}
-	fullness := float64(m.Used) / float64(m.Capacity)
-	return (f.puts.expect(m.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
+	if f.blind() {
+		c.cost = rand.Float64()
+	}
 }
 
 // cheapest returns the best free host that allowed accepts, or nil. If pending, one will be free after a pause.

@@ -23,6 +23,9 @@ import (
 
 // Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
 type Fleet struct {
+	// Self, if set before use, names the stager that this process is.
+	Self func() catalog.NodeID
+
 	// Policy picks a rival for measurement: wait, resend, score, twice or wider. Anything else is the product.
 	Policy string
 
@@ -60,13 +63,14 @@ func (d *direction) spend() bool {
 // New returns the fleet in c's roster, and reports its Scores with c's heartbeats.
 func New(c *cluster.Client) *Fleet {
 	f := NewWithRoster(c.RPC, c.Roster)
+	f.Self = func() catalog.NodeID { return c.Self().ID }
 	c.Report(ScoresReport, func() any { return f.Scores() })
 	return f
 }
 
 // NewWithRoster returns a fleet that needs no control node.
 func NewWithRoster(client *rpc.Client, roster func() *cluster.Roster) *Fleet {
-	return &Fleet{"", store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
+	return &Fleet{nil, "", store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong

@@ -258,7 +258,7 @@ func (p *placing) settle(s *put) {
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
-	s.to.cost = p.cost(s.to.Member, p.size, time.Now())
+	p.price(s.to, p.size, time.Now())
 	if errors.Is(s.err, store.ErrFull) || errors.Is(s.err, errOtherBoot) {
 		s.to.tries = maxHostTries
 	}

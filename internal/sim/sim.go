@@ -181,9 +181,9 @@ type link struct {
 }
 
 const (
-	slice = 10 * time.Millisecond
+	slice = 20 * time.Millisecond
 	// catchUp lets a link make good the time that a late timer lost.
-	catchUp = 2 * slice
+	catchUp = slice
 )
 
 // book returns when n more bytes will have passed.

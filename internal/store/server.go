@@ -21,7 +21,7 @@ const (
 	deleteMethod rpc.Method[[]Name, struct{}] = "/v1/delete"
 
 	receivedHeader = "Granary-Received"
-	progressEvery  = 20 * time.Millisecond
+	progressEvery  = 35 * time.Millisecond
 )
 
 // Register adds the store's routes, and rpc.Probe, to mux.
