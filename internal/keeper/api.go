@@ -52,6 +52,7 @@ type BundleCounts struct {
 	Staged   int64 `json:"staged"`   // still depend on staging
 	Placed   int64 `json:"placed"`   // have had 30 shards on 30 hosts
 	Degraded int64 `json:"degraded"` // placed, and now miss a shard, if only because its host is down
+	Exposed  int64 `json:"exposed"`  // staged, with fewer than 3 copies within reach
 	Lost     int64 `json:"lost"`     // cannot be rebuilt unless lost nodes or pieces return
 }
 

@@ -18,7 +18,7 @@ type census struct {
 	took    time.Duration
 
 	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
-	lost           int64
+	exposed, lost  int64
 	waiting, bytes int64                    // for repair, whether or not it can start
 	stuck          int64                    // of those, how many have no host to go to
 	draining       map[catalog.NodeID]int64 // pieces left
@@ -66,6 +66,9 @@ func (c *survey) add(g *catalog.Generation) {
 	}
 	if g.Placed && near.Shards < catalog.Shards {
 		c.short[near.Shards]++
+	}
+	if !g.Placed && !near.Durable() {
+		c.exposed++
 	}
 	if !health(g, p.remains).Readable() {
 		c.lost++
@@ -129,7 +132,7 @@ func (s *spell) recount(ctx context.Context) (*census, error) {
 		return nil, err
 	}
 	if old := s.census.Load(); old != nil {
-		troubled := old.degraded()+old.lost+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
+		troubled := old.degraded()+old.exposed+old.lost+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
 		if old.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
 			current := *old
 			current.began = time.Now()

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
 )
 
 var (
@@ -33,14 +35,22 @@ func (s *spell) publishMetrics() error {
 	if err != nil {
 		return err
 	}
-	for state, n := range map[string]int64{"staged": st.Bundles.Staged, "placed": st.Bundles.Placed, "degraded": st.Bundles.Degraded, "lost": st.Bundles.Lost} {
+	for state, n := range map[string]int64{"staged": st.Bundles.Staged, "placed": st.Bundles.Placed, "degraded": st.Bundles.Degraded,
+		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost} {
 		bundlesGauge.WithLabelValues(state).Set(float64(n))
 	}
 	for shards, n := range st.ShardsLeft {
 		shardsGauge.WithLabelValues(strconv.Itoa(shards)).Set(float64(n))
 	}
+	var used, capacity int64
+	for _, n := range st.Nodes {
+		if n.Role == catalog.Host && n.State != Lost {
+			used, capacity = used+n.Used, capacity+n.Capacity
+		}
+	}
 	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "staging_used": st.Staging.Used,
-		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes} {
+		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes,
+		"hosts_used": used, "hosts_capacity": capacity} {
 		bytesGauge.WithLabelValues(of).Set(float64(n))
 	}
 	nodes := map[[2]string]float64{}

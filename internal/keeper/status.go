@@ -34,7 +34,7 @@ func (s *spell) describe() (Status, error) {
 	}
 	if err := s.read(func(v *catalog.View) {
 		m := v.Meta()
-		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.lost, m.Bundles)}
+		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.exposed, m.Staged), min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
 		if b, _ := (catalog.GetBackups{}).Run(v); len(b.Kept) > 0 {
@@ -90,6 +90,7 @@ func warnings(p *picture, c *census) (all []string) {
 		}
 	}
 	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
+	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
 	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost.")
 	warn(p.hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", p.hosts, catalog.Shards)
 	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)

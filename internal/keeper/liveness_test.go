@@ -1,0 +1,151 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+)
+
+// watch is a liveness with a catalog that takes its changes, and a clock.
+type watch struct {
+	*liveness
+	records []catalog.Node
+	cap     int
+	now     time.Time
+	silent  map[catalog.NodeID]bool
+}
+
+// newWatch has hosts 1 to n, dealt into domains if there are any, and then five stagers.
+func newWatch(hosts, domains int) *watch {
+	w := &watch{liveness: newLiveness(Settings{HostLostAfter: time.Minute}.withDefaults()), now: epoch, cap: 8, silent: map[catalog.NodeID]bool{}}
+	for i := range hosts + 5 {
+		n := catalog.Node{ID: catalog.NodeID(i + 1), Role: catalog.Host, Boot: 1, Life: 1, Verified: true}
+		if i >= hosts {
+			n.Role = catalog.Stager
+		} else if domains > 0 {
+			n.Domain = fmt.Sprint(i % domains)
+		}
+		w.records = append(w.records, n)
+	}
+	return w
+}
+
+func (w *watch) picture() *picture {
+	return w.look(w.records, catalog.Meta{LastNode: catalog.NodeID(len(w.records)), DomainCap: w.cap}, w.now)
+}
+
+func (w *watch) silence(from, to catalog.NodeID, silent bool) {
+	for id := from; id <= to; id++ {
+		w.silent[id] = silent
+	}
+}
+
+// pass probes every node once a second, and returns the nodes that are then lost.
+func (w *watch) pass(seconds int) (lost []catalog.NodeID) {
+	for range seconds {
+		w.now = w.now.Add(time.Second)
+		w.picture()
+		for _, r := range w.records {
+			var err error
+			if w.silent[r.ID] {
+				err = errors.New("refused")
+			}
+			w.observe(r.ID, rpc.Health{Boot: 1, Capacity: 1 << 30}, err, r.Life, w.now, w.now)
+		}
+		w.picture()
+		booted, gone := w.changes(w.now)
+		for id := range booted {
+			w.records[id-1].Lost = false
+			w.records[id-1].Life++
+		}
+		for _, id := range gone {
+			w.records[id-1].Lost = true
+		}
+	}
+	for _, r := range w.records {
+		if r.Lost {
+			lost = append(lost, r.ID)
+		}
+	}
+	return lost
+}
+
+func TestNewLeaderTakesNodesToBeUp(t *testing.T) {
+	if p := newWatch(40, 0).picture(); p.hosts != 40 || len(p.stagers) != 5 {
+		t.Fatalf("%d hosts and %d stagers take pieces", p.hosts, len(p.stagers))
+	}
+}
+
+func TestNodeIsDownAtOnceAndLostAfterItsDelay(t *testing.T) {
+	w := newWatch(40, 0)
+	w.pass(1)
+	w.silent[3], w.silent[41] = true, true
+	if lost := w.pass(4); len(lost) != 0 || w.picture().node(3).state() != Down {
+		t.Fatalf("lost %v, and host 3 is %s", lost, w.picture().node(3).state())
+	}
+	if lost := w.pass(50); !slices.Equal(lost, []catalog.NodeID{41}) {
+		t.Fatalf("lost %v, want the stager", lost)
+	}
+	if lost := w.pass(10); len(lost) != 2 {
+		t.Fatalf("lost %v", lost)
+	}
+	clear(w.silent)
+	if lost := w.pass(1); len(lost) != 0 {
+		t.Fatalf("%v did not come back", lost)
+	}
+}
+
+func TestCutOffHubLosesNoHost(t *testing.T) {
+	w := newWatch(40, 0)
+	w.silence(1, 40, true)
+	if lost, p := w.pass(600), w.picture(); len(lost) != 0 || !p.cutOff || p.hosts != 40 {
+		t.Fatalf("lost %v, and %d hosts are offered to stagers", lost, p.hosts)
+	}
+	// The hosts come back over half a minute, all but one.
+	for id := catalog.NodeID(2); id <= 40; id++ {
+		if w.silent[id] = false; len(w.pass(1)) != 0 {
+			t.Fatal("a host was lost while the network healed")
+		}
+	}
+	if lost := w.pass(60); !slices.Equal(lost, []catalog.NodeID{1}) {
+		t.Fatalf("lost %v", lost)
+	}
+}
+
+func TestLosingHalfTheHostsIsNotBeingCutOff(t *testing.T) {
+	w := newWatch(40, 0)
+	w.silence(1, 21, true)
+	if lost := w.pass(65); len(lost) != 21 {
+		t.Fatalf("lost %v", lost)
+	}
+}
+
+func TestHostThatWillNotListIsLostForAWhile(t *testing.T) {
+	w := newWatch(40, 0)
+	w.pass(1)
+	w.nodes[9].unlistable = w.now
+	if early, late, last := w.pass(50), w.pass(200), w.pass(60); len(early) != 0 || len(late) != 1 || len(last) != 0 {
+		t.Fatalf("lost %v, then %v, then %v", early, late, last)
+	}
+}
+
+func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
+	for hosts, want := range map[int]int{40: 39, 30: 30} {
+		w := newWatch(hosts, 0)
+		w.pass(1)
+		for range sickAt {
+			w.strike(catalog.Location{Node: 2, Gen: 1}, w.now)
+		}
+		if p := w.picture(); p.hosts != want || p.node(2).state() != Sick {
+			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.hosts, hosts, p.node(2).state())
+		}
+		if w.pass(121); w.picture().hosts != hosts {
+			t.Fatal("the host is never tried again")
+		}
+	}
+}
