@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"granary/internal/xet"
 )
 
 const (
@@ -30,6 +33,38 @@ type memory struct {
 	byFlow   map[Flow]int64
 	spare    map[int][][]byte // by size
 	released chan struct{}
+
+	kept sync.Map // resend to *[]byte
+}
+
+// resend names a bundle that its client is about to send again.
+type resend struct {
+	flow Flow
+	hash xet.Hash
+	len  int64
+}
+
+// keptFor covers the stock client's pause before its first two retries.
+const keptFor = 12 * time.Second
+
+// keep sets a lent buffer aside until it is claimed or keptFor has passed.
+func (m *memory) keep(r resend, buf []byte) {
+	if _, taken := m.kept.LoadOrStore(r, &buf); taken {
+		m.release(r.flow, buf)
+		return
+	}
+	time.AfterFunc(keptFor, func() {
+		if m.kept.CompareAndDelete(r, &buf) {
+			m.release(r.flow, buf)
+		}
+	})
+}
+
+func (m *memory) claim(r resend) []byte {
+	if buf, ok := m.kept.LoadAndDelete(r); ok {
+		return *buf.(*[]byte)
+	}
+	return nil
 }
 
 func newMemory(budget int64) *memory {

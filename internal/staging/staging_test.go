@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"granary/internal/bundle"
@@ -276,6 +277,27 @@ func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
 	if m.mapped > m.budget {
 		t.Fatalf("%d bytes are mapped", m.mapped)
 	}
+}
+
+func TestDroppedBodyHasMemoryKeptForItsResend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &Writer{memory: newMemory(1 << 20)}
+		other := must(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20))
+		time.AfterFunc(15*time.Minute, func() { w.memory.release(Flow{User: 2}, other) })
+		body := bytes.NewReader(make([]byte, 1<<20))
+		u := Upload{Len: body.Size(), Body: body, Received: func() {}}
+		for _, claimed := range []bool{true, false} {
+			if _, err := w.admit(t.Context(), u); !errors.Is(err, ErrResend) || body.Len() != 0 {
+				t.Fatalf("got %v with %d bytes unread", err, body.Len())
+			}
+			if claimed {
+				buf := must(w.admit(t.Context(), u))
+				time.AfterFunc(time.Minute, func() { w.memory.release(Flow{}, buf) })
+				must(body.Seek(0, io.SeekStart))
+			}
+		}
+		must(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20)) // an unclaimed buffer comes back
+	})
 }
 
 func FuzzReceive(f *testing.F) {

@@ -131,9 +131,14 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	return ref, nil
 }
 
-// admit finds memory for the body. If there is none in time, it drops the body
-// and holds the upload until there is, since a client will not wait unread.
+// admit finds memory for the body. A client will not wait unread, so if there is
+// none in time it drops the body, holds the upload until there is, and keeps
+// that memory for the resend: a client has only five.
 func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
+	again := resend{u.Flow, u.Hash, u.Len}
+	if buf := w.memory.claim(again); buf != nil {
+		return buf, nil
+	}
 	soon, cancel := context.WithTimeout(ctx, unreadFor)
 	defer cancel()
 	buf, err := w.memory.acquire(soon, u.Flow, u.Len)
@@ -147,7 +152,7 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	if buf, err = w.memory.acquire(ctx, u.Flow, u.Len); err != nil {
 		return nil, err
 	}
-	w.memory.release(u.Flow, buf)
+	w.memory.keep(again, buf)
 	return nil, ErrResend
 }
 
