@@ -1,0 +1,138 @@
+// Package e2e drives whole clusters with the stock client.
+package e2e
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+const (
+	repo = "admin/model"
+	mib  = 1 << 20
+)
+
+var must = cluster.Must
+
+// start runs a cluster beside those of other tests.
+func start(t *testing.T, flags ...string) *cluster.Cluster {
+	t.Parallel()
+	return cluster.New(t, cluster.Options{Args: flags})
+}
+
+// newCheckpoint returns weights that no earlier run has seen.
+func newCheckpoint(t *testing.T, size int64, files int) *checkpoint.Checkpoint {
+	seed := rand.Uint64()
+	t.Logf("checkpoint seed %d", seed)
+	return checkpoint.New(seed, size, files)
+}
+
+// push uploads with an empty client cache.
+func push(t *testing.T, c *cluster.Cluster, repo string, cp *checkpoint.Checkpoint) {
+	t.Helper()
+	must(t, upload(c.Client(cluster.Current), repo, cp))
+}
+
+func upload(client *cluster.Client, repo string, cp *checkpoint.Checkpoint) error {
+	dir := filepath.Join(client.Home, "upload")
+	defer os.RemoveAll(dir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := cp.Write(dir, nil); err != nil {
+		return err
+	}
+	_, err := client.HF("upload", repo, dir, ".")
+	return err
+}
+
+// pull downloads through the last gateway with an empty client cache, and checks every file.
+func pull(t *testing.T, c *cluster.Cluster, repo string, want *checkpoint.Checkpoint, flags ...string) {
+	t.Helper()
+	client, gateways := c.Client(cluster.Current), c.Gateways()
+	client.Endpoint = gateways[len(gateways)-1]
+	must(t, download(client, repo, want, flags...))
+}
+
+func download(client *cluster.Client, repo string, want *checkpoint.Checkpoint, flags ...string) error {
+	dir := filepath.Join(client.Home, "download")
+	defer os.RemoveAll(dir)
+	if _, err := client.HF(append([]string{"download", repo, "--local-dir", dir}, flags...)...); err != nil {
+		return err
+	}
+	for _, file := range want.Files {
+		f, err := os.Open(filepath.Join(dir, file.Name))
+		if err != nil {
+			return err
+		}
+		sum := sha256.New()
+		_, err = io.Copy(sum, f)
+		f.Close()
+		if err != nil {
+			return err
+		}
+		if got := hex.EncodeToString(sum.Sum(nil)); got != file.SHA256() {
+			return fmt.Errorf("%s has SHA-256 %s, want %s", file.Name, got, file.SHA256())
+		}
+	}
+	return nil
+}
+
+func await(t *testing.T, c *cluster.Cluster, ok func(cluster.Status) bool) cluster.Status {
+	t.Helper()
+	st, err := c.Await(ok)
+	must(t, err)
+	return st
+}
+
+func status(t *testing.T, c *cluster.Cluster) cluster.Status {
+	t.Helper()
+	st, err := c.Status()
+	must(t, err)
+	return st
+}
+
+func granary(t *testing.T, c *cluster.Cluster, args ...string) string {
+	t.Helper()
+	out, err := c.Granary(args...)
+	must(t, err)
+	return out
+}
+
+// refused checks that something failed, and said why.
+func refused(t *testing.T, err error, why string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), why) {
+		t.Fatalf("got %v, want a refusal that says %q", err, why)
+	}
+}
+
+// metric sums the series whose names and labels start with prefix, over the nodes.
+func metric(t *testing.T, nodes []cluster.Node, prefix string) (sum float64) {
+	t.Helper()
+	for _, n := range nodes {
+		resp, err := http.Get(n.Ops + "/metrics")
+		must(t, err)
+		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+			if line := lines.Text(); strings.HasPrefix(line, prefix) {
+				value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+				must(t, err)
+				sum += value
+			}
+		}
+		resp.Body.Close()
+	}
+	return sum
+}
