@@ -19,8 +19,8 @@ import (
 // window is how many generations are compared with the inventories at a time.
 const window = 8192
 
-// apply runs a command on a catalog that no node is serving yet.
-func apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
+// Apply runs a command on a catalog that no node is serving yet.
+func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
 	entry := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: catalog.NewView(db).Meta().Step, Time: time.Now().UTC()}
 	rand.Read(entry.ID[:])
 	b := db.NewIndexedBatch()
@@ -89,7 +89,7 @@ func (r Restore) rollCall(ctx context.Context, db *pebble.DB) (present []catalog
 	if err := silent(nodes, errs); err != nil {
 		return nil, err
 	}
-	added, err := apply(db, catalog.AddNodes{Nodes: nodes})
+	added, err := Apply(db, catalog.AddNodes{Nodes: nodes})
 	if err != nil {
 		return nil, err
 	}
@@ -101,10 +101,10 @@ func (r Restore) rollCall(ctx context.Context, db *pebble.DB) (present []catalog
 			present, verified.Lives[n.ID] = append(present, n), n.Life // by the inventories that follow
 		}
 	}
-	if _, err := apply(db, lost); err != nil {
+	if _, err := Apply(db, lost); err != nil {
 		return nil, err
 	}
-	_, err = apply(db, verified)
+	_, err = Apply(db, verified)
 	return present, err
 }
 
@@ -151,10 +151,10 @@ func reconcile(db *pebble.DB, gens []catalog.Generation, nodes []catalog.Node, h
 	slices.SortFunc(found, func(a, b catalog.Location) int {
 		return cmp.Or(cmp.Compare(a.Gen, b.Gen), cmp.Compare(b.Attempt, a.Attempt)) // the latest attempt is the likeliest winner
 	})
-	if _, err := apply(db, catalog.MarkPieces{Missing: missing}); err != nil {
+	if _, err := Apply(db, catalog.MarkPieces{Missing: missing}); err != nil {
 		return err
 	}
-	adopted, err := apply(db, catalog.AdoptPieces{Found: found})
+	adopted, err := Apply(db, catalog.AdoptPieces{Found: found})
 	out.Bundles, out.Adopted = out.Bundles+len(gens), out.Adopted+adopted
 	v := catalog.NewView(db)
 	for _, g := range gens {

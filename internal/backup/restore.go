@@ -61,9 +61,9 @@ func (r Restore) Run(ctx context.Context) (out Restored, _ error) {
 	defer state.Close()
 	download.Go(func() { w.CloseWithError(r.download(ctx, x, w)) })
 	floor := floorFor(x.ID, time.Now())
-	err = consensus.Restore(r.Dir, state, floor, func(db *pebble.DB) error {
+	err = consensus.Restore(r.Dir, consensus.ReadState(state), floor, func(db *pebble.DB) error {
 		floor = max(floor, catalog.NewView(db).Meta().Step+idGap)
-		if _, err := apply(db, catalog.MarkRestored{Backup: x.Backup, Floor: floor}); err != nil {
+		if _, err := Apply(db, catalog.MarkRestored{Backup: x.Backup, Floor: floor}); err != nil {
 			return err
 		}
 		return r.adopt(ctx, db, &out)

@@ -3,16 +3,15 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Restore fills the empty folder of a stopped node with a state from WriteState,
+// Restore fills the empty folder of a stopped node with a state,
 // after letting amend change it. The node then founds a cluster with empty ones.
 // Its log starts at term and index from, which must be above any used before.
-func Restore(dir string, state io.Reader, from uint64, amend func(*pebble.DB) error) error {
+func Restore(dir string, state Rows, from uint64, amend func(*pebble.DB) error) error {
 	fs := vfs.Default
 	lock, err := lockDir(fs, dir)
 	if err != nil {
@@ -43,7 +42,7 @@ func Restore(dir string, state io.Reader, from uint64, amend func(*pebble.DB) er
 	return errors.Join(fs.Rename(fs.PathJoin(work, "db"), fs.PathJoin(dir, "db")), syncDir(fs, dir))
 }
 
-func (s *store) restore(state io.Reader, at position, amend func(*pebble.DB) error) error {
+func (s *store) restore(state Rows, at position, amend func(*pebble.DB) error) error {
 	t := s.newTables()
 	defer t.discard()
 	if err := t.fill(state); err != nil {

@@ -135,7 +135,7 @@ func (g *group) receiveSnapshot(body io.Reader) error {
 	}
 	t := g.store.newTables()
 	defer t.discard()
-	if err := t.fill(body); err != nil {
+	if err := t.fill(ReadState(body)); err != nil {
 		return err
 	}
 

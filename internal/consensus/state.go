@@ -82,6 +82,14 @@ func WriteState(w io.Writer, r pebble.Reader) error {
 	return writeFrame(w, nil)
 }
 
+// Rows calls visit with each of the machine's keys, in order.
+type Rows func(visit func(key, value []byte) error) error
+
+// ReadState reads what WriteState wrote.
+func ReadState(r io.Reader) Rows {
+	return func(visit func(key, value []byte) error) error { return readState(r, visit) }
+}
+
 func readState(r io.Reader, visit func(key, value []byte) error) error {
 	frame, err := readFrame(r, nil)
 	if err != nil {
@@ -122,11 +130,11 @@ type tables struct {
 	size  int
 }
 
-func (t *tables) fill(r io.Reader) error {
+func (t *tables) fill(rows Rows) error {
 	if err := t.opts.FS.MkdirAll(t.dir, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(readState(r, t.add), t.finish())
+	return errors.Join(rows(t.add), t.finish())
 }
 
 func (t *tables) add(key, value []byte) error {

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/backup"
+	"granary/internal/catalog"
+	"granary/internal/consensus"
+	"granary/internal/xet"
+)
+
+// loadCmd runs every command through the state machine. One machine would take
+// hours, so each part of the repositories gets its own, and their rows are merged.
+// Finished parts are kept, so an interrupted load carries on.
+type loadCmd struct {
+	shape
+	Workers int `default:"16" help:"State machines running at once."`
+}
+
+const reposPerPart = 30
+
+func (c *loadCmd) Run(ctx context.Context) error {
+	debug.SetGCPercent(800)
+	start := time.Now()
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(c.Workers)
+	var parts []string
+	for from := 0; from < c.Repos; from += reposPerPart {
+		to := min(from+reposPerPart, c.Repos)
+		dir := filepath.Join(c.Dir, "parts", fmt.Sprint(from, "-", to))
+		parts = append(parts, dir)
+		if _, err := os.Stat(dir); err != nil {
+			g.Go(func() error { return loadPart(ctx, dir, from, to) })
+		}
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("applied in %.0f s\n", time.Since(start).Seconds())
+	if err := merge(parts, filepath.Join(c.Dir, "seed")); err != nil {
+		return err
+	}
+	fmt.Printf("bundles=%d load_s=%.0f\n", c.Repos*bundlesPerRepo, time.Since(start).Seconds())
+	return os.RemoveAll(filepath.Join(c.Dir, "parts"))
+}
+
+func must[R any](r R, err error) R {
+	if err != nil {
+		panic(err)
+	}
+	return r
+}
+
+func loadPart(ctx context.Context, dir string, from, to int) error {
+	if err := errors.Join(ctx.Err(), os.RemoveAll(dir+".new")); err != nil {
+		return err
+	}
+	opts := &pebble.Options{DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 256 << 20, Logger: quiet{pebble.DefaultLogger}}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(dir+".new", opts)
+	if err != nil {
+		return err
+	}
+	must(backup.Apply(db, catalog.Found{}))
+	must(backup.Apply(db, hostNodes("http://unset", hostBoot)))
+	must(backup.Apply(db, catalog.FinishCleanup{}))
+	skipTo := func(id uint64) {
+		meta := *catalog.NewView(db).Meta()
+		meta.LastID = id - 1
+		must(0, db.Set(metaKey, catalog.Marshal(meta), pebble.NoSync))
+	}
+	for i := from; i < to && ctx.Err() == nil; i++ {
+		skipTo(uint64(100 + i))
+		repo := must(backup.Apply(db, catalog.CreateRepo{User: admin, Type: catalog.Model, Name: repoName(i)}))
+		skipTo(uint64(firstGen + i*bundlesPerRepo))
+		for v := range 3 {
+			hashes := make([]xet.Hash, bundlesPerRepo/3)
+			for j := range hashes {
+				hashes[j] = bundleHash(uint64(i*bundlesPerRepo + v*len(hashes) + j))
+				must(backup.Apply(db, upload(must(backup.Apply(db, catalog.OpenUpload{Hash: hashes[j]})).Gen, hashes[j])))
+			}
+			record, commit := checkpoint(repo.ID, uint64(3*i+v), hashes)
+			must(backup.Apply(db, record))
+			must(backup.Apply(db, commit))
+		}
+	}
+	// Each part remembers its own latest results, which the whole has no use for.
+	err = errors.Join(db.DeleteRange([]byte{0x11}, []byte{0x13}, pebble.NoSync), db.Compact(ctx, []byte{0}, []byte{0xff}, false), db.Close(), ctx.Err())
+	if err != nil {
+		return err
+	}
+	return os.Rename(dir+".new", dir)
+}
+
+var metaKey = []byte{0x10}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+// merge writes the union of the parts as a restored node's folder. Where they
+// share a key they agree, except for the counters, which add up.
+func merge(parts []string, dir string) error {
+	var total catalog.Meta
+	var iters []*pebble.Iterator
+	for _, part := range parts {
+		db, err := pebble.Open(part, &pebble.Options{ReadOnly: true, CacheSize: 1 << 20, Logger: quiet{pebble.DefaultLogger}})
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		m := *catalog.NewView(db).Meta()
+		m.Step, m.Bundles, m.Placed = m.Step+total.Step, m.Bundles+total.Bundles, m.Placed+total.Placed
+		m.UniqueBytes, m.LogicalBytes = m.UniqueBytes+total.UniqueBytes, m.LogicalBytes+total.LogicalBytes
+		total = m
+		it := must(db.NewIter(nil))
+		defer it.Close()
+		it.First()
+		iters = append(iters, it)
+	}
+	byKey := func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key(), b.Key()) }
+	rows := func(visit func(key, value []byte) error) error {
+		var last []byte
+		for slices.SortFunc(iters, byKey); len(iters) > 0; {
+			it := iters[0]
+			if value := it.Value(); !bytes.Equal(it.Key(), last) {
+				if last = append(last[:0], it.Key()...); bytes.Equal(last, metaKey) {
+					value = catalog.Marshal(total)
+				}
+				if err := visit(last, value); err != nil {
+					return err
+				}
+			}
+			if !it.Next() {
+				if iters = iters[1:]; it.Error() != nil {
+					return it.Error()
+				}
+				continue
+			}
+			at, _ := slices.BinarySearchFunc(iters[1:], it, byKey)
+			copy(iters, iters[1:at+1])
+			iters[at] = it
+		}
+		return nil
+	}
+	return consensus.Restore(dir, rows, 1<<30, func(*pebble.DB) error { return nil })
+}

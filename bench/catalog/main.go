@@ -1,0 +1,97 @@
+// Command catalog builds the catalog of a large hub and measures real control
+// nodes on it. The hosts are stand-ins that hold no bytes.
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/xet"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var cli struct {
+		Load loadCmd `cmd:"" help:"Build a catalog with the real state machine."`
+		Run  runCmd  `cmd:"" help:"Start five control nodes on it, and time commits through a series of events."`
+	}
+	k := kong.Parse(&cli, kong.BindTo(ctx, (*context.Context)(nil)))
+	k.FatalIfErrorf(k.Run())
+}
+
+// The shape of the hub. Everything follows from a bundle's number, so nothing has to be remembered.
+const (
+	hosts          = 600
+	bundlesPerRepo = 3000
+	bundleSize     = 64 << 20
+	filesPerCommit = 16
+	firstGen       = 1 << 20 // bundle i is generation firstGen+i; repositories are numbered below
+	hostBoot       = 1
+	admin          = catalog.UserID(1)
+)
+
+type shape struct {
+	Dir   string `required:"" type:"path" help:"Folder of the catalog."`
+	Repos int    `default:"900" help:"Repositories, of 3,000 full bundles each. 9000 is 1.8 PB."`
+}
+
+func digest(kind byte, n uint64) [32]byte {
+	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte{kind}, n))
+}
+
+func bundleHash(n uint64) xet.Hash { return digest('b', n) }
+
+func repoName(i int) string { return fmt.Sprint("admin/model-", i) }
+
+func ref(gen uint64, hash xet.Hash) bundle.Ref {
+	return bundle.Ref{Gen: gen, Hash: hash, BodyLen: bundleSize, TableLen: uint32(bundle.TableLen(1024)), TableSum: [16]byte(hash[8:])}
+}
+
+// A generation's shards lie on every seventh host from a random first one.
+const stride = 7
+
+func firstHost(gen uint64) int { return int((gen * 0x9e3779b97f4a7c15 >> 32) % hosts) }
+
+// upload is the record of a bundle that is already on its 30 hosts.
+func upload(gen uint64, hash xet.Hash) catalog.RecordUpload {
+	c := catalog.RecordUpload{Ref: ref(gen, hash), Key: digest('k', gen), User: admin, Receipts: make([]catalog.Receipt, catalog.Shards)}
+	for i := range c.Receipts {
+		c.Receipts[i] = catalog.Receipt{Node: catalog.NodeID((firstHost(gen)+i*stride)%hosts + 1), Boot: hostBoot, Index: uint8(i)}
+	}
+	return c
+}
+
+// checkpoint deals bundles into files, and returns the two steps that commit them.
+func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (catalog.RecordFiles, catalog.MakeCommit) {
+	record := catalog.RecordFiles{Repo: repo, User: admin}
+	commit := catalog.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
+	for i := range filesPerCommit {
+		part, n := bundles[i*len(bundles)/filesPerCommit:(i+1)*len(bundles)/filesPerCommit], version*filesPerCommit+uint64(i)
+		f := catalog.File{FileInfo: catalog.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
+		f.Bundles = part
+		for j, hash := range part {
+			f.Terms = append(f.Terms, catalog.Term{Bundle: uint32(j), End: 1024, Size: bundleSize})
+			f.Samples = append(f.Samples, binary.BigEndian.Uint64(hash[16:]))
+		}
+		record.Files = append(record.Files, f)
+		commit.Changes = append(commit.Changes, catalog.Change{Path: fmt.Sprintf("model-%02d.safetensors", i), Kind: catalog.Large, SHA256: f.SHA256, Size: f.Size})
+	}
+	return record, commit
+}
+
+func hostNodes(base string, boot uint64) (c catalog.AddNodes) {
+	for i := range hosts {
+		c.Nodes = append(c.Nodes, catalog.Node{Name: fmt.Sprint("host-", i), Role: catalog.Host, URL: fmt.Sprint(base, "/", i), Boot: boot})
+	}
+	return c
+}

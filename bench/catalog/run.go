@@ -1,0 +1,244 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/keeper"
+	"granary/internal/xet"
+)
+
+type runCmd struct {
+	shape
+	Binary string        `default:"bin/granary" type:"existingfile"`
+	Events []string      `default:"steady,kill,freeze,wipe,lose-host,restart-host,cleanup" enum:"steady,kill,freeze,wipe,lose-host,restart-host,cleanup" help:"Any of ${enum}."`
+	Steady time.Duration `default:"30s" help:"How long the steady event lasts."`
+	Keep   bool          `help:"Keep the nodes' folders and logs."`
+
+	controls *controls
+	catalog  *cluster.Client
+	hosts    *standIns
+
+	mu      sync.Mutex
+	commits map[int][]time.Duration // by the number of bundles
+}
+
+// Checkpoints of 4 GB and 140 GB. Together they add about 70 bundles a second, or 17 TB/h.
+var writers = map[int]time.Duration{64: 200 * time.Millisecond, 2200: 2 * time.Second}
+
+func (c *runCmd) Run(ctx context.Context) (err error) {
+	dir := filepath.Join(c.Dir, "run")
+	must(0, os.RemoveAll(dir))
+	if !c.Keep {
+		defer os.RemoveAll(dir)
+	}
+	c.hosts, c.commits = &standIns{loaded: uint64(c.Repos * bundlesPerRepo)}, map[int][]time.Duration{}
+	server := httptest.NewServer(c.hosts.handler())
+	defer server.Close()
+	start := time.Now()
+	if c.controls, err = startControls(c.Binary, filepath.Join(c.Dir, "seed"), dir); err != nil {
+		return err
+	}
+	defer func() {
+		c.controls.stop()
+		fmt.Printf("peak_memory_gb=%.2f\n", float64(c.controls.peak)/1e9)
+	}()
+	c.catalog = cluster.New(c.controls.client, c.controls.peers)
+	if _, err := cluster.Do(ctx, c.catalog, hostNodes(server.URL, 0)); err != nil {
+		return err
+	}
+	fmt.Printf("start: first_commit_s=%.2f\n", time.Since(start).Seconds())
+	c.awaitStatus(ctx, func(st keeper.Status) bool {
+		return st.Bundles.Degraded == 0 && st.CensusAgeSeconds < 1 && st.ShardsLeft[catalog.Shards] >= int64(c.hosts.loaded)
+	})
+
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	g, ctx := errgroup.WithContext(ctx)
+	for bundles, every := range writers {
+		g.Go(func() error { return c.write(ctx, bundles, every) })
+	}
+	g.Go(func() error {
+		for _, event := range c.Events {
+			if err := c.measure(ctx, event); err != nil {
+				return err
+			}
+		}
+		return errFinished
+	})
+	if err := g.Wait(); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+var errFinished = errors.New("finished")
+
+// write commits checkpoints that are 95% old bundles to random repositories, and times the commit's step.
+func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) error {
+	for tick := time.Tick(every); ; <-tick {
+		i := c.Repos/100 + rand.IntN(c.Repos-c.Repos/100) // the first hundredth is for cleanup
+		repo, err := cluster.Read(ctx, c.catalog, catalog.GetRepo{Type: catalog.Model, Name: repoName(i)})
+		if err != nil {
+			return err
+		}
+		hashes, from := make([]xet.Hash, bundles), i*bundlesPerRepo+rand.IntN(bundlesPerRepo-bundles)
+		var uploads errgroup.Group
+		uploads.SetLimit(16)
+		for j := range hashes {
+			if hashes[j] = bundleHash(uint64(from + j)); j%20 == 19 {
+				hashes[j] = digest('n', rand.Uint64())
+				uploads.Go(func() error { return c.upload(ctx, hashes[j]) })
+			}
+		}
+		err = uploads.Wait()
+		record, commit := checkpoint(repo.ID, 1<<32+rand.Uint64N(1<<50), hashes)
+		if err == nil {
+			_, err = cluster.Do(ctx, c.catalog, record)
+		}
+		start := time.Now()
+		if err == nil {
+			_, err = cluster.Do(ctx, c.catalog, commit)
+		}
+		// While a host is out, a gateway would stage its bundles again. Here the refusal is only counted.
+		if e, ok := errors.AsType[*catalog.Error](err); err != nil && (!ok || e.Code != catalog.NotDurable) {
+			return err
+		}
+		c.mu.Lock()
+		if err == nil {
+			c.commits[bundles] = append(c.commits[bundles], time.Since(start))
+		} else {
+			c.commits[0] = append(c.commits[0], 0)
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *runCmd) upload(ctx context.Context, hash xet.Hash) error {
+	open, err := cluster.Do(ctx, c.catalog, catalog.OpenUpload{Hash: hash})
+	if err == nil {
+		c.hosts.add(open.Gen)
+		_, err = cluster.Do(ctx, c.catalog, upload(open.Gen, hash))
+	}
+	return err
+}
+
+func (c *runCmd) awaitStatus(ctx context.Context, ok func(keeper.Status) bool) {
+	until(ctx, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		st, err := cluster.Call(ctx, c.catalog, keeper.StatusMethod, struct{}{})
+		return err == nil && ok(st)
+	})
+}
+
+// measure prints one line: how long the event took, and the commits meanwhile.
+func (c *runCmd) measure(ctx context.Context, event string) error {
+	leader, term := c.controls.settle(ctx)
+	c.mu.Lock()
+	clear(c.commits)
+	c.mu.Unlock()
+	start, probing := time.Now(), make(chan time.Duration)
+	during, stop := context.WithCancel(ctx)
+	go func() { probing <- c.longestPause(during) }()
+	note, err := c.cause(ctx, event, leader)
+	stop()
+	line := fmt.Sprintf("%s: took_s=%.1f%s longest_pause_ms=%d", event, time.Since(start).Seconds(), note, (<-probing).Milliseconds())
+	_, now := c.controls.settle(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, bundles := range []int{64, 2200} {
+		if t := slices.Sorted(slices.Values(c.commits[bundles])); len(t) > 0 {
+			line += fmt.Sprintf(" commit%d_ms(n,p50,p99)=%d,%d,%d", bundles, len(t), t[len(t)/2].Milliseconds(), t[len(t)*99/100].Milliseconds())
+		}
+	}
+	fmt.Println(line, fmt.Sprintf("refused=%d elections=%d", len(c.commits[0]), now-term))
+	return errors.Join(err, ctx.Err())
+}
+
+// longestPause is the slowest of a stream of commands that do nothing.
+func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		start := time.Now()
+		_, _ = cluster.Do(ctx, c.catalog, catalog.CloseAttempts{})
+		longest = max(longest, time.Since(start))
+	}
+	return longest
+}
+
+func (c *runCmd) cause(ctx context.Context, event string, leader int) (note string, err error) {
+	hostIs := func(state keeper.NodeState) func(keeper.Status) bool {
+		return func(st keeper.Status) bool { return st.Nodes[0].State == state }
+	}
+	switch event {
+	case "steady":
+		end := time.Now().Add(c.Steady)
+		until(ctx, func() bool { return time.Now().After(end) })
+	case "kill", "freeze":
+		var pauses []int64
+		for range 5 {
+			start := time.Now()
+			if _ = c.controls.procs[leader].Process.Signal(syscall.SIGSTOP); event == "kill" {
+				_ = c.controls.procs[leader].Process.Kill()
+			}
+			time.Sleep(5 * time.Millisecond) // for the signal to land
+			if _, err := cluster.Do(ctx, c.catalog, catalog.CloseAttempts{}); err != nil {
+				return "", err
+			}
+			pauses = append(pauses, time.Since(start).Milliseconds())
+			c.controls.kill(leader)
+			c.controls.start(leader)
+			leader, _ = c.controls.settle(ctx)
+		}
+		note = fmt.Sprint(" failover_ms=", pauses)
+	case "wipe":
+		follower := (leader + 1) % 5
+		c.controls.kill(follower)
+		err = os.RemoveAll(c.controls.nodeDir(follower))
+		c.controls.start(follower)
+		c.controls.settle(ctx)
+	case "lose-host":
+		boot := c.hosts.boots[0].Swap(0)
+		c.awaitStatus(ctx, func(st keeper.Status) bool {
+			note = fmt.Sprint(" to_repair=", st.Repair.Waiting)
+			return st.Repair.Waiting > 0
+		})
+		c.hosts.boots[0].Store(boot)
+	case "restart-host":
+		_, err = cluster.Do(ctx, c.catalog, catalog.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
+		c.awaitStatus(ctx, hostIs(keeper.Verifying))
+		c.awaitStatus(ctx, hostIs(keeper.Up))
+	case "cleanup":
+		return c.cleanUp(ctx)
+	}
+	return note, err
+}
+
+// cleanUp deletes a hundredth of the repositories, and runs the passes that retire and then delete their bundles.
+func (c *runCmd) cleanUp(ctx context.Context) (string, error) {
+	for i := range c.Repos / 100 {
+		if _, err := cluster.Do(ctx, c.catalog, catalog.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
+			return "", err
+		}
+	}
+	var report keeper.GCReport
+	for range 2 {
+		var err error
+		if report, err = cluster.CallLong(ctx, c.catalog, keeper.GCMethod, struct{}{}); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprint(" deleted_bundles=", report.DeletedBundles), nil
+}
