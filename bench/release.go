@@ -1,0 +1,207 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"granary/bench/checkpoint"
+)
+
+// releaseCmd runs a crowd through a load balancer, once undisturbed and once with something else going on.
+type releaseCmd struct {
+	With   string      `default:"kill" enum:"kill,pushes" help:"Kill a gateway halfway through the release, or time stock pushes beside it."`
+	Pushes int         `default:"20" help:"Pushes to time without the release, and as many with it."`
+	Data   dataFlags   `embed:""`
+	Crowd  crowd       `embed:""`
+	Target targetFlags `embed:""`
+	Slow   slowFlags   `embed:""`
+}
+
+func (c *releaseCmd) Run(ctx context.Context, out *figures) error {
+	rng := c.Data.random(out)
+	return c.Target.with(func(t *target) error {
+		repo, cp := t.repo(), c.Data.checkpoint(rng)
+		if _, err := push(ctx, t.client(0, nil), repo, cp.Files); err != nil {
+			return err
+		}
+		if _, err := t.drain(); err != nil {
+			return err
+		}
+		sums, next := digests(cp), c.Data.checkpoint(rng)
+		return c.Slow.on(t, rng).during(func() error {
+			if c.With == "kill" {
+				return c.withKill(ctx, t, repo, sums, out)
+			}
+			return c.withPushes(ctx, t, repo, sums, next, out)
+		})
+	})
+}
+
+func (c *releaseCmd) withKill(ctx context.Context, t *target, repo string, sums map[string]string, out *figures) error {
+	if t.cluster == nil {
+		return errors.New("killing a gateway needs a cluster on this machine")
+	}
+	front, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer front.Close()
+	go balance(front, t.endpoints)
+	t.endpoints = []string{"http://" + front.Addr().String()}
+	run := func(name string) (float64, error) {
+		if err := t.dropCaches(); err != nil {
+			return 0, err
+		}
+		p, err := c.Crowd.pull(ctx, t, repo, sums)
+		if err == nil {
+			out.set(name+"_last_s", p.seconds)
+			out.set(name+"_failed_tries", p.failedTries)
+			out.set(name+"_host_bytes_x", float64(p.spent.hostOut)/float64(p.stored))
+		}
+		return p.seconds, err
+	}
+	calm, err := run("calm")
+	if err != nil {
+		return err
+	}
+	killed := make(chan error, 1)
+	time.AfterFunc(time.Duration(calm/2*float64(time.Second)), func() { killed <- t.cluster.Kill("gateway-1") })
+	seconds, err := run("killed")
+	out.set("killed_x", seconds/calm)
+	return errors.Join(err, <-killed)
+}
+
+// balance gives connections to the gateways in turn, skipping those that refuse.
+func balance(front net.Listener, gateways []string) {
+	for turn := 0; ; turn++ {
+		client, err := front.Accept()
+		if err != nil {
+			return
+		}
+		go func(i int) {
+			defer client.Close()
+			for range 10 * len(gateways) {
+				gateway, err := net.Dial("tcp", strings.TrimPrefix(gateways[i%len(gateways)], "http://"))
+				if err != nil {
+					i = rand.IntN(len(gateways))
+					continue
+				}
+				go func() { _, _ = io.Copy(gateway, client); gateway.Close() }()
+				_, _ = io.Copy(client, gateway)
+				return
+			}
+		}(turn)
+	}
+}
+
+func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, sums map[string]string, cp *checkpoint.Checkpoint, out *figures) error {
+	f, err := t.folder(cp)
+	if err != nil {
+		return err
+	}
+	user, times := t.researcher(t.repo()), &samples{}
+	pushes := func(name string, n int) error {
+		for i := range n {
+			if err := f.change(checkpoint.Tensors); err != nil {
+				return err
+			}
+			seconds, err := user.upload(ctx, i, f)
+			if err != nil {
+				return err
+			}
+			times.add(name, seconds)
+		}
+		return nil
+	}
+	if err := errors.Join(pushes("first_s", 1), pushes("usual_s", c.Pushes)); err != nil {
+		return err
+	}
+	release, stop := context.WithCancel(ctx)
+	ended := make(chan error)
+	go func() {
+		for {
+			p, err := c.Crowd.pull(release, t, repo, sums)
+			if err != nil {
+				ended <- errors.Join(err, release.Err())
+				return
+			}
+			times.add("release_gb_per_s", gb(p.received)/p.seconds)
+		}
+	}()
+	sleep(ctx, c.Crowd.Spread)
+	err = pushes("during_s", c.Pushes)
+	stop()
+	if pullErr := <-ended; !errors.Is(pullErr, context.Canceled) {
+		err = errors.Join(err, pullErr)
+	}
+	times.print()
+	out.set("usual_p99_s", times.quantile("usual_s", 0.99))
+	out.set("during_p99_s", times.quantile("during_s", 0.99))
+	out.set("during_x", times.quantile("during_s", 0.99)/times.quantile("usual_s", 0.99))
+	return err
+}
+
+// rangesCmd times plain GETs from cold and from warm caches.
+type rangesCmd struct {
+	Reads  int         `default:"100" help:"Small ranges to read, each from dropped caches and then again."`
+	Length size        `default:"8KiB" help:"Length of each."`
+	Data   dataFlags   `embed:""`
+	Target targetFlags `embed:""`
+	Slow   slowFlags   `embed:""`
+}
+
+func (c *rangesCmd) Run(ctx context.Context, out *figures) error {
+	rng := c.Data.random(out)
+	return c.Target.with(func(t *target) error {
+		repo, cp, times := t.repo(), c.Data.checkpoint(rng), &samples{}
+		file := cp.Files[0]
+		for _, f := range cp.Files {
+			if f.Size() > file.Size() {
+				file = f
+			}
+		}
+		want, readErr := io.ReadAll(file.Reader())
+		_, pushErr := push(ctx, t.client(0, nil), repo, cp.Files)
+		_, drainErr := t.drain()
+		if err := errors.Join(readErr, pushErr, drainErr); err != nil {
+			return err
+		}
+		read := func(name string, gateway int, off, n int64) error {
+			if err := t.dropCaches(); err != nil {
+				return err
+			}
+			for _, state := range []string{"cold_", "warm_"} {
+				start := time.Now()
+				got, _, err := t.client(gateway, nil).Read(ctx, repo, "main", file.Name, off, n)
+				times.add(state+name+"_ms", 1000*time.Since(start).Seconds())
+				if err != nil || !bytes.Equal(got, want[off:off+n]) {
+					return fmt.Errorf("%d bytes at %d are wrong or missing: %w", n, off, err)
+				}
+			}
+			return nil
+		}
+		offsets, n := rand.New(rand.NewPCG(rng.Uint64(), 0)), min(int64(c.Length), file.Size())
+		err := c.Slow.on(t, rng).during(func() (err error) {
+			for i := 0; i < c.Reads && err == nil; i++ {
+				err = read("range", i, offsets.Int64N(file.Size()-n+1), n)
+			}
+			for i := 0; i < 4 && err == nil; i++ {
+				err = read("file", i, 0, file.Size())
+			}
+			return err
+		})
+		times.print()
+		for _, name := range []string{"cold_range", "warm_range", "cold_file", "warm_file"} {
+			out.set(name+"_p50_ms", times.median(name+"_ms"))
+			out.set(name+"_p99_ms", times.quantile(name+"_ms", 0.99))
+		}
+		return err
+	})
+}
