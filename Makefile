@@ -38,8 +38,9 @@ lint: $(LINT)
 bench: build clients
 	go run ./bench $(ARGS)
 
-soak: clients
-	go test -timeout 0 -count 1 -v -run Soak ./test/faults $(ARGS)
+# Four clusters side by side. ARGS may hold -faults (for each), -clusters and -seed.
+soak:
+	go test -timeout 0 -count 1 -v -run Soak ./test/faults -faults 264 $(ARGS)
 
 install: build
 	install -D -m 755 bin/granary $(DESTDIR)$(PREFIX)/bin/granary

@@ -16,14 +16,21 @@ import (
 )
 
 const (
-	slots       = 8
-	callTimeout = 8 * time.Second // then the client hangs up, which is a fault of its own
-	remembered  = 64              // commits that are pulled, and pushed, again
+	slots      = 8
+	remembered = 64 // commits that are pulled, and pushed, again
+
+	// After this long a client hangs up, which is a fault of its own.
+	atHome = 8 * time.Second
+	away   = 400 * time.Millisecond
 )
 
-// Workload is concurrent clients that push, pull and delete, with Zipf traffic,
-// each call through a random gateway. Pushes share chunks with each other and
-// with deleted repositories, so that they race with cleanup.
+// Workload is concurrent clients that push, pull and delete, with Zipf traffic.
+// Pushes share chunks with each other and with deleted repositories, so that they
+// race with cleanup.
+//
+// Each client has a home gateway, and has little patience with the others.
+// Otherwise one gateway that is cut off would soon hold every client, and nobody
+// would make the commits that it must not miss.
 type Workload struct {
 	Endpoints   []string
 	User, Token string
@@ -55,7 +62,7 @@ func (w *Workload) Run(ctx context.Context) {
 	var clients sync.WaitGroup
 	for i := range w.Clients {
 		clients.Go(func() {
-			u := user{w, rand.New(rand.NewPCG(w.Seed, uint64(i))), &hubclient.Cache{}}
+			u := user{w, rand.New(rand.NewPCG(w.Seed, uint64(i))), &hubclient.Cache{}, i % len(w.Endpoints)}
 			for ctx.Err() == nil {
 				u.act()
 				time.Sleep(time.Duration(u.rng.Int64N(2*int64(w.Think) + 1)))
@@ -73,27 +80,32 @@ type user struct {
 	*Workload
 	rng   *rand.Rand
 	cache *hubclient.Cache
+	home  int
 }
 
 func (u user) anyGateway() *hubclient.Client { return u.client(u.rng.IntN(len(u.Endpoints))) }
 
 func (u user) act() {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	c, patience := u.client(u.home), atHome
+	if u.rng.IntN(5) == 0 {
+		c, patience = u.anyGateway(), time.Duration(u.rng.Int64N(int64(away)))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	i, p := checkpoint.DrawZipf(u.rng, slots), u.rng.IntN(100)
 	u.mu.Lock()
 	repo := fmt.Sprintf("%s/faults-%d-%d-%d", u.User, u.Seed, i, u.slots[i].deletions/2)
 	recent := u.recent
 	u.mu.Unlock()
-	switch c := u.anyGateway(); {
+	switch {
 	case p < 30:
 		u.push(ctx, c, repo, u.nextVersion(i, recent))
 	case p < 32 && i%4 != 1: // a quarter of the repositories grow old
-		if u.History.delete(ctx, c, repo).Outcome == OK {
-			u.mu.Lock()
-			u.slots[i].deletions++
-			u.mu.Unlock()
-		}
+		outcome := u.History.delete(ctx, c, repo).Outcome
+		u.mu.Lock()
+		// A deletion with no answer would excuse any later loss, so its name is given up.
+		u.slots[i].deletions += map[Outcome]int{OK: 1, Unknown: 2}[outcome]
+		u.mu.Unlock()
 	case p < 60:
 		u.History.head(ctx, c, repo, u.rng.IntN(3))
 	case p < 80 || len(recent) == 0:
@@ -156,8 +168,11 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 	case p < 5:
 		commit.Parent = head.Commit
 	case p == 5: // time for cleanup to take what was uploaded
-		time.Sleep(time.Duration(u.rng.Int64N(int64(callTimeout / 2))))
+		time.Sleep(time.Duration(u.rng.Int64N(int64(atHome / 2))))
 	case p < 9:
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(u.rng.Int64N(int64(away))))
+		defer cancel()
 		c = u.anyGateway()
 	}
 	files := map[string]string{markerPath: hubclient.BlobID(marker)}
@@ -176,6 +191,8 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 		u.mu.Lock()
 		u.recent = append(u.recent[max(len(u.recent)-remembered, 0):], version{repo, e.Commit, cp})
 		u.mu.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, away)
+		defer cancel()
 		h.head(ctx, u.anyGateway(), repo, u.rng.IntN(3))
 	}
 	return e

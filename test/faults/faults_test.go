@@ -1,0 +1,46 @@
+package faults
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"granary/test/cluster"
+)
+
+var (
+	soakFaults   = flag.Int("faults", 0, "faults that TestSoak injects into each cluster")
+	soakClusters = flag.Int("clusters", 4, "clusters that TestSoak runs side by side")
+	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random)")
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) { survive(t, 1, 2*faultsInStorm) }
+
+func TestSoak(t *testing.T) {
+	if *soakFaults == 0 {
+		t.Skip("run `make soak`")
+	}
+	first := cmp.Or(*soakSeed, rand.Uint64N(1e6))
+	for i := range uint64(*soakClusters) {
+		t.Run(fmt.Sprint("seed-", first+i), func(t *testing.T) {
+			t.Parallel()
+			survive(t, first+i, *soakFaults)
+		})
+	}
+}
+
+func survive(t *testing.T, seed uint64, faults int) {
+	result, err := Run(t.Context(), cluster.New(t, Options()), seed, faults, t.Logf)
+	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
+		t.Error(v)
+	}
+	t.Logf("faults %v", result.Faults)
+	t.Logf("calls %v", result.Events)
+	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v", result.DiskChecks, result.Cleanups, result.Recovery)
+	cluster.Must(t, err)
+	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
+		t.Error("the run did too little to show anything")
+	}
+}

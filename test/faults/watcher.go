@@ -1,0 +1,175 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	controls "granary/internal/cluster"
+	"granary/internal/hubclient"
+	"granary/internal/node"
+	"granary/internal/rpc"
+	"granary/internal/xet"
+	"granary/test/cluster"
+)
+
+// watcher checks that every saved file is on enough disks. It asks the hub only
+// which generations a file is made of; where those lie it finds out for itself.
+type watcher struct {
+	workload *Workload
+	disks    *disks
+	catalog  *controls.Client
+
+	mu     sync.Mutex
+	gens   map[savedFile][]uint64
+	turn   int
+	checks int // of one generation at one moment
+}
+
+// savedFile is a file in one repository, by the first saved commit that has it.
+type savedFile struct{ repo, commit, path string }
+
+func newWatcher(c *cluster.Cluster, w *Workload, d *disks) (*watcher, error) {
+	secret, peers, err := node.Access{Key: filepath.Join(c.Dir, "cluster.key")}.Open()
+	return &watcher{workload: w, disks: d, catalog: controls.New(rpc.NewClient(secret, "faults"), peers), gens: map[savedFile][]uint64{}}, err
+}
+
+func (w *watcher) saved() map[savedFile]bool {
+	files, seen := map[savedFile]bool{}, map[[2]string]bool{}
+	for _, e := range w.workload.History.Saved() {
+		for path, sum := range e.Files {
+			if key := [2]string{e.Repo, sum}; path != markerPath && !seen[key] {
+				seen[key], files[savedFile{e.Repo, e.Commit, path}] = true, true
+			}
+		}
+	}
+	return files
+}
+
+// resolve asks what a file is made of now.
+func (w *watcher) resolve(ctx context.Context, f savedFile) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	w.turn++
+	snapshot, err := w.workload.client(w.turn%len(w.workload.Endpoints)).SnapshotAt(ctx, f.repo, f.commit)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(snapshot.Files, func(e hubclient.Entry) bool { return e.Path == f.path && e.XetHash != "" })
+	if i < 0 {
+		return fmt.Errorf("%v is not listed as a large file", f)
+	}
+	plan, err := snapshot.Plan(ctx, snapshot.Files[i])
+	if err != nil {
+		return err
+	}
+	var q catalog.GetBundles
+	for name := range plan.Xorbs {
+		hash, err := xet.ParseHash(name)
+		if err != nil {
+			return err
+		}
+		q.Hashes = append(q.Hashes, hash)
+	}
+	bundles, err := controls.Read(ctx, w.catalog, q)
+	if err != nil {
+		return err
+	}
+	w.gens[f] = nil
+	for _, b := range bundles {
+		w.gens[f] = append(w.gens[f], b.Ref.Gen)
+	}
+	return nil
+}
+
+// resolveNew stops at the first failure, which an outage explains.
+func (w *watcher) resolveNew(ctx context.Context, files map[savedFile]bool) error {
+	for f := range files {
+		if w.gens[f] == nil {
+			if err := w.resolve(ctx, f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkDurable looks once for a saved file with neither 3 copies nor 30 shards,
+// counting the pieces that faults took.
+func (w *watcher) checkDurable(ctx context.Context) []Violation {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	files := w.saved()
+	maps.DeleteFunc(w.gens, func(f savedFile, _ []uint64) bool { return !files[f] })
+	_ = w.resolveNew(ctx, files) // the others are checked meanwhile
+	found, short := w.disks.list(true, census{}), map[uint64]bool{}
+	isShort := func(gen uint64) bool {
+		copies, shards := found.count(gen)
+		return copies < wantCopies && shards < wantShards
+	}
+	for f, gens := range w.gens {
+		for _, gen := range gens {
+			if _, checked := short[gen]; !checked {
+				short[gen] = isShort(gen)
+				w.checks++
+			}
+			if !short[gen] {
+				continue
+			}
+			// A piece may have been on the move, the generation replaced, or the repository deleted.
+			w.disks.list(true, found)
+			if short[gen] = isShort(gen); !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
+				return nil
+			}
+			copies, shards := found.count(gen)
+			promise := Survives
+			if copies+shards == 0 {
+				promise = KeepsUsed
+			}
+			return []Violation{violated(promise, "at %s, generation %x of %v has %d copies and %d shards, with those that faults took",
+				time.Now().Format("15:04:05.000"), gen, f, copies, shards)}
+		}
+	}
+	return nil
+}
+
+// checkWhole returns nil if those of the files that are still saved have 30 intact shards for each bundle.
+func (w *watcher) checkWhole(ctx context.Context, files map[savedFile]bool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	still := w.saved()
+	maps.DeleteFunc(files, func(f savedFile, _ bool) bool { return !still[f] })
+	if err := w.resolveNew(ctx, files); err != nil {
+		return err
+	}
+	found, whole := w.disks.list(false, census{}), map[uint64]bool{}
+	for f := range files {
+		for _, gen := range w.gens[f] {
+			if whole[gen] {
+				continue
+			}
+			if copies, shards := found.count(gen); shards < wantShards {
+				delete(w.gens, f) // in case it was replaced
+				return fmt.Errorf("generation %x of %v has %d copies and %d intact shards", gen, f, copies, shards)
+			}
+			whole[gen] = true
+		}
+	}
+	w.disks.repaired(slices.Collect(maps.Keys(whole)), found)
+	return nil
+}
+
+// leader is the control node that leads, or "" if none answers soon.
+func (w *watcher) leader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err := w.catalog.Versions(ctx); err != nil {
+		return ""
+	}
+	return w.catalog.Leader().Name
+}
