@@ -31,11 +31,12 @@ type Ref struct {
 func (r Ref) Len() int64 { return int64(r.BodyLen) + int64(r.TableLen) }
 
 // A table is a 4-byte version, then for each chunk its hash, the end of its
-// frame in the body, its end after decoding, and its frame's CRC-32C.
+// frame in the body, its end after decoding, its frame's CRC-32C, and its lead.
 const (
 	tableVersion = 1
 	headerLen    = 4
-	entryLen     = 32 + 3*4
+	entryLen     = 32 + 3*4 + leadLen
+	leadLen      = 8
 
 	// MaxTableLen is the table length of a bundle with the most chunks.
 	MaxTableLen = headerLen + 8192*entryLen
@@ -65,17 +66,20 @@ func ParseTable(ref Ref, raw []byte) (Table, error) {
 	return t, nil
 }
 
-// Append returns t with one more chunk, which decodes to size bytes. A nil Table is empty.
-func (t Table) Append(hash xet.Hash, frame []byte, size int) Table {
+// Append returns t with one more chunk, given as stored and as decoded. A nil Table is empty.
+func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
 	if len(t) == 0 {
 		t = le.AppendUint32(t, tableVersion)
 	}
 	n := t.Chunks()
-	stored, decoded := t.Offset(n)+len(frame), t.DecodedOffset(n)+size
+	stored, decoded := t.Offset(n)+len(frame), t.DecodedOffset(n)+len(chunk)
 	t = append(t, hash[:]...)
 	t = le.AppendUint32(t, uint32(stored))
 	t = le.AppendUint32(t, uint32(decoded))
-	return le.AppendUint32(t, crc32.Checksum(frame, castagnoli))
+	t = le.AppendUint32(t, crc32.Checksum(frame, castagnoli))
+	var lead [leadLen]byte
+	copy(lead[:], chunk)
+	return append(t, lead[:]...)
 }
 
 // Ref describes the bundle with this table, stored as generation gen.
@@ -88,6 +92,9 @@ func (t Table) Chunks() int { return max(len(t)-headerLen, 0) / entryLen }
 
 // Hash is chunk i's hash.
 func (t Table) Hash(i int) xet.Hash { return xet.Hash(t.entry(i)) }
+
+// Lead is chunk i's first bytes. A chunk that was edited further on keeps the lead of the one it replaces.
+func (t Table) Lead(i int) uint64 { return le.Uint64(t.entry(i)[entryLen-leadLen:]) }
 
 // Offset is where frame i starts in the body. Offset(Chunks()) is the body's length.
 func (t Table) Offset(i int) int { return t.end(i, 32) }

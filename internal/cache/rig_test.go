@@ -107,7 +107,7 @@ func (r *rig) store(size int) stored {
 	_, _ = source.Read(s.body)
 	for rest := s.body; len(rest) > 0; {
 		n := min(len(rest), 9+rng.IntN(xet.MaxFrameLen-8))
-		s.table, rest = s.table.Append(xet.Hash{}, rest[:n], n), rest[n:]
+		s.table, rest = s.table.Append(xet.Hash{}, rest[:n], rest[:n]), rest[n:]
 	}
 	s.ref = s.table.Ref(gen, xet.Hash{})
 	r.bundles.Store(gen, s)

@@ -147,7 +147,7 @@ func (q GetBlob) Run(v *View) ([]byte, error) {
 	return content, nil
 }
 
-// HeadFiles lists the largest Large files of a revision, or of main if there is
+// HeadFiles lists the newest Large files of a revision, or of main if there is
 // no such revision, looking at its first MaxTreePage entries. It is a hint for
 // dedup and prefetching, and may be cached by Versions.Names.
 type HeadFiles struct {
@@ -156,7 +156,7 @@ type HeadFiles struct {
 	Limit int
 }
 
-// Run answers with the largest first.
+// Run answers with the newest first, and the largest of those.
 func (q HeadFiles) Run(v *View) (out []SHA256, _ error) {
 	c, err := Resolve{q.Repo, q.Rev}.Run(v)
 	if CodeOf(err) == RevisionNotFound {
@@ -166,7 +166,9 @@ func (q HeadFiles) Run(v *View) (out []SHA256, _ error) {
 		return nil, err
 	}
 	list, err := ListTree{Repo: q.Repo, Root: c.Root, Recursive: true}.Run(v)
-	slices.SortStableFunc(list.Entries, func(a, b TreeEntry) int { return cmp.Compare(b.Size, a.Size) })
+	slices.SortStableFunc(list.Entries, func(a, b TreeEntry) int {
+		return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(b.Size, a.Size))
+	})
 	seen := map[SHA256]bool{}
 	for _, e := range list.Entries {
 		if e.Kind == Large && !seen[e.SHA256] && len(out) < pageLimit(q.Limit, MaxTreePage) {

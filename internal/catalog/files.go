@@ -42,6 +42,8 @@ type Recipe struct {
 	// the bytes of the real list, whose bundles are in Bundles too.
 	Indirect bool
 	Samples  []uint64 // Sample of each chunk that clients ask about
+	// Home is the gateway that hashed the file, and so has it cached for the next version.
+	Home NodeID
 }
 
 // File is a whole record.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/staging"
 	"granary/internal/xet"
@@ -13,10 +14,17 @@ import (
 
 // PutBundle checks, stages and caches a bundle. See staging.Upload for received, and for the errors.
 func (s *Store) PutBundle(ctx context.Context, to Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
-	_, err := s.Staging.Put(ctx, staging.Upload{
+	ref, err := s.stage(ctx, to, hash, size, body, received)
+	if err == nil {
+		s.announce(to, ref)
+	}
+	return err
+}
+
+func (s *Store) stage(ctx context.Context, to Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
+	return s.Staging.Put(ctx, staging.Upload{
 		Flow: to.flow(), Hash: hash, Len: size, Body: body, Received: received, Stored: s.Cache.Add,
 	})
-	return err
 }
 
 // AwaitRoom returns when staging can take the user's uploads, or has had no room for too long.
@@ -26,7 +34,7 @@ func (s *Store) putPacked(ctx context.Context, to Target, hash xet.Hash, body []
 	ctx, cancel := context.WithTimeoutCause(ctx, staging.MaxWait, staging.ErrFull)
 	defer cancel()
 	for {
-		if err := s.PutBundle(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, staging.ErrResend) {
+		if _, err := s.stage(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, staging.ErrResend) {
 			return err
 		}
 	}

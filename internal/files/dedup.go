@@ -92,7 +92,7 @@ func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offe
 func (s *Store) startingAt(ctx context.Context, l layout, chunk xet.Hash) (layout, error) {
 	found, first := errors.New("found"), 0
 	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
-		for c := l.terms[i].Start; c < l.terms[i].End; c++ {
+		for c := l.Terms[i].Start; c < l.Terms[i].End; c++ {
 			if table.Hash(int(c)) == chunk {
 				first = i
 				return found
@@ -103,26 +103,26 @@ func (s *Store) startingAt(ctx context.Context, l layout, chunk xet.Hash) (layou
 	if err != nil && !errors.Is(err, found) {
 		return l, err
 	}
-	return layout{l.refs, l.terms[first:]}, nil
+	return layout{l.Refs, l.Terms[first:]}, nil
 }
 
 // covering keeps the first terms whose bundles' listings have at most limit
 // chunks in all, and sorts them by bundle. It returns that number of chunks too.
 func (l layout) covering(limit int64) (_ layout, chunks int64) {
-	ends, n := make([]uint32, len(l.refs)), 0
-	for ; n < len(l.terms); n++ {
-		t := l.terms[n]
+	ends, n := make([]uint32, len(l.Refs)), 0
+	for ; n < len(l.Terms); n++ {
+		t := l.Terms[n]
 		more := max(int64(t.End)-int64(ends[t.Bundle]), 0)
 		if chunks+more > limit {
 			break
 		}
 		chunks, ends[t.Bundle] = chunks+more, max(ends[t.Bundle], t.End)
 	}
-	terms := slices.Clone(l.terms[:n])
+	terms := slices.Clone(l.Terms[:n])
 	slices.SortFunc(terms, func(a, b catalog.Term) int {
 		return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Start, b.Start))
 	})
-	return layout{l.refs, terms}, chunks
+	return layout{l.Refs, terms}, chunks
 }
 
 // listings encodes one listing for each bundle of a sorted layout.
@@ -130,7 +130,7 @@ func (s *Store) listings(ctx context.Context, l layout) (encoded [][]byte, _ err
 	key := xet.NewKeyed(s.dedupKey)
 	var chunks []xet.Chunk
 	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
-		t := l.terms[i]
+		t := l.Terms[i]
 		for c := len(chunks); c < int(t.End); c++ {
 			var listed xet.Chunk
 			if c >= int(t.Start) {
@@ -139,8 +139,8 @@ func (s *Store) listings(ctx context.Context, l layout) (encoded [][]byte, _ err
 			}
 			chunks = append(chunks, listed)
 		}
-		if i+1 == len(l.terms) || l.terms[i+1].Bundle != t.Bundle {
-			encoded = append(encoded, xet.Listing{Bundle: l.refs[t.Bundle].Hash, Chunks: chunks}.Append(nil))
+		if i+1 == len(l.Terms) || l.Terms[i+1].Bundle != t.Bundle {
+			encoded = append(encoded, xet.Listing{Bundle: l.Refs[t.Bundle].Hash, Chunks: chunks}.Append(nil))
 			chunks = chunks[:0]
 		}
 		return nil

@@ -61,18 +61,18 @@ func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) er
 		return err
 	}
 	l, _ = l.within(from, to)
-	fresh, room := layout{refs: l.refs}, indexChunks-len(x.chunks)
-	for _, t := range l.terms {
+	fresh, room := layout{Refs: l.Refs}, indexChunks-len(x.chunks)
+	for _, t := range l.Terms {
 		hash := f.Bundles[t.Bundle]
 		if x.bundles[hash] == nil {
 			x.bundles[hash] = &hash
 		}
 		if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
-			x.learnt[id], fresh.terms, room = true, append(fresh.terms, t), room-int(t.End-t.Start)
+			x.learnt[id], fresh.Terms, room = true, append(fresh.Terms, t), room-int(t.End-t.Start)
 		}
 	}
 	return x.store.eachTerm(ctx, fresh, func(i int, table bundle.Table) error {
-		t := fresh.terms[i]
+		t := fresh.Terms[i]
 		hash := x.bundles[f.Bundles[t.Bundle]]
 		for c := t.Start; c < t.End; c++ {
 			x.chunks[table.Hash(int(c))] = place{hash, c}

@@ -44,7 +44,7 @@ func (s *Store) AddManifest(ctx context.Context, to Target, manifest []xet.File)
 	clock.done("check")
 
 	g, gctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.computeSums(gctx, drafts) })
+	g.Go(func() error { return s.computeSums(gctx, to, drafts) })
 	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
 	if err := g.Wait(); err != nil {
 		return err

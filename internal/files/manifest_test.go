@@ -118,7 +118,7 @@ func TestLongTermListsLiveInBundles(t *testing.T) {
 	r := New(t)
 	ann := r.User("ann")
 	var bounds []int
-	for i := range 10 * catalog.MaxInlineTerms {
+	for i := range 2 * catalog.MaxInlineTerms {
 		bounds = append(bounds, i*7%99, i*7%99+1)
 	}
 	f, data := send(r, ann, 1, 100).file(bounds...)

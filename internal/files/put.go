@@ -150,7 +150,7 @@ func (w *writer) write(ctx context.Context, src Source) (*draft, spans, error) {
 	if src.SHA256 != (catalog.SHA256{}) && src.SHA256 != d.SHA256 {
 		return nil, nil, changed(src.SHA256, d.SHA256)
 	}
-	d.Size, d.NewBytes = src.Size, f.newBytes
+	d.Size, d.NewBytes, d.Home = src.Size, f.newBytes, w.packer.store.Cluster.Self().ID
 	for _, part := range src.parts {
 		d.NewBytes = min(d.NewBytes+part.NewBytes, d.Size)
 	}

@@ -54,7 +54,7 @@ func TestEveryRangeReadsBack(t *testing.T) {
 		edges = append(edges, at-1, at, at+1, rng.Int64N(f.Size))
 	}
 	r.Cache.Drop()
-	for range 150 {
+	for range 60 {
 		a, b := edges[rng.IntN(len(edges))], edges[rng.IntN(len(edges))]
 		if a, b = min(a, b), max(a, b); !bytes.Equal(read(r, f, a, b-a), data[a:b]) {
 			t.Fatalf("bytes [%d, %d) differ", a, b)

@@ -83,10 +83,10 @@ func (s *Store) copyRange(ctx context.Context, w io.Writer, l layout, from, to i
 // trim keeps the chunks that overlap bytes [from, to), and says how much of the first lies before them.
 func (s *Store) trim(ctx context.Context, l layout, from, to int64) (_ layout, skip int, _ error) {
 	l, start := l.within(from, to)
-	l.terms = slices.Clone(l.terms)
+	l.Terms = slices.Clone(l.Terms)
 	if extra := int(start + l.size() - to); extra > 0 {
-		t := &l.terms[len(l.terms)-1]
-		table, err := s.Cache.Table(ctx, l.refs[t.Bundle])
+		t := &l.Terms[len(l.Terms)-1]
+		table, err := s.Cache.Table(ctx, l.Refs[t.Bundle])
 		if err != nil {
 			return l, 0, err
 		}
@@ -94,8 +94,8 @@ func (s *Store) trim(ctx context.Context, l layout, from, to int64) (_ layout, s
 		t.Size = uint32(table.DecodedOffset(int(t.End)) - table.DecodedOffset(int(t.Start)))
 	}
 	if from > start {
-		t := &l.terms[0]
-		table, err := s.Cache.Table(ctx, l.refs[t.Bundle])
+		t := &l.Terms[0]
+		table, err := s.Cache.Table(ctx, l.Refs[t.Bundle])
 		if err != nil {
 			return l, 0, err
 		}
@@ -114,6 +114,8 @@ func chunkAt(table bundle.Table, offset int) uint32 {
 
 // decode sends the layout's bytes in pooled blocks.
 func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
+	s.readers.Add(1)
+	defer s.readers.Add(-1)
 	ahead := s.readAhead(ctx, l)
 	defer ahead.stop()
 	d := decoders.Get().(*xet.Decoder)
@@ -127,8 +129,8 @@ func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
 			return ctx.Err()
 		}
 	}
-	for _, t := range l.terms {
-		err := s.Cache.Read(ctx, l.refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
+	for _, t := range l.Terms {
+		err := s.Cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
 			for len(frames) > 0 {
 				h, err := xet.ParseFrameHeader(frames)
 				if err != nil {
@@ -164,12 +166,12 @@ type lookahead struct {
 }
 
 func (s *Store) readAhead(ctx context.Context, l layout) *lookahead {
-	a := &lookahead{budget: min(s.CacheSize/16, maxReadAhead) + 1, passed: make(chan catalog.Term, termsAhead)}
+	a := &lookahead{budget: min(s.CacheSize/8/s.readers.Load(), maxReadAhead) + 1, passed: make(chan catalog.Term, termsAhead)}
 	a.room = semaphore.NewWeighted(a.budget)
 	ctx, a.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(a.passed)
-		for i, t := range l.terms {
+		for i, t := range l.Terms {
 			if a.room.Acquire(ctx, min(int64(t.Size), a.budget)) != nil {
 				return
 			}
@@ -180,7 +182,7 @@ func (s *Store) readAhead(ctx context.Context, l layout) *lookahead {
 			}
 			if i > 0 {
 				// The reader meets any error itself.
-				go func() { _ = s.Cache.Prefetch(ctx, l.refs[t.Bundle], int(t.Start), int(t.End)) }()
+				go func() { _ = s.Cache.Prefetch(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End)) }()
 			}
 		}
 	}()

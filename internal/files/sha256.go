@@ -3,60 +3,165 @@ package files
 import (
 	"context"
 	"crypto/sha256"
+	"encoding"
+	"hash"
 	"runtime"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/xet"
+	"granary/internal/rpc"
+	"granary/internal/staging"
 )
 
-var hashedBytes = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "granary_sha256_read_bytes_total", Help: "Bytes read back to compute files' SHA-256.",
-})
+var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "granary_sha256_bytes_total",
+	Help: "Bytes of files hashed after their manifest, hashed ahead of it on a guess, and skipped thanks to a saved state.",
+}, []string{"when"})
 
 // hashingAtOnce exceeds the cores because a file that is not cached spends its time waiting.
 func hashingAtOnce() int64 { return int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce)) }
 
-// computeSums fills in each draft's SHA-256. A file's hash fixes its bytes, so
-// one that was hashed before, by anyone, is not read again.
-func (s *Store) computeSums(ctx context.Context, drafts []*draft) error {
-	var unknown []*draft
-	for batch := range slices.Chunk(drafts, queryBatch) {
-		hashes := make([]xet.Hash, len(batch))
-		for i, d := range batch {
-			hashes[i] = d.Hash
+const (
+	// A file's trail is about this many marks at most, of 140 bytes each.
+	marksPerFile = 128
+	minMarkGap   = 2 << 20
+	maxTrails    = 4096
+)
+
+// mark is SHA-256's state after some of a file's bytes.
+type mark struct {
+	offset int64
+	state  []byte
+}
+
+// hasher computes a SHA-256 and leaves a trail of marks, from which any file that starts the same way can go on.
+type hasher struct {
+	sha          hash.Hash
+	offset, next int64
+	gap          int64
+	trail        []mark
+}
+
+// resume returns a hasher for a file of the given size, at the last mark of trail that is within shared bytes.
+func resume(trail []mark, shared, size int64) *hasher {
+	h := &hasher{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
+	for _, m := range trail {
+		if m.offset > shared {
+			break
 		}
-		sums, err := cluster.Read(ctx, s.Cluster, catalog.KnownFiles{Hashes: hashes})
-		if err != nil {
-			return err
+		if h.offset = m.offset; m.offset >= h.next {
+			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
 		}
-		for i, d := range batch {
-			if d.SHA256 = sums[i]; d.SHA256 == (catalog.SHA256{}) {
-				unknown = append(unknown, d)
+		if err := h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state); err != nil {
+			panic(err)
+		}
+	}
+	h.next = h.offset + h.gap
+	return h
+}
+
+func (h *hasher) Write(p []byte) (int, error) {
+	h.sha.Write(p)
+	if h.offset += int64(len(p)); h.offset >= h.next {
+		h.mark()
+	}
+	return len(p), nil
+}
+
+func (h *hasher) mark() {
+	state, err := h.sha.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
+		panic(err)
+	}
+	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
+}
+
+// version is a recorded file's bytes.
+type version struct {
+	SHA256 catalog.SHA256
+	Layout layout
+}
+
+// sumRequest asks for the SHA-256 of a file whose terms have been checked.
+type sumRequest struct {
+	Flow     staging.Flow
+	File     layout
+	Previous version // the file that it most resembles, if any
+}
+
+const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
+
+// sumHere hashes a file, from the furthest mark that this gateway has for its
+// start: one left by the previous version, or by a follower's guess. A mark is
+// used only as far as the chunks' hashes agree, so a wrong guess costs only time.
+func (s *Store) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
+	size := req.File.size()
+	h := resume(nil, 0, size)
+	consider := func(l layout, trail []mark) {
+		if len(trail) > 0 && trail[len(trail)-1].offset > h.offset {
+			if other := resume(trail, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
+				h = other
 			}
 		}
 	}
-	// The longest start first, since nothing can speed one file up.
-	slices.SortStableFunc(unknown, func(a, b *draft) int { return int(b.Size - a.Size) })
-	return inParallel(ctx, len(unknown), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		unknown[i].SHA256, err = s.sum(ctx, unknown[i].layout())
-		return err
-	})
+	if f := s.followers.take(followerID{req.Flow, req.Previous.SHA256}); f != nil {
+		consider(f.stop())
+	}
+	trail, _ := s.trails.Get(req.Previous.SHA256)
+	consider(req.Previous.Layout, trail)
+
+	sumBytes.WithLabelValues("skipped").Add(float64(h.offset))
+	if err := s.advance(ctx, h, req.File, "after"); err != nil {
+		return sum, err
+	}
+	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= smallFile {
+		s.trails.Add(sum, slices.Clip(h.trail))
+	}
+	return sum, nil
 }
 
-func (s *Store) sum(ctx context.Context, l layout) (sum catalog.SHA256, _ error) {
+// advance feeds h the rest of l. Even after an error, h has had a prefix of l and nothing else.
+func (s *Store) advance(ctx context.Context, h *hasher, l layout, when string) error {
 	if err := s.hashing.Acquire(ctx, 1); err != nil {
-		return sum, err
+		return err
 	}
 	defer s.hashing.Release(1)
-	h, size := sha256.New(), l.size()
-	if err := s.copyRange(ctx, h, l, 0, size); err != nil {
-		return sum, err
+	from := h.offset
+	err := s.copyRange(ctx, h, l, from, l.size())
+	sumBytes.WithLabelValues(when).Add(float64(h.offset - from))
+	return err
+}
+
+// sharedPrefix is the length of the chunks with which both layouts are known to start.
+func (s *Store) sharedPrefix(ctx context.Context, a, b layout) (shared int64) {
+	x, y := cursor{layout: a}, cursor{layout: b}
+	for x.next(ctx, s) && y.next(ctx, s) && x.table.Hash(x.chunk) == y.table.Hash(y.chunk) {
+		shared += int64(chunkSize(x.table, x.chunk))
 	}
-	hashedBytes.Add(float64(size))
-	return catalog.SHA256(h.Sum(nil)), nil
+	return shared
+}
+
+// cursor steps through a layout's chunks.
+type cursor struct {
+	layout     // the terms that are left
+	table      bundle.Table
+	chunk, end int
+}
+
+// next reports false at the end, and if a table cannot be read.
+func (c *cursor) next(ctx context.Context, s *Store) bool {
+	if c.chunk++; c.chunk < c.end {
+		return true
+	}
+	if len(c.Terms) == 0 {
+		return false
+	}
+	t := c.Terms[0]
+	table, err := s.Cache.Table(ctx, c.Refs[t.Bundle])
+	c.Terms, c.table, c.chunk, c.end = c.Terms[1:], table, int(t.Start), int(t.End)
+	return err == nil
 }

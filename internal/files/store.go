@@ -6,6 +6,8 @@ package files
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -50,14 +52,18 @@ type Config struct {
 // Store is one gateway's access to files.
 type Store struct {
 	Config
-	dedupKey  xet.Hash
-	chunking  *semaphore.Weighted // bytes
-	hashing   *semaphore.Weighted // files
-	answering *semaphore.Weighted // chunks in dedup answers
-	heads     singleflight.Group
-	termLists *lru.Cache[termListID, []catalog.Term]
-	warmed    *lru.Cache[warmedID, time.Time]
-	warming   *semaphore.Weighted
+	dedupKey   xet.Hash
+	chunking   *semaphore.Weighted // bytes
+	hashing    *semaphore.Weighted // files
+	answering  *semaphore.Weighted // chunks in dedup answers
+	heads      singleflight.Group
+	readers    atomic.Int64
+	termLists  *lru.Cache[termListID, []catalog.Term]
+	trails     *lru.Cache[catalog.SHA256, []mark]
+	homes      *lru.Cache[Target, homes]
+	guessing   *semaphore.Weighted // background jobs
+	followers  followers
+	followFrom int64
 }
 
 // Target is who is uploading, and to where.
@@ -73,16 +79,33 @@ func (t Target) flow() staging.Flow { return staging.Flow{User: t.User, Repo: t.
 // New returns a Store.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config:    cfg,
-		dedupKey:  cfg.Secret.Derive("dedup answers"),
-		chunking:  semaphore.NewWeighted(chunkingMemory),
-		hashing:   semaphore.NewWeighted(hashingAtOnce()),
-		answering: semaphore.NewWeighted(4 * maxAnswerChunks),
-		warming:   semaphore.NewWeighted(warmingAtOnce),
+		Config:     cfg,
+		dedupKey:   cfg.Secret.Derive("dedup answers"),
+		chunking:   semaphore.NewWeighted(chunkingMemory),
+		hashing:    semaphore.NewWeighted(hashingAtOnce()),
+		answering:  semaphore.NewWeighted(4 * maxAnswerChunks),
+		guessing:   semaphore.NewWeighted(guessesAtOnce),
+		followFrom: defaultFollowFrom,
+		followers:  followers{byID: map[followerID]*follower{}},
 	}
 	s.termLists, _ = lru.New[termListID, []catalog.Term](32)
-	s.warmed, _ = lru.New[warmedID, time.Time](4096)
+	s.trails, _ = lru.New[catalog.SHA256, []mark](maxTrails)
+	s.homes, _ = lru.New[Target, homes](1024)
 	return s
+}
+
+// Register adds the routes that other gateways call.
+func (s *Store) Register(mux *http.ServeMux) {
+	sumMethod.Handle(mux, s.sumHere)
+	expectMethod.Handle(mux, s.expectHere)
+	arrivedMethod.Handle(mux, s.arrivedHere)
+}
+
+// Drop forgets what has been derived from files' bytes, and empties the cache.
+func (s *Store) Drop() {
+	s.trails.Purge()
+	s.termLists.Purge()
+	s.Cache.Drop()
 }
 
 func invalid(format string, args ...any) error {

@@ -50,8 +50,8 @@ func (s *Store) Terms(ctx context.Context, f catalog.Located) ([]catalog.Term, e
 
 // layout is bytes described as terms, which index refs.
 type layout struct {
-	refs  []bundle.Ref
-	terms []catalog.Term
+	Refs  []bundle.Ref
+	Terms []catalog.Term
 }
 
 func (s *Store) layout(ctx context.Context, f catalog.Located) (layout, error) {
@@ -60,7 +60,7 @@ func (s *Store) layout(ctx context.Context, f catalog.Located) (layout, error) {
 }
 
 func (l layout) size() (n int64) {
-	for _, t := range l.terms {
+	for _, t := range l.Terms {
 		n += int64(t.Size)
 	}
 	return n
@@ -69,14 +69,14 @@ func (l layout) size() (n int64) {
 // within keeps the terms that overlap bytes [from, to), and says where the first one starts.
 func (l layout) within(from, to int64) (_ layout, start int64) {
 	first := 0
-	for ; first < len(l.terms) && start+int64(l.terms[first].Size) <= from; first++ {
-		start += int64(l.terms[first].Size)
+	for ; first < len(l.Terms) && start+int64(l.Terms[first].Size) <= from; first++ {
+		start += int64(l.Terms[first].Size)
 	}
 	last := first
-	for end := start; last < len(l.terms) && end < to; last++ {
-		end += int64(l.terms[last].Size)
+	for end := start; last < len(l.Terms) && end < to; last++ {
+		end += int64(l.Terms[last].Size)
 	}
-	return layout{l.refs, l.terms[first:last]}, start
+	return layout{l.Refs, l.Terms[first:last]}, start
 }
 
 // tablesAtOnce bounds the chunk tables that one walk loads together and holds.
@@ -84,15 +84,15 @@ const tablesAtOnce = 128
 
 // eachTerm visits the terms in order, each with its index and its bundle's chunk table.
 func (s *Store) eachTerm(ctx context.Context, l layout, visit func(i int, table bundle.Table) error) error {
-	for from := 0; from < len(l.terms); {
+	for from := 0; from < len(l.Terms); {
 		tables, to := map[uint32]*bundle.Table{}, from
 		g, loading := errgroup.WithContext(ctx)
-		for ; to < len(l.terms) && len(tables) < tablesAtOnce; to++ {
-			if b := l.terms[to].Bundle; tables[b] == nil {
+		for ; to < len(l.Terms) && len(tables) < tablesAtOnce; to++ {
+			if b := l.Terms[to].Bundle; tables[b] == nil {
 				table := new(bundle.Table)
 				tables[b] = table
 				g.Go(func() (err error) {
-					*table, err = s.Cache.Table(loading, l.refs[b])
+					*table, err = s.Cache.Table(loading, l.Refs[b])
 					return err
 				})
 			}
@@ -104,7 +104,7 @@ func (s *Store) eachTerm(ctx context.Context, l layout, visit func(i int, table 
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := visit(from, *tables[l.terms[from].Bundle]); err != nil {
+			if err := visit(from, *tables[l.Terms[from].Bundle]); err != nil {
 				return err
 			}
 		}
@@ -124,11 +124,11 @@ func (s *Store) joined(ctx context.Context, files []catalog.Located) (all layout
 			ref := f.Refs[t.Bundle]
 			index, ok := indexes[ref.Gen]
 			if !ok {
-				index, all.refs = uint32(len(all.refs)), append(all.refs, ref)
+				index, all.Refs = uint32(len(all.Refs)), append(all.Refs, ref)
 				indexes[ref.Gen] = index
 			}
 			t.Bundle = index
-			all.terms = append(all.terms, t)
+			all.Terms = append(all.Terms, t)
 		}
 	}
 	return all, nil

@@ -48,6 +48,7 @@ type Gateway struct {
 	http.Handler
 	cfg   Config
 	cache *cache.Cache
+	files *files.Store
 }
 
 // New opens the gateway's folder.
@@ -64,6 +65,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
 	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, cfg.Memory/4), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, PlacementWait: cfg.PlacementWait})
+	g.files = store
 	xet := cas.New(store)
 	large := lfs.New(store, xet)
 
@@ -81,11 +83,12 @@ func New(cfg Config) (g *Gateway, err error) {
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
+	g.files.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.Boot, Capacity: g.cfg.CacheSize}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
-		g.cache.Drop()
+		g.files.Drop()
 		return none, nil
 	})
 }

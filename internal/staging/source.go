@@ -114,7 +114,7 @@ func (s *source) check(filled <-chan int, want xet.Hash) error {
 			}
 			hash := xet.ChunkHash(chunk)
 			tree.Add(hash, len(chunk))
-			table = table.Append(hash, frame, len(chunk))
+			table = table.Append(hash, frame, chunk)
 			at += h.Len
 		}
 		s.advance(at, nil)

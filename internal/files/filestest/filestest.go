@@ -2,9 +2,12 @@
 package filestest
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"granary/internal/cache"
@@ -14,6 +17,7 @@ import (
 	"granary/internal/files"
 	"granary/internal/fleet"
 	"granary/internal/origin"
+	"granary/internal/rpc"
 	"granary/internal/staging"
 	"granary/internal/store"
 )
@@ -23,6 +27,8 @@ type Rig struct {
 	*files.Store
 	T       testing.TB
 	Control *clustertest.Control
+	// Stalled makes the gateway leave other gateways' calls unanswered, except those to its cache.
+	Stalled *atomic.Bool
 	admin   catalog.UserID
 }
 
@@ -44,9 +50,8 @@ func Get[R any](r *Rig, q catalog.Query[R]) R { return Must(cluster.Read(r.T.Con
 
 // New starts a rig that ends with the test.
 func New(t testing.TB) *Rig {
-	const cacheSize = 256 << 20
 	control := clustertest.New(t)
-	c := control.Client(t, "gateway-0")
+	c := control.Client(t, "operator")
 	for i := range 5 {
 		s, mux := Must(store.Open(t.TempDir(), 0)), http.NewServeMux()
 		s.Register(mux)
@@ -54,18 +59,36 @@ func New(t testing.TB) *Rig {
 		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: Must(s.Health()).Boot}
 		Must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))
 	}
-	mux := http.NewServeMux()
-	Must(0, c.Join(t.Context(), catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: control.Serve(t, "gateway-0", mux).URL, Boot: 1}))
-	r := &Rig{T: t, Control: control, Store: files.New(files.Config{
-		Cluster: c, Staging: staging.New(c, 0), Secret: control.Secret, CacheSize: cacheSize,
-		Cache: Must(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: origin.New(c, fleet.New(c))})),
-	})}
-	stopped := make(chan error)
-	go func() { stopped <- r.Cache.Run(t.Context()) }()
-	t.Cleanup(func() { Must(0, <-stopped) })
+	r := (&Rig{T: t, Control: control}).Gateway("gateway-0")
 	Do(r, catalog.Found{Token: catalog.HashToken("admin")})
 	r.admin = Get(r, catalog.Identify{Hash: catalog.HashToken("admin")}).ID
 	return r
+}
+
+// Gateway starts another gateway of the same hub.
+func (r *Rig) Gateway(name string) *Rig {
+	const cacheSize = 256 << 20
+	t, c, mux := r.T, r.Control.Client(r.T, name), http.NewServeMux()
+	g := &Rig{T: t, Control: r.Control, admin: r.admin, Stalled: new(atomic.Bool)}
+	peer := r.Control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if g.Stalled.Load() && !strings.Contains(req.URL.Path, "cache") {
+			<-t.Context().Done()
+			return
+		}
+		mux.ServeHTTP(w, req)
+	}))
+	Must(0, c.Join(t.Context(), catalog.Node{Name: name, Role: catalog.Gateway, URL: peer.URL, Boot: 1}))
+	g.Store = files.New(files.Config{
+		Cluster: c, Staging: staging.New(c, 0), Secret: r.Control.Secret, CacheSize: cacheSize,
+		Cache: Must(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: origin.New(c, fleet.New(c))})),
+	})
+	g.Register(mux)
+	g.Cache.Register(mux)
+	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return rpc.Health{}, nil })
+	stopped := make(chan error)
+	go func() { stopped <- g.Cache.Run(t.Context()) }()
+	t.Cleanup(func() { Must(0, <-stopped) })
+	return g
 }
 
 // User adds a user, whose token is their name, and their private repository NAME/model.

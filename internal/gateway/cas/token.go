@@ -76,7 +76,6 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	if err != nil {
 		return err
 	}
-	s.files.Warm(g.target())
 	t.setHeaders(w.Header().Set)
 	h := startHold(w, "application/json", " ")
 	s.files.AwaitRoom(r.Context(), g.target())

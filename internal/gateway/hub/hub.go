@@ -23,6 +23,7 @@ import (
 
 // Files is what the hub needs of a files.Store.
 type Files interface {
+	Expect(to files.Target, sizes []int64)
 	PutBytes(ctx context.Context, to files.Target, contents ...[]byte) ([]catalog.FileInfo, error)
 	Find(ctx context.Context, to files.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
 	Copy(ctx context.Context, to files.Target, from ...catalog.Located) error

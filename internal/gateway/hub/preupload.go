@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/files"
 	"granary/internal/gateway/api"
 )
 
@@ -81,6 +82,7 @@ func (c *call) preupload() error {
 		return err
 	}
 	out := make([]object, len(req.Files))
+	var large []int64
 	for i, f := range req.Files {
 		if err := catalog.CheckPath(f.Path); err != nil {
 			return err
@@ -91,7 +93,11 @@ func (c *call) preupload() error {
 		if e.IsFile() && !existing[i].Purged {
 			out[i]["oid"] = etag(e)
 		}
+		if out[i]["uploadMode"] == "lfs" {
+			large = append(large, f.Size)
+		}
 	}
+	c.Files.Expect(files.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}, large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 

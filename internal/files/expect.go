@@ -1,0 +1,194 @@
+package files
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundle"
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+	"granary/internal/staging"
+)
+
+// Everything here is a guess about an upload in progress. It may be skipped or
+// fail unnoticed: whoever needs the bytes later reads them then.
+const (
+	guessesAtOnce = 256
+	guessFor      = 10 * time.Minute
+	tellWithin    = 5 * time.Second
+	homesFor      = 2 * time.Second
+	termsAtOnce   = 48
+)
+
+// guess runs job in the background, unless too many are running.
+func (s *Store) guess(job func(context.Context) error) {
+	if s.guessing.TryAcquire(1) {
+		go func() {
+			defer s.guessing.Release(1)
+			ctx, cancel := context.WithTimeout(context.Background(), guessFor)
+			defer cancel()
+			_ = job(ctx)
+		}()
+	}
+}
+
+// tell calls a gateway, or here if that is this one or is down.
+func tell[Req any](ctx context.Context, s *Store, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	if peer, ok := s.peer(gateway); ok {
+		_, _ = m.Call(ctx, s.Cluster.RPC, peer, req)
+	} else {
+		_, _ = here(ctx, req)
+	}
+}
+
+// expectation names the files that an upload is likely to replace.
+type expectation struct {
+	Flow  staging.Flow
+	Files []expected
+}
+
+type expected struct {
+	Version  version
+	SameSize bool
+}
+
+const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
+
+// Expect says that a client is about to chunk files of these sizes. Meanwhile
+// the hub loads the head's chunk tables, for dedup answers, and each likely
+// previous version into the cache of its home, for SHA-256.
+func (s *Store) Expect(to Target, sizes []int64) {
+	if len(sizes) == 0 {
+		return
+	}
+	s.guess(func(ctx context.Context) error {
+		head, err := s.head(ctx, to)
+		if err != nil {
+			return err
+		}
+		byHome := map[catalog.NodeID][]expected{}
+		for _, f := range predecessors(head, sizes) {
+			l, err := s.layout(ctx, f)
+			if err != nil {
+				return err
+			}
+			byHome[f.Home] = append(byHome[f.Home], expected{version{f.SHA256, l}, slices.Contains(sizes, f.Size)})
+		}
+		var g errgroup.Group
+		for home, files := range byHome {
+			g.Go(func() error {
+				tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.flow(), files})
+				return nil
+			})
+		}
+		g.Go(func() error {
+			all, err := s.joined(ctx, head)
+			if err != nil {
+				return err
+			}
+			all, _ = all.covering(maxAnswerChunks)
+			return s.eachTerm(ctx, all, func(int, bundle.Table) error { return nil })
+		})
+		return g.Wait()
+	})
+}
+
+// predecessors picks for each size the newest file that has it. For the bytes
+// left over, as after resharding, it picks the newest of the other files.
+func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Located) {
+	wanted, left := map[int64]int{}, int64(0)
+	for _, size := range sizes {
+		wanted[size]++
+		left += min(size, MaxFileSize)
+	}
+	var others []catalog.Located
+	for _, f := range head {
+		if wanted[f.Size]--; wanted[f.Size] >= 0 {
+			picked, left = append(picked, f), left-f.Size
+		} else {
+			others = append(others, f)
+		}
+	}
+	for _, f := range others {
+		if left >= f.Size/2 && left > 0 {
+			picked, left = append(picked, f), left-f.Size
+		}
+	}
+	return picked
+}
+
+func (s *Store) expectHere(_ context.Context, e expectation) (struct{}, error) {
+	type run struct {
+		ref        bundle.Ref
+		start, end int
+	}
+	var runs []run
+	room := s.CacheSize / 2
+	for _, f := range e.Files {
+		l := f.Version.Layout
+		if f.SameSize && l.size() >= s.followFrom {
+			s.follow(followerID{e.Flow, f.Version.SHA256}, l)
+		}
+		l, _ = l.within(0, room)
+		room -= l.size()
+		for _, t := range l.Terms {
+			runs = append(runs, run{l.Refs[t.Bundle], int(t.Start), int(t.End)})
+		}
+	}
+	s.guess(func(ctx context.Context) error {
+		return inParallel(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
+			return s.Cache.Prefetch(ctx, runs[i].ref, runs[i].start, runs[i].end)
+		})
+	})
+	return struct{}{}, nil
+}
+
+// arrival says that an upload has sent a bundle.
+type arrival struct {
+	Flow staging.Flow
+	Ref  bundle.Ref
+}
+
+const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
+
+// homes is the gateways that may be following an upload.
+type homes struct {
+	gateways []catalog.NodeID
+	since    time.Time
+}
+
+// announce tells the homes of the head's largest files about a bundle.
+func (s *Store) announce(to Target, ref bundle.Ref) {
+	s.guess(func(ctx context.Context) error {
+		h, _ := s.homes.Get(to)
+		if time.Since(h.since) > homesFor {
+			head, err := s.head(ctx, to)
+			if err != nil {
+				return err
+			}
+			h = homes{since: time.Now()}
+			for _, f := range head {
+				if f.Size >= s.followFrom && !slices.Contains(h.gateways, f.Home) {
+					h.gateways = append(h.gateways, f.Home)
+				}
+			}
+			if len(h.gateways) > 0 {
+				s.homes.Add(to, h)
+			}
+		}
+		return inParallel(ctx, len(h.gateways), filesAtOnce, func(ctx context.Context, i int) error {
+			tell(ctx, s, h.gateways[i], arrivedMethod, s.arrivedHere, arrival{to.flow(), ref})
+			return nil
+		})
+	})
+}
+
+func (s *Store) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
+	s.followers.tell(a)
+	return struct{}{}, nil
+}
