@@ -182,7 +182,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 			allHeard = time.Now()
 			n.explain(c, c.silent())
 		case c.outvoted(conf) || time.Since(allHeard) > deadlock:
-			slog.Warn("too few voters are left; stopping for an election among all control nodes", "node", n.cfg.Self)
+			slog.Warn("too few voters are left; stopping for an election among all control nodes")
 			return
 		default:
 			n.explain(c, "An election is under way.")

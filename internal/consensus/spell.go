@@ -46,7 +46,7 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
 		g.tendMembers() // so that no command precedes the roster in the log
 		g.node.elected.fire()
-		slog.Info("leading", "node", g.node.cfg.Self, "term", e.GetTerm())
+		slog.Info("leading", "term", e.GetTerm())
 		spells.Inc()
 		leading.Set(1)
 	case len(e.GetData()) == 0 || e.GetType() != pb.EntryNormal:

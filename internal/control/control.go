@@ -1,8 +1,9 @@
 // Package control is the control role: the catalog on Raft, served to the other
-// nodes, with the keeper running on whichever node leads.
+// nodes, with the keeper and backups running on whichever node leads.
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,15 +14,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/backup"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/consensus"
 	"granary/internal/keeper"
 	"granary/internal/rpc"
 )
-
-// StatusMethod is served by every control node, whether or not there is a leader.
-const StatusMethod rpc.Method[struct{}, consensus.Status] = "/v1/control/status"
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_catalog_request_seconds",
 	Help: "Time to answer a catalog command or query.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}, []string{"op"})
@@ -30,12 +29,14 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 type Config struct {
 	Raft   consensus.Config // Machine is filled in
 	Keeper keeper.Settings
+	Secret rpc.Secret // seals backups
 }
 
 // Node is one control node.
 type Node struct {
-	Raft   *consensus.Node
-	keeper *keeper.Keeper
+	Raft    *consensus.Node
+	keeper  *keeper.Keeper
+	backups *backup.Writer
 }
 
 // Open opens the node's folder.
@@ -46,8 +47,11 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Raft: raft}
-	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: cluster.New(cfg.Raft.RPC, cfg.Raft.Peers),
+	client := cluster.New(cfg.Raft.RPC, cfg.Raft.Peers)
+	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
+	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
+		GCGrace: cmp.Or(cfg.Keeper.GCGrace, keeper.DefaultGCGrace)})
 	return n, nil
 }
 
@@ -55,10 +59,10 @@ func Open(cfg Config) (*Node, error) {
 func (n *Node) Register(mux *http.ServeMux) {
 	n.Raft.Register(mux)
 	n.keeper.Register(mux)
+	n.backups.Register(mux)
 	cluster.ProposeMethod.Handle(mux, n.propose)
 	cluster.QueryMethod.Handle(mux, n.query)
 	cluster.ClaimMethod.Handle(mux, n.claim)
-	StatusMethod.Handle(mux, func(context.Context, struct{}) (consensus.Status, error) { return n.Raft.Status(), nil })
 }
 
 // Run serves until ctx ends.
@@ -66,6 +70,7 @@ func (n *Node) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
 	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	return g.Wait()
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"granary/internal/backup"
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
@@ -60,6 +58,7 @@ func (f *Control) build() (service, error) {
 	marker := filepath.Join(f.Dir, BootstrapFile)
 	_, noMarker := os.Stat(marker)
 	n, err := control.Open(control.Config{
+		Secret: secret,
 		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
 			RPC: rpc.NewClient(secret, f.Name), CacheSize: int64(f.Memory) / 4},
 		Keeper: keeper.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
@@ -72,14 +71,10 @@ func (f *Control) build() (service, error) {
 		func() float64 { return map[bool]float64{true: 1}[n.Raft.Status().Voting] })
 	mux := http.NewServeMux()
 	n.Register(mux)
-	backups := backup.NewWriter(backup.Config{Secret: secret, Cluster: cluster.New(rpc.NewClient(secret, f.Name), controls),
-		View: n.Raft.View, GCGrace: cmp.Or(f.GCGrace, keeper.DefaultGCGrace)})
-	backups.Register(mux)
 	work := func(ctx context.Context) error {
 		if err := os.RemoveAll(marker); err != nil {
 			return err
 		}
-		go n.Raft.Lead(ctx, backups.Lead)
 		return n.Run(ctx)
 	}
 	ready := func(context.Context) error {
