@@ -19,6 +19,7 @@ import (
 
 var cli struct {
 	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, then pull one with a fleet."`
+	Stages   stagesCmd   `cmd:"" help:"Push with the stock client beside the yardstick, and break the time down by stage."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/bench/checkpoint"
+)
+
+// stagesCmd pushes with the stock client, and says where the hub's share of the time went.
+type stagesCmd struct {
+	Data    dataFlags   `embed:""`
+	Pushes  []string    `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache and +cold the gateways'."`
+	Repeats int         `default:"3" help:"Checkpoints to take through those pushes."`
+	LFS     bool        `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
+	Alone   bool        `help:"Leave the yardstick out."`
+	Target  targetFlags `embed:""`
+}
+
+// stageSeries are the gateways' counters that a push is broken down by.
+var stageSeries = []struct {
+	name, series string
+	scale        float64
+}{
+	{"bundles", "granary_staging_answer_seconds_count", 1},
+	{"ack_s", "granary_staging_answer_seconds_sum", 1},
+	{"queries", "granary_dedup_query_seconds_count", 1},
+	{"query_s", "granary_dedup_query_seconds_sum", 1},
+	{"check_s", `granary_manifest_stage_seconds_sum{stage="check"}`, 1},
+	{"sha256_s", `granary_manifest_stage_seconds_sum{stage="sha256"}`, 1},
+	{"record_s", `granary_manifest_stage_seconds_sum{stage="record"}`, 1},
+	{"placement_s", `granary_manifest_stage_seconds_sum{stage="placement"}`, 1},
+	{"hashed_ahead_gb", `granary_sha256_bytes_total{when="ahead"}`, 1e-9},
+	{"hashed_after_gb", `granary_sha256_bytes_total{when="after"}`, 1e-9},
+	{"received_gb", "granary_gateway_received_bytes_total", 1e-9},
+}
+
+func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
+	rng, s := c.Data.random(out), &samples{}
+	return c.Target.with(func(hub *target) error {
+		for range c.Repeats {
+			err := targetFlags{Yardstick: true, Work: c.Target.Work, User: "admin"}.with(func(yardstick *target) error {
+				return c.chain(ctx, rng, s, hub, yardstick)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		for _, name := range c.steps() {
+			fmt.Printf("%s: %.2f s (%.2f-%.2f)", name, s.median(name), s.quantile(name, 0), s.quantile(name, 1))
+			if y := name + " yardstick"; !c.Alone {
+				fmt.Printf(", yardstick %.2f s (%.2f-%.2f)", s.median(y), s.quantile(y, 0), s.quantile(y, 1))
+				out.set(name+"_x", s.median(name)/s.median(y))
+			}
+			for _, part := range stageSeries {
+				fmt.Printf(" %s=%.3g", part.name, s.median(name+part.name))
+			}
+			fmt.Printf(" host_read_gb=%.3g gateway_cpu_s=%.3g hub_cpu_s=%.3g\n", s.median(name+"hosts"), s.median(name+"gateway"), s.median(name+"cpu"))
+			out.set(name+"_s", s.median(name))
+		}
+		hub.peakMemory(out)
+		return nil
+	})
+}
+
+func (c *stagesCmd) steps() []string {
+	steps := []string{"first"}
+	for _, push := range c.Pushes {
+		if !slices.Contains(steps, push) {
+			steps = append(steps, push)
+		}
+	}
+	return steps
+}
+
+func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, yardstick *target) error {
+	f, err := hub.folder(c.Data.checkpoint(rng))
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(f.dir)
+	repo := hub.repo()
+	onYardstick, onHub := yardstick.researcher(repo), hub.researcher(repo)
+	if c.LFS {
+		onHub.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
+	}
+	for _, name := range append([]string{"first"}, c.Pushes...) {
+		change, _, _ := strings.Cut(name, "+")
+		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything}, checkpoint.Change(change)) {
+			return fmt.Errorf("unknown change %q", change)
+		} else if change != "first" {
+			err = f.change(checkpoint.Change(change))
+		}
+		if strings.Contains(name, "+empty") {
+			err = errors.Join(err, onYardstick.forget(), onHub.forget())
+		}
+		if strings.Contains(name, "+cold") {
+			err = errors.Join(err, hub.dropCaches())
+		}
+		if !c.Alone && err == nil {
+			var seconds float64
+			seconds, err = onYardstick.upload(ctx, 0, f)
+			s.add(name+" yardstick", seconds)
+		}
+		if err == nil {
+			err = measurePush(ctx, s, name, onHub, f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measurePush counts the hub's work until staging has drained.
+func measurePush(ctx context.Context, s *samples, name string, r *researcher, f *folder) error {
+	before, err := r.target.gatewayCounters(ctx)
+	if err != nil {
+		return err
+	}
+	spent, err := r.target.spend(func() error {
+		seconds, err := r.upload(ctx, 0, f)
+		if s.add(name, seconds); err == nil {
+			_, err = r.target.drain()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	after, err := r.target.gatewayCounters(ctx)
+	for _, part := range stageSeries {
+		s.add(name+part.name, (after[part.series]-before[part.series])*part.scale)
+	}
+	s.add(name+"hosts", gb(spent.hostOut))
+	s.add(name+"gateway", spent.cpu["gateway"])
+	s.add(name+"cpu", spent.hubCPU())
+	return err
+}
+
+// gatewayCounters sums each series over the gateways.
+func (t *target) gatewayCounters(ctx context.Context) (map[string]float64, error) {
+	sums := map[string]float64{}
+	if t.cluster == nil {
+		return sums, nil
+	}
+	for _, n := range t.cluster.Nodes("gateway") {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Ops+"/metrics", nil)
+		if err != nil {
+			return nil, err
+		}
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return nil, err
+		}
+		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+			series, text, _ := strings.Cut(lines.Text(), " ")
+			if value, err := strconv.ParseFloat(text, 64); err == nil {
+				sums[series] += value
+			}
+		}
+		resp.Body.Close()
+	}
+	return sums, nil
+}
