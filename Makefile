@@ -8,7 +8,7 @@ CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard te
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINT    ?= .tools/golangci-lint
 
-.PHONY: build up clients test lint bench soak install dist clean
+.PHONY: build up clients test lint bench soak planted install dist clean
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -41,6 +41,10 @@ bench: build clients
 # Four clusters side by side. ARGS may hold -faults (for each), -clusters and -seed.
 soak:
 	go test -timeout 0 -count 1 -v -run Soak ./test/faults -faults 264 $(ARGS)
+
+# Shows that the fault tests can fail: each of these bugs must be caught.
+planted:
+	go test -timeout 1h -count 1 -v -parallel 4 -run Planted ./test/faults -planted $(ARGS)
 
 install: build
 	install -D -m 755 bin/granary $(DESTDIR)$(PREFIX)/bin/granary

@@ -101,7 +101,7 @@ type policy func(failures int, err error) time.Duration
 const maxTries = 6
 
 func rust(failures int, _ error) time.Duration {
-	return rand.N([]time.Duration{3, 9, 27, 81, 243}[failures-1] * time.Second)
+	return rand.N(time.Duration([]int{3, 9, 27, 81, 243}[failures-1]) * time.Second)
 }
 
 func python(failures int, err error) time.Duration {

@@ -36,7 +36,7 @@ func survive(t *testing.T, seed uint64, faults int) {
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
 	}
-	t.Logf("faults %v", result.Faults)
+	t.Logf("%d faults: %v", result.Injected(), result.Faults)
 	t.Logf("calls %v", result.Events)
 	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v", result.DiskChecks, result.Cleanups, result.Recovery)
 	cluster.Must(t, err)

@@ -60,12 +60,6 @@ var allFaults = []fault{
 	}},
 	{"strand with a gateway", 2, "control", false, (*nemesis).strand},
 	{"slow down", 3, "host host stager", false, (*nemesis).slowDown},
-	{"drop caches", 1, "gateway", false, func(n *nemesis, _ []string) (func() error, error) {
-		if slices.ContainsFunc(n.cluster.Names("gateway"), n.busy) {
-			return nil, errSkipped
-		}
-		return nil, n.cluster.Sim("drop-caches")
-	}},
 	{"kill all", 1, "all", false, (*nemesis).kill},
 	{"wipe", 4, anyRole, true, (*nemesis).wipe},
 	{"roll back", 4, anyRole, true, (*nemesis).rollBack},
@@ -260,23 +254,19 @@ func (n *nemesis) rollBack(nodes []string) (func() error, error) {
 	return n.destroy(nodes, n.cluster.Rollback)
 }
 
-// corrupt damages files under a running node, except that a control node is
-// restarted, so that it counts as harmed no longer than it is.
+// corrupt damages pieces under a running node. It restarts a control node, so that
+// the harm is over when the node is ready, and a gateway, so that it reads its disk.
 func (n *nemesis) corrupt(nodes []string) (undo func() error, err error) {
-	flip := func(node string) error {
-		_, err := n.cluster.Corrupt(node, 1+n.rng.IntN(20), n.rng)
-		return err
+	role, _, _ := strings.Cut(nodes[0], "-")
+	if most, restart := map[string]int{"control": 20, "gateway": 1000}[role]; restart {
+		return n.destroy(nodes, func(node string) error {
+			_, err := n.cluster.Corrupt(node, 1+n.rng.IntN(most), n.rng)
+			return err
+		})
 	}
+	n.spoiled = true
 	for _, node := range nodes {
-		switch role, _, _ := strings.Cut(node, "-"); role {
-		case "control":
-			return n.destroy(nodes, flip)
-		case "gateway":
-			err = errors.Join(err, flip(node))
-		default:
-			n.spoiled = true
-			err = errors.Join(err, n.disks.spoil(node, 1+n.rng.IntN(200), n.rng))
-		}
+		err = errors.Join(err, n.disks.spoil(node, 1+n.rng.IntN(200), n.rng))
 	}
 	return nil, err
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,14 @@ type Result struct {
 	Cleanups   int
 	// Recovery is the longest time from the end of a storm until everything was repaired.
 	Recovery time.Duration
+}
+
+// Injected is the number of faults.
+func (r Result) Injected() (n int) {
+	for _, count := range r.Faults {
+		n += count
+	}
+	return n
 }
 
 type run struct {
@@ -71,15 +80,12 @@ func Run(ctx context.Context, c *cluster.Cluster, seed uint64, faults int, logf 
 
 	err = r.storms(ctx, faults)
 	for _, stage := range []func(context.Context) error{r.settle, r.badDay, r.deleteAll} {
-		r.found(Check(r.workload.History.Events())...)
-		if err != nil || r.broken() {
+		if r.check(); err != nil || r.broken() {
 			break
 		}
 		err = stage(ctx)
 	}
-	if !r.broken() {
-		r.found(Check(r.workload.History.Events())...)
-	}
+	r.check()
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
 	return r.result, err
 }
@@ -87,8 +93,14 @@ func Run(ctx context.Context, c *cluster.Cluster, seed uint64, faults int, logf 
 func (r *run) found(violations ...Violation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.result.Violations = append(r.result.Violations, violations...)
+	for _, v := range violations {
+		if !slices.Contains(r.result.Violations, v) {
+			r.result.Violations = append(r.result.Violations, v)
+		}
+	}
 }
+
+func (r *run) check() { r.found(Check(r.workload.History.Events())...) }
 
 func (r *run) broken() bool {
 	r.mu.Lock()
@@ -118,6 +130,12 @@ func (r *run) storms(ctx context.Context, faults int) error {
 			leader.Store(name)
 		}
 	})
+	var cold atomic.Bool // in every other storm, most reads go to stagers and hosts
+	every(300*time.Millisecond, func() {
+		if cold.Load() {
+			r.watcher.dropCaches(ctx)
+		}
+	})
 	every(time.Second, func() {
 		if _, err := r.cluster.Granary("gc"); err == nil { // faults make it fail
 			r.result.Cleanups++
@@ -130,12 +148,18 @@ func (r *run) storms(ctx context.Context, faults int) error {
 		}
 	}
 	for ; faults > 0 && !r.broken(); faults -= faultsInStorm {
+		cold.Store(!cold.Load())
 		if err := r.nemesis.storm(min(faults, faultsInStorm)); err != nil {
 			r.cluster.Crash() // or the background's commands would wait for nodes that are down
 			return err
 		}
-		r.found(Check(r.workload.History.Events())...)
+		r.check()
 		r.recover(ctx)
+		if r.nemesis.rng.IntN(4) == 0 && !r.broken() {
+			if err := r.nemesis.saveFolders(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -181,6 +205,9 @@ func (r *run) recover(ctx context.Context) {
 	r.awaitStatus(ctx, "nothing is degraded", func(s cluster.Status) bool { return s.Bundles.Degraded+s.Bundles.Lost == 0 })
 	files := r.watcher.saved()
 	r.await(ctx, "saved files have 30 shards", func(ctx context.Context) error { return r.watcher.checkWhole(ctx, files) })
+	if r.broken() {
+		return
+	}
 	clear(r.nemesis.harmed)
 	r.nemesis.spoiled = false
 	r.result.Recovery = max(r.result.Recovery, time.Since(began))

@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	controls "granary/internal/cluster"
+	"granary/internal/gateway"
 	"granary/internal/hubclient"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -172,4 +173,13 @@ func (w *watcher) leader(ctx context.Context) string {
 		return ""
 	}
 	return w.catalog.Leader().Name
+}
+
+// dropCaches reaches the gateways that answer soon.
+func (w *watcher) dropCaches(ctx context.Context) {
+	for _, n := range w.disks.cluster.Nodes("gateway") {
+		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		_, _ = gateway.DropCache.Call(ctx, w.catalog.RPC, rpc.Peer{Name: n.Name, URL: n.PeerURL}, struct{}{})
+		cancel()
+	}
 }
