@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -16,7 +17,7 @@ import (
 var version = "dev" // set by the Makefile
 
 // Each file of this package adds its commands here.
-var commands []kong.Option
+var commands = map[string][]kong.Option{} // by heading
 
 const description = `A self-hosted hub for models and datasets that speaks the Hugging Face API.
 
@@ -24,11 +25,12 @@ To try it, run 'granary up --dir cluster' and paste the two lines that it prints
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
 	var cli struct {
 		Version kong.VersionFlag `help:"Print the version."`
 	}
-	parser := kong.Must(&cli, append(commands, kong.Name("granary"), kong.Description(description),
+	parser := kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[operating], commands[deploying]),
+		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
@@ -49,5 +51,5 @@ const (
 )
 
 func addCommand(group, name, help string, command any) {
-	commands = append(commands, kong.DynamicCommand(name, help, group, command))
+	commands[group] = append(commands[group], kong.DynamicCommand(name, help, group, command))
 }

@@ -88,6 +88,19 @@ func URL(addr string) (string, error) {
 	return u.String(), nil
 }
 
+// splitListen gives an address to listen on its scheme, by the rule of URL.
+func splitListen(listen string) (scheme, addr string) {
+	for _, scheme := range []string{"http", "https"} {
+		if addr, ok := strings.CutPrefix(listen, scheme+"://"); ok {
+			return scheme, addr
+		}
+	}
+	if host, _, _ := net.SplitHostPort(listen); isLoopback(host) {
+		return "http", listen
+	}
+	return "https", listen
+}
+
 func isLoopback(host string) bool {
 	ip, _ := netip.ParseAddr(host)
 	return host == "localhost" || ip.IsLoopback()

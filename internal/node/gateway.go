@@ -19,7 +19,7 @@ import (
 type Gateway struct {
 	Common
 	Member
-	PublicListen  string        `default:":8080" help:"Where clients call."`
+	PublicListen  string        `default:":443" help:"Where clients call. Except on loopback it needs --tls-cert, or a prefix of http:// for plain HTTP."`
 	TLSCert       string        `name:"tls-cert" placeholder:"FILE" help:"Certificate chain, in PEM, to serve clients over TLS. SIGHUP reads it again."`
 	TLSKey        string        `name:"tls-key" placeholder:"FILE" help:"Its private key."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
@@ -38,9 +38,12 @@ func (f *Gateway) build() (service, error) {
 	if err != nil {
 		return service{}, err
 	}
-	clientTLS, err := f.clientTLS()
-	if err != nil {
-		return service{}, err
+	scheme, addr := splitListen(f.PublicListen)
+	var clientTLS *tls.Config
+	if scheme == "https" || f.TLSCert != "" || f.TLSKey != "" {
+		if clientTLS, err = f.clientTLS(); err != nil {
+			return service{}, err
+		}
 	}
 	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client, Controls: m.controls,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait})
@@ -48,17 +51,14 @@ func (f *Gateway) build() (service, error) {
 		return service{}, err
 	}
 	s := m.service(f.Common, g.Register, g.Run)
-	s.public = &public{listen: f.PublicListen, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
+	s.public = &public{listen: addr, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
 	return s, nil
 }
 
-// clientTLS is nil for plain HTTP.
+// clientTLS serves the certificate, and reads it again on SIGHUP.
 func (f *Gateway) clientTLS() (*tls.Config, error) {
-	if f.TLSCert == "" && f.TLSKey == "" {
-		return nil, nil
-	}
 	if f.TLSCert == "" || f.TLSKey == "" {
-		return nil, errors.New("--tls-cert and --tls-key go together")
+		return nil, errors.New("serving clients over TLS needs --tls-cert and --tls-key; for plain HTTP, start --public-listen with http://")
 	}
 	var current atomic.Pointer[tls.Certificate]
 	load := func() error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -49,19 +48,6 @@ func (c Common) setUpLog() {
 	slog.SetDefault(slog.New(handler).With("node", c.Name))
 }
 
-// listenOn splits Listen into a scheme and an address.
-func (c Common) listenOn() (scheme, addr string) {
-	for _, scheme := range []string{"http", "https"} {
-		if addr, ok := strings.CutPrefix(c.Listen, scheme+"://"); ok {
-			return scheme, addr
-		}
-	}
-	if host, _, _ := net.SplitHostPort(c.Listen); isLoopback(host) {
-		return "http", c.Listen
-	}
-	return "https", c.Listen
-}
-
 // simulated puts the fault injector in front of routes, if it was asked for.
 func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler {
 	if !c.Sim {
@@ -83,7 +69,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 	if err != nil {
 		return member{}, err
 	}
-	scheme, addr := c.listenOn()
+	scheme, addr := splitListen(c.Listen)
 	addr = cmp.Or(m.Advertise, addr)
 	if !strings.Contains(addr, "://") {
 		addr = scheme + "://" + addr

@@ -88,7 +88,7 @@ func (c Common) serve(ctx context.Context, s service) error {
 	defer stopWork()
 
 	var nodeTLS *tls.Config
-	scheme, addr := c.listenOn()
+	scheme, addr := splitListen(c.Listen)
 	if scheme == "https" {
 		nodeTLS = s.id.TLS()
 	}

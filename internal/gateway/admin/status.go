@@ -24,6 +24,9 @@ const StatusRoute Route[struct{}, Status] = "status"
 // CacheReport names the heartbeat report that holds a gateway's cache.Stats.
 const CacheReport = "cache"
 
+// slowAt is the slowness from which a host is named. Less is often noise.
+const slowAt = 4
+
 // Status is the keeper's view, with what the other nodes report.
 type Status struct {
 	keeper.Status
@@ -69,7 +72,7 @@ func (st *Status) addReports() {
 		var scores fleet.Scores
 		if catalog.Unmarshal(n.Reports[fleet.ScoresReport], &scores) == nil {
 			for _, h := range scores.Slow {
-				if h.Slowness >= worst[h.Name].Slowness {
+				if (h.Failing || h.Slowness >= slowAt) && h.Slowness >= worst[h.Name].Slowness {
 					worst[h.Name] = h
 				}
 			}
