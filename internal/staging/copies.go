@@ -25,6 +25,11 @@ const (
 	copyFor = 2 * time.Minute
 
 	pollRoom = 40 * time.Millisecond
+
+	// A bundle longer than small reserves headroom too, and so leaves that much
+	// free. Fair turns are no use to a small upload while nothing drains.
+	small    = 8 << 20
+	headroom = 2 * small
 )
 
 // errNoRoom means that fewer than three stagers gave a reservation. No byte was sent.
@@ -33,12 +38,15 @@ var errNoRoom = errors.New("no room")
 // stage writes three copies of src under an open attempt. When there is no room it waits in line.
 func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *source) ([]catalog.Receipt, error) {
 	put := store.Put{Name: store.Name{Gen: o.Gen, Attempt: o.Attempt, Index: store.Copy}, Len: src.storedLen(), AtMost: true}
+	if put.Len > small {
+		put.Len += headroom
+	}
 	if w.line.empty() {
 		if receipts, err := w.race(ctx, put, src, func() {}); !errors.Is(err, errNoRoom) {
 			return receipts, err
 		}
 	}
-	t := w.line.join(flow, put.Len)
+	t := w.line.join(flow, src.storedLen())
 	leave := sync.OnceFunc(func() { w.line.leave(t) })
 	defer leave()
 	for {
