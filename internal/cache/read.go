@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"granary/internal/bundle"
@@ -78,6 +79,42 @@ func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) erro
 		return err
 	}
 	return c.newReader(ref, t.Offset(from)/PageLen, pagesIn(t.Offset(to))).load(ctx)
+}
+
+// Expect starts loading byte ranges of ref, given in order, that are likely to
+// be read soon. It returns at once. It uses only memory that readers can spare,
+// and does nothing if the first range is in the cache, as the rest will be too.
+func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
+	var runs []span // joined where their pages touch, to be fetched together
+	for off, end := range ranges {
+		first, end := off/PageLen, pagesIn(end)
+		if len(runs) == 0 && c.cached(keyOf(ref, end-1)) {
+			return
+		}
+		if n := len(runs); n > 0 && first <= runs[n-1].End {
+			runs[n-1].End = end
+		} else {
+			runs = append(runs, span{ref, first, end})
+		}
+	}
+	for _, s := range runs {
+		r := c.newReader(ref, s.First, s.End)
+		c.mu.Lock()
+		for i := s.First; i < s.End; {
+			if spare := int(((c.memory.inUse()-leastInUse)/2 - c.memory.pinned) / PageLen); c.holds(keyOf(ref, i)) || spare < 1 {
+				i++
+			} else {
+				i = r.startFill(i, spare)
+			}
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *Cache) cached(k key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holds(k)
 }
 
 func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bundle.Table, error) {

@@ -1,6 +1,7 @@
 package cas
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 	"granary/internal/origin"
@@ -46,71 +48,59 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 
-	out := &lazyResponse{w: w, status: http.StatusPartialContent, header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	s.expect(pass, ranges[0].From)
+	out := &api.Download{W: w, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
-		out.status = http.StatusOK
+		out.Status = http.StatusOK
 	}
-	send := func(wanted byteRange, open func() (io.Writer, error)) error {
-		var to io.Writer
-		return s.cache.Bytes(r.Context(), pass.Ref, int(wanted.From), int(wanted.To), func(b []byte) (err error) {
-			if to == nil {
-				to, err = open()
+	if len(ranges) > 1 {
+		return out.Finish(refusal(s.sendParts(r.Context(), out, pass.Ref, ranges)))
+	}
+	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
+	out.Header.Set("Content-Range", ranges[0].header(size))
+	return out.Finish(refusal(s.cache.Bytes(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), func(b []byte) error {
+		_, err := out.Write(b)
+		return err
+	})))
+}
+
+// expect starts loading the ranges of p that lie after from. A client asks for
+// them a few at a time, and would otherwise wait for the hosts at each.
+func (s *Server) expect(p pass, from int64) {
+	s.cache.Expect(p.Ref, func(yield func(off, end int) bool) {
+		for _, r := range p.Ranges {
+			if r.From > from && !yield(int(r.From), int(r.To)) {
+				return
+			}
+		}
+	})
+}
+
+func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Ref, ranges []byteRange) error {
+	parts := multipart.NewWriter(out)
+	out.Header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
+	for _, r := range ranges {
+		var part io.Writer // opened late, because that starts the response
+		if err := s.cache.Bytes(ctx, ref, int(r.From), int(r.To), func(b []byte) (err error) {
+			if part == nil {
+				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {r.header(int64(ref.BodyLen))}})
 			}
 			if err == nil {
-				_, err = to.Write(b)
+				_, err = part.Write(b)
 			}
 			return err
-		})
-	}
-	if len(ranges) == 1 {
-		out.header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
-		out.header.Set("Content-Range", ranges[0].header(size))
-		return out.finish(send(ranges[0], func() (io.Writer, error) { return out, nil }))
-	}
-	parts := multipart.NewWriter(out)
-	out.header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
-	for _, wanted := range ranges {
-		if err := send(wanted, func() (io.Writer, error) {
-			return parts.CreatePart(textproto.MIMEHeader{"Content-Range": {wanted.header(size)}})
 		}); err != nil {
-			return out.finish(err)
+			return err
 		}
 	}
-	return out.finish(parts.Close())
+	return parts.Close()
 }
 
-// stallLimit is how long a client may take over one page, which is about 10 KB/s.
-const stallLimit = time.Minute
-
-// lazyResponse sends its header with the first checked bytes, so that until then a failure can have a status.
-type lazyResponse struct {
-	w       http.ResponseWriter
-	status  int
-	header  http.Header
-	started bool
-}
-
-func (l *lazyResponse) Write(b []byte) (int, error) {
-	if !l.started {
-		l.started = true
-		for name, values := range l.header {
-			l.w.Header()[name] = values
-		}
-		l.w.WriteHeader(l.status)
-	}
-	if err := http.NewResponseController(l.w).SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
-		return 0, err
-	}
-	return l.w.Write(b)
-}
-
-// finish turns a failure into a refusal or, if it is too late for one, a broken connection.
-func (l *lazyResponse) finish(err error) error {
+// refusal is the status for a failed read of the cache.
+func refusal(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case l.started:
-		panic(http.ErrAbortHandler)
 	case errors.Is(err, origin.ErrGone):
 		return api.Errorf(http.StatusForbidden, "%v", err)
 	default:
@@ -127,28 +117,16 @@ func parseRanges(header string, size int64) (ranges []byteRange, _ error) {
 	if header == "" {
 		return []byteRange{{To: size}}, nil
 	}
-	malformed := api.Errorf(http.StatusBadRequest, "the Range header must be bytes=FIRST-LAST, with at most %d ranges", rangesPerPass)
-	list, ok := strings.CutPrefix(header, "bytes=")
-	if !ok || strings.Count(list, ",") >= rangesPerPass {
-		return nil, malformed
-	}
-	for one := range strings.SplitSeq(list, ",") {
-		firstText, lastText, ok := strings.Cut(strings.TrimSpace(one), "-")
-		first, firstErr := strconv.ParseUint(firstText, 10, 64)
-		last, lastErr := strconv.ParseUint(lastText, 10, 64)
-		end := uint64(size)
-		switch {
-		case ok && firstText == "" && lastErr == nil:
-			first = end - min(last, end)
-		case !ok || firstErr != nil || lastText != "" && (lastErr != nil || last < first):
-			return nil, malformed
-		case lastText != "" && last < end:
-			end = last + 1
+	list, isBytes := strings.CutPrefix(header, "bytes=")
+	for spec := range strings.SplitSeq(list, ",") {
+		from, to, ok := api.ParseRange(spec, size)
+		if !ok || !isBytes || len(ranges) == rangesPerPass {
+			return nil, api.Errorf(http.StatusBadRequest, "the Range header must be bytes=FIRST-LAST, with at most %d ranges", rangesPerPass)
 		}
-		if first >= end {
+		if from == size {
 			return nil, api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the range starts after the last of %d bytes", size)
 		}
-		ranges = append(ranges, byteRange{From: int64(first), To: int64(end)})
+		ranges = append(ranges, byteRange{From: from, To: to})
 	}
 	return ranges, nil
 }

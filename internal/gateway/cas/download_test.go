@@ -198,9 +198,9 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 
 func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {
 	listener := httptest.NewServer(api.Handler(func(w http.ResponseWriter, _ *http.Request) error {
-		out := &lazyResponse{w: w, status: http.StatusOK}
+		out := &api.Download{W: w, Status: http.StatusOK}
 		_, err := out.Write(make([]byte, 1<<20))
-		return out.finish(errors.Join(err, origin.ErrUnreadable))
+		return out.Finish(errors.Join(err, origin.ErrUnreadable))
 	}))
 	defer listener.Close()
 	resp, err := http.DefaultClient.Do(filestest.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, listener.URL, nil)))

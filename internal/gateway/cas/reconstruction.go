@@ -80,8 +80,12 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 	}
 }
 
-// tablesInFlight bounds the chunk tables that one reconstruction holds.
-const tablesInFlight = 64
+const (
+	// tablesInFlight bounds the chunk tables that one reconstruction holds.
+	tablesInFlight = 64
+	// expectedSoon is how much of a reconstruction starts loading before the client asks for it.
+	expectedSoon = 256 << 20
+)
 
 func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange, base string) (*plan, error) {
 	terms, err := s.files.Terms(ctx, file)
@@ -91,8 +95,12 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 	terms, before, after := overlapping(terms, want)
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
 	users := map[uint32][]int{} // of each bundle, as indexes of terms
+	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
 	for i, t := range terms {
 		users[t.Bundle] = append(users[t.Bundle], i)
+		if at < expectedSoon {
+			soon, at = i+1, at+int(t.Size)
+		}
 	}
 
 	expires := time.Now().Add(passLifetime).Unix()
@@ -120,7 +128,14 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 				}
 				out.Terms[i], chunks[n] = planTerm{name, table.DecodedOffset(c.End) - table.DecodedOffset(c.Start), c}, c
 			}
-			fetches[b] = s.fetches(pass{Expires: expires, Ref: ref}, table, merged(chunks), base)
+			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
+				p, ranges := passFor(table, group)
+				p.Ref, p.Expires = ref, expires
+				if indexes[0] < soon && fetches[b] == nil {
+					s.expect(p, -1)
+				}
+				fetches[b] = append(fetches[b], planFetch{base + dataPath + s.urls.Sign(p), ranges})
+			}
 			return nil
 		})
 	}
@@ -167,17 +182,13 @@ func merged(all []interval) []interval {
 	return out
 }
 
-func (s *Server) fetches(blank pass, table bundle.Table, chunks []interval, base string) (out []planFetch) {
-	for group := range slices.Chunk(chunks, rangesPerPass) {
-		pass, ranges := blank, make([]planRange, len(group))
-		for i, c := range group {
-			from, to := table.Offset(c.Start), table.Offset(c.End)
-			ranges[i] = planRange{c, interval{from, to - 1}}
-			pass.Ranges = append(pass.Ranges, byteRange{From: int64(from), To: int64(to)})
-		}
-		out = append(out, planFetch{base + dataPath + s.urls.Sign(pass), ranges})
+func passFor(table bundle.Table, chunks []interval) (p pass, ranges []planRange) {
+	for _, c := range chunks {
+		from, to := table.Offset(c.Start), table.Offset(c.End)
+		ranges = append(ranges, planRange{c, interval{from, to - 1}})
+		p.Ranges = append(p.Ranges, byteRange{From: int64(from), To: int64(to)})
 	}
-	return out
+	return p, ranges
 }
 
 // firstVersion is the same plan with a URL beside each range.
