@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,11 +63,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	writer := staging.New(cfg.Cluster, cfg.Memory/4)
-	if deadline, err := time.ParseDuration(os.Getenv("GRANARY_PLACE_FIRST")); err == nil {
-		writer.PlaceFirst(fleet.New(cfg.Cluster), deadline)
-	}
-	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: writer, Cache: g.cache,
+	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, cfg.Memory/4), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := cas.New(store)

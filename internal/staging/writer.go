@@ -66,8 +66,6 @@ type Writer struct {
 	memory  *memory
 	line    *line
 	stagers *stagers
-
-	placeFirst func(context.Context, bundle.Ref, [32]byte, *source) (shards []catalog.Receipt, all bool)
 }
 
 // New returns a writer that holds at most memory bytes of bundles, or DefaultMemory if that is 0.
@@ -167,23 +165,14 @@ func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref,
 			return bundle.Ref{}, err
 		}
 		o := catalog.Outcome{Attempt: open.Gen, Gen: open.Gen}
-		var key [32]byte
-		rand.Read(key[:])
-		placed := open.Stored
-		if placed || w.placeFirst != nil {
+		if open.Stored {
 			err = src.await(ctx)
-		}
-		if err == nil && !placed && w.placeFirst != nil {
-			o.Receipts, placed = w.placeFirst(ctx, src.table.Ref(o.Gen, u.Hash), key, src)
-		}
-		if err == nil && !placed {
-			var copies []catalog.Receipt
-			copies, err = w.stage(ctx, u.Flow, o, src)
-			o.Receipts = append(o.Receipts, copies...)
+		} else {
+			o.Receipts, err = w.stage(ctx, u.Flow, o, src)
 		}
 		if err == nil {
 			cmd := catalog.RecordUpload{Ref: src.table.Ref(o.Gen, u.Hash), Single: src.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
-			cmd.Key = key
+			rand.Read(cmd.Key[:])
 			var done catalog.Uploaded
 			if done, err = cluster.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
