@@ -54,7 +54,7 @@ func (c *survey) add(g *catalog.Generation) {
 	_, moving := p.crowded(g)
 	if len(c.draining) > 0 {
 		for at, piece := range g.Pieces() {
-			if p.holds(*piece) && p.node(at.Node).Draining {
+			if !piece.Missing && p.node(at.Node).Draining {
 				c.draining[at.Node]++
 				moving = true
 			}

@@ -14,11 +14,10 @@ import (
 	"granary/internal/store"
 )
 
-const (
-	// A window ends at whichever of these comes first. They bound an inventory's memory.
-	windowPieces = 1 << 20
-	windowGens   = 1 << 17
+// A window ends at whichever of these comes first. They bound an inventory's memory.
+var windowPieces, windowGens = 1 << 20, 1 << 17
 
+const (
 	windowTime   = 2 * time.Minute // for one node, so that a host cannot list for ever
 	callTime     = 15 * time.Second
 	callTries    = 4
@@ -308,7 +307,7 @@ func (s *spell) returned(role catalog.Role) (nodes []catalog.Node) {
 	now := time.Now()
 	for _, n := range s.live.nodes {
 		// One that was only away can wait for the next sweep, unless the walk is short.
-		owes := !n.Verified || n.owesList && s.picture.Load().bundles <= windowGens
+		owes := !n.Verified || n.owesList && s.picture.Load().bundles <= int64(windowGens)
 		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.Boot != 0 && n.health.Boot == n.Boot && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
 			nodes = append(nodes, n.Node)

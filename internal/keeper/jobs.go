@@ -55,6 +55,7 @@ type Job struct {
 type Poll struct {
 	Stager  catalog.NodeID
 	Memory  int64
+	CutOff  bool     // no host has answered it lately
 	Running []Ticket // every job whose Result the leader has not yet taken
 }
 

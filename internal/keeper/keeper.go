@@ -69,6 +69,13 @@ type spell struct {
 	busyAt   time.Time // when a push or a pull was last seen
 }
 
+func newSpell(ctx context.Context, cfg Config) *spell {
+	now := time.Now()
+	return &spell{Config: cfg, ctx: ctx, stores: store.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
+		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1),
+		live: newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
+}
+
 // Register adds the leader's routes.
 func (k *Keeper) Register(mux *http.ServeMux) {
 	handle(k, mux, cluster.HeartbeatMethod, (*spell).heartbeat)
@@ -100,10 +107,7 @@ func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp
 
 // Lead does the leader's work until ctx ends.
 func (k *Keeper) Lead(ctx context.Context) {
-	now := time.Now()
-	s := &spell{Config: k.cfg, ctx: ctx, stores: store.Client{RPC: k.cfg.Cluster.RPC}, began: now, busyAt: now,
-		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1),
-		live: newLiveness(k.cfg.Settings), queue: newQueue(k.cfg.HostLostAfter / 2)}
+	s := newSpell(ctx, k.cfg)
 	for s.refresh() != nil {
 		if !sleep(ctx, tick) {
 			return

@@ -177,10 +177,14 @@ func (p *picture) crowded(g *catalog.Generation) (excess [catalog.Shards]bool, a
 func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 	excess, _ := p.crowded(g)
 	for i := range uint8(catalog.Shards) {
-		switch {
-		case len(g.Shards) == 0 || !p.holds(g.Shards[i]):
+		if len(g.Shards) == 0 {
 			write = append(write, i)
-		case excess[i] || p.node(g.Shards[i].Node).Draining && p.reaches(g.Shards[i]):
+			continue
+		}
+		switch n := p.node(g.Shards[i].Node); {
+		case !p.holds(g.Shards[i]) || n.Draining && !n.up:
+			write = append(write, i)
+		case n.Draining || excess[i]:
 			move = append(move, i)
 		}
 	}

@@ -56,6 +56,10 @@ func TestPlans(t *testing.T) {
 		"host restarted": {g: placedOn(1, 1), event: func(w *watch, _ *catalog.Generation) { w.records[0].Life, w.records[0].Verified = 2, false }},
 		"draining": {g: placedOn(1, 1), jobs: map[Kind]want{Repair: {move: 1}},
 			event: func(w *watch, _ *catalog.Generation) { w.records[4].Draining = true }},
+		"draining and dead": {g: placedOn(1, 1), jobs: map[Kind]want{Repair: {write: 1}}, event: func(w *watch, _ *catalog.Generation) {
+			w.records[4].Draining, w.silent[5] = true, true
+			w.pass(5)
+		}},
 		"written off": {g: placedOn(1, 1), jobs: map[Kind]want{Recheck: {check: 21}}, event: func(_ *watch, g *catalog.Generation) {
 			for i := range 21 {
 				g.Shards[i].Missing = true

@@ -32,7 +32,7 @@ type task struct {
 
 	notBefore time.Time
 	failures  int
-	failedOn  catalog.NodeID
+	failedOn  []catalog.NodeID // the last few
 	worker    *worker
 	sent      bool
 	lives     map[catalog.NodeID]uint32 // of the nodes to be checked, when it was sent
@@ -51,6 +51,8 @@ type worker struct {
 	used     [kinds]int64
 	lapses   time.Time
 	hungUp   bool
+	cutOff   bool
+	cutOffAt time.Time // when it last said so
 	failedAt time.Time
 	wake     chan struct{} // of its latest poll
 }
@@ -70,6 +72,7 @@ type queue struct {
 	running    [kinds]int
 	used       [kinds]int64
 	workers    map[catalog.NodeID]*worker
+	someReach  bool // a stager has been reaching the hosts for a while
 	maxBackoff time.Duration
 	credit     float64 // bytes; a job may start if it is not negative
 	creditAt   time.Time
@@ -149,7 +152,7 @@ func (q *queue) end(t *task, id uint64) bool {
 // retry queues next, the work that remains after stager by ran last, with a delay that grows until there is progress.
 func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now time.Time) {
 	if !progress {
-		next.failures, next.failedOn = last.failures+1, by
+		next.failures, next.failedOn = last.failures+1, append(last.failedOn[max(len(last.failedOn)-7, 0):], by)
 		longest := q.maxBackoff
 		if next.Kind <= Place {
 			longest = 2 * time.Second
@@ -173,6 +176,9 @@ func (q *queue) arrive(p Poll, now time.Time) *worker {
 		}
 	}
 	w.memory, w.lapses, w.hungUp = p.Memory, now.Add(pollLapse), false
+	if w.cutOff = p.CutOff; w.cutOff {
+		w.cutOffAt = now
+	}
 	running := make(map[uint64]bool, len(p.Running))
 	for _, ticket := range p.Running {
 		running[ticket.ID] = true
@@ -207,17 +213,33 @@ func (w *worker) signal() {
 	}
 }
 
-// assign takes jobs from silent stagers, and gives out all that the limits allow.
-func (q *queue) assign(lim limits, now time.Time) {
+// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts
+// while another can. Giving away every late job instead would double the load on
+// a fleet that is merely slow.
+func (q *queue) reclaim(now time.Time) {
+	q.someReach = false
+	for _, w := range q.workers {
+		q.someReach = q.someReach || now.Sub(w.cutOffAt) > pollLapse && !now.After(w.lapses)
+	}
 	for id, w := range q.workers {
-		if now.After(w.lapses) {
-			for _, t := range w.tasks {
+		lapsed := now.After(w.lapses)
+		for _, t := range w.tasks {
+			if lapsed || q.stranded(w, t) {
 				q.end(t, t.ID)
 				q.wait(t)
 			}
+		}
+		if lapsed {
 			delete(q.workers, id)
 		}
 	}
+}
+
+func (q *queue) stranded(w *worker, t *task) bool { return w.cutOff && q.someReach && t.Kind != Copy }
+
+// assign gives out all the jobs that the limits allow.
+func (q *queue) assign(lim limits, now time.Time) {
+	q.reclaim(now)
 	q.credit = min(q.credit+now.Sub(q.creditAt).Seconds()*float64(lim.rate), float64(lim.rate))
 	q.creditAt = now
 	for kind := range kinds {
@@ -267,16 +289,19 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 		holds := slices.Contains(t.holders, w.id)
 		// No kind may take a whole stager, or stalled hosts would hold up every other.
 		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
-		if w.hungUp || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
+		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
 			continue
 		}
 		cost := float64(used) / float64(w.memory)
 		if !holds {
 			cost++
 		}
-		if w.id == t.failedOn {
-			cost += 4
-		} else if now.Sub(w.failedAt) < 10*time.Second {
+		for i, id := range t.failedOn {
+			if id == w.id {
+				cost += float64(4 * (i + 1))
+			}
+		}
+		if now.Sub(w.failedAt) < 10*time.Second {
 			cost += 2
 		}
 		if best == nil || cost < least {

@@ -74,6 +74,19 @@ func TestSilentStagerLosesItsJobs(t *testing.T) {
 	}
 }
 
+func TestStagerCutOffFromTheHostsKeepsItsJobsOnlyIfAllAre(t *testing.T) {
+	q, job := queueOf(2), newTask(Place, 7, 1)
+	q.offer(job)
+	q.assign(roomy(), epoch)
+	for second := 1.0; second < 20; second++ {
+		q.arrive(Poll{Stager: 1, Memory: 100, CutOff: true}, at(second))
+		q.arrive(Poll{Stager: 2, Memory: 100, CutOff: second <= 10}, at(second))
+		if q.assign(roomy(), at(second)); (job.worker.id == 2) != (second >= 13) {
+			t.Fatalf("after %v s stager %d has the job", second, job.worker.id)
+		}
+	}
+}
+
 func TestJobWhoseAnswerWasLostIsHandedOutAgain(t *testing.T) {
 	q := queueOf(1)
 	job := newTask(Place, 7)

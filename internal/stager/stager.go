@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ type Stager struct {
 	work     sync.WaitGroup
 
 	mu      sync.Mutex
+	reached time.Time // when a host last answered
 	running map[uint64]keeper.Ticket
 }
 
@@ -80,6 +82,8 @@ func (s *Stager) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.work.Wait()
+	s.reached = time.Now()
+	s.work.Go(func() { s.watchHosts(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
@@ -91,13 +95,36 @@ func (s *Stager) Run(ctx context.Context) error {
 	return s.Cluster.Run(ctx)
 }
 
+// cutOffAfter is the time for ten probes, to as many hosts.
+const cutOffAfter = 2500 * time.Millisecond
+
+// watchHosts probes hosts at random. The leader's own probes cannot tell it that
+// this stager alone is cut off from them, and a job would take minutes to fail.
+func (s *Stager) watchHosts(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, cutOffAfter/10) {
+		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(catalog.Host), func(m cluster.Member) bool { return !m.Up })
+		if len(hosts) == 0 {
+			continue
+		}
+		s.work.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 4*cutOffAfter)
+			defer cancel()
+			if _, err := s.stores.Probe(ctx, hosts[rand.IntN(len(hosts))].Peer()); err == nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.reached = time.Now()
+			}
+		})
+	}
+}
+
 // poll asks the leader for jobs, and starts them.
 func (s *Stager) poll(ctx context.Context) error {
 	self := s.Cluster.Self().ID
 	s.mu.Lock()
-	running := slices.Collect(maps.Values(s.running))
+	poll := keeper.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
 	s.mu.Unlock()
-	jobs, err := cluster.Call(ctx, s.Cluster, keeper.PollMethod, keeper.Poll{Stager: self, Memory: s.roomSize, Running: running})
+	jobs, err := cluster.Call(ctx, s.Cluster, keeper.PollMethod, poll)
 	if err != nil {
 		return err
 	}

@@ -243,3 +243,19 @@ func TestGoodReadOvertakenByAWipe(t *testing.T) {
 	must(w, good)
 	w.has('a', 0, 30)
 }
+
+func TestInventoryOvertakenByAWipe(t *testing.T) {
+	w := script(t)
+	w.mend(w.upload('a').Gen)
+	host := w.generation('a').Shards[0].Node
+	w.restart(host, w.disks[host].pieces)
+	w.probe(host)
+	events := 0
+	w.inventory(host, func() {
+		if events++; events == 2 { // it has listed its shard
+			w.restart(host, map[location]bool{})
+			w.probe(host)
+		}
+	})
+	w.has('a', 0, 29)
+}
