@@ -85,9 +85,6 @@ func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) erro
 // be read soon. It returns at once. It uses only memory that readers can spare,
 // and does nothing if the first range is in the cache, as the rest will be too.
 func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
-	if !c.peers.owns(ref) {
-		return
-	}
 	var runs []span // joined where their pages touch, to be fetched together
 	for off, end := range ranges {
 		first, end := off/PageLen, pagesIn(end)

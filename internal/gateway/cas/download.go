@@ -48,10 +48,6 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 
-	if owner, ok := s.cache.Elsewhere(pass.Ref); ok && r.URL.RawQuery == "" {
-		http.Redirect(w, r, owner+r.URL.Path+"?redirected", http.StatusTemporaryRedirect)
-		return nil
-	}
 	s.expect(pass, ranges[0].From)
 	out := &api.Download{W: w, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
