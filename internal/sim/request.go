@@ -122,16 +122,18 @@ type requestBody struct {
 	io.ReadCloser
 	*request
 	read, stallAt int64
+	unpaced int64 // paced a step at a time, or small reads would get a smaller share
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {
-	n, readErr := b.ReadCloser.Read(p[:min(int64(len(p)), b.node.current.Load().step())])
-	b.read += int64(n)
+	step := b.node.current.Load().step()
+	n, readErr := b.ReadCloser.Read(p[:min(int64(len(p)), max(step-b.unpaced, 1))])
+	b.read, b.unpaced = b.read+int64(n), b.unpaced+int64(n)
 	err := b.gate(func(c *conditions) bool {
 		return b.requestLost(c) || b.piece && b.read > b.stallAt && b.stallLot < c.Stall
 	})
-	if err == nil {
-		err = b.pace(&b.node.in, int64(n))
+	if err == nil && (b.unpaced >= step || readErr != nil) {
+		err, b.unpaced = b.pace(&b.node.in, b.unpaced), 0
 	}
 	if err != nil {
 		return 0, err
