@@ -140,6 +140,7 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 		panic(fmt.Sprintf("catalog: command %q of format %d needs a newer release", e.Op, e.Format))
 	}
 	tx := &Tx{View: NewView(b), batch: b, Now: e.Time}
+	tx.rows = map[string][]byte{}
 	meta := tx.Meta()
 	if first, ok := results.get(tx.View, e.ID[:]); ok {
 		return Marshal(first)

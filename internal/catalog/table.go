@@ -38,20 +38,27 @@ func check(err error) {
 type View struct {
 	reader pebble.Reader
 	meta   *Meta
-	nodes  map[NodeID]Node // those read so far
+	nodes  map[NodeID]Node   // those read so far
+	rows   map[string][]byte // during a command, those read or written so far; nil if absent
 }
 
 // NewView reads from a snapshot or an indexed batch.
 func NewView(r pebble.Reader) *View { return &View{reader: r, nodes: map[NodeID]Node{}} }
 
 func (v *View) read(k []byte) []byte {
-	value, closer, err := v.reader.Get(k)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+	if value, ok := v.rows[string(k)]; ok {
+		return value
 	}
-	check(err)
-	defer closer.Close()
-	return slices.Clone(value)
+	value, closer, err := v.reader.Get(k)
+	if !errors.Is(err, pebble.ErrNotFound) {
+		check(err)
+		value = slices.Clone(value)
+		check(closer.Close())
+	}
+	if v.rows != nil {
+		v.rows[string(k)] = value
+	}
+	return value
 }
 
 // Tx is the state during one command, which sees its own writes.
@@ -75,6 +82,7 @@ func (tx *Tx) write(k, value []byte) {
 }
 
 func (tx *Tx) set(k, value []byte) {
+	tx.rows[string(k)] = value
 	if value == nil {
 		check(tx.batch.Delete(k, nil))
 	} else {

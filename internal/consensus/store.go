@@ -89,7 +89,6 @@ func pebbleOptions(fs vfs.FS, cacheSize int64) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	opts.Levels[0].BlockSize = 16 << 10
 	opts.Levels[0].IndexBlockSize = 64 << 10
 	return opts
 }
