@@ -23,7 +23,7 @@ func (s *Store) PutBundle(ctx context.Context, to Target, hash xet.Hash, size in
 
 func (s *Store) stage(ctx context.Context, to Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
 	return s.Staging.Put(ctx, staging.Upload{
-		Flow: to.flow(), Hash: hash, Len: size, Body: body, Received: received, Stored: s.Cache.Add,
+		Flow: to.flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.Cache.Add,
 	})
 }
 

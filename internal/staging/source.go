@@ -16,7 +16,8 @@ import (
 // copies to stagers follow the checker. The table, without which a stager keeps
 // nothing, exists only once the whole body has matched its hash.
 type source struct {
-	buf []byte
+	buf     []byte
+	readers sync.WaitGroup // that may outlive the upload
 
 	mu      sync.Mutex
 	checked int
@@ -57,8 +58,12 @@ func (s *source) body() []byte { return s.buf[:s.checked] }
 func (s *source) await(ctx context.Context) error {
 	select {
 	case <-s.whole:
-		return nil
 	case <-ctx.Done():
+	}
+	select {
+	case <-s.whole:
+		return nil
+	default:
 		return context.Cause(ctx)
 	}
 }

@@ -192,9 +192,10 @@ func TestTwoBadStagersAreRoutedRound(t *testing.T) {
 func TestRestageReplacesLostCopies(t *testing.T) {
 	r := newRig(t, 0)
 	body, hash := randomBundle(1, 10)
-	var table bundle.Table
+	tables := make(chan bundle.Table, 1)
 	ref := must(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
-		Stored: func(_ bundle.Ref, t bundle.Table, _ []byte) { table = t }}))
+		Checked: func(_ bundle.Ref, t bundle.Table, _ []byte) { tables <- t }}))
+	table := <-tables
 	must(cluster.Do(t.Context(), r.cluster, catalog.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
 	must(0, r.cluster.Refresh(t.Context()))
 

@@ -84,9 +84,9 @@ type Upload struct {
 	// Received, if set, is called once Body has been read to its end. The wait
 	// that follows can last MaxWait, so the caller must keep its client alive.
 	Received func()
-	// Stored, if set, gets the checked bytes of a generation that has been
-	// recorded. They are valid only during the call.
-	Stored func(ref bundle.Ref, table bundle.Table, body []byte)
+	// Checked, if set, gets the bytes of a new generation while the stagers sync
+	// it, which may yet fail. Put does not wait for it. body is valid only during the call.
+	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
 }
 
 // Put returns once the catalog has a readable generation of the bundle, which
@@ -104,9 +104,11 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if err != nil {
 		return bundle.Ref{}, err
 	}
-	defer w.memory.release(u.Flow, buf)
-
 	src := newSource(buf[:u.Len])
+	release := func() {
+		src.readers.Wait()
+		w.memory.release(u.Flow, buf)
+	}
 	var ref bundle.Ref
 	staged := make(chan error, 1)
 	go func() {
@@ -117,16 +119,16 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if err := src.receive(u.Body, u.Hash); err != nil {
 		cancel()
 		<-staged
+		release()
 		return bundle.Ref{}, err
 	}
 	u.Received()
 	received := time.Now()
 	if err := <-staged; err != nil {
+		release()
 		return bundle.Ref{}, cmp.Or(context.Cause(ctx), err)
 	}
-	if u.Stored != nil && ref == src.table.Ref(ref.Gen, u.Hash) {
-		u.Stored(ref, src.table, src.body())
-	}
+	go release()
 	answerSeconds.Observe(time.Since(received).Seconds())
 	return ref, nil
 }
@@ -168,11 +170,16 @@ func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref,
 		if open.Stored {
 			err = src.await(ctx)
 		} else {
+			src.readers.Go(func() {
+				if u.Checked != nil && src.await(ctx) == nil {
+					u.Checked(src.table.Ref(open.Gen, u.Hash), src.table, src.body())
+				}
+			})
 			o.Receipts, err = w.stage(ctx, u.Flow, o, src)
 		}
 		if err == nil {
 			cmd := catalog.RecordUpload{Ref: src.table.Ref(o.Gen, u.Hash), Single: src.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
-			rand.Read(cmd.Key[:])
+			_, _ = rand.Read(cmd.Key[:]) // it never fails
 			var done catalog.Uploaded
 			if done, err = cluster.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
