@@ -82,7 +82,7 @@ func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.
 		return err
 	}
 	for _, at := range bad {
-		slog.Warn("piece is absent or corrupt", "node", s.picture.Load().node(at.Node).Name, "piece", PieceName(at))
+		slog.Warn("piece is absent or corrupt", "node", s.picture.Load().node(at.Node).Name, "piece", PieceName(at).String())
 		s.mu.Lock()
 		s.live.strike(at, time.Now())
 		s.mu.Unlock()

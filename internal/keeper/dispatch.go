@@ -210,7 +210,7 @@ func (s *spell) done(ctx context.Context, r Result) (none struct{}, err error) {
 	if r.Error != "" {
 		outcome = "failed"
 		if t.failures&(t.failures-1) == 0 { // ever more rarely
-			slog.Warn("job failed", "kind", t.Kind, "generation", t.Gen, "stager", s.picture.Load().node(r.Stager).Name, "error", r.Error)
+			slog.Warn("job failed", "kind", t.Kind.String(), "generation", t.Gen, "stager", s.picture.Load().node(r.Stager).Name, "error", r.Error)
 		}
 	}
 	jobsDone.WithLabelValues(t.Kind.String(), outcome).Inc()

@@ -274,7 +274,9 @@ func (s *spell) startInventories() func() error {
 	}
 	return func() error {
 		for role, places := range places {
-			if len(places) == cap(places) {
+			// A long walk takes a core for a minute. Hosts that return meanwhile share the next.
+			long := role == catalog.Host && s.picture.Load().bundles > int64(windowGens)
+			if len(places) == cap(places) || long && len(places) >= 2 {
 				continue
 			}
 			if nodes := s.returned(role); len(nodes) > 0 {
