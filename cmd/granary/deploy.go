@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"granary/internal/cluster"
@@ -89,17 +90,12 @@ func (c *controlStatus) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	views := consensus.Survey(ctx, client, controls)
+	views := survey(ctx, client, controls)
 	if len(views) == 0 {
 		return errors.New("no control node answers; check the addresses and the key")
 	}
 	// The leader knows the most. Without one, any node can say what is awaited.
-	best := views[0]
-	for _, v := range views {
-		if v.Self == v.Leader {
-			best = v
-		}
-	}
+	best := views[max(slices.IndexFunc(views, leads), 0)]
 	err = report{JSON: c.JSON}.print(views, nil, func(t *table) {
 		t.row("NAME", "ADDRESS", "STATE")
 		for _, m := range best.Members {
@@ -109,10 +105,30 @@ func (c *controlStatus) Run(ctx context.Context) error {
 			t.row(best.Waiting)
 		}
 	})
-	if err == nil && best.Leader == "" {
+	if err == nil && !leads(best) {
 		return errors.New("there is no leader")
 	}
 	return err
+}
+
+func leads(view consensus.Status) bool { return view.Self == view.Leader }
+
+// survey asks the control nodes, and those they know of. It waits out an election,
+// during which followers still name the leader that has died.
+func survey(ctx context.Context, client *rpc.Client, controls []rpc.Peer) []consensus.Status {
+	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		views := consensus.Survey(ctx, client, controls)
+		if slices.ContainsFunc(views, leads) || time.Now().After(deadline) || ctx.Err() != nil {
+			return views
+		}
+		for _, view := range views {
+			for _, m := range view.Members {
+				if !slices.Contains(controls, m.Peer) {
+					controls = append(controls, m.Peer)
+				}
+			}
+		}
+	}
 }
 
 type controlReplace struct {
@@ -156,6 +172,7 @@ func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, suc
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
+	survey(ctx, client, controls)
 	return confirm(consensus.Reconfigure(ctx, client, controls, change),
 		"Done. Follow it with 'granary control status', and bring \"controls\" up to date in every copy of the key file.")
 }

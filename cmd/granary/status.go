@@ -60,7 +60,7 @@ func printData(t *table, st admin.Status) {
 	line("Repair", "%s; %s rebuilt and %s found under this leader", repair, count(st.Repair.ShardsRebuilt, "shard"), count(st.Repair.BadPieces, "bad piece"))
 	line("Cache", "%s in memory and %s on disk, of %s; %s served%s", size(st.Cache.Memory), size(st.Cache.Disk), size(st.Cache.Size),
 		size(st.Cache.Served), share(st.Cache.Served-st.Cache.FromOrigin, st.Cache.Served, ", %.0f%% from cache"))
-	line("Cleanup", "last pass: %s", when(st.LastCleanup))
+	line("Upkeep", "last cleanup: %s; last catalog backup: %s", when(st.LastCleanup), when(st.LastBackup))
 }
 
 // share formats part as a percentage of whole, or is empty if either is nothing.

@@ -113,6 +113,8 @@ func (st Status) Safety() (safe bool, why string) {
 	case fewest < catalog.ShardsNeeded:
 		return false, fmt.Sprintf("At risk: the weakest bundle has %d shards within reach and needs %d. Bring hosts back.",
 			fewest, catalog.ShardsNeeded)
+	case st.Bundles.Exposed > 0:
+		return false, fmt.Sprintf("At risk: %d staged bundles have fewer than %d copies within reach.", st.Bundles.Exposed, catalog.Copies)
 	case st.Bundles.Degraded > 0:
 		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-catalog.ShardsNeeded)
 	case st.Bundles.Staged > 0:
