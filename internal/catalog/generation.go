@@ -141,20 +141,23 @@ func (v *View) count(ps Pieces) (n int) {
 func (v *View) counts(p Piece) bool { return v.Node(p.Node).Counts(p) }
 
 var (
-	generations = newTable[Generation](0x15) // generation
-	staged      = newTable[time.Time](0x16)  // generation that has copies: since when
+	generations = newTable[generationRow](0x15) // generation
+	staged      = newTable[time.Time](0x16)     // generation that has copies: since when
 )
 
 func init() { registerQuery(GetGenerations{}) }
 
 // Generation reads one generation. Once it is gone it never returns.
-func (v *View) Generation(gen uint64) (Generation, bool) { return generations.get(v, key{}.u64(gen)) }
+func (v *View) Generation(gen uint64) (Generation, bool) {
+	g, ok := generations.get(v, key{}.u64(gen))
+	return Generation(g), ok
+}
 
 // Generations yields the generations from the given one up.
 func (v *View) Generations(from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {
 		for _, g := range generations.scan(v, nil, key{}.u64(from)) {
-			if !yield(g) {
+			if !yield(Generation(g)) {
 				return
 			}
 		}
@@ -183,7 +186,7 @@ func (tx *Tx) changeGeneration(old, now Generation) (condemned []Location) {
 		generations.delete(tx, k)
 		tx.dataChanged()
 	} else {
-		generations.put(tx, k, now)
+		generations.put(tx, k, generationRow(now))
 	}
 	switch was, is := len(old.Copies) > 0, len(now.Copies) > 0; {
 	case is && !was:

@@ -103,6 +103,14 @@ func (g *group) answering(id uint64) bool {
 	return id == g.id || time.Since(g.contacts[id].at) < electionTicks*tick
 }
 
+// outOfRoom reports whether full disks keep this leader from committing.
+func (g *group) outOfRoom() bool {
+	voters, _ := g.conf.Seats.ids()
+	need := quorum(len(voters))
+	roomy := slices.DeleteFunc(voters, func(id uint64) bool { return g.contacts[id].full })
+	return g.full.Load() || len(roomy) < need
+}
+
 // handOver offers the lead to the voter with the longest log, if there is one fit to take it.
 func (g *group) handOver() bool {
 	var heir, longest uint64

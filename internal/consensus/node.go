@@ -37,8 +37,8 @@ var (
 	ErrNotLeader = errors.New("this control node is not the leader")
 	// ErrBusy means that too many proposals are waiting to commit. This one was not made.
 	ErrBusy = rpc.Errorf(http.StatusServiceUnavailable, "too many catalog changes are waiting to commit")
-	// ErrDiskFull means that the leader has no room for the proposal, which was not made.
-	ErrDiskFull = rpc.Errorf(http.StatusInsufficientStorage, "the control node's disk is full")
+	// ErrDiskFull means that the leader, or too many others, have no room for the proposal, which was not made.
+	ErrDiskFull = rpc.Errorf(http.StatusInsufficientStorage, "a control node's disk is full")
 )
 
 // Config describes one control node.

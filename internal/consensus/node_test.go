@@ -89,9 +89,7 @@ func TestFullDiskIsAnError(t *testing.T) {
 	c.eventually("the lead to move", func() bool { return c.leader() != full })
 	c.set("k", "1")
 
-	for _, m := range c.members {
-		m.full.Store(true)
-	}
+	c.members[(full+1)%3].full.Store(true)
 	c.eventually("a refusal", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -103,7 +103,7 @@ func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 		if g.raft.BasicStatus().LeadTransferee != raft.None {
 			return ErrNotLeader
 		}
-		if g.full.Load() {
+		if g.outOfRoom() {
 			return ErrDiskFull
 		}
 		sp.tickets++
