@@ -7,6 +7,8 @@ export GRANARY_VENVS ?= $(CURDIR)/.venv
 CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINT    ?= .tools/golangci-lint
+# How many clusters the tests run at once.
+CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
 .PHONY: build up clients test lint bench soak planted install dist clean
 
@@ -26,7 +28,7 @@ $(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
 test: clients
 	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
 	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
-	go test -race -timeout 30m -count 1 -p 1 ./test/...
+	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 
 lint: $(LINT)
 	go vet ./...

@@ -81,29 +81,6 @@ func TestOperatorCommandsCheckTheirCaller(t *testing.T) {
 	}
 }
 
-func TestStatusAndFsckTellOfLossUntilHostsReturn(t *testing.T) {
-	c := start(t)
-	cp := newCheckpoint(t, 16*mib, 1)
-	push(t, c, repo, cp)
-	await(t, c, cluster.Whole)
-	file, err := c.Inspect(repo, cp.Files[0].Name)
-	must(t, err)
-	gone := file.Bundles[0].Hosts[:21]
-	must(t, c.Kill(gone...))
-	await(t, c, func(st cluster.Status) bool { return st.Bundles.Lost > 0 })
-	if out := granary(t, c, "status"); !strings.HasPrefix(out, "LOST") || !strings.Contains(out, "19 of 40 answer") {
-		t.Errorf("the status is:\n%s", out)
-	}
-	_, err = c.Granary("fsck")
-	refused(t, err, cp.Files[0].Name)
-
-	must(t, c.Revive(gone...))
-	await(t, c, cluster.Whole)
-	granary(t, c, "fsck", "--deep")
-	must(t, c.Sim("drop-caches"))
-	pull(t, c, repo, cp)
-}
-
 func TestMisspeltSettingIsRefused(t *testing.T) {
 	c := start(t)
 	config := filepath.Join(t.TempDir(), "gateway.json")

@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/cache"
+	"granary/internal/catalog"
+	"granary/internal/consensus"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+)
+
+func TestSafetyTellsTheWorstFirst(t *testing.T) {
+	st := Status{Controls: []consensus.Member{{State: consensus.StateLeader}, {State: consensus.StateVoter}}}
+	for _, step := range []struct {
+		worsen func()
+		safe   bool
+		says   string
+	}{
+		{func() { st.ShardsLeft[30] = 5 }, true, "can lose any 20"},
+		{func() { st.Bundles.Staged = 1 }, true, "in staging"},
+		{func() { st.Controls[1].State = consensus.StateCatchingUp }, true, "1 of 2 control nodes"},
+		{func() { st.Bundles.Degraded, st.ShardsLeft[27] = 1, 1 }, true, "can lose 17 more"},
+		{func() { st.Bundles.Exposed = 1 }, false, "fewer than 3 copies"},
+		{func() { st.ShardsLeft[9] = 1 }, false, "9 shards within reach"},
+		{func() { st.Bundles.Lost = 1 }, false, "LOST"},
+	} {
+		step.worsen()
+		if safe, why := st.Safety(); safe != step.safe || !strings.Contains(why, step.says) {
+			t.Errorf("got %v, %q; want %v, %q", safe, why, step.safe, step.says)
+		}
+	}
+}
+
+func TestReportsOfLiveNodesAreCombined(t *testing.T) {
+	gateway := func(state keeper.NodeState, slow ...fleet.HostScore) keeper.NodeStatus {
+		return keeper.NodeStatus{State: state, Reports: map[string]cbor.RawMessage{
+			CacheReport: catalog.Marshal(cache.Stats{Served: 10}), fleet.ScoresReport: catalog.Marshal(fleet.Scores{Slow: slow})}}
+	}
+	var st Status
+	st.Nodes = []keeper.NodeStatus{
+		gateway(keeper.Up, fleet.HostScore{Name: "host-1", Slowness: 20}, fleet.HostScore{Name: "host-2", Slowness: 2.5}),
+		gateway(keeper.Up, fleet.HostScore{Name: "host-1", Slowness: 5}),
+		gateway(keeper.Down, fleet.HostScore{Name: "host-3", Slowness: 50}),
+		{Name: "host-1", State: keeper.Up},
+	}
+	st.addReports()
+	if note := st.Note(st.Nodes[3]); st.Cache.Served != 20 || len(st.SlowHosts) != 1 || !strings.HasPrefix(note, "20 times slower") {
+		t.Errorf("served %d, slow hosts %+v, note %q", st.Cache.Served, st.SlowHosts, note)
+	}
+}
