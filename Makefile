@@ -6,7 +6,7 @@ export GRANARY_VENVS ?= $(CURDIR)/.venv
 
 CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
-LINT    ?= .tools/golangci-lint
+LINTER  ?= .tools/golangci-lint
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
@@ -30,9 +30,9 @@ test: clients
 	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 
-lint: $(LINT)
+lint: $(LINTER)
 	go vet ./...
-	$(LINT) run
+	$(LINTER) run
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
