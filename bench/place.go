@@ -35,7 +35,7 @@ type placeCmd struct {
 	Rate     float64       `default:"9" help:"Bundles a second, arriving at random whether or not the last is done."`
 	Duration time.Duration `default:"30s" help:"Of each case."`
 	Cases    []string      `default:"0,0.05" help:"Run in turn. Each is a share of slow hosts, or xN for a whole fleet that turns N times slower."`
-	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone,unshared"`
+	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone,unshared,ten,thirty"`
 	Target   targetFlags   `embed:""`
 	Slow     slowFlags     `embed:""`
 }

@@ -90,8 +90,10 @@ func (p pack) late(t progress, redo int64) bool {
 	switch {
 	case t.finished:
 		return false
-	case t.silence > evidence+jitter+p.latency+2*p.silence:
-		return true // stalled, or far away
+	case t.answered && t.silence > jitter+whole/16+2*p.silence:
+		return true // stalled
+	case t.silence > evidence+2*max(p.latency, p.silence):
+		return true // far away
 	case t.age > (gain+2)*whole+4*jitter+2*p.silence:
 		return true // it keeps claiming progress, and never ends
 	case t.answered && t.age-t.latency > evidence+p.silence:

@@ -17,8 +17,9 @@ var ErrUnreadable = errors.New("too few shards can be read")
 // Read fills dst with the stored bytes of g from off. The body starts at 0 and
 // the table at g.Ref.BodyLen. Every byte is authenticated.
 //
-// It streams from the 10 hosts that promise to be fastest, or from fewer for a
-// small range, and a spare takes over wherever a late or failed one stopped.
+// It streams from the hosts that promise to be fastest: 10 for each half of a
+// long range, and fewer than 10 for a small one. Spares take over wherever a
+// late or failed host stopped.
 // ready, unless nil, is called with the length of the prefix of dst that is
 // final, each time that grows. It must not block. Nothing writes to dst after Read.
 //
@@ -103,6 +104,8 @@ func (s *stripe) decodable(set shardSet) bool {
 	return set&s.holders == s.holders || bits.OnesCount32(uint32(set)) >= erasure.Data
 }
 
+func (s *stripe) decoded() bool { return s.decodable(s.have) }
+
 func (r *reading) stripe(s int) *stripe { return &r.stripes[s-r.first] }
 
 // stream is one ranged GET of the stripes from at up to end.
@@ -175,32 +178,33 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 	go func() { r.events <- event{from: s, err: fetch()} }()
 }
 
-// take files a block, and decodes the stripes that it completes.
+// take files a block, and decodes its stripe if that is now possible.
 func (r *reading) take(s *stream, block *erasure.Block) error {
-	st, bit := r.stripe(s.at), shardSet(1)<<s.index
-	if s.at++; s.at <= r.next || st.have&bit != 0 {
+	number, st, bit := s.at, r.stripe(s.at), shardSet(1)<<s.index
+	if s.at++; st.decoded() || st.have&bit != 0 {
 		block.Free()
 		return nil
 	}
 	st.have, st.blocks[s.index] = st.have|bit, block
-	for r.next < r.end {
-		st := r.stripe(r.next)
-		if !st.decodable(st.have) {
-			break
-		}
-		span, off := r.coder.Stripe(r.next), r.off
-		for _, part := range r.dst {
-			if end := off + int64(len(part)); max(off, span.Off) < min(end, span.Off+int64(span.Len)) {
-				if err := r.coder.Decode(part, off, r.next, &st.blocks); err != nil {
-					return err
-				}
+	if !st.decoded() {
+		return nil
+	}
+	defer st.free()
+	span, off := r.coder.Stripe(number), r.off
+	for _, part := range r.dst {
+		if end := off + int64(len(part)); max(off, span.Off) < min(end, span.Off+int64(span.Len)) {
+			if err := r.coder.Decode(part, off, number, &st.blocks); err != nil {
+				return err
 			}
-			off += int64(len(part))
 		}
-		st.free()
-		if r.next++; r.ready != nil {
-			r.ready(int(min(span.Off+int64(span.Len)-r.off, r.length)))
-		}
+		off += int64(len(part))
+	}
+	for r.next < r.end && r.stripe(r.next).decoded() {
+		r.next++
+	}
+	if number < r.next && r.ready != nil {
+		last := r.coder.Stripe(r.next - 1)
+		r.ready(int(min(last.Off+int64(last.Len)-r.off, r.length)))
 	}
 	return nil
 }

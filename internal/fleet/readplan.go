@@ -23,6 +23,7 @@ type source struct {
 	cost    float64 // lower is better
 	stream  *stream // running
 	opened  int
+	served  bool
 	damaged bool
 
 	strikes  int // failures at stripe struckAt, which say nothing of later stripes
@@ -105,10 +106,11 @@ func (r *reading) plan(ctx context.Context) bool {
 			}
 		}
 		if best < 0 {
+			r.widened = true
 			r.breakStalls(now)
 			return st.decodable(hope)
 		}
-		r.open(ctx, best, s, r.end)
+		r.open(ctx, best, s, r.reach(s))
 	}
 	for extra := map[string]int{"twice": 20, "wider": 12}[r.Policy]; r.running < extra && !r.widened; {
 		best := -1
@@ -121,6 +123,33 @@ func (r *reading) plan(ctx context.Context) bool {
 	}
 	r.widened = true
 	return true
+}
+
+// reach is where a stream that starts at the gap s should end.
+//
+// The first streams take half of a long range each, since 20 hosts send it in
+// half the time and 10 are still spare. Later ones take less, so that several
+// spares share what a late host left, and make good the time lost in noticing.
+func (r *reading) reach(s int) int {
+	const shortest = 8 // stripes: below this, a request costs more than it saves
+	parts := 2
+	if r.Policy == "thirty" {
+		parts = 3
+	}
+	if r.widened {
+		parts = 6
+	}
+	if r.Policy == "ten" || !r.hedges() {
+		return r.end
+	}
+	end, limit := s+1, s+max((len(r.stripes)+parts-1)/parts, shortest)
+	if r.end-limit < shortest/2 {
+		limit = r.end
+	}
+	for end < limit && !r.stripe(end).decodable(r.expected(end)) {
+		end++
+	}
+	return end
 }
 
 func (s *source) before(o *source) bool {
@@ -168,7 +197,7 @@ func (r *reading) judge() {
 	var all []progress
 	untried := false
 	for _, src := range r.sources {
-		if untried = untried || src.usable && src.opened == 0; src.stream != nil && !src.stream.dropped {
+		if untried = untried || src.usable && src.opened == 0 && !src.served; src.stream != nil && !src.stream.dropped {
 			streams, all = append(streams, src.stream), append(all, src.stream.progress(now))
 		}
 	}
@@ -189,7 +218,7 @@ func (r *reading) judge() {
 		}
 	}
 	for _, s := range streams {
-		if wasLate := s.late; s.at < r.next && s.at < s.end && r.hedges() {
+		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() && r.hedges() {
 			if s.late = true; wasLate || r.firstGap(r.next) == r.end {
 				s.drop()
 			}
@@ -205,6 +234,7 @@ func (r *reading) settle(s *stream, err error) {
 	failed := err != nil && !s.dropped || Damaged(err)
 	s.score(r.gets, failed)
 	if err == nil {
+		src.opened, src.served = src.opened-1, true // it is as good a choice as before
 		t := s.progress(time.Now())
 		r.finished, r.slowestAnswer = append(r.finished, t), max(r.slowestAnswer, t.latency)
 	}
