@@ -18,6 +18,8 @@ const (
 	electionTicks  = 20
 	// silence is how long a leader may say nothing before its followers ask after it.
 	silence = 5 * tick
+	// hungDisk is how long a leader waits for its own disk before it hands over.
+	hungDisk = 5 * time.Second
 )
 
 // group is this node's part in Raft under one id, from the moment it is given a
@@ -35,10 +37,12 @@ type group struct {
 	wg    sync.WaitGroup
 
 	appends, applies mailbox
-	applying         sync.Mutex   // held while the state and conf change; taken before mu
-	sending          atomic.Int32 // snapshots on their way out
-	current          atomic.Bool  // a voter that has applied an entry proposed after it started
-	full             atomic.Bool  // the disk is
+	applying         sync.Mutex                // held while the state and conf change; taken before mu
+	sending          atomic.Int32              // snapshots on their way out
+	current          atomic.Bool               // a voter that has applied an entry proposed after it started
+	full             atomic.Bool               // the disk is, so leaders should propose nothing that needs this node
+	spent            atomic.Bool               // it cannot even take what was proposed already
+	writing          atomic.Pointer[time.Time] // when the append under way began
 
 	mu       sync.Mutex
 	raft     *raft.RawNode
@@ -159,6 +163,8 @@ func (g *group) serve(box *mailbox, work func([]*pb.Message) error) {
 
 // appendAll makes everything that has queued up durable with one sync.
 func (g *group) appendAll(msgs []*pb.Message) error {
+	g.writing.Store(new(time.Now()))
+	defer g.writing.Store(nil)
 	dirty := false
 	for _, m := range msgs {
 		if m.GetSnapshot() != nil {

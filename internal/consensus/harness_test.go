@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"granary/internal/rpc"
 )
@@ -71,7 +72,8 @@ type testMember struct {
 	node *Node // nil while down
 	mux  *http.ServeMux
 	stop func()
-	full atomic.Bool
+	used atomic.Uint64 // of diskSize
+	hung atomic.Bool
 }
 
 func newCluster(t testing.TB, size int) *testCluster {
@@ -136,7 +138,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{}, fs: limitedFS{m.fs, &m.full}, keepLog: c.keepLog})
+		Machine: registers{}, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -333,14 +335,20 @@ func (c *testCluster) reconfigure(change Change) error {
 	return Reconfigure(c.t.Context(), client, c.peers, change)
 }
 
+func (m *testMember) delay(op errorfs.Op) error {
+	for m.hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		time.Sleep(tick)
+	}
+	return nil
+}
+
+const diskSize = 1 << 40
+
 type limitedFS struct {
 	vfs.FS
-	full *atomic.Bool
+	used *atomic.Uint64
 }
 
 func (fs limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if fs.full.Load() {
-		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 20}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+	return vfs.DiskUsage{TotalBytes: diskSize, AvailBytes: diskSize - fs.used.Load()}, nil
 }

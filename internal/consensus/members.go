@@ -85,7 +85,7 @@ func (g *group) tendMembers() {
 	})
 	if st := g.raft.BasicStatus(); sp.age%electionTicks == 0 {
 		sp.caughtUp = st.GetCommit()
-		if g.full.Load() {
+		if since := g.writing.Load(); g.full.Load() || since != nil && time.Since(*since) > hungDisk {
 			g.handOver()
 		}
 	}

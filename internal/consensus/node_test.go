@@ -85,11 +85,11 @@ func TestFullDiskIsAnError(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	full := c.leader()
-	c.members[full].full.Store(true)
+	c.members[full].used.Store(diskSize - 1<<20)
 	c.eventually("the lead to move", func() bool { return c.leader() != full })
 	c.set("k", "1")
 
-	c.members[(full+1)%3].full.Store(true)
+	c.members[(full+1)%3].used.Store(diskSize - 400<<20)
 	c.eventually("a refusal", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -97,11 +97,21 @@ func TestFullDiskIsAnError(t *testing.T) {
 		return errors.Is(err, ErrDiskFull)
 	})
 	for _, m := range c.members {
-		m.full.Store(false)
+		m.used.Store(0)
 	}
 	c.expect("k", "1")
 	c.set("k", "2")
 	c.settle()
+}
+
+func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	m := c.members[c.leader()]
+	m.hung.Store(true)
+	defer m.hung.Store(false)
+	c.set("k", "v")
+	c.expect("k", "v")
 }
 
 func TestRotUnderARunningLeader(t *testing.T) {

@@ -148,7 +148,9 @@ func (n *Node) found(ctx context.Context, c census, id uint64) (config, bool) {
 func (n *Node) watch(ctx context.Context, g *group) {
 	allHeard, tidied := time.Now(), false
 	for ; ctx.Err() == nil && g.ctx.Err() == nil; sleep(ctx, tick) {
-		g.full.Store(g.store.diskFull())
+		full, spent := g.store.room()
+		g.full.Store(full)
+		g.spent.Store(spent)
 		if !tidied && g.current.Load() {
 			tidied = n.cfg.fs.RemoveAll(n.cfg.fs.PathJoin(n.cfg.Dir, "damaged")) == nil
 		}

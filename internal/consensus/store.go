@@ -230,11 +230,13 @@ func (s *store) view(f func(pebble.Reader) error) (err error) {
 	return s.check(f(snap))
 }
 
-// diskFull reports whether the disk is down to the room that Pebble needs to
-// flush and compact. Pebble cannot survive a failed write, so we stop first.
-func (s *store) diskFull() bool {
+// room reports whether the disk is down to the reserve that Pebble needs to flush
+// and compact, and whether half of that is gone too. Pebble cannot survive a
+// failed write, so we stop first.
+func (s *store) room() (full, spent bool) {
 	usage, err := s.opts.FS.GetDiskUsage(s.dir)
-	return err == nil && usage.AvailBytes < min(512<<20, usage.TotalBytes/4)
+	reserve := min(512<<20, usage.TotalBytes/4)
+	return err == nil && usage.AvailBytes < reserve, err == nil && usage.AvailBytes < reserve/2
 }
 
 func encode(v any) []byte {

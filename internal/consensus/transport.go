@@ -148,7 +148,7 @@ func (g *group) step(env envelope, m *pb.Message) {
 			return
 		}
 	case pb.MsgApp:
-		if g.full.Load() && slices.ContainsFunc(m.GetEntries(), isCommand) {
+		if g.spent.Load() && slices.ContainsFunc(m.GetEntries(), isCommand) {
 			return
 		}
 	}

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+)
+
+func TestIndexIsSealed(t *testing.T) {
+	secret, key := rpc.NewSecret(), [32]byte(bytes.Repeat([]byte{7}, 32))
+	sealed := index{Segments: []catalog.Generation{{Key: key}}}.seal(secret)
+	if x, err := openIndex(secret, sealed); err != nil || x.Segments[0].Key != key {
+		t.Fatalf("opened %+v, %v", x, err)
+	}
+	if _, err := openIndex(rpc.NewSecret(), sealed); err == nil || bytes.Contains(sealed, key[:]) {
+		t.Fatal("the index can be read without the cluster's key")
+	}
+	for i := range sealed {
+		flipped := slices.Clone(sealed)
+		flipped[i] ^= 1
+		for _, bad := range [][]byte{flipped, sealed[:i]} {
+			if _, err := openIndex(secret, bad); err == nil {
+				t.Fatalf("accepted damage at byte %d", i)
+			}
+		}
+	}
+}
+
+func TestWhichBackupsAreKept(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	var state catalog.Backups
+	run := func(cmd catalog.Command[catalog.Backups], want ...uint64) {
+		t.Helper()
+		if state, err = Apply(db, cmd); err != nil {
+			t.Fatal(err)
+		}
+		var safe []uint64
+		for id := range state.Latest {
+			if !state.Condemned(id + 1) {
+				safe = append(safe, id+1)
+			}
+		}
+		if !slices.Equal(safe, want) {
+			t.Fatalf("after %+v the hosts keep %v, want %v", cmd, safe, want)
+		}
+	}
+	begin := catalog.BeginBackup{KeepFor: 24 * time.Hour}
+	finish := func(id uint64) catalog.FinishBackup {
+		return catalog.FinishBackup{Backup: catalog.Backup{ID: id, Time: time.Now().Add(-time.Hour)}, KeepFor: begin.KeepFor}
+	}
+	run(begin, 1)
+	run(begin, 2)
+	if _, err := Apply(db, finish(1)); err == nil {
+		t.Fatal("a condemned backup was finished")
+	}
+	run(finish(2), 2)
+	run(begin, 2, 3)
+	run(finish(3), 2, 3)
+	run(begin, 2, 3, 4)
+	run(finish(4), 2, 3, 4)
+	run(begin, 2, 3, 4, 5)
+	run(finish(5), 3, 4, 5)
+	run(catalog.BeginBackup{KeepFor: time.Minute}, 5, 6)
+}
+
+func TestRestoringTwiceReusesNoNumber(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	first, second := floorFor(1000, now), floorFor(1000, now.Add(time.Minute))
+	if second-first < 1e7 || floorFor(first, time.Time{}) < first+idGap {
+		t.Fatalf("floors %d and %d are too close", first, second)
+	}
+}
