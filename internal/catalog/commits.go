@@ -85,6 +85,9 @@ func (c MakeCommit) Apply(tx *Tx) (out Committed, _ error) {
 		return out, err
 	}
 	head, _ := tx.commit(repo.ID, ref.Commit)
+	if err := checkMessage(c.Summary, c.Description); err != nil {
+		return out, err
+	}
 	next := Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
 	if !c.NewPull && head.Request == next.Request {
 		return Committed{ID: head.ID}, nil
@@ -115,7 +118,7 @@ func (c MakeCommit) Apply(tx *Tx) (out Committed, _ error) {
 		return out, refuse(Invalid, "the metadata in %s is larger than %d bytes", CardPath, MaxCardData)
 	}
 	next, err = tx.commitChanges(&repo, c.User, ref.Name, head, next, c.Changes, c.CardData)
-	if out.ID = next.ID; err == nil {
+	if out.ID = next.ID; err == nil && next.ID != head.ID {
 		err = tx.notePullCommit(repo.ID, ref.Name, next)
 	}
 	return out, err
@@ -138,14 +141,18 @@ func (v *View) replayed(repo RepoID, c Commit, request SHA256) (Oid, bool) {
 	return Oid{}, false
 }
 
-// commitChanges makes next the child of head, moves the ref to it and stores the repository's row.
+// commitChanges makes next the child of head, moves the ref to it and stores the
+// repository's row. If the changes change nothing, it returns head instead.
 func (tx *Tx) commitChanges(repo *Repo, user UserID, ref string, head, next Commit, changes []Change, cardData []byte) (Commit, error) {
 	before, f := tx.meta.LogicalBytes, tx.forest(repo.ID)
 	root, err := editor{f, tx, user, repo.Commits + 1, ref}.apply(head.Root, changes)
 	if err != nil {
 		return next, err
 	}
-	repo.Bytes += tx.meta.LogicalBytes - before
+	if repo.Bytes += tx.meta.LogicalBytes - before; root.Page == head.Root {
+		repos.put(tx, idKey(repo.ID), *repo)
+		return head, nil
+	}
 	if f.find(root.Page, CardPath).Kind == NoEntry {
 		next.Card = Card{}
 	} else if len(cardData) > 0 {
@@ -154,13 +161,17 @@ func (tx *Tx) commitChanges(repo *Repo, user UserID, ref string, head, next Comm
 	}
 	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
 	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
-	return tx.addCommit(repo, user, ref, next)
+	return tx.addCommit(repo, user, ref, next), nil
 }
 
-func (tx *Tx) addCommit(repo *Repo, user UserID, ref string, c Commit) (Commit, error) {
-	if text := c.Summary + c.Description; strings.TrimSpace(c.Summary) == "" || len(text) > MaxMessage || strings.Contains(text, "\x00") {
-		return c, refuse(Invalid, "a commit needs a summary, and its message can have at most %d bytes and no NUL", MaxMessage)
+func checkMessage(summary, description string) error {
+	if text := summary + description; strings.TrimSpace(summary) == "" || len(text) > MaxMessage || strings.Contains(text, "\x00") {
+		return refuse(Invalid, "a commit needs a summary, and its message can have at most %d bytes and no NUL", MaxMessage)
 	}
+	return nil
+}
+
+func (tx *Tx) addCommit(repo *Repo, user UserID, ref string, c Commit) Commit {
 	repo.Commits++
 	author, _ := accounts.get(tx.View, idKey(user))
 	c.Author, c.Time, c.Seq, c.Depth = author.Name, tx.Now.Truncate(time.Second), repo.Commits, c.Depth+1
@@ -185,7 +196,7 @@ func (tx *Tx) addCommit(repo *Repo, user UserID, ref string, c Commit) (Commit, 
 		repo.Head, repo.Card = c.ID, c.Card
 	}
 	repos.put(tx, idKey(repo.ID), *repo)
-	return c, nil
+	return c
 }
 
 // Squash replaces a branch's history with one commit, and drops the refs of
@@ -212,8 +223,8 @@ func (c Squash) Apply(tx *Tx) (Oid, error) {
 		}
 	}
 	head, _ := tx.commit(repo.ID, ref.Commit)
-	next, err := tx.addCommit(&repo, c.User, ref.Name, Commit{
+	next := tx.addCommit(&repo, c.User, ref.Name, Commit{
 		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary,
 	})
-	return next.ID, err
+	return next.ID, checkMessage(c.Summary, "")
 }

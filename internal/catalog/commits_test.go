@@ -16,6 +16,9 @@ func TestOnlyAResentCommitIsAReplay(t *testing.T) {
 	if r.commit(repo, a) != first {
 		t.Error("resending the head made a commit")
 	}
+	if r.commit(repo, a, a) != first || r.commit(repo) != first {
+		t.Error("changing nothing made a commit")
+	}
 	r.commit(repo, b)
 	third := r.commit(repo, a)
 	if head := hubAsk(r, Resolve{Repo: repo}); third == first || head.ID != third || head.Depth != 4 {
@@ -61,7 +64,7 @@ func TestCommandsCheckAccessThemselves(t *testing.T) {
 	hubDo(r, SetMember{r.admin, "lab", "reader", Read})
 	repo := hubDo(r, CreateRepo{r.admin, Model, "LAB/m", true}).ID
 	commit := func(user UserID, rev string, pull bool) MakeCommit {
-		return MakeCommit{User: user, Repo: repo, Rev: rev, NewPull: pull, Summary: "s", Changes: []Change{r.put(repo, "f", Inline, rev)}}
+		return MakeCommit{User: user, Repo: repo, Rev: rev, NewPull: pull, Summary: "s", Changes: []Change{r.put(repo, "f", Inline, fmt.Sprint(r.sent))}}
 	}
 	for user, code := range map[UserID]Code{0: RepoNotFound, stranger: RepoNotFound, reader: Forbidden} {
 		hubRefuses(r, code, commit(user, "main", false))

@@ -119,8 +119,8 @@ func (tx *Tx) addEvent(repo RepoID, d *Discussion, e Event) (Event, error) {
 }
 
 func checkTitle(title string) error {
-	if strings.TrimSpace(title) == "" || len(title) > maxTitle {
-		return refuse(Invalid, "a title must have 1 to %d bytes", maxTitle)
+	if strings.TrimSpace(title) == "" || len(title) > maxTitle || strings.Contains(title, "\x00") {
+		return refuse(Invalid, "a title must have 1 to %d bytes and no NUL", maxTitle)
 	}
 	return nil
 }

@@ -144,11 +144,12 @@ func (c Merge) Apply(tx *Tx) (Oid, error) {
 		return Oid{}, err
 	}
 	d.Status, d.Merge = Merged, next.ID
+	author := tx.identity(c.User).Name
 	if c.Comment != "" {
-		if _, err := tx.addEvent(c.Repo, &d, Event{Type: Commented, Author: next.Author, Text: c.Comment}); err != nil {
+		if _, err := tx.addEvent(c.Repo, &d, Event{Type: Commented, Author: author, Text: c.Comment}); err != nil {
 			return Oid{}, err
 		}
 	}
-	_, err = tx.addEvent(c.Repo, &d, Event{Type: StatusChanged, Author: next.Author, Text: string(Merged)})
+	_, err = tx.addEvent(c.Repo, &d, Event{Type: StatusChanged, Author: author, Text: string(Merged)})
 	return next.ID, err
 }

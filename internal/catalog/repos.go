@@ -109,9 +109,9 @@ func (c CreateRepo) Apply(tx *Tx) (Repo, error) {
 	if err := tx.place(c.User, &repo, c.Name); err != nil {
 		return repo, err
 	}
-	_, err := tx.addCommit(&repo, c.User, MainRef, Commit{Tree: gitHash("tree", nil), Summary: "initial commit"})
+	tx.addCommit(&repo, c.User, MainRef, Commit{Tree: gitHash("tree", nil), Summary: "initial commit"})
 	tx.publish(repo)
-	return repo, err
+	return repo, nil
 }
 
 // DeleteRepo removes a repository at once. Cleanup releases what it held.

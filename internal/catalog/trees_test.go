@@ -18,6 +18,14 @@ type plainCommit struct {
 	files  map[string]plainFile
 }
 
+// child allows for a commit that changed nothing. compare then checks that it did not.
+func (c *plainCommit) child(id Oid, files map[string]plainFile) *plainCommit {
+	if id == c.id {
+		return &plainCommit{id, c.parent, files}
+	}
+	return &plainCommit{id, c, files}
+}
+
 type plainFile struct {
 	kind    EntryKind
 	content string
@@ -154,7 +162,7 @@ func (w *treeWorld) commitSome(p *plainRepo) {
 			delete(p.purged, sha256.Sum256([]byte(f.content)))
 		}
 	}
-	p.refs[cmd.Rev] = &plainCommit{made.ID, head, files}
+	p.refs[cmd.Rev] = head.child(made.ID, files)
 	w.compare(p, cmd.Rev)
 }
 
@@ -188,7 +196,7 @@ func (w *treeWorld) merge(p *plainRepo) {
 	if want := append(refusals, "")[0]; CodeOf(err) != want {
 		w.t.Fatalf("merge: got %v, want %q", err, want)
 	} else if err == nil {
-		p.refs[MainRef], p.merged = &plainCommit{id, main, files}, append(p.merged, name)
+		p.refs[MainRef], p.merged = main.child(id, files), append(p.merged, name)
 		delete(p.bases, name)
 		w.compare(p, MainRef)
 	}

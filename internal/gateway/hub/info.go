@@ -9,25 +9,30 @@ import (
 )
 
 type repoJSON struct {
-	ObjectID     string          `json:"_id"`
-	ID           string          `json:"id"`
-	ModelID      string          `json:"modelId,omitempty"`
-	Author       string          `json:"author"`
-	SHA          string          `json:"sha"`
-	CreatedAt    string          `json:"createdAt"`
-	LastModified string          `json:"lastModified"`
-	Private      bool            `json:"private"`
-	Gated        bool            `json:"gated"`
-	Disabled     bool            `json:"disabled"`
-	Downloads    int             `json:"downloads"` // not counted, but old clients need both
-	Likes        int             `json:"likes"`
-	Tags         []string        `json:"tags"`
-	Pipeline     string          `json:"pipeline_tag,omitempty"`
-	Library      string          `json:"library_name,omitempty"`
-	UsedStorage  int64           `json:"usedStorage"`
-	XetEnabled   bool            `json:"xetEnabled"`
-	CardData     json.RawMessage `json:"cardData,omitempty"`
-	Siblings     []siblingJSON   `json:"siblings,omitzero"`
+	ObjectID     string   `json:"_id"`
+	ID           string   `json:"id"`
+	ModelID      string   `json:"modelId,omitempty"`
+	CreatedAt    string   `json:"createdAt"`
+	LastModified string   `json:"lastModified"`
+	Private      bool     `json:"private"`
+	Downloads    int      `json:"downloads"` // not counted, but old clients need both
+	Likes        int      `json:"likes"`
+	Tags         []string `json:"tags"`
+	Pipeline     string   `json:"pipeline_tag,omitempty"`
+	Library      string   `json:"library_name,omitempty"`
+	*fullJSON
+	CardData json.RawMessage `json:"cardData,omitempty"`
+	Siblings []siblingJSON   `json:"siblings,omitzero"`
+}
+
+// fullJSON is what a listing leaves out unless it is asked.
+type fullJSON struct {
+	Author      string `json:"author"`
+	SHA         string `json:"sha"`
+	Gated       bool   `json:"gated"`
+	Disabled    bool   `json:"disabled"`
+	UsedStorage int64  `json:"usedStorage"`
+	XetEnabled  bool   `json:"xetEnabled"`
 }
 
 type siblingJSON struct {
@@ -40,10 +45,10 @@ type siblingJSON struct {
 func describe(repo catalog.Repo, at catalog.Commit) repoJSON {
 	author, _, _ := strings.Cut(repo.Name, "/")
 	out := repoJSON{
-		ObjectID: objectID(repo.ID), ID: repo.Name, Author: author, SHA: at.ID.String(),
+		ObjectID: objectID(repo.ID), ID: repo.Name,
 		CreatedAt: api.Time(repo.Created), LastModified: api.Time(at.Time), Private: repo.Private,
 		Tags: append([]string{}, at.Card.Tags...), Pipeline: at.Card.Pipeline, Library: at.Card.Library,
-		UsedStorage: repo.Bytes, XetEnabled: true,
+		fullJSON: &fullJSON{Author: author, SHA: at.ID.String(), UsedStorage: repo.Bytes, XetEnabled: true},
 	}
 	if repo.Type == catalog.Model {
 		out.ModelID = repo.Name

@@ -144,6 +144,9 @@ func (c *call) search() error {
 			return err
 		}
 		err = nil // deleted since the search: what was true then will do
+		if !c.flag("full") && !query.Has("expand") && !query.Has("expand[]") {
+			out[i].fullJSON = nil
+		}
 	}
 	return c.reply(out)
 }
