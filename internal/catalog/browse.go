@@ -92,7 +92,7 @@ type ListTree struct {
 
 // Listing is part of a folder, in git's order.
 type Listing struct {
-	Entries []TreeEntry
+	Entries TreeEntries
 	Next    string // "" at the end
 }
 

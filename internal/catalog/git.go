@@ -4,7 +4,6 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
-	"strings"
 )
 
 // Oid is a git object id. Git's names are for clients only: pages and file
@@ -28,13 +27,13 @@ func Pointer(sum SHA256, size int64) []byte {
 	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", sum, size)
 }
 
-// appendGit appends the entry as it stands in a git tree object.
-func (e TreeEntry) appendGit(b []byte) []byte {
+// appendGit appends an entry as it stands in a git tree object.
+func appendGit(b []byte, e *TreeEntry, name []byte) []byte {
 	mode := "100644 "
 	if e.Kind == Folder {
-		mode = "40000 "
+		mode, name = "40000 ", name[:len(name)-1]
 	}
-	b = append(append(b, mode...), strings.TrimSuffix(e.Name, "/")...)
+	b = append(append(b, mode...), name...)
 	return append(append(b, 0), e.Oid[:]...)
 }
 

@@ -5,43 +5,10 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
-
-	"granary/internal/xet"
 )
 
 // PageID names a page by its content. Zero is an empty folder.
 type PageID [20]byte
-
-// EntryKind says what a tree entry is and where its bytes are.
-type EntryKind uint8
-
-// The kinds of entry. Git sees both Inline and Stored as regular files.
-const (
-	NoEntry EntryKind = iota
-	Inline            // a tiny file, kept in the catalog
-	Stored            // a regular file, kept in bundles
-	Large             // an LFS file, kept in bundles; Oid is its pointer's
-	Folder
-	link // from an index page to a page below it
-)
-
-// TreeEntry is one name in a folder. In a page, a folder's Name ends in a slash,
-// which makes byte order git's order. In a query's answer, Name is the whole path.
-type TreeEntry struct {
-	_      struct{} `cbor:",toarray"`
-	Name   string
-	Kind   EntryKind
-	Oid    Oid
-	Size   int64    // of a file, or of all files below
-	Count  int64    // of the files and folders below
-	Seq    uint64   // of the commit that last changed it
-	Page   PageID   // a folder's top page, or a link's target
-	SHA256 SHA256   // of a file
-	Xet    xet.Hash // of a file in bundles
-}
-
-// IsFile reports whether the entry exists and is not a folder.
-func (e TreeEntry) IsFile() bool { return e.Kind == Inline || e.Kind == Stored || e.Kind == Large }
 
 // A page is part of one folder: a run of its entries at level 0, or above that
 // links to pages one level down, each named for the first entry under it.
@@ -53,7 +20,7 @@ func (e TreeEntry) IsFile() bool { return e.Kind == Inline || e.Kind == Stored |
 // not joined: git's id, not the layout, is what identifies a folder.
 type page struct {
 	Level   uint8
-	Entries []TreeEntry
+	Entries TreeEntries
 }
 
 const minPage, meanCut, maxPage = 16, 16, 96
@@ -167,13 +134,18 @@ func (f *forest) leaves(out []PageID, id PageID) []PageID {
 	return out
 }
 
-// gitTree is the folder's git id. It is the one thing that has to see every entry.
+// gitTree is the folder's git id. It is the one thing that has to see every
+// entry, so it reads the leaves without decoding them into pages.
 func (f *forest) gitTree(id PageID) Oid {
-	var body []byte
-	for _, leaf := range f.leaves(nil, id) {
-		for _, e := range f.page(leaf).Entries {
-			body = e.appendGit(body)
+	leaves := f.leaves(nil, id)
+	body := make([]byte, 0, 2048*len(leaves))
+	for _, leaf := range leaves {
+		if leaf == (PageID{}) {
+			continue
 		}
+		var p struct{ Entries []byte }
+		check(Unmarshal(f.v.read(pages.full(idKey(f.repo).bytes(leaf[:]))), &p))
+		check(eachEntry(p.Entries, func(e *TreeEntry, name []byte) { body = appendGit(body, e, name) }))
 	}
 	return gitHash("tree", body)
 }
