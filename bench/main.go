@@ -30,6 +30,7 @@ var cli struct {
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
 	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`
+	Repair   repairCmd   `cmd:"" help:"Kill or drain hosts, and time the way back to 30 shards."`
 	Hub      hubCmd      `cmd:"" help:"Time each Hub interface with thousands of repositories and one very large one."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
