@@ -8,16 +8,22 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/test/cluster"
 )
 
 // releaseCmd runs a crowd through a load balancer, once undisturbed and once with something else going on.
 type releaseCmd struct {
 	With   string      `default:"kill" enum:"kill,pushes" help:"Kill a gateway halfway through the release, or time stock pushes beside it."`
 	Pushes int         `default:"20" help:"Pushes to time without the release, and as many with it."`
+	Cores  int         `default:"6" help:"With pushes, the cores of all gateways. The crowd gets twice as many, and the pusher and the other nodes the rest."`
 	Data   dataFlags   `embed:""`
 	Crowd  crowd       `embed:""`
 	Target targetFlags `embed:""`
@@ -39,7 +45,7 @@ func (c *releaseCmd) Run(ctx context.Context, out *figures) error {
 			if c.With == "kill" {
 				return c.withKill(ctx, t, repo, sums, out)
 			}
-			return c.withPushes(ctx, t, repo, sums, next, out)
+			return c.withPushes(ctx, t, repo, next, out)
 		})
 	})
 }
@@ -101,8 +107,18 @@ func balance(front net.Listener, gateways []string) {
 	}
 }
 
-func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, sums map[string]string, cp *checkpoint.Checkpoint, out *figures) error {
+func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp *checkpoint.Checkpoint, out *figures) error {
+	if !t.local || 3*c.Cores >= runtime.NumCPU() {
+		return errors.New("this needs a cluster of its own, and cores left for the pusher")
+	}
 	f, err := t.folder(cp)
+	for _, n := range append(t.cluster.Nodes(""), cluster.Node{PID: os.Getpid()}) {
+		if n.Role == "gateway" {
+			err = errors.Join(err, pin(n.PID, 0, c.Cores))
+		} else {
+			err = errors.Join(err, pin(n.PID, 3*c.Cores, runtime.NumCPU()))
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -123,24 +139,23 @@ func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, sum
 	if err := errors.Join(pushes("first_s", 1), pushes("usual_s", c.Pushes)); err != nil {
 		return err
 	}
-	release, stop := context.WithCancel(ctx)
-	ended := make(chan error)
-	go func() {
-		for {
-			p, err := c.Crowd.pull(release, t, repo, sums)
-			if err != nil {
-				ended <- errors.Join(err, release.Err())
-				return
-			}
-			times.add("release_gb_per_s", gb(p.received)/p.seconds)
-		}
-	}()
-	sleep(ctx, c.Crowd.Spread)
-	err = pushes("during_s", c.Pushes)
-	stop()
-	if pullErr := <-ended; !errors.Is(pullErr, context.Canceled) {
-		err = errors.Join(err, pullErr)
+	// The crowd is another process, to have other cores. It would go on long after the pushes.
+	crowd := exec.CommandContext(ctx, "taskset", "-c", fmt.Sprintf("%d-%d", c.Cores, 3*c.Cores-1), os.Args[0], "pull", "--attach", t.cluster.Dir,
+		"--binary", c.Target.Binary, "--work", t.work, "--repo", repo, "--caches=kept", "--slow-share=0", "--passes=1000", "--pullers", strconv.Itoa(c.Crowd.Pullers))
+	crowd.Stderr = os.Stderr
+	if err := crowd.Start(); err != nil {
+		return err
 	}
+	sleep(ctx, 3*c.Crowd.Spread)
+	var seconds float64
+	spent, err := t.spend(func() (err error) {
+		seconds, err = timed(func() error { return pushes("during_s", c.Pushes) })
+		return err
+	})
+	if _, _ = crowd.Process.Kill(), crowd.Wait(); crowd.ProcessState.Exited() {
+		return errors.New("the crowd ended before the pushes")
+	}
+	out.set("gateway_cores_busy", spent.cpu["gateway"]/seconds)
 	times.print()
 	out.set("usual_p99_s", times.quantile("usual_s", 0.99))
 	out.set("during_p99_s", times.quantile("during_s", 0.99))

@@ -75,7 +75,7 @@ func (c *serveCmd) Run(ctx context.Context, out *figures) error {
 		if err := errors.Join(drainErr, checkErr, r.collect(ctx, t.client(0, nil), repo), r.certify(), t.cluster.Terminate("gateway-0")); err != nil {
 			return err
 		}
-		if err := exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", c.Cores, runtime.NumCPU()-1), strconv.Itoa(os.Getpid())).Run(); err != nil {
+		if err := pin(os.Getpid(), c.Cores, runtime.NumCPU()); err != nil {
 			return err
 		}
 		gateway := []string{c.Target.Binary, "node", "gateway", "--config", filepath.Join(t.cluster.Dir, "config", "gateway-0.json")}
@@ -92,6 +92,16 @@ func (c *serveCmd) Run(ctx context.Context, out *figures) error {
 		return errors.Join(err, r.nginx(ctx, "nginx", address, "on", false), r.nginx(ctx, "nginx_copying", address, "off", false),
 			r.nginx(ctx, "nginx_tls", address, "off", true))
 	})
+}
+
+// pin keeps a process on cores [from, to). Threads may end while taskset walks them, so it tries again.
+func pin(pid, from, to int) (err error) {
+	for range 5 {
+		if err = exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", from, to-1), strconv.Itoa(pid)).Run(); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // collect fetches the ranges of each file's first reconstruction, and saves them for nginx.

@@ -36,7 +36,7 @@ const (
 
 const (
 	waitingEvery = 250 * time.Millisecond
-	silenceLimit = 2 * time.Second
+	silenceLimit = 4 * time.Second
 )
 
 var errNotHeld = errors.New("the gateway does not hold the page")
@@ -84,7 +84,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 		reader.end, reader.heldOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
-		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), out.write); err == nil {
+		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), func(p part) error { return out.write(p.data, p.sum) }); err == nil {
 			c.count(toPeer, pageLen(s.Ref, i))
 		}
 	}

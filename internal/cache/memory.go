@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/bulk"
 	"granary/internal/bundle"
 )
 
@@ -19,12 +20,14 @@ type page struct {
 	len   int
 	ready chan struct{}
 	data  []byte
+	slot  slot // which holds data, unless the heap does
 	sum   uint32
 	err   error
 
 	owned   bool
 	filling bool // it is on its way from another node
 	pins    int
+	passes  int           // to readers
 	lends   int           // pins held while a reader's callback runs, for as long as it likes
 	unread  bool          // one pin waits for the first reader
 	unsaved bool          // one pin waits for the disk
@@ -72,7 +75,8 @@ func newMemory(size, most int64) (*memory, error) {
 	}
 	most = min(cmp.Or(most, int64(machine.Totalram)*int64(machine.Unit)/8), size)
 	least := min(max(size/20, 16<<20), most)
-	return &memory{size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, nil
+	slots, err := newSlots()
+	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err
 }
 
 func (m *memory) inUse() int64 { return max(m.budget, leastInUse) }
@@ -134,6 +138,17 @@ func (m *memory) lend(p *page) bool {
 	return true
 }
 
+// expose returns where the kernel can find p, if sending it from there is worth
+// it: that saves a copy each time, but its slot will need new memory afterwards.
+func (m *memory) expose(p *page) (_ bulk.Extent) {
+	const breakEven = 8
+	if p.passes++; !p.inSlot() || !p.slot.exposed && p.passes < breakEven && m.used > m.budget*7/8 {
+		return
+	}
+	p.slot.exposed = true
+	return p.slot.Extent
+}
+
 func (m *memory) takeBack(p *page) {
 	if p.lends--; p.lends == 0 {
 		m.lent -= p.cost()
@@ -187,8 +202,8 @@ func (m *memory) allocate(p *page) (fresh bool) {
 		p.data = make([]byte, p.len)
 		return false
 	}
-	slot, fresh := m.slots.get()
-	p.data = slot[:p.len]
+	p.slot, fresh = m.slots.get()
+	p.data = p.slot.data[:p.len]
 	return fresh
 }
 
@@ -198,44 +213,9 @@ func (m *memory) free(p *page) {
 	}
 	m.used -= p.cost()
 	if p.inSlot() {
-		m.slots.put(p.data[:PageLen], m.used+int64(len(m.slots.warm))*PageLen < m.inUse()+m.least/2)
+		m.slots.put(p.slot, m.used+int64(len(m.slots.warm))*PageLen < m.inUse()+m.least/2)
 	}
 	p.data = nil
-}
-
-// slots hands out PageLen bytes at a time from memory that the collector neither scans nor doubles.
-type slots struct {
-	warm [][]byte // backed by memory
-	cold [][]byte // only addresses
-}
-
-func (s *slots) get() (slot []byte, fresh bool) {
-	if n := len(s.warm); n > 0 {
-		slot, s.warm = s.warm[n-1], s.warm[:n-1]
-		return slot, false
-	}
-	if len(s.cold) == 0 {
-		const perMapping = 256
-		region, err := unix.Mmap(-1, 0, perMapping*PageLen, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-		if err != nil {
-			panic(fmt.Sprintf("out of memory for the cache: %v", err)) // as make would
-		}
-		for i := perMapping; i > 0; i-- {
-			s.cold = append(s.cold, region[(i-1)*PageLen:i*PageLen:i*PageLen])
-		}
-	}
-	n := len(s.cold)
-	slot, s.cold = s.cold[n-1], s.cold[:n-1]
-	return slot, true
-}
-
-func (s *slots) put(slot []byte, keep bool) {
-	if keep {
-		s.warm = append(s.warm, slot)
-		return
-	}
-	_ = unix.Madvise(slot, unix.MADV_DONTNEED) // fails only for locked memory, which then stays
-	s.cold = append(s.cold, slot)
 }
 
 // allocate gives a page that the caller is loading its memory.
@@ -247,7 +227,7 @@ func (c *Cache) allocate(p *page) {
 	fresh := c.memory.allocate(p)
 	c.mu.Unlock()
 	if fresh {
-		_ = unix.Madvise(p.data[:PageLen], unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+		_ = unix.Madvise(p.slot.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"sync"
 
+	"granary/internal/bulk"
 	"granary/internal/bundle"
 	"granary/internal/rpc"
 )
@@ -24,16 +25,26 @@ func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 // Bytes passes fn bytes [off, end) of ref's body: checked and in order, some at
 // a time. They are valid only during the call and must not be modified.
 func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func([]byte) error) error {
-	if off < 0 || off > end || end > int(ref.BodyLen) {
-		return fmt.Errorf("generation %d has no bytes %d to %d", ref.Gen, off, end)
-	}
+	return c.newReader(ref, off/PageLen, pagesIn(end)).stream(ctx, off, end, func(p part) error { return fn(p.data) })
+}
+
+// Send is Bytes for a caller that passes the bytes to bulk.Send.
+func (c *Cache) Send(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulk.Extent) error) error {
 	r := c.newReader(ref, off/PageLen, pagesIn(end))
+	r.exposing = true
+	return r.stream(ctx, off, end, func(p part) error { return send(p.data, p.extent) })
+}
+
+func (r *reader) stream(ctx context.Context, off, end int, fn func(part) error) error {
+	if off < 0 || off > end || end > int(r.ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", r.ref.Gen, off, end)
+	}
 	for i := off / PageLen; off < end; i++ {
 		next := min((i+1)*PageLen, end)
-		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, func(b []byte, _ uint32) error { return fn(b) }); err != nil {
+		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, fn); err != nil {
 			return err
 		}
-		c.count(served, next-off)
+		r.count(served, next-off)
 		off = next
 	}
 	return nil
@@ -137,6 +148,7 @@ type reader struct {
 	owned      bool
 	first, end int
 	ahead      int      // the pages before it have been looked for
+	exposing   bool     // its parts have extents
 	heldOnly   bool     // it neither starts a fill nor waits for one
 	holder     rpc.Peer // a gateway that is known to have the pages, if any
 }
@@ -168,15 +180,21 @@ func (r *reader) load(ctx context.Context) error {
 	return nil
 }
 
-// visit passes fn bytes [from, to) of page i, with the whole page's checksum.
-// Once slow readers hold their share of memory, it passes copies instead.
-func (r *reader) visit(ctx context.Context, i, from, to int, fn func([]byte, uint32) error) error {
+// part is some of a page.
+type part struct {
+	data   []byte
+	extent bulk.Extent
+	sum    uint32 // of the whole page
+}
+
+// visit passes fn bytes [from, to) of page i.
+func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error) error {
 	for from < to {
 		p, err := r.get(ctx, i)
 		if err != nil {
 			return err
 		}
-		n, err := r.pass(p, p.data[from:to], fn)
+		n, err := r.pass(p, from, to, fn)
 		if err != nil {
 			return err
 		}
@@ -185,10 +203,16 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func([]byte, uin
 	return nil
 }
 
-// pass gives fn the start of b, which lies in p, and releases p.
-func (r *reader) pass(p *page, b []byte, fn func([]byte, uint32) error) (n int, err error) {
+// pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
+// their share of memory, it gives a copy of only the first few.
+func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
+	out := part{data: p.data[from:to], sum: p.sum}
 	r.mu.Lock()
 	lent := r.memory.lend(p)
+	if lent && r.exposing {
+		out.extent = r.memory.expose(p)
+		out.extent.Off += int64(from)
+	}
 	r.mu.Unlock()
 	if lent {
 		defer func() {
@@ -197,14 +221,14 @@ func (r *reader) pass(p *page, b []byte, fn func([]byte, uint32) error) (n int, 
 			r.memory.takeBack(p)
 			r.memory.unpin(p)
 		}()
-		return len(b), fn(b, p.sum)
+		return to - from, fn(out)
 	}
 	spare := spares.Get().(*[spareLen]byte)
 	defer spares.Put(spare)
-	n = copy(spare[:], b)
+	out.data = spare[:copy(spare[:], out.data)]
 	r.release(p)
-	r.count(copied, n)
-	return n, fn(spare[:n], p.sum)
+	r.count(copied, len(out.data))
+	return len(out.data), fn(out)
 }
 
 // get returns page i, loaded and pinned.

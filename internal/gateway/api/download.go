@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"granary/internal/bulk"
 )
 
 // stallLimit is how long a client may take over one write of a download, which
@@ -16,6 +18,7 @@ const stallLimit = time.Minute
 // read which fails before then can still be refused with a reason.
 type Download struct {
 	W       http.ResponseWriter
+	R       *http.Request
 	Status  int
 	Header  http.Header
 	started bool
@@ -31,11 +34,19 @@ func (d *Download) Start() {
 }
 
 func (d *Download) Write(p []byte) (int, error) {
-	d.Start()
-	if err := http.NewResponseController(d.W).SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
+	if err := d.Send(p, bulk.Extent{}); err != nil {
 		return 0, err
 	}
-	return d.W.Write(p)
+	return len(p), nil
+}
+
+// Send is Write for bytes that may also lie in a file.
+func (d *Download) Send(p []byte, in bulk.Extent) error {
+	d.Start()
+	if err := http.NewResponseController(d.W).SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
+		return err
+	}
+	return bulk.Send(d.R.Context(), d.W, p, in)
 }
 
 // Finish returns err, or breaks the connection if it is too late for a refusal.

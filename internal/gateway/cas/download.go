@@ -49,7 +49,7 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	}
 
 	s.expect(pass, ranges[0].From)
-	out := &api.Download{W: w, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
 		out.Status = http.StatusOK
 	}
@@ -58,10 +58,7 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
 	out.Header.Set("Content-Range", ranges[0].header(size))
-	return out.Finish(refusal(s.cache.Bytes(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), func(b []byte) error {
-		_, err := out.Write(b)
-		return err
-	})))
+	return out.Finish(refusal(s.cache.Send(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), out.Send)))
 }
 
 // expect starts loading the ranges of p that lie after from. A client asks for

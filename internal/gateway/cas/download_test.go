@@ -197,8 +197,8 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 }
 
 func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {
-	listener := httptest.NewServer(api.Handler(func(w http.ResponseWriter, _ *http.Request) error {
-		out := &api.Download{W: w, Status: http.StatusOK}
+	listener := httptest.NewServer(api.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		out := &api.Download{W: w, R: r, Status: http.StatusOK}
 		_, err := out.Write(make([]byte, 1<<20))
 		return out.Finish(errors.Join(err, origin.ErrUnreadable))
 	}))
