@@ -32,6 +32,7 @@ var cli struct {
 	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`
 	Repair   repairCmd   `cmd:"" help:"Kill or drain hosts, and time the way back to 30 shards."`
 	Hub      hubCmd      `cmd:"" help:"Time each Hub interface with thousands of repositories and one very large one."`
+	Minio    minioCmd    `cmd:"" help:"Put and get bundle-sized objects on MinIO, with and without a slow node."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 }

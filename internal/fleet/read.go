@@ -84,7 +84,7 @@ type reading struct {
 	direct           bool // fetch only the data shards that hold the range
 	sources          [erasure.Shards]source
 	finished         []progress
-	widened          bool
+	underWay         bool
 	running          int
 	slowestAnswer    float64
 	events           chan event

@@ -106,13 +106,13 @@ func (r *reading) plan(ctx context.Context) bool {
 			}
 		}
 		if best < 0 {
-			r.widened = true
+			r.underWay = true
 			r.breakStalls(now)
 			return st.decodable(hope)
 		}
 		r.open(ctx, best, s, r.reach(s))
 	}
-	for extra := map[string]int{"twice": 20, "wider": 12}[r.Policy]; r.running < extra && !r.widened; {
+	for extra := map[string]int{"twice": 20, "wider": 12}[r.Policy]; r.running < extra && !r.underWay; {
 		best := -1
 		for i := range r.sources {
 			if src := &r.sources[i]; src.usable && src.stream == nil && (best < 0 || src.before(&r.sources[best])) {
@@ -121,7 +121,7 @@ func (r *reading) plan(ctx context.Context) bool {
 		}
 		r.open(ctx, best, r.next, r.end)
 	}
-	r.widened = true
+	r.underWay = true
 	return true
 }
 
@@ -136,7 +136,7 @@ func (r *reading) reach(s int) int {
 	if r.Policy == "thirty" {
 		parts = 3
 	}
-	if r.widened {
+	if r.underWay {
 		parts = 6
 	}
 	if r.Policy == "ten" || !r.hedges() {

@@ -122,7 +122,7 @@ type requestBody struct {
 	io.ReadCloser
 	*request
 	read, stallAt int64
-	unpaced int64 // paced a step at a time, or small reads would get a smaller share
+	unpaced       int64 // paced a step at a time, or small reads would get a smaller share
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {
