@@ -24,12 +24,12 @@ import (
 
 var trial = os.Getenv("GRANARY_TRIAL")
 
-var turns = func() chan struct{} {
+var turns = sync.OnceValue(func() chan struct{} {
 	if strings.Contains(trial, "noturns") {
 		return make(chan struct{}, 1<<20)
 	}
 	return make(chan struct{}, runtime.GOMAXPROCS(0)-runtime.GOMAXPROCS(0)/8)
-}()
+})
 
 // Extent says that some bytes also lie in a file, from where the kernel can send
 // them without a copy. It may read them long after Send has returned, so the
@@ -67,9 +67,9 @@ func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
 		c.mu.Lock()
 		c.batch = batch[:0]
 		c.mu.Unlock()
-		turns <- struct{}{}
+		turns() <- struct{}{}
 		_, err := w.Write(p[:n])
-		<-turns
+		<-turns()
 		if err := errors.Join(err, c.flush()); err != nil {
 			return err
 		}
@@ -141,8 +141,8 @@ func (c *conn) flush() error {
 
 func (c *conn) writeInTurns(p []byte, in Extent) (sent int, err error) {
 	waitErr := c.raw.Write(func(socket uintptr) (done bool) {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+		turns() <- struct{}{}
+		defer func() { <-turns() }()
 		for sent < len(p) {
 			var n int
 			if in.FD != 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"granary/internal/bulk"
 	"granary/internal/origin"
 )
 
@@ -275,4 +279,26 @@ func FuzzParseName(f *testing.F) {
 			t.Fatalf("%q parsed as %+v", name, f)
 		}
 	})
+}
+
+// A socket still points at a page's memory after the page has been evicted and its slot used again.
+func TestEvictionLeavesSentBytesAlone(t *testing.T) {
+	r := newRig(t)
+	n, s := r.join(MinSize), r.store(PageLen)
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+	defer unix.Close(ends[0])
+	client := os.NewFile(uintptr(ends[1]), "client")
+	defer client.Close()
+	const off, length = 5000, 32 << 10
+	must(0, n.Send(r.ctx, s.ref, off, off+length, func(b []byte, in bulk.Extent) error {
+		_, err := unix.Sendfile(ends[0], in.FD, &in.Off, len(b))
+		return err
+	}))
+	n.settle()
+	n.Drop()
+	n.pull(r.store(8 * PageLen))
+	got := make([]byte, length)
+	if must(io.ReadFull(client, got)); !bytes.Equal(got, s.body[off:off+length]) {
+		t.Fatal("the bytes changed while they waited in the socket")
+	}
 }
