@@ -343,12 +343,9 @@ func (s *spell) verify(role catalog.Role, nodes []catalog.Node) {
 			continue
 		}
 		n.listing = false
-		switch failure := found.failed[n.ID]; {
-		case err == nil && failure == nil:
-			n.unlistable = time.Time{}
-		case n.Life == node.Life:
+		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Life == node.Life {
 			n.listAt = now.Add(time.Second)
-			if failure != nil && !n.Verified && n.up() && !errors.Is(failure, errRestarted) && n.unlistable.IsZero() {
+			if failure != nil && !n.Verified && n.unlistable.IsZero() {
 				n.unlistable = now
 				s.failed("an inventory", fmt.Errorf("%s: %w", n.Name, failure))
 			}

@@ -100,7 +100,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 	r, rng := newRig(t, 30, 3), rand.New(rand.NewPCG(1, 1))
 	good, kept, strays := map[catalog.Location]bool{}, 0, 0
 	for range 40 {
-		for _, at := range r.place(func(i int) catalog.NodeID { return catalog.NodeID(4 + i) }) {
+		for _, at := range r.place(inOrder) {
 			switch good[at] = false; rng.IntN(5) {
 			case 0:
 				must(0, r.disks[at.Node].Delete(PieceName(at)))
@@ -146,7 +146,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 
 func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
 	r := newRig(t, 30, 1)
-	r.place(func(i int) catalog.NodeID { return catalog.NodeID(4 + i) })
+	r.place(inOrder)
 	n := r.restart(4)
 	r.disks[4] = must(store.Open(r.dirs[4], 0))
 	found := must(r.inventory(r.ctx, catalog.Host, []catalog.Node{n}))

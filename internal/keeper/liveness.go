@@ -38,7 +38,7 @@ type vitals struct {
 	listing    bool      // an inventory is under way
 	listAt     time.Time // the earliest time for the next
 	owesList   bool      // it was away, and may have missed deletes
-	unlistable time.Time // since when it has failed the inventory that would verify it
+	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
 
 	bad       int64 // pieces, this spell
 	strikes   int   // bad pieces in the present run of them
@@ -66,6 +66,7 @@ type liveness struct {
 	settings Settings
 	nodes    map[catalog.NodeID]*vitals
 	cutOff   bool
+	synced   time.Time
 }
 
 func newLiveness(s Settings) *liveness {
@@ -81,7 +82,8 @@ func (l *liveness) delay(n *vitals) time.Duration {
 
 // sync takes the catalog's list of nodes. A node is up until a probe says otherwise.
 func (l *liveness) sync(records []catalog.Node, now time.Time) {
-	old := l.nodes
+	old, stalled := l.nodes, now.Sub(l.synced) > hubPatient // the silence may be the leader's own
+	l.synced = now
 	l.nodes = make(map[catalog.NodeID]*vitals, len(records))
 	for _, r := range records {
 		n := old[r.ID]
@@ -89,6 +91,15 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 			n = &vitals{heard: now}
 		} else if r.Life != n.Life || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
+			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() {
+				n.unlistable = now // it may claim a new incarnation at every probe
+			}
+		}
+		if stalled {
+			n.excused = now
+		}
+		if r.Verified || !n.up() {
+			n.unlistable = time.Time{}
 		}
 		n.Node, l.nodes[r.ID] = r, n
 	}
@@ -148,7 +159,7 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 		if shunned && now.Sub(n.unlistable) > 5*delay {
 			shunned, n.unlistable = false, time.Time{}
 		}
-		silent := !n.up() && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
+		silent := !n.up() && now.Sub(l.synced) <= hubPatient && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
 		switch {
 		case silent || shunned:
 			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {

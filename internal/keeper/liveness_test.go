@@ -127,10 +127,38 @@ func TestLosingHalfTheHostsIsNotBeingCutOff(t *testing.T) {
 
 func TestHostThatWillNotListIsLostForAWhile(t *testing.T) {
 	w := newWatch(40, 0)
+	w.records[8].Verified = false
 	w.pass(1)
 	w.nodes[9].unlistable = w.now
 	if early, late, last := w.pass(50), w.pass(200), w.pass(60); len(early) != 0 || len(late) != 1 || len(last) != 0 {
 		t.Fatalf("lost %v, then %v, then %v", early, late, last)
+	}
+}
+
+func TestHostThatIsAlwaysNewIsLost(t *testing.T) {
+	w := newWatch(40, 0)
+	for range 70 {
+		if w.pass(1); !w.records[8].Lost {
+			w.records[8].Life, w.records[8].Verified = w.records[8].Life+1, false
+		}
+	}
+	if lost := w.pass(1); !slices.Equal(lost, []catalog.NodeID{9}) {
+		t.Fatalf("lost %v", lost)
+	}
+}
+
+func TestLeaderThatWasFrozenBlamesNobody(t *testing.T) {
+	w := newWatch(40, 0)
+	w.pass(1)
+	began := w.now
+	w.now = w.now.Add(time.Hour)
+	w.observe(41, rpc.Health{}, errors.New("timed out"), 1, began, w.now)
+	if _, lost := w.changes(w.now); len(lost) > 0 {
+		t.Fatalf("lost %v", lost)
+	}
+	w.picture()
+	if _, lost := w.changes(w.now); len(lost) > 0 {
+		t.Fatalf("lost %v", lost)
 	}
 }
 

@@ -129,6 +129,9 @@ func (s *spell) heartbeat(_ context.Context, beat cluster.Heartbeat) (cluster.Ro
 		if load != n.load {
 			s.busyAt = time.Now()
 		}
+		if n.Role == catalog.Gateway { // nothing rests on reaching one
+			n.excused = time.Now()
+		}
 		n.reports, n.load = beat.Reports, load
 	}
 	p := s.picture.Load()
