@@ -118,7 +118,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	}()
 	if err := src.receive(u.Body, u.Hash); err != nil {
 		cancel()
-		<-staged
+		_ = <-staged
 		release()
 		return bundle.Ref{}, err
 	}
