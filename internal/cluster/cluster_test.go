@@ -160,3 +160,16 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestNewLeaderIsFoundThroughAFollower(t *testing.T) {
+	control := clustertest.New(t)
+	leader, mux := control.Serve(t, "control-5", control.Mux), http.NewServeMux()
+	cluster.ClaimMethod.Handle(mux, func(context.Context, struct{}) (cluster.Claim, error) {
+		return cluster.Claim{Controls: []rpc.Peer{leader}}, nil
+	})
+	c := through(t, control, mux.ServeHTTP)
+	newEpoch(t, c)
+	if c.Leader() != leader {
+		t.Fatalf("the leader is %v", c.Leader())
+	}
+}

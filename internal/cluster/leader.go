@@ -39,7 +39,8 @@ type leaders struct {
 	lastHeard atomic.Int64
 
 	mu       sync.Mutex
-	known    []rpc.Peer
+	known    []rpc.Peer // all that were ever heard of
+	members  []rpc.Peer // as the leader last listed them
 	leader   rpc.Peer
 	term     uint64
 	changed  chan struct{} // closed when leader changes
@@ -48,7 +49,8 @@ type leaders struct {
 }
 
 func newLeaders(client *rpc.Client, controls []rpc.Peer) *leaders {
-	return &leaders{rpc: client, known: slices.Clone(controls), changed: make(chan struct{}), asking: map[rpc.Peer]bool{}}
+	return &leaders{rpc: client, known: slices.Clone(controls), members: controls,
+		changed: make(chan struct{}), asking: map[rpc.Peer]bool{}}
 }
 
 func (l *leaders) heard() { l.lastHeard.Store(time.Now().UnixNano()) }
@@ -89,15 +91,15 @@ func (l *leaders) ask(peer rpc.Peer) {
 	if peer == l.leader {
 		l.term = 0
 	}
-	if err != nil || !claim.Leading || claim.Term < l.term {
-		return
-	}
-	l.term = claim.Term
-	for _, p := range claim.Controls {
+	for _, p := range claim.Controls { // a follower may be the only one we know to name a new leader
 		if !slices.Contains(l.known, p) {
 			l.known = append(l.known, p)
 		}
 	}
+	if err != nil || !claim.Leading || claim.Term < l.term {
+		return
+	}
+	l.term, l.members = claim.Term, claim.Controls
 	if peer != l.leader {
 		l.leader = peer
 		close(l.changed)
@@ -109,6 +111,13 @@ func (l *leaders) ask(peer rpc.Peer) {
 func (c *Client) Leader() rpc.Peer {
 	leader, _ := c.leaders.current()
 	return leader
+}
+
+// Controls lists the control nodes as the leader last did.
+func (c *Client) Controls() []rpc.Peer {
+	c.leaders.mu.Lock()
+	defer c.leaders.mu.Unlock()
+	return c.leaders.members
 }
 
 // Call calls the leader, again and again until one answers or ctx ends, so the

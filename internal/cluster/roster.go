@@ -63,7 +63,12 @@ type Heartbeat struct {
 // HeartbeatMethod is served by the leader.
 const HeartbeatMethod rpc.Method[Heartbeat, Roster] = "/v1/heartbeat"
 
-const heartbeatEvery = 500 * time.Millisecond
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// searchBeats is how often a node asks after the control nodes even though
+	// the leader answers, so that it knows of replacements before it needs them.
+	searchBeats = 4
+)
 
 // Join registers this node by Name, Role, URL and Boot, and fetches the first roster.
 func (c *Client) Join(ctx context.Context, self catalog.Node) error {
@@ -104,7 +109,10 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // Run keeps the roster current until ctx ends.
 func (c *Client) Run(ctx context.Context) error {
-	for {
+	for beat := 1; ; beat++ {
+		if beat%searchBeats == 0 {
+			c.leaders.search()
+		}
 		if err := c.Refresh(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
