@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,7 +20,6 @@ import (
 	"granary/internal/cluster"
 	"granary/internal/erasure"
 	"granary/internal/fleet"
-	"granary/internal/node"
 	"granary/internal/rpc"
 	"granary/internal/store"
 )
@@ -43,16 +41,13 @@ type placeCmd struct {
 func (c *placeCmd) Run(ctx context.Context, out *figures) error {
 	out.set("seed", c.Seed)
 	return c.Target.with(func(t *target) error {
-		if t.cluster == nil {
-			return errors.New("this needs the cluster's folder")
-		}
-		secret, controls, err := node.Access{Key: filepath.Join(t.cluster.Dir, "cluster.key")}.Open()
+		control, secret, err := t.asNode()
 		if err != nil {
 			return err
 		}
 		p := &placer{placeCmd: c, secret: secret, rng: rand.New(rand.NewPCG(c.Seed, 0)), data: make([]byte, 2*c.Bundle+1<<20)}
 		_, _ = rand.NewChaCha8([32]byte([]byte(fmt.Sprintf("%32d", c.Seed)))).Read(p.data)
-		if p.roster, err = hostsUp(ctx, cluster.New(rpc.NewClient(secret, "bench"), controls)); err != nil {
+		if p.roster, err = hostsUp(ctx, control); err != nil {
 			return err
 		}
 		for _, condition := range c.Cases {

@@ -54,6 +54,12 @@ func (d *direction) earn(shards int) {
 	d.budget.earn(shards)
 }
 
+func (d *direction) fine() {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	d.budget.fine()
+}
+
 func (d *direction) spend() bool {
 	d.budgetMu.Lock()
 	defer d.budgetMu.Unlock()

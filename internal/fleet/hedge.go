@@ -102,16 +102,27 @@ func (p pack) late(t progress, redo int64) bool {
 	return false
 }
 
+// hopeless reports whether t is so far behind that noise cannot explain it. Its
+// spare replaces it and adds no load, so it needs no budget.
+func (p pack) hopeless(t progress) bool {
+	return t.age > 1+4*p.silence && p.late(t, t.total) && (t.silence > 1+4*p.silence || t.done > 0 && t.pace() > 4*gain*p.pace)
+}
+
 // budget limits the shards sent to spares to a share of those sent at all. It
 // counts in shards, and the zero value is full.
 type budget struct{ spent float64 }
 
 const (
 	budgetShare = 0.3 // enough for a fleet in which a fifth of the hosts turn slow unseen
-	budgetBurst = 120
+	budgetBurst = 60
+	// budgetFine is the further cost of a spare that lost its race. Where delays
+	// are mere noise, most spares lose, and the fines soon stop the waste.
+	budgetFine = 4
 )
 
 func (b *budget) earn(shards int) { b.spent = max(b.spent-budgetShare*float64(shards), 0) }
+
+func (b *budget) fine() { b.spent = min(b.spent+budgetFine, budgetBurst) }
 
 func (b *budget) spend() bool {
 	if b.spent+1 > budgetBurst {

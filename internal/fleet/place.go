@@ -78,10 +78,11 @@ type placing struct {
 
 type put struct {
 	*transfer
-	to      *candidate
-	dropped bool // by us, so its error is not the host's
-	sent    bool // whole, so the host may have kept it
-	err     error
+	to       *candidate
+	dropped  bool // by us, so its error is not the host's
+	hopeless bool
+	sent     bool // whole, so the host may have kept it
+	err      error
 }
 
 func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
@@ -137,10 +138,10 @@ func (p *placing) dispatch(ctx context.Context) (pending bool) {
 	now := time.Now()
 	for _, index := range p.open {
 		var worst *put
-		racing, onTime := 0, false
+		racing, onTime, hopeless := 0, false, true
 		for _, s := range p.sends {
 			if s.index == index && !s.dropped {
-				racing, onTime = racing+1, onTime || !s.late
+				racing, onTime, hopeless = racing+1, onTime || !s.late, hopeless && s.hopeless
 				if worst == nil || s.progress(now).done < worst.progress(now).done {
 					worst = s
 				}
@@ -150,7 +151,7 @@ func (p *placing) dispatch(ctx context.Context) (pending bool) {
 			continue
 		}
 		host, later := cheapest(p.hosts, now, func(c *candidate) bool { return p.domainHasRoom(c.Domain, index) })
-		if pending = pending || later; host != nil && (racing == 0 || p.puts.spend()) {
+		if pending = pending || later; host != nil && (hopeless || p.puts.spend()) {
 			if p.send(ctx, index, host); racing == maxRacing {
 				worst.drop()
 			}
@@ -220,6 +221,7 @@ func (p *placing) judge() {
 		if s.dropped || s.ended {
 			continue
 		}
+		s.hopeless = pack.hopeless(all[i])
 		if s.late = pack.late(all[i], p.size) && p.hedges(); !s.late {
 			lead[s.index] = max(lead[s.index], all[i].done)
 		}
@@ -245,6 +247,9 @@ func (p *placing) settle(s *put) {
 		p.Strays = slices.DeleteFunc(p.Strays, func(l catalog.Location) bool { return l == p.location(s) })
 		for _, rival := range p.sends {
 			if rival.index == s.index && rival != s {
+				if !rival.dropped && rival.start.After(s.start) {
+					p.puts.fine()
+				}
 				rival.drop()
 			}
 		}

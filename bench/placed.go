@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/node"
+	"granary/internal/rpc"
+)
+
+// asNode reaches the control nodes as a stager or gateway would.
+func (t *target) asNode() (*cluster.Client, rpc.Secret, error) {
+	if t.cluster == nil {
+		return nil, rpc.Secret{}, errors.New("this needs the cluster's folder")
+	}
+	secret, controls, err := node.Access{Key: filepath.Join(t.cluster.Dir, "cluster.key")}.Open()
+	if err != nil {
+		return nil, secret, err
+	}
+	return cluster.New(rpc.NewClient(secret, "bench"), controls), secret, nil
+}
+
+// watchPlacement samples as "staged_s" how long each bundle stays staged, by
+// asking the catalog 25 times a second until ctx ends. It needs a new cluster,
+// whose generations count from 1.
+func (t *target) watchPlacement(ctx context.Context, s *samples) {
+	control, _, err := t.asNode()
+	if err != nil || !t.local {
+		return
+	}
+	const window = 200 // numbers, on each side of the highest seen
+	since, placed := map[uint64]time.Time{}, map[uint64]bool{}
+	for highest := uint64(0); ctx.Err() == nil; sleep(ctx, 40*time.Millisecond) {
+		var q catalog.GetGenerations
+		for gen := max(highest, window) - window + 1; gen <= highest+window; gen++ {
+			if _, staged := since[gen]; !staged && !placed[gen] {
+				q.Gens = append(q.Gens, gen)
+			}
+		}
+		for gen := range since {
+			q.Gens = append(q.Gens, gen)
+		}
+		all, _ := cluster.Read(ctx, control, q) // it fails only when ctx ends
+		for _, g := range all {
+			gen := g.Ref.Gen
+			if gen == 0 {
+				continue
+			}
+			if highest = max(highest, gen); since[gen].IsZero() {
+				since[gen] = time.Now()
+			}
+			if placed[gen] = g.Placed; g.Placed {
+				s.add("staged_s", time.Since(since[gen]).Seconds())
+				delete(since, gen)
+			}
+		}
+	}
+}
