@@ -36,7 +36,6 @@ type Config struct {
 	Dir           string
 	Secret        rpc.Secret
 	Cluster       *cluster.Client
-	Controls      []rpc.Peer
 	AnonymousRead bool
 	CacheSize     int64
 	Memory        int64
@@ -72,7 +71,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	operators := admin.New(auth, cfg.Controls)
+	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large}))

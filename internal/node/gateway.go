@@ -45,7 +45,7 @@ func (f *Gateway) build() (service, error) {
 			return service{}, err
 		}
 	}
-	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client, Controls: m.controls,
+	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait})
 	if err != nil {
 		return service{}, err

@@ -58,10 +58,9 @@ func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler
 
 // member is a stager's or gateway's link to the cluster.
 type member struct {
-	secret   rpc.Secret
-	controls Peers
-	client   *cluster.Client
-	self     catalog.Node
+	secret rpc.Secret
+	client *cluster.Client
+	self   catalog.Node
 }
 
 func (m Member) link(c Common, role catalog.Role) (member, error) {
@@ -79,7 +78,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
 	client := cluster.New(rpc.NewClient(secret, c.Name), controls)
-	return member{secret, controls, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
+	return member{secret, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
 // Refresh makes a stager or gateway fetch the roster now. It fails until the node has joined.

@@ -17,15 +17,14 @@ const leaderWait = 15 * time.Second
 
 // Server serves every path under Prefix.
 type Server struct {
-	auth     *api.Auth
-	cluster  *cluster.Client
-	controls []rpc.Peer
-	mux      *http.ServeMux
+	auth    *api.Auth
+	cluster *cluster.Client
+	mux     *http.ServeMux
 }
 
-// New returns the API. It asks controls what they wait for when none of them leads.
-func New(auth *api.Auth, controls []rpc.Peer) *Server {
-	s := &Server{auth: auth, cluster: auth.Cluster, controls: controls, mux: http.NewServeMux()}
+// New returns the API.
+func New(auth *api.Auth) *Server {
+	s := &Server{auth: auth, cluster: auth.Cluster, mux: http.NewServeMux()}
 	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()
@@ -57,7 +56,7 @@ func (s *Server) explain(ctx context.Context, err error) error {
 		return err
 	}
 	why := "This gateway reaches no control node."
-	for _, st := range consensus.Survey(ctx, s.cluster.RPC, s.controls) {
+	for _, st := range consensus.Survey(ctx, s.cluster.RPC, s.cluster.Controls()) {
 		if why = st.Waiting; why != "" {
 			break
 		}
