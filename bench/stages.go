@@ -11,18 +11,46 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"granary/bench/checkpoint"
 )
 
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
 type stagesCmd struct {
-	Data    dataFlags   `embed:""`
-	Pushes  []string    `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache and +cold the gateways'."`
-	Repeats int         `default:"3" help:"Checkpoints to take through those pushes."`
-	LFS     bool        `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
-	Alone   bool        `help:"Leave the yardstick out."`
-	Target  targetFlags `embed:""`
+	Data    dataFlags    `embed:""`
+	Pushes  []string     `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache and +cold the gateways'."`
+	Repeats int          `default:"3" help:"Checkpoints to take through those pushes."`
+	LFS     bool         `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
+	Alone   bool         `help:"Leave the yardstick out."`
+	Machine machineFlags `embed:""`
+	Target  targetFlags  `embed:""`
+}
+
+// machineFlags make one machine behave more like many.
+type machineFlags struct {
+	HostsYield   bool `help:"Give the hosts the lowest priority, so that they take no processor time from the client or the hub."`
+	GatewayCores int  `help:"Keep each gateway on this many cores of its own."`
+}
+
+func (m machineFlags) apply(t *target) (err error) {
+	if !t.local {
+		return nil
+	}
+	for i, n := range t.cluster.Nodes("gateway") {
+		if m.GatewayCores > 0 {
+			err = errors.Join(err, pin(n.PID, i*m.GatewayCores, (i+1)*m.GatewayCores))
+		}
+	}
+	for _, n := range t.cluster.Nodes("host") {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", n.PID))
+		for _, thread := range threads {
+			if id, _ := strconv.Atoi(thread.Name()); m.HostsYield {
+				err = errors.Join(err, syscall.Setpriority(syscall.PRIO_PROCESS, id, 19))
+			}
+		}
+	}
+	return err
 }
 
 // stageSeries are the gateways' counters that a push is broken down by.
@@ -46,6 +74,9 @@ var stageSeries = []struct {
 func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
 	rng, s := c.Data.random(out), &samples{}
 	return c.Target.with(func(hub *target) error {
+		if err := c.Machine.apply(hub); err != nil {
+			return err
+		}
 		for range c.Repeats {
 			err := targetFlags{Yardstick: true, Work: c.Target.Work, User: "admin"}.with(func(yardstick *target) error {
 				return c.chain(ctx, rng, s, hub, yardstick)
