@@ -19,6 +19,7 @@ type approval struct {
 	ReadOnly bool
 	Denied   bool
 	Expires  time.Time
+	Lifetime time.Duration // of the token, from the approval
 }
 
 const maxApprovals = 2000 // outstanding at once
@@ -46,6 +47,7 @@ type ApproveDevice struct {
 	User           UserID
 	Code           string // as typed
 	ReadOnly, Deny bool
+	Lifetime       time.Duration // zero for no end
 }
 
 // Apply implements Command.
@@ -69,7 +71,7 @@ func (c ApproveDevice) Apply(tx *Tx) (none struct{}, _ error) {
 	if a, ok := approvals.get(tx.View, code); ok && a.User != c.User {
 		return none, refuse(Exists, "someone else has answered this code")
 	}
-	approvals.put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow)})
+	approvals.put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), c.Lifetime})
 	return none, nil
 }
 
@@ -92,7 +94,11 @@ func (c ClaimDevice) Apply(tx *Tx) (bool, error) {
 	if !ok || a.Denied || tx.Now.After(a.Expires) {
 		return false, nil
 	}
-	_, err := tx.addToken(c.Hash, Token{User: a.User, Name: "login-" + c.Code[:4], ReadOnly: a.ReadOnly})
+	t := Token{User: a.User, Name: "login-" + c.Code[:4], ReadOnly: a.ReadOnly}
+	if a.Lifetime != 0 {
+		t.Expires = a.Expires.Add(a.Lifetime - DeviceWindow)
+	}
+	_, err := tx.addToken(c.Hash, t)
 	return true, err
 }
 

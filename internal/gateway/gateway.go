@@ -19,6 +19,7 @@ import (
 	"granary/internal/gateway/cas"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/web"
 	"granary/internal/origin"
 	"granary/internal/rpc"
 	"granary/internal/staging"
@@ -74,7 +75,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large}))
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
 	g.Handler = observe(mux)
 	return g, nil
 }

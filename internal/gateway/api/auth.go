@@ -72,6 +72,28 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 	return r, Caller{bearer}, err
 }
 
+// SessionCookie holds the token that a browser signed in with.
+const SessionCookie = "granary_session"
+
+// WithSession lets the cookie stand for a token. Browsers send it unasked, so
+// next must change nothing, or refuse requests that another site has made.
+func WithSession(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cookie, err := r.Cookie(SessionCookie); err == nil && r.Header.Get("Authorization") == "" {
+			r.Header.Set("Authorization", "Bearer "+cookie.Value)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Lifetime shortens that of a token which the caller makes, so that it does not outlive the caller's own.
+func (c Caller) Lifetime(asked time.Duration) time.Duration {
+	if left := max(time.Until(c.Token.Expires), 1); !c.Token.Expires.IsZero() && (asked == 0 || asked > left) {
+		return left
+	}
+	return asked
+}
+
 // SignedIn refuses a caller with no token.
 func (c Caller) SignedIn() error {
 	if c.ID == 0 {

@@ -48,7 +48,7 @@ func (c *call) profile() (catalog.Profile, error) {
 	if err := c.caller.SignedIn(); err != nil {
 		return catalog.Profile{}, err
 	}
-	return fresh(c, catalog.GetAccount{Name: c.r.PathValue("account")})
+	return api.Fresh(c.Lookup, catalog.GetAccount{Name: c.Request.PathValue("account")})
 }
 
 func (c *call) overview() error {
@@ -103,13 +103,13 @@ func (s *Server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error
 	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
 		return invalid("unsupported_grant_type")
 	}
-	c, code, token := &call{Server: s, w: w, r: r}, catalog.UserCode(r.PostFormValue("device_code")), api.NewToken()
-	if answered, err := fresh(c, catalog.DeviceAnswered{Code: code}); err != nil {
+	c, code, token := s.newCall(w, r), catalog.UserCode(r.PostFormValue("device_code")), api.NewToken()
+	if answered, err := api.Fresh(c.Lookup, catalog.DeviceAnswered{Code: code}); err != nil {
 		return err
 	} else if !answered {
 		return invalid("authorization_pending")
 	}
-	if granted, err := do(c, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(token)}); err != nil {
+	if granted, err := api.Do(c.Lookup, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(token)}); err != nil {
 		return err
 	} else if !granted {
 		return invalid("access_denied")
@@ -148,7 +148,7 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...strin
 			return err
 		}
 	}
-	c := &call{Server: s, w: w, r: r}
+	c := s.newCall(w, r)
 	if len(cmd.Hashes) == 0 {
 		return c.ok()
 	}

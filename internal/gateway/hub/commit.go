@@ -23,12 +23,12 @@ func (c *call) commit() error {
 	if _, err := c.mayCommit(); err != nil {
 		return err
 	}
-	if n := c.r.ContentLength; n < 0 || n > smallCommitBody {
+	if n := c.Request.ContentLength; n < 0 || n > smallCommitBody {
 		need := int64(mostPerCommit)
 		if n > 0 && n < mostPerCommit/4 {
 			need = 4 * n
 		}
-		if err := c.bodies.Acquire(c.r.Context(), need); err != nil {
+		if err := c.bodies.Acquire(c.Request.Context(), need); err != nil {
 			return err
 		}
 		defer c.bodies.Release(need)
@@ -37,10 +37,10 @@ func (c *call) commit() error {
 		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")},
 		kind: c.kind,
 		store: func(contents [][]byte) ([]catalog.FileInfo, error) {
-			return c.Files.PutBytes(c.r.Context(), c.target(), contents...)
+			return c.Files.PutBytes(c.Request.Context(), c.target(), contents...)
 		},
 	}
-	if err := body.read(http.MaxBytesReader(c.w, io.NopCloser(api.Body(c.w, c.r)), maxCommitBody)); err != nil {
+	if err := body.read(http.MaxBytesReader(c.w, io.NopCloser(api.Body(c.w, c.Request)), maxCommitBody)); err != nil {
 		return err
 	}
 	var sums []catalog.SHA256
@@ -68,16 +68,16 @@ func (c *call) commit() error {
 // read in other repositories.
 func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
 	for try, searched := 1, false; ; try++ {
-		out, err = do(c, cmd)
+		out, err = api.Do(c.Lookup, cmd)
 		var cure error
 		switch code := catalog.CodeOf(err); {
 		case try == commitTries:
 			return out, err
 		case code == catalog.NotDurable:
-			cure = c.Files.MakeDurable(c.r.Context(), c.target(), sums)
+			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), sums)
 		case code == catalog.FileMissing && !searched:
 			searched = true
-			_, cure = c.Files.Find(c.r.Context(), c.target(), sums)
+			_, cure = c.Files.Find(c.Request.Context(), c.target(), sums)
 		default:
 			return out, err
 		}

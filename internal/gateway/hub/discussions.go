@@ -12,7 +12,7 @@ import (
 
 // num is the discussion that the URL names, or zero, which is none.
 func (c *call) num() int {
-	n, _ := strconv.Atoi(c.r.PathValue("num"))
+	n, _ := strconv.Atoi(c.Request.PathValue("num"))
 	return n
 }
 
@@ -44,7 +44,7 @@ func eventJSON(e catalog.Event) object {
 }
 
 func (c *call) discussions() error {
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	page, _ := strconv.ParseUint(query.Get("p"), 10, 20)
 	q := catalog.ListDiscussions{
 		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * catalog.DiscussionPage,
@@ -53,7 +53,7 @@ func (c *call) discussions() error {
 	if status := query.Get("status"); status != "all" {
 		q.Status = catalog.DiscussionStatus(status)
 	}
-	found, err := fresh(c, q)
+	found, err := api.Fresh(c.Lookup, q)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (c *call) discussions() error {
 }
 
 func (c *call) discussion() error {
-	t, err := fresh(c, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (c *call) discussion() error {
 		}
 		out["changes"], out["filesWithConflicts"] = changes, append([]string{}, t.Conflicts...)
 		if c.flag("diff") {
-			if out["diff"], err = c.patch(t.Changes); err != nil {
+			if out["diff"], err = c.contents().Patch(t.Changes); err != nil {
 				return err
 			}
 		}
@@ -97,7 +97,7 @@ func (c *call) openDiscussion() error {
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	d, err := do(c, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
+	d, err := api.Do(c.Lookup, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (c *call) discuss(t catalog.EventType, field string) error {
 	if t == catalog.Retitled {
 		cmd.Value = req.Title
 	}
-	e, err := do(c, cmd)
+	e, err := api.Do(c.Lookup, cmd)
 	if err != nil {
 		return err
 	}
@@ -129,9 +129,9 @@ func (c *call) editComment() error {
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	num, _ := strconv.ParseInt(c.r.PathValue("event"), 16, 32)
-	e, err := do(c, catalog.EditComment{
-		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.r.URL.Path, "/hide"),
+	num, _ := strconv.ParseInt(c.Request.PathValue("event"), 16, 32)
+	e, err := api.Do(c.Lookup, catalog.EditComment{
+		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.Request.URL.Path, "/hide"),
 	})
 	if err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *call) merge() error {
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	t, err := fresh(c, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func (c *call) refs() error {
-	refs, err := fresh(c, catalog.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
@@ -61,11 +61,11 @@ func (c *call) commits() error {
 	if err != nil {
 		return err
 	}
-	page, err := forever(c, catalog.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(catalog.MaxCommitPage)})
+	page, err := api.Forever(c.Lookup, catalog.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(catalog.MaxCommitPage)})
 	if err != nil {
 		return err
 	}
-	formatted := slices.Contains(c.r.URL.Query()["expand[]"], "formatted")
+	formatted := slices.Contains(c.Request.URL.Query()["expand[]"], "formatted")
 	out := make([]object, len(page))
 	for i, commit := range page {
 		out[i] = object{
@@ -87,10 +87,10 @@ func (c *call) squash() error {
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	id, err := do(c, catalog.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
+	id, err := api.Do(c.Lookup, catalog.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
 	var freed catalog.Freed
 	for step := (catalog.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = do(c, catalog.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
+		step, err = api.Do(c.Lookup, catalog.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
 	}
 	if err != nil {
 		return err

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
 	"granary/internal/files"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cas"
@@ -126,7 +125,7 @@ func (s *Server) routeRepos(t catalog.RepoType, pages *http.ServeMux, prefix str
 		s.fixed.Handle(strings.TrimSpace(r.method+" "+list+"/{owner}/{name}"+r.path), s.route(t, inRepo(r.need, r.serve)))
 	}
 	prefix += "/{owner}/{name}"
-	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", s.route(t, inRepo(read, (*call).resolve)))
+	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).resolve))))
 	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, changing((*call).lfsBatch))))
 	pages.Handle(prefix+"/info/refs", api.Handler(noGit))
 	pages.Handle("/", api.Handler(s.notAPI))
@@ -146,11 +145,15 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // call is one authenticated request.
 type call struct {
 	*Server
+	api.Lookup
 	w      http.ResponseWriter
-	r      *http.Request
 	caller api.Caller
 	kind   catalog.RepoType
 	repo   catalog.Repo // set by inRepo
+}
+
+func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
+	return &call{Server: s, Lookup: api.Lookup{Request: r, Cluster: s.Auth.Cluster}, w: w}
 }
 
 func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler {
@@ -159,7 +162,9 @@ func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler 
 		if err != nil {
 			return err
 		}
-		err = serve(&call{Server: s, w: w, r: r, caller: caller, kind: t})
+		c := s.newCall(w, r)
+		c.caller, c.kind = caller, t
+		err = serve(c)
 		if err != nil && caller.ID != 0 && r.ContentLength != 0 {
 			// A client that is still sending would see a reset, not the reason.
 			_, _ = io.CopyN(io.Discard, api.Body(w, r), maxDrain)
@@ -171,8 +176,8 @@ func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler 
 // inRepo finds the repository that the URL names, and checks the caller's access to it.
 func inRepo(need catalog.Access, serve func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
-		name := c.r.PathValue("owner") + "/" + strings.TrimSuffix(c.r.PathValue("name"), ".git")
-		if c.repo, err = c.Auth.Repo(c.r, c.caller, c.kind, name, need); err != nil {
+		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
+		if c.repo, err = c.Auth.Repo(c.Request, c.caller, c.kind, name, need); err != nil {
 			return err
 		}
 		return serve(c)
@@ -189,19 +194,6 @@ func changing(serve func(*call) error) func(*call) error {
 	}
 }
 
-// held makes one catalog call, waiting through an election.
-func held[Op, R any](c *call, via func(context.Context, *cluster.Client, Op) (R, error), op Op) (R, error) {
-	ctx, cancel := api.Hold(c.r)
-	defer cancel()
-	return via(ctx, c.Auth.Cluster, op)
-}
-
-func do[R any](c *call, cmd catalog.Command[R]) (R, error)  { return held(c, cluster.Do[R], cmd) }
-func read[R any](c *call, q catalog.Query[R]) (R, error)    { return held(c, cluster.Read[R], q) }
-func fresh[R any](c *call, q catalog.Query[R]) (R, error)   { return held(c, cluster.Fresh[R], q) }
-func stable[R any](c *call, q catalog.Query[R]) (R, error)  { return held(c, cluster.Stable[R], q) }
-func forever[R any](c *call, q catalog.Query[R]) (R, error) { return held(c, cluster.Forever[R], q) }
-
 const (
 	maxJSON  = 4 << 20   // bounds an ordinary request body
 	maxDrain = 256 << 20 // is how much of a refused one is read
@@ -209,21 +201,21 @@ const (
 
 type object = map[string]any
 
-func (c *call) body(v any) error  { return api.ReadJSON(c.w, c.r, maxJSON, v) }
+func (c *call) body(v any) error  { return api.ReadJSON(c.w, c.Request, maxJSON, v) }
 func (c *call) reply(v any) error { return api.JSON(c.w, http.StatusOK, v) }
 func (c *call) ok() error         { return c.reply(object{}) }
 
 // finish answers a command that has nothing to report.
 func finish[R any](c *call, cmd catalog.Command[R]) error {
-	if _, err := do(c, cmd); err != nil {
+	if _, err := api.Do(c.Lookup, cmd); err != nil {
 		return err
 	}
 	return c.ok()
 }
 
-func (c *call) rev() string            { return c.r.PathValue("rev") }
-func (c *call) flag(name string) bool  { return api.Flag(c.r.URL.Query().Get(name)) }
-func (c *call) url(path string) string { return api.BaseURL(c.r) + path }
+func (c *call) rev() string            { return c.Request.PathValue("rev") }
+func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
+func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
 
 func (c *call) target() files.Target {
 	return files.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
@@ -231,12 +223,12 @@ func (c *call) target() files.Target {
 
 // revision is the commit that the URL names.
 func (c *call) revision() (catalog.Commit, error) {
-	return fresh(c, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	return api.Fresh(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
 // linkNext points to the next page: path with the request's parameters and this cursor.
 func (c *call) linkNext(path, cursor string) {
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	query.Set("cursor", cursor)
 	c.w.Header().Set("Link", "<"+c.url(path)+"?"+query.Encode()+`>; rel="next"`)
 }

@@ -59,7 +59,7 @@ func describe(repo catalog.Repo, at catalog.Commit) repoJSON {
 // detail adds the parts of a description that cost further reads.
 func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, card, files bool) (err error) {
 	if card && at.Card.Data != (catalog.SHA256{}) {
-		if out.CardData, err = forever(c, catalog.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
+		if out.CardData, err = api.Forever(c.Lookup, catalog.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, car
 
 func (c *call) eachFile(repo catalog.RepoID, at catalog.Commit, visit func(*catalog.TreeEntry)) error {
 	for q := (catalog.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: catalog.MaxTreePage}); ; {
-		list, err := forever(c, q)
+		list, err := api.Forever(c.Lookup, q)
 		for i := range list.Entries {
 			if list.Entries[i].IsFile() {
 				visit(&list.Entries[i])
@@ -102,7 +102,7 @@ func (c *call) info() error {
 	if err != nil {
 		return err
 	}
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	all, out := !query.Has("expand") && !query.Has("expand[]"), describe(c.repo, at)
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
 		return err

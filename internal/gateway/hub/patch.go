@@ -16,8 +16,8 @@ const (
 	maxPatchFiles = 100
 )
 
-// patch shows changes as git would, with large files as their pointers.
-func (c *call) patch(changes []catalog.Difference) (string, error) {
+// Patch shows changes as git would, with large files as their pointers.
+func (c Contents) Patch(changes []catalog.Difference) (string, error) {
 	var out strings.Builder
 	for i, d := range changes {
 		names, texts, shown := [2]string{"a/" + d.Path, "b/" + d.Path}, [2]string{}, i < maxPatchFiles
@@ -30,7 +30,7 @@ func (c *call) patch(changes []catalog.Difference) (string, error) {
 			case e.Kind == catalog.Large:
 				texts[side] = string(catalog.Pointer(e.SHA256, e.Size))
 			case shown && e.Size <= maxPatchFile:
-				text, err := c.whole(e)
+				text, err := c.Start(e, e.Size)
 				if err != nil {
 					return "", err
 				}

@@ -12,7 +12,7 @@ import (
 )
 
 func (c *call) mayCommit() (catalog.Commit, error) {
-	return fresh(c, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+	return api.Fresh(c.Lookup, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
 // writeToken ignores the revision when it can: for a new pull request it may be the word None.
@@ -22,11 +22,11 @@ func (c *call) writeToken() error {
 			return err
 		}
 	}
-	return c.CAS.WriteToken(c.w, c.r, c.caller, c.repo, c.rev())
+	return c.CAS.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
 // lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
-func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.r, c.caller, c.repo, "") }
+func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo, "") }
 
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
@@ -53,7 +53,7 @@ func (c *call) preupload() error {
 		}
 		GitIgnore *string
 	}
-	if err := api.ReadJSON(c.w, c.r, maxJSON, &req); err != nil {
+	if err := api.ReadJSON(c.w, c.Request, maxJSON, &req); err != nil {
 		return err
 	}
 	if len(req.Files) > maxPreupload {
@@ -64,7 +64,7 @@ func (c *call) preupload() error {
 		return err
 	}
 	if req.GitIgnore == nil {
-		committed, err := c.text(head, gitignorePath, maxGitignore)
+		committed, err := c.contents().Named(head, gitignorePath, maxGitignore+1)
 		if req.GitIgnore = &committed; err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (c *call) preupload() error {
 	for i, f := range req.Files {
 		paths[i] = f.Path
 	}
-	existing, err := read(c, catalog.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
+	existing, err := api.Read(c.Lookup, catalog.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
 	if err != nil {
 		return err
 	}

@@ -13,12 +13,12 @@ import (
 
 func (c *call) largeFiles() (err error) {
 	q := catalog.ListLargeFiles{Repo: c.repo.ID}
-	if cursor := c.r.URL.Query().Get("cursor"); cursor != "" {
+	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
 		if q.From, err = parseSHA256(cursor); err != nil {
 			return err
 		}
 	}
-	page, err := fresh(c, q)
+	page, err := api.Fresh(c.Lookup, q)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (c *call) purge() error {
 		cmd.SHA256s, doomed[sum] = append(cmd.SHA256s, sum), true
 	}
 	if rewrite := req.Deletions.RewriteHistory; rewrite == nil || *rewrite {
-		refs, err := fresh(c, catalog.ListRefs{Repo: c.repo.ID})
+		refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
 		for _, ref := range refs {
 			if err == nil && strings.HasPrefix(ref.Name, catalog.BranchPrefix) {
 				err = c.removeFrom(ref.Name, doomed)
@@ -71,7 +71,7 @@ func (c *call) purge() error {
 	}
 	var freed catalog.Freed
 	for len(cmd.SHA256s) > 0 {
-		step, err := do(c, cmd)
+		step, err := api.Do(c.Lookup, cmd)
 		if err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func (c *call) purge() error {
 // removeFrom deletes the files from a branch, starting again if someone else commits meanwhile.
 func (c *call) removeFrom(branch string, doomed map[catalog.SHA256]bool) error {
 	for try := 1; ; try++ {
-		head, err := read(c, catalog.Resolve{Repo: c.repo.ID, Rev: branch})
+		head, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: branch})
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (c *call) removeFrom(branch string, doomed map[catalog.SHA256]bool) error {
 		made := catalog.Committed{ID: head.ID}
 		for batch := range slices.Chunk(changes, catalog.MaxChanges) {
 			if err == nil {
-				made, err = do(c, catalog.MakeCommit{
+				made, err = api.Do(c.Lookup, catalog.MakeCommit{
 					User: c.caller.ID, Repo: c.repo.ID, Rev: branch, Parent: made.ID.String(),
 					Summary: "Permanently delete large files", Changes: batch,
 				})

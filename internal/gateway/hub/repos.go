@@ -83,7 +83,7 @@ func (c *call) createRepo() error {
 	if repo, err := c.exactly(t, name, catalog.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
-	repo, err := do(c, catalog.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
+	repo, err := api.Do(c.Lookup, catalog.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
 	if err != nil {
 		repo = catalog.Repo{Type: t, Name: name}
 	}
@@ -92,7 +92,7 @@ func (c *call) createRepo() error {
 
 // exactly does not follow a former name: nobody means to delete or move what it now leads to.
 func (c *call) exactly(t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
-	repo, err := c.Auth.Repo(c.r, c.caller, t, name, need)
+	repo, err := c.Auth.Repo(c.Request, c.caller, t, name, need)
 	if err == nil && !strings.EqualFold(repo.Name, name) {
 		err = catalog.ErrNoRepo
 	}
@@ -143,7 +143,7 @@ func (c *call) settings() error {
 		return err
 	}
 	if req.visibility != (visibility{}) {
-		if _, err := do(c, catalog.SetPrivate{User: c.caller.ID, Repo: c.repo.ID, Private: private}); err != nil {
+		if _, err := api.Do(c.Lookup, catalog.SetPrivate{User: c.caller.ID, Repo: c.repo.ID, Private: private}); err != nil {
 			return err
 		}
 	}
@@ -165,11 +165,11 @@ func (c *call) duplicate() error {
 	if err != nil {
 		return err
 	}
-	id, err := do(c, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
+	id, err := api.Do(c.Lookup, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
 	var lastWeak catalog.SHA256
 	for tries := 0; err == nil; {
 		var step catalog.Duplicated
-		if step, err = do(c, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id}); step.Done {
+		if step, err = api.Do(c.Lookup, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id}); step.Done {
 			return c.created(step.Repo, nil)
 		}
 		if len(step.Weak) == 0 {
@@ -180,7 +180,7 @@ func (c *call) duplicate() error {
 		} else if tries == commitTries {
 			return api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
 		}
-		err = c.Files.MakeDurable(c.r.Context(), c.target(), step.Weak)
+		err = c.Files.MakeDurable(c.Request.Context(), c.target(), step.Weak)
 	}
 	return c.created(catalog.Repo{Type: c.kind, Name: req.Repository}, err)
 }
@@ -199,7 +199,7 @@ func (c *call) copyFiles() error {
 		return err
 	}
 	// A reader may copy files in too, for a pull request.
-	to, err := c.Auth.Repo(c.r, c.caller, t, req.Target.Name, catalog.Read)
+	to, err := c.Auth.Repo(c.Request, c.caller, t, req.Target.Name, catalog.Read)
 	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
 		return err
 	}
@@ -212,7 +212,7 @@ func (c *call) copyFiles() error {
 		if err != nil {
 			return err
 		}
-		file, err := stable(c, catalog.GetFile{Repo: c.repo.ID, SHA256: sum})
+		file, err := api.Stable(c.Lookup, catalog.GetFile{Repo: c.repo.ID, SHA256: sum})
 		if catalog.CodeOf(err) == catalog.NotFound {
 			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
 		} else if err != nil {
@@ -221,7 +221,7 @@ func (c *call) copyFiles() error {
 			found = append(found, file)
 		}
 	}
-	if err := c.Files.Copy(c.r.Context(), files.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+	if err := c.Files.Copy(c.Request.Context(), files.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
 		return err
 	}
 	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})

@@ -1,9 +1,8 @@
 package hub
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"mime"
@@ -16,7 +15,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-func (c *call) readToken() error { return c.CAS.ReadToken(c.w, c.r, c.caller, c.repo, c.rev()) }
+func (c *call) readToken() error { return c.CAS.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev()) }
 
 // etag names a file in the client's cache.
 func etag(e catalog.TreeEntry) string {
@@ -26,53 +25,13 @@ func etag(e catalog.TreeEntry) string {
 	return e.Oid.String()
 }
 
-// content writes part of a file.
-type content func(w io.Writer, offset, length int64) error
-
-// open refuses a file whose bytes have been purged.
-func (c *call) open(e catalog.TreeEntry) (content, error) {
-	if e.Kind == catalog.Inline {
-		blob, err := forever(c, catalog.GetBlob{Repo: c.repo.ID, SHA256: e.SHA256})
-		return func(w io.Writer, offset, length int64) error {
-			_, err := w.Write(blob[offset : offset+length])
-			return err
-		}, err
-	}
-	file, err := stable(c, catalog.GetFile{Repo: c.repo.ID, SHA256: e.SHA256})
-	if catalog.CodeOf(err) == catalog.NotFound {
-		// Not EntryNotFound, which clients remember: the file can be committed again.
-		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
-	}
-	return func(w io.Writer, offset, length int64) error {
-		return c.Files.Read(c.r.Context(), w, file, offset, length)
-	}, err
-}
-
-// text reads a small file of a revision, or nothing if there is none within the limit.
-func (c *call) text(at catalog.Commit, name string, limit int64) (string, error) {
-	e, err := forever(c, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
-	if err != nil || !e.IsFile() || e.Size > limit {
-		return "", err
-	}
-	return c.whole(e)
-}
-
-func (c *call) whole(e catalog.TreeEntry) (string, error) {
-	var b bytes.Buffer
-	send, err := c.open(e)
-	if err == nil {
-		err = send(&b, 0, e.Size)
-	}
-	return b.String(), err
-}
-
 func (c *call) resolve() error {
 	at, err := c.revision()
 	if err != nil {
 		return err
 	}
-	name := c.r.PathValue("path")
-	e, err := forever(c, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
+	name := c.Request.PathValue("path")
+	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
 	if err != nil {
 		return err
 	}
@@ -81,19 +40,19 @@ func (c *call) resolve() error {
 		return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
 	}
 	var send content
-	if c.r.Method != http.MethodHead || c.repo.Purges > 0 {
-		if send, err = c.open(e); err != nil {
+	if c.Request.Method != http.MethodHead || c.repo.Purges > 0 {
+		if send, err = c.contents().open(e); err != nil {
 			return err
 		}
 	}
 	out := &lateResponse{w: c.w, header: c.fileHeader(at, e), status: http.StatusOK}
 	offset, length, tag := int64(0), e.Size, out.header.Get("ETag")
-	if c.r.Header.Get("If-None-Match") == tag {
+	if c.Request.Header.Get("If-None-Match") == tag {
 		out.status, length = http.StatusNotModified, 0
-	} else if e.Size == 0 && c.r.Header.Get("Range") != "" {
+	} else if e.Size == 0 && c.Request.Header.Get("Range") != "" {
 		out.header.Set("Content-Range", "bytes */0")
-	} else if same := c.r.Header.Get("If-Range"); same == "" || same == tag {
-		if from, to, ok := parseRange(c.r.Header.Get("Range"), e.Size); ok && from >= e.Size {
+	} else if same := c.Request.Header.Get("If-Range"); same == "" || same == tag {
+		if from, to, ok := parseRange(c.Request.Header.Get("Range"), e.Size); ok && from >= e.Size {
 			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", e.Size))
 			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", e.Size)
 		} else if ok {
@@ -102,11 +61,11 @@ func (c *call) resolve() error {
 		}
 	}
 	out.header.Set("Content-Length", strconv.FormatInt(length, 10))
-	if c.r.Method == http.MethodHead || length == 0 {
+	if c.Request.Method == http.MethodHead || length == 0 {
 		out.start()
 		return nil
 	}
-	if err = send(out, offset, length); err != nil && c.r.Context().Err() == nil {
+	if err = send(out, offset, length); err != nil && c.Request.Context().Err() == nil {
 		slog.Warn("download failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "path", name, "err", err)
 	}
 	if err != nil && out.started {
@@ -115,13 +74,22 @@ func (c *call) resolve() error {
 	return err
 }
 
+// imageTypes are what a model card can show.
+var imageTypes = map[string]string{
+	".png": "image/png", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp", ".svg": "image/svg+xml",
+}
+
+// IsImage reports whether a file is served as an image.
+func IsImage(name string) bool { return imageTypes[strings.ToLower(path.Ext(name))] != "" }
+
 func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+etag(e)+`"`)
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "private, no-cache")
 	// A browser must never run a user's file as a page of the hub.
-	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Type", cmp.Or(imageTypes[strings.ToLower(path.Ext(e.Name))], "application/octet-stream"))
+	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
 	if e.Kind == catalog.Large {

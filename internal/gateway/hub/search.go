@@ -62,13 +62,13 @@ const searchPage = 1000
 // repoPage orders what a search found, newest first, and cuts out the requested
 // page. The cursor is a position in that order, so changes meanwhile shift nothing.
 func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
-	ctx, cancel := api.Hold(c.r)
+	ctx, cancel := api.Hold(c.Request)
 	defer cancel()
 	found, err := Search(ctx, c.Auth, c.caller, f)
 	if err != nil {
 		return nil, err
 	}
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	sign, byChange := int64(-1), query.Get("sort") == "lastModified"
 	if query.Get("direction") == "1" {
 		sign = 1
@@ -91,14 +91,14 @@ func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
 	if len(found) > limit {
 		found = found[:limit]
 		last := position(found[limit-1])
-		c.linkNext(c.r.URL.EscapedPath(), fmt.Sprintf("%d,%d", last[0], last[1]))
+		c.linkNext(c.Request.URL.EscapedPath(), fmt.Sprintf("%d,%d", last[0], last[1]))
 	}
 	return found, nil
 }
 
 // limit is the page size that the caller asked for, within most.
 func (c *call) limit(most int) int {
-	if n, err := strconv.Atoi(c.r.URL.Query().Get("limit")); err == nil && n > 0 {
+	if n, err := strconv.Atoi(c.Request.URL.Query().Get("limit")); err == nil && n > 0 {
 		return min(n, most)
 	}
 	return most
@@ -106,12 +106,12 @@ func (c *call) limit(most int) int {
 
 // expanded reports whether the caller asked for an optional field.
 func (c *call) expanded(field string) bool {
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	return slices.Contains(query["expand"], field) || slices.Contains(query["expand[]"], field)
 }
 
 func (c *call) search() error {
-	query := c.r.URL.Query()
+	query := c.Request.URL.Query()
 	for _, name := range []string{"num_parameters", "inference", "inference_provider", "apps"} {
 		if query.Has(name) {
 			return notImplemented("searching by " + name)
@@ -134,7 +134,7 @@ func (c *call) search() error {
 	for i, repo := range found {
 		head := catalog.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
 		if files {
-			head, err = fresh(c, catalog.Resolve{Repo: repo.ID})
+			head, err = api.Fresh(c.Lookup, catalog.Resolve{Repo: repo.ID})
 		}
 		if out[i] = describe(*repo, head); err == nil {
 			// A listing leaves out the files of a huge repository rather than some of them.
@@ -156,11 +156,11 @@ func (c *call) storage() error {
 	if err := c.caller.SignedIn(); err != nil {
 		return err
 	}
-	f := Filter{Author: cmp.Or(c.r.PathValue("account"), c.caller.Name)}
-	if _, err := fresh(c, catalog.GetAccount{Name: f.Author}); err != nil {
+	f := Filter{Author: cmp.Or(c.Request.PathValue("account"), c.caller.Name)}
+	if _, err := api.Fresh(c.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
 		return err
 	}
-	ctx, cancel := api.Hold(c.r)
+	ctx, cancel := api.Hold(c.Request)
 	defer cancel()
 	found, err := Search(ctx, c.Auth, c.caller, f)
 	if err != nil {

@@ -27,17 +27,21 @@ type lfsJSON struct {
 	PointerSize int    `json:"pointerSize"`
 }
 
+// LastCommits finds the commit that last changed each of a revision's entries, by its Seq.
+func LastCommits(l api.Lookup, repo catalog.RepoID, at catalog.Commit, entries []catalog.TreeEntry) (map[uint64]catalog.Commit, error) {
+	seqs := make([]uint64, len(entries))
+	for i := range entries {
+		seqs[i] = entries[i].Seq
+	}
+	slices.Sort(seqs)
+	return api.Forever(l, catalog.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
+}
+
 // entries answers with a revision's entries, and if expand with the commit that last changed each.
 func (c *call) entries(at catalog.Commit, entries []catalog.TreeEntry, expand bool) error {
 	last := map[uint64]object{}
 	if expand {
-		q := catalog.LastCommits{Repo: c.repo.ID, FirstSeq: at.FirstSeq}
-		for _, e := range entries {
-			q.Seqs = append(q.Seqs, e.Seq)
-		}
-		slices.Sort(q.Seqs)
-		q.Seqs = slices.Compact(q.Seqs)
-		commits, err := forever(c, q)
+		commits, err := LastCommits(c.Lookup, c.repo.ID, at, entries)
 		if err != nil {
 			return err
 		}
@@ -65,10 +69,10 @@ func (c *call) tree() error {
 		return err
 	}
 	q := catalog.ListTree{
-		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.r.PathValue("path"), "/"),
-		Recursive: c.flag("recursive"), After: c.r.URL.Query().Get("cursor"), Limit: c.limit(catalog.MaxTreePage),
+		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.Request.PathValue("path"), "/"),
+		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(catalog.MaxTreePage),
 	}
-	list, err := forever(c, q)
+	list, err := api.Forever(c.Lookup, q)
 	if err != nil {
 		return err
 	}
@@ -84,22 +88,22 @@ func (c *call) pathsInfo() error {
 		Paths  []string
 		Expand bool
 	}
-	if kind, _, _ := mime.ParseMediaType(c.r.Header.Get("Content-Type")); kind == "application/json" {
+	if kind, _, _ := mime.ParseMediaType(c.Request.Header.Get("Content-Type")); kind == "application/json" {
 		if err := c.body(&req); err != nil {
 			return err
 		}
 	} else {
-		c.r.Body = http.MaxBytesReader(c.w, c.r.Body, maxJSON)
-		if err := c.r.ParseForm(); err != nil {
+		c.Request.Body = http.MaxBytesReader(c.w, c.Request.Body, maxJSON)
+		if err := c.Request.ParseForm(); err != nil {
 			return api.BadBody(err)
 		}
-		req.Paths, req.Expand = c.r.PostForm["paths"], api.Flag(c.r.PostForm.Get("expand"))
+		req.Paths, req.Expand = c.Request.PostForm["paths"], api.Flag(c.Request.PostForm.Get("expand"))
 	}
 	at, err := c.revision()
 	if err != nil {
 		return err
 	}
-	infos, err := fresh(c, catalog.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
+	infos, err := api.Fresh(c.Lookup, catalog.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
 	if err != nil {
 		return err
 	}

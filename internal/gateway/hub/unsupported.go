@@ -25,7 +25,7 @@ func notImplemented(feature string) error {
 // unsupported needs no catalog call: the stock CLI probes an optional route each time it starts.
 func unsupported(_ http.ResponseWriter, r *http.Request) error { return explainAbsence(r, r.URL.Path) }
 
-func (c *call) unsupported() error { return explainAbsence(c.r, c.r.PathValue("rest")) }
+func (c *call) unsupported() error { return explainAbsence(c.Request, c.Request.PathValue("rest")) }
 
 func explainAbsence(r *http.Request, path string) error {
 	for part := range strings.SplitSeq(path, "/") {

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+)
+
+// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever
+// are package cluster's, each bounded by Hold.
+type Lookup struct {
+	Request *http.Request
+	Cluster *cluster.Client
+}
+
+func held[Op, R any](l Lookup, via func(context.Context, *cluster.Client, Op) (R, error), op Op) (R, error) {
+	ctx, cancel := Hold(l.Request)
+	defer cancel()
+	return via(ctx, l.Cluster, op)
+}
+
+func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error)  { return held(l, cluster.Do[R], cmd) }
+func Read[R any](l Lookup, q catalog.Query[R]) (R, error)    { return held(l, cluster.Read[R], q) }
+func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error)   { return held(l, cluster.Fresh[R], q) }
+func Stable[R any](l Lookup, q catalog.Query[R]) (R, error)  { return held(l, cluster.Stable[R], q) }
+func Forever[R any](l Lookup, q catalog.Query[R]) (R, error) { return held(l, cluster.Forever[R], q) }

@@ -1,0 +1,60 @@
+package hub
+
+import (
+	"io"
+	"net/http"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// Contents reads one repository's files for a request that may read them.
+type Contents struct {
+	api.Lookup
+	Files Files
+	Repo  catalog.RepoID
+}
+
+func (c *call) contents() Contents { return Contents{c.Lookup, c.Files, c.repo.ID} }
+
+// content writes part of a file.
+type content func(w io.Writer, offset, length int64) error
+
+// open refuses a file whose bytes have been purged.
+func (c Contents) open(e catalog.TreeEntry) (content, error) {
+	if e.Kind == catalog.Inline {
+		blob, err := api.Forever(c.Lookup, catalog.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
+		return func(w io.Writer, offset, length int64) error {
+			_, err := w.Write(blob[offset : offset+length])
+			return err
+		}, err
+	}
+	file, err := api.Stable(c.Lookup, catalog.GetFile{Repo: c.Repo, SHA256: e.SHA256})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		// Not EntryNotFound, which clients remember: the file can be committed again.
+		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
+	}
+	return func(w io.Writer, offset, length int64) error {
+		return c.Files.Read(c.Request.Context(), w, file, offset, length)
+	}, err
+}
+
+// Start reads a file up to the limit.
+func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
+	var b strings.Builder
+	send, err := c.open(e)
+	if err == nil {
+		err = send(&b, 0, min(e.Size, limit))
+	}
+	return b.String(), err
+}
+
+// Named is Start for a path, and reads nothing if the revision has no such file.
+func (c Contents) Named(at catalog.Commit, path string, limit int64) (string, error) {
+	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
+	if err != nil || !e.IsFile() {
+		return "", err
+	}
+	return c.Start(e, limit)
+}

@@ -1,0 +1,93 @@
+package web
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+)
+
+const (
+	folderPage = 500
+	maxPreview = 256 << 10
+)
+
+// Crumbs lists the paths from the top folder down to the one in the URL.
+func (p *page) Crumbs() (out []string) {
+	for at := p.path(); at != "" && at != "."; at = path.Dir(at) {
+		out = append(out, at)
+	}
+	slices.Reverse(out)
+	return out
+}
+
+func (p *page) path() string { return strings.Trim(p.Request.PathValue("path"), "/") }
+
+// tree shows a folder or a file, whichever is there: clients print either kind of URL for both.
+func (p *page) tree() error {
+	p.Tab = "files"
+	if p.path() != "" {
+		e, err := api.Forever(p.Lookup, catalog.Stat{Repo: p.Repo.ID, Root: p.At.Root, Path: p.path()})
+		switch {
+		case err != nil:
+			return err
+		case e.IsFile():
+			return p.file(e)
+		case e.Kind == catalog.NoEntry:
+			return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path())}
+		}
+	}
+	list, err := api.Forever(p.Lookup, catalog.ListTree{
+		Repo: p.Repo.ID, Root: p.At.Root, Path: p.path(), After: p.Request.FormValue("after"), Limit: folderPage,
+	})
+	if err != nil {
+		return err
+	}
+	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, list.Entries)
+	if err != nil {
+		return err
+	}
+	entries := slices.Clone(list.Entries)
+	slices.SortStableFunc(entries, func(a, b catalog.TreeEntry) int {
+		return cmp.Compare(b.Kind/catalog.Folder, a.Kind/catalog.Folder) // folders first
+	})
+	return p.show("folder", cmp.Or(p.path(), "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next})
+}
+
+func (p *page) file(e catalog.TreeEntry) error {
+	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []catalog.TreeEntry{e})
+	if err != nil {
+		return err
+	}
+	data := fields{"Entry": e, "Last": last[e.Seq], "Image": hub.IsImage(e.Name)}
+	ctx, cancel := api.Hold(p.Request)
+	defer cancel()
+	stored, err := p.operators.Inspect(ctx, p.Repo.ID, e)
+	if catalog.CodeOf(err) == catalog.NotFound {
+		data["Purged"] = true
+		return p.show("file", e.Name, data)
+	} else if err != nil {
+		return err
+	}
+	states := map[string]int{}
+	for _, b := range stored.Bundles {
+		states[b.State]++
+	}
+	data["Shared"], data["Bundles"], data["States"] = stored.Size-stored.NewBytes, len(stored.Bundles), states
+	if e.Kind != catalog.Large && states["lost"] == 0 {
+		text, err := p.contents().Start(e, maxPreview)
+		if err != nil {
+			return err
+		}
+		if cut := e.Size > maxPreview; !strings.Contains(text, "\x00") && (cut || utf8.ValidString(text)) {
+			data["Text"], data["Cut"] = strings.ToValidUTF8(text, ""), cut
+		}
+	}
+	return p.show("file", e.Name, data)
+}

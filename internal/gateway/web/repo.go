@@ -1,0 +1,149 @@
+package web
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+)
+
+// inRepo finds the repository and revision that the URL names.
+func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
+	return func(p *page) (err error) {
+		r := p.Request
+		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), catalog.Read); err != nil {
+			return err
+		}
+		rev := cmp.Or(r.PathValue("rev"), "main")
+		if p.At, err = api.Fresh(p.Lookup, catalog.Resolve{Repo: p.Repo.ID, Rev: rev}); err != nil {
+			p.Rev = "main"
+			return err
+		}
+		p.Rev = rev
+		return show(p)
+	}
+}
+
+func (p *page) contents() hub.Contents {
+	return hub.Contents{Lookup: p.Lookup, Files: p.files, Repo: p.Repo.ID}
+}
+
+// Link is the URL of a view of this revision, such as "tree" or "resolve".
+func (p *page) Link(view, path string) string { return p.LinkAt(view, p.Rev, path) }
+
+// LinkAt is Link for another revision.
+func (p *page) LinkAt(view, rev, path string) string {
+	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+escapePath(path), "/")
+}
+
+// Owner and Name are the halves of the repository's name.
+func (p *page) Owner() string { return p.Repo.Name[:strings.IndexByte(p.Repo.Name, '/')] }
+func (p *page) Name() string  { return p.Repo.Name[len(p.Owner())+1:] }
+
+// Download is the command that fetches this revision, or one file of it.
+func (p *page) Download(file string) string {
+	words := []string{"HF_ENDPOINT=" + shellWord(p.Endpoint()), "hf download"}
+	if p.Repo.Type == catalog.Dataset {
+		words = append(words, "--repo-type dataset")
+	}
+	if p.Rev != "main" {
+		words = append(words, "--revision", shellWord(p.Rev))
+	}
+	if words = append(words, p.Repo.Name); strings.HasPrefix(file, "-") {
+		words = append(words, "--")
+	}
+	if file != "" {
+		words = append(words, shellWord(file))
+	}
+	return strings.Join(words, " ")
+}
+
+func (p *page) card() error {
+	p.Tab = "card"
+	readme, err := p.contents().Named(p.At, catalog.CardPath, catalog.MaxCardData+maxMarkdown)
+	if err != nil {
+		return err
+	}
+	_, text := hub.SplitCard(readme)
+	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown})
+}
+
+func (p *page) refs() error {
+	p.Tab = "refs"
+	refs, err := api.Fresh(p.Lookup, catalog.ListRefs{Repo: p.Repo.ID})
+	if err != nil {
+		return err
+	}
+	under := func(prefix string) (out []catalog.Ref) {
+		for _, ref := range refs {
+			if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
+				out = append(out, catalog.Ref{Name: name, Commit: ref.Commit})
+			}
+		}
+		return out
+	}
+	return p.show("refs", "Branches and tags", fields{"Branches": under(catalog.BranchPrefix), "Tags": under(catalog.TagPrefix)})
+}
+
+func (p *page) history() error {
+	p.Tab = "history"
+	commits, err := api.Forever(p.Lookup, catalog.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
+	if err != nil {
+		return err
+	}
+	data := fields{"Commits": commits}
+	if next := commits[len(commits)-1].Parent; next != (catalog.Oid{}) {
+		data["Older"] = next.String()
+	}
+	return p.show("history", "History", data)
+}
+
+const maxChangesShown = 500
+
+func (p *page) changes(data fields, changes []catalog.Difference) (err error) {
+	shown := changes[:min(len(changes), maxChangesShown)]
+	data["Changes"], data["MoreChanges"] = shown, len(changes) > len(shown)
+	data["Patch"], err = p.contents().Patch(slices.DeleteFunc(slices.Clone(shown), func(d catalog.Difference) bool {
+		return d.Old.Kind == catalog.Large || d.New.Kind == catalog.Large
+	}))
+	return err
+}
+
+func (p *page) commit() error {
+	p.Tab = "history"
+	changes, err := api.Forever(p.Lookup, catalog.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
+	data := fields{}
+	if err = cmp.Or(err, p.changes(data, changes)); err != nil {
+		return err
+	}
+	return p.show("commit", p.At.Summary, data)
+}
+
+func (p *page) discussions() error {
+	p.Tab = "discussions"
+	found, err := api.Fresh(p.Lookup, catalog.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
+	if err != nil {
+		return err
+	}
+	return p.show("discussions", "Discussions", fields{"Discussions": found.Page, "Older": older(p.from()+len(found.Page), found.Count)})
+}
+
+func (p *page) discussion() error {
+	p.Tab = "discussions"
+	num, _ := strconv.Atoi(p.Request.PathValue("num"))
+	t, err := api.Fresh(p.Lookup, catalog.GetDiscussion{Repo: p.Repo.ID, Num: num})
+	from, to := min(p.from(), len(t.Events)), min(p.from()+searchPage, len(t.Events))
+	data := fields{
+		"D": t.Discussion, "Events": t.Events[from:to], "Older": older(to, len(t.Events)), "Conflicts": t.Conflicts,
+		"Ref": catalog.PullRef(num), "Target": strings.TrimPrefix(t.Discussion.Target, catalog.BranchPrefix),
+	}
+	if err = cmp.Or(err, p.changes(data, t.Changes)); err != nil {
+		return err
+	}
+	return p.show("discussion", t.Discussion.Title, data)
+}

@@ -1,0 +1,58 @@
+package web
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+)
+
+const searchPage = 50
+
+// from is the position of a list's first row.
+func (p *page) from() int {
+	n, _ := strconv.ParseUint(p.Request.FormValue("from"), 10, 24)
+	return int(n)
+}
+
+// older is the position of the next page, or "" on the last.
+func older(shownTo, total int) string {
+	if shownTo >= total {
+		return ""
+	}
+	return strconv.Itoa(shownTo)
+}
+
+// search lists all repositories, one kind of them, or one owner's.
+func (p *page) search() error {
+	if err := p.auth.MayBrowse(p.Caller); err != nil {
+		return err
+	}
+	f, title := hub.Filter{Words: p.Request.FormValue("q"), Tags: p.Request.URL.Query()["tag"]}, "Repositories"
+	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
+	case "":
+	case "models":
+		f.Type, title = catalog.Model, "Models"
+	case "datasets":
+		f.Type, title = catalog.Dataset, "Datasets"
+	default:
+		f.Author, title = p.Tab, p.Tab
+	}
+	ctx, cancel := api.Hold(p.Request)
+	defer cancel()
+	found, err := hub.Search(ctx, p.auth, p.Caller, f)
+	if err != nil {
+		return err
+	}
+	if len(found) == 0 && f.Author != "" {
+		if _, err := api.Fresh(p.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(found, func(a, b *catalog.Repo) int { return cmp.Or(b.Modified.Compare(a.Modified), cmp.Compare(b.ID, a.ID)) })
+	from, to := min(p.from(), len(found)), min(p.from()+searchPage, len(found))
+	return p.show("search", title, fields{"Filter": f, "Total": int64(len(found)), "Repos": found[from:to], "Older": older(to, len(found))})
+}

@@ -1,0 +1,179 @@
+// Package web serves the hub's pages: repositories, tokens and the operator's status.
+package web
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"html/template"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/admin"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+)
+
+//go:embed static templates
+var assets embed.FS
+
+// pages holds each template joined to the layout, by its file's name.
+var pages = func() map[string]*template.Template {
+	layout := template.Must(template.New("layout.html").Funcs(helpers).ParseFS(assets, "templates/layout.html"))
+	names, _ := fs.Glob(assets, "templates/*.html")
+	out := map[string]*template.Template{}
+	for _, name := range names {
+		out[strings.TrimSuffix(path.Base(name), ".html")] = template.Must(template.Must(layout.Clone()).ParseFS(assets, name))
+	}
+	return out
+}()
+
+// Nothing inline runs, and a model card can load nothing from another site.
+const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self' data:; " +
+	"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+
+type site struct {
+	auth      *api.Auth
+	files     hub.Files
+	operators *admin.Server
+}
+
+// New returns the handler of every page.
+func New(auth *api.Auth, files hub.Files, operators *admin.Server) http.Handler {
+	s := &site{auth, files, operators}
+	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
+	fixed, models := http.NewServeMux(), http.NewServeMux()
+	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
+	for pattern, show := range map[string]func(*page) error{
+		"GET /{$}":                     (*page).search,
+		"GET /{owner}":                 (*page).search,
+		"GET /login":                   (*page).loginForm,
+		"POST /login":                  (*page).login,
+		"POST /logout":                 (*page).logout,
+		"GET " + hub.DevicePage:        (*page).deviceForm,
+		"POST " + hub.DevicePage:       (*page).answerDevice,
+		"GET /settings/tokens":         (*page).tokens,
+		"POST /settings/tokens":        (*page).createToken,
+		"POST /settings/tokens/revoke": (*page).revokeToken,
+		"GET /status":                  (*page).status,
+	} {
+		fixed.Handle(pattern, s.route(show))
+	}
+	for pattern, show := range map[string]func(*page) error{
+		"":                      (*page).card,
+		"/{$}":                  (*page).card,
+		"/tree/{rev}":           (*page).tree,
+		"/tree/{rev}/{path...}": (*page).tree,
+		"/blob/{rev}/{path...}": (*page).tree,
+		"/refs":                 (*page).refs,
+		"/commits/{rev...}":     (*page).history,
+		"/commit/{rev}":         (*page).commit,
+		"/discussions":          (*page).discussions,
+		"/discussions/{num}":    (*page).discussion,
+	} {
+		models.Handle("GET /{owner}/{name}"+pattern, s.route(inRepo(catalog.Model, show)))
+		fixed.Handle("GET /datasets/{owner}/{name}"+pattern, s.route(inRepo(catalog.Dataset, show)))
+	}
+	fixed.Handle("/", models)
+	models.Handle("/", s.route(func(*page) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
+	return http.NewCrossOriginProtection().Handler(api.WithSession(fixed))
+}
+
+// page is one request, and what the layout shows of it.
+type page struct {
+	*site
+	api.Lookup
+	w      http.ResponseWriter
+	Caller api.Caller
+
+	Title, Tab string
+	Repo       catalog.Repo   // set by inRepo
+	Rev        string         // the same
+	At         catalog.Commit // the same
+	Data       any
+}
+
+const maxForm = 16 << 10
+
+func (s *site) route(show func(*page) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "same-origin")
+		h.Set("Cache-Control", "no-store")
+		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+		r, caller, err := s.auth.Authenticate(r)
+		p := &page{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
+		if err != nil && api.Explain(err).Status == http.StatusUnauthorized {
+			p.setSession("")
+			err = nil
+		}
+		if err == nil {
+			err = show(p)
+		}
+		if err != nil {
+			p.fail(err)
+		}
+	}
+}
+
+func (p *page) fail(err error) {
+	e := api.Explain(err)
+	if e.Status == http.StatusUnauthorized {
+		next := "/"
+		if p.Request.Method == http.MethodGet {
+			next = p.Request.URL.RequestURI()
+		}
+		p.Title, p.Repo, p.Data = "Sign in", catalog.Repo{}, fields{"Next": next}
+		p.write(e.Status, "login")
+		return
+	}
+	if errors.Is(err, cluster.ErrUnavailable) {
+		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
+	}
+	p.Title, p.Data = http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)}
+	p.write(e.Status, "error")
+}
+
+type fields = map[string]any
+
+func (p *page) show(template, title string, data fields) error {
+	p.Title, p.Data = title, data
+	p.write(http.StatusOK, template)
+	return nil
+}
+
+func (p *page) write(status int, template string) {
+	var body bytes.Buffer
+	if err := pages[template].Execute(&body, p); err != nil {
+		slog.Error("a page failed to render", "page", template, "err", err)
+		http.Error(p.w, "The page failed to render.", http.StatusInternalServerError)
+		return
+	}
+	p.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	p.w.WriteHeader(status)
+	p.w.Write(body.Bytes())
+}
+
+func (p *page) redirect(to string) error {
+	http.Redirect(p.w, p.Request, to, http.StatusSeeOther)
+	return nil
+}
+
+// Endpoint is the address that the browser used.
+func (p *page) Endpoint() string { return api.BaseURL(p.Request) }
+
+// With links to this page with one parameter changed.
+func (p *page) With(name, value string) string {
+	query := p.Request.URL.Query()
+	query.Del("from")
+	query.Set(name, value)
+	return (&url.URL{RawQuery: query.Encode()}).String()
+}
