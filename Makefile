@@ -10,7 +10,7 @@ LINTER  ?= .tools/golangci-lint
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
-.PHONY: build up clients test lint bench soak planted install dist clean
+.PHONY: build up clients test test-extra lint bench soak planted install dist clean
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -29,6 +29,14 @@ test: clients
 	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
 	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
+
+# transformers, datasets and the pages in a browser. It installs several GB, and needs chromium on PATH.
+test-extra: clients $(GRANARY_VENVS)/ml/bin/pip $(GRANARY_VENVS)/browser/bin/pip
+	go test -tags extra -timeout 20m -count 1 ./test/extra
+
+$(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
+	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
+	$@ install --quiet --disable-pip-version-check -r test/extra/$*.txt || { rm $@; exit 1; }
 
 lint: $(LINTER)
 	go vet ./...

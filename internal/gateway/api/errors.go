@@ -118,11 +118,18 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Hold bounds the wait for the control nodes. A HEAD gives up before the stock
-// client's 10 s timeout, which would also make it use its old copy.
+type headDeadline struct{}
+
+// Hold bounds one wait for the control nodes. All the waits of an authenticated
+// HEAD end before the stock client's 10 s timeout, which would also make it use
+// its old copy.
 func Hold(r *http.Request) (context.Context, context.CancelFunc) {
-	if r.Method == http.MethodHead {
-		return context.WithTimeout(r.Context(), 9*time.Second)
+	if r.Method != http.MethodHead {
+		return context.WithTimeout(r.Context(), time.Minute)
 	}
-	return context.WithTimeout(r.Context(), time.Minute)
+	deadline, ok := r.Context().Value(headDeadline{}).(time.Time)
+	if !ok {
+		deadline = time.Now().Add(9 * time.Second)
+	}
+	return context.WithDeadline(context.WithValue(r.Context(), headDeadline{}, deadline), deadline)
 }

@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	cardStart = regexp.MustCompile(`^\s*---[ \t]*\r?\n`)
-	cardEnd   = regexp.MustCompile(`(?m)^---[ \t]*(\r?\n|\r?\z)`)
+	cardStart = regexp.MustCompile(`^\s*---[ \t]*[\r\n]`)
+	cardEnd   = regexp.MustCompile(`(?:^|[\r\n])(---[ \t]*(?:[\r\n]|$))`)
 )
 
 // SplitCard separates a README's YAML metadata, if it has any, from its Markdown.
@@ -33,8 +33,8 @@ func SplitCard(readme string) (metadata, markdown string) {
 	readme = strings.TrimPrefix(readme, bom)
 	if start := cardStart.FindString(readme); start != "" {
 		rest := readme[len(start):]
-		if end := cardEnd.FindStringIndex(rest); end != nil {
-			return rest[:end[0]], rest[end[1]:]
+		if end := cardEnd.FindStringSubmatchIndex(rest); end != nil {
+			return rest[:end[2]], rest[end[3]:]
 		}
 	}
 	return "", readme

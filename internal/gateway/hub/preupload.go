@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/files"
 	"granary/internal/gateway/api"
 )
 
@@ -97,7 +96,7 @@ func (c *call) preupload() error {
 			large = append(large, f.Size)
 		}
 	}
-	c.Files.Expect(files.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}, large)
+	c.Files.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 

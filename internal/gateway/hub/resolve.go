@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"maps"
 	"mime"
 	"net/http"
 	"path"
@@ -45,33 +44,31 @@ func (c *call) resolve() error {
 			return err
 		}
 	}
-	out := &lateResponse{w: c.w, header: c.fileHeader(at, e), status: http.StatusOK}
-	offset, length, tag := int64(0), e.Size, out.header.Get("ETag")
+	out := &api.Download{W: c.w, Header: c.fileHeader(at, e), Status: http.StatusOK}
+	offset, length, tag := int64(0), e.Size, out.Header.Get("ETag")
+	spec, ranged := strings.CutPrefix(c.Request.Header.Get("Range"), "bytes=")
 	if c.Request.Header.Get("If-None-Match") == tag {
-		out.status, length = http.StatusNotModified, 0
-	} else if e.Size == 0 && c.Request.Header.Get("Range") != "" {
-		out.header.Set("Content-Range", "bytes */0")
-	} else if same := c.Request.Header.Get("If-Range"); same == "" || same == tag {
-		if from, to, ok := parseRange(c.Request.Header.Get("Range"), e.Size); ok && from >= e.Size {
+		out.Status, length = http.StatusNotModified, 0
+	} else if ranged && e.Size == 0 {
+		out.Header.Set("Content-Range", "bytes */0")
+	} else if same := c.Request.Header.Get("If-Range"); ranged && (same == "" || same == tag) {
+		if from, to, ok := api.ParseRange(spec, e.Size); ok && from >= e.Size {
 			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", e.Size))
 			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", e.Size)
 		} else if ok {
-			out.status, offset, length = http.StatusPartialContent, from, to-from
-			out.header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, e.Size))
+			out.Status, offset, length = http.StatusPartialContent, from, to-from
+			out.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, e.Size))
 		}
 	}
-	out.header.Set("Content-Length", strconv.FormatInt(length, 10))
+	out.Header.Set("Content-Length", strconv.FormatInt(length, 10))
 	if c.Request.Method == http.MethodHead || length == 0 {
-		out.start()
+		out.Start()
 		return nil
 	}
 	if err = send(out, offset, length); err != nil && c.Request.Context().Err() == nil {
 		slog.Warn("download failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "path", name, "err", err)
 	}
-	if err != nil && out.started {
-		panic(http.ErrAbortHandler)
-	}
-	return err
+	return out.Finish(err)
 }
 
 // imageTypes are what a model card can show.
@@ -99,46 +96,4 @@ func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
 		h.Set("Link", "<"+c.url(c.repo.APIPath())+"/xet-read-token/"+at.ID.String()+`>; rel="xet-auth"`)
 	}
 	return h
-}
-
-// parseRange reads one range of bytes as [from, to). It is not ok for anything
-// else, which HTTP answers with the whole file. from may lie past the end.
-func parseRange(header string, size int64) (from, to int64, ok bool) {
-	spec, isBytes := strings.CutPrefix(header, "bytes=")
-	first, last, isRange := strings.Cut(strings.TrimSpace(spec), "-")
-	a, errA := strconv.ParseUint(first, 10, 64)
-	b, errB := strconv.ParseUint(last, 10, 64)
-	within := func(n uint64) int64 { return int64(min(n, uint64(size))) }
-	switch {
-	case !isBytes || !isRange:
-	case first == "" && errB == nil:
-		return size - within(b), size, true
-	case errA == nil && last == "":
-		return within(a), size, true
-	case errA == nil && errB == nil && a <= b:
-		return within(a), min(within(b)+1, size), true
-	}
-	return 0, 0, false
-}
-
-// lateResponse sends its header with the first bytes, so that a read which
-// fails before then can still be refused with a reason.
-type lateResponse struct {
-	w       http.ResponseWriter
-	header  http.Header
-	status  int
-	started bool
-}
-
-func (l *lateResponse) start() {
-	if !l.started {
-		l.started = true
-		maps.Copy(l.w.Header(), l.header)
-		l.w.WriteHeader(l.status)
-	}
-}
-
-func (l *lateResponse) Write(p []byte) (int, error) {
-	l.start()
-	return l.w.Write(p)
 }

@@ -1,0 +1,116 @@
+package hub
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"granary/internal/files"
+	"granary/internal/files/filestest"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/cas"
+	"granary/internal/gateway/lfs"
+)
+
+const model = "/api/models/ann/model"
+
+// rig is a gateway on which ann, whose token is her name, has a private repository.
+type rig struct {
+	*filestest.Rig
+	auth *api.Auth
+	hub  *Server
+	url  string
+	ann  files.Target
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	r := serve(filestest.New(t))
+	r.ann = r.User("ann")
+	return r
+}
+
+func serve(base *filestest.Rig) *rig {
+	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, cas.New(base.Store)
+	r.hub = New(Config{Auth: r.auth, Files: r.Store, CAS: xet, LFS: lfs.New(r.Store, xet)})
+	server := httptest.NewServer(r.hub)
+	r.T.Cleanup(server.Close)
+	r.url = server.URL
+	return r
+}
+
+type answer struct {
+	*http.Response
+	body string
+}
+
+// send makes a request such as "GET /path", with headers as name and value in turn.
+func (r *rig) send(token, request, body string, headers ...string) (answer, error) {
+	method, path, _ := strings.Cut(request, " ")
+	req := filestest.Must(http.NewRequest(method, r.url+path, strings.NewReader(body)))
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		req.Header.Set(headers[i], headers[i+1])
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return answer{}, err
+	}
+	defer resp.Body.Close()
+	b, err := io.ReadAll(resp.Body)
+	return answer{resp, string(b)}, err
+}
+
+func (r *rig) want(status int, token, request, body string, headers ...string) answer {
+	r.T.Helper()
+	a, err := r.send(token, request, body, headers...)
+	if err != nil {
+		r.T.Fatalf("%s: %v", request, err)
+	} else if a.StatusCode != status {
+		r.T.Fatalf("%s %.200s: got %d %.300s, want %d", request, body, a.StatusCode, a.body, status)
+	}
+	return a
+}
+
+func line(key string, value object) string {
+	return string(filestest.Must(json.Marshal(object{"key": key, "value": value}))) + "\n"
+}
+
+var header = line("header", object{"summary": "test"})
+
+func file(path string, content []byte) string {
+	return line("file", object{"path": path, "content": append([]byte{}, content...), "encoding": "base64"})
+}
+
+func (r *rig) commit(lines ...string) string {
+	r.T.Helper()
+	return decode[struct{ CommitOid string }](r.want(200, "ann", "POST "+model+"/commit/main", header+strings.Join(lines, ""))).CommitOid
+}
+
+func (r *rig) head() string {
+	return decode[struct{ SHA string }](r.want(200, "ann", "GET "+model, "")).SHA
+}
+
+func decode[T any](a answer) (out T) {
+	filestest.Must(0, json.Unmarshal([]byte(a.body), &out))
+	return out
+}
+
+// pages follows the links from a first request, calling between before each later one.
+func pages[T any](r *rig, path string, between func()) (all []T) {
+	for {
+		a := r.want(200, "ann", "GET "+path, "")
+		all = append(all, decode[[]T](a)...)
+		link, ok := strings.CutSuffix(a.Header.Get("Link"), `>; rel="next"`)
+		if !ok {
+			return all
+		}
+		path = strings.TrimPrefix(link, "<"+r.url)
+		between()
+	}
+}

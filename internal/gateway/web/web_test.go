@@ -1,0 +1,149 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/files/filestest"
+	"granary/internal/gateway/api"
+)
+
+type browser struct {
+	*filestest.Rig
+	site http.Handler
+}
+
+func newBrowser(t *testing.T) browser {
+	r := filestest.New(t)
+	return browser{r, New(&api.Auth{Cluster: r.Cluster}, r.Store, nil)}
+}
+
+// visit sends a form, if there is one, with the token as the session's cookie.
+func (b browser) visit(status int, token, path, form string, headers ...string) *httptest.ResponseRecorder {
+	b.T.Helper()
+	r, w := httptest.NewRequest("GET", path, nil), httptest.NewRecorder()
+	if form != "" {
+		r = httptest.NewRequest("POST", path, strings.NewReader(form))
+		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	}
+	if token != "" {
+		r.AddCookie(&http.Cookie{Name: api.SessionCookie, Value: token})
+	}
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	if b.site.ServeHTTP(w, r); w.Code != status {
+		b.T.Fatalf("%s: got %d, want %d\n%s", path, w.Code, status, w.Body)
+	}
+	return w
+}
+
+const markup = `<img src=x onerror=alert(1)><script>alert(1)</script>`
+
+func TestPagesKeepTextAsTextAndSecretsSecret(t *testing.T) {
+	b := newBrowser(t)
+	ann := b.User("ann")
+	b.User("bob")
+	name := strings.ReplaceAll(markup, "/", "")
+	commit := catalog.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: markup, Description: markup, Card: catalog.Card{Tags: []string{markup}}, Changes: []catalog.Change{
+		{Path: "README.md", Kind: catalog.Inline, Content: []byte("# Card\n" + markup)},
+		{Path: name + "/" + name, Kind: catalog.Inline, Content: []byte(markup)},
+	}}
+	commit.NewPull = true
+	filestest.Do(b.Rig, commit)
+	commit.NewPull = false
+	id := filestest.Do(b.Rig, commit).ID
+	filestest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
+	for _, path := range []string{
+		"", "/tree/main", "/tree/refs%2Fpr%2F1/", "/tree/main/" + url.PathEscape(name), "/commits/main", "/commit/" + id.String(),
+		"/refs", "/discussions", "/discussions/1",
+	} {
+		w := b.visit(200, "ann", "/ann/model"+path, "")
+		if page := w.Body.String(); strings.Contains(page, "<script>") || regexp.MustCompile(`<[^<>]* onerror=[^"]*>`).MatchString(page) {
+			t.Errorf("%s holds a user's markup:\n%s", path, page)
+		} else if w.Header().Get("Content-Security-Policy") != policy {
+			t.Errorf("%s has no policy", path)
+		}
+		b.visit(404, "bob", "/ann/model"+path, "")
+		b.visit(401, "", "/ann/model"+path, "")
+	}
+	for _, path := range []string{"/", "/models?q=mod", "/ann"} {
+		if !strings.Contains(b.visit(200, "ann", path, "").Body.String(), "ann/model") || strings.Contains(b.visit(200, "bob", path, "").Body.String(), "ann/model") {
+			t.Errorf("%s shows the wrong repositories", path)
+		}
+		b.visit(401, "", path, "")
+	}
+	for _, path := range []string{"/nobody", "/ann/model/tree/none", "/ann/model/blob/main/none", "/ann/model/discussions/9", "/ann/model/none"} {
+		b.visit(404, "ann", path, "")
+	}
+	b.visit(403, "ann", "/status", "")
+	b.visit(200, "", "/static/style.css", "")
+}
+
+func TestSessionsAndTokens(t *testing.T) {
+	b := newBrowser(t)
+	ann := b.User("ann")
+	b.visit(401, "", "/login", "token=wrong")
+	for next, want := range map[string]string{"/ann/model?x=1": "/ann/model?x=1", "//example.com": "/", `/\example.com`: "/", "https://example.com": "/"} {
+		w := b.visit(303, "", "/login", "token=ann&next="+url.QueryEscape(next))
+		if cookie := w.Result().Cookies()[0]; w.Header().Get("Location") != want || !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode {
+			t.Errorf("signing in for %s gave %v", next, w.Header())
+		}
+	}
+	b.visit(403, "ann", "/settings/tokens", "days=0", "Sec-Fetch-Site", "cross-site")
+	b.visit(403, "ann", "/login/device", "answer=approve", "Origin", "http://elsewhere.test")
+
+	create := func(by, form string) (string, catalog.Token) {
+		secret := regexp.MustCompile(`hf_\w{20,}`).FindString(b.visit(200, by, "/settings/tokens", form).Body.String())
+		return secret, filestest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
+	}
+	brief, _ := create("ann", "name=brief&access=write&days=1")
+	reader, token := create(brief, "name=reader&access=read&days=0")
+	if !token.ExpiredAt(time.Now().Add(25*time.Hour)) || token.User != ann.User {
+		t.Errorf("a token made one that outlives it: %+v", token)
+	}
+	b.visit(403, reader, "/settings/tokens", "access=write&days=0")
+	b.visit(403, reader, "/login/device", "answer=approve&access=write&user_code=AAAA-AAAA-AAAA")
+	b.visit(303, "ann", "/settings/tokens/revoke", fmt.Sprint("id=", token.ID))
+	b.visit(401, reader, "/settings/tokens", "")
+}
+
+func TestCardsAreCleanedAndLinked(t *testing.T) {
+	link := func(view, path string) string { return "/a/b/" + view + "/v%2F1/" + escapePath(path) }
+	for source, want := range map[string]string{
+		"[x](docs/a%20b.md#top)":              `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
+		"![x](./plot.png)":                    `src="/a/b/resolve/v%2F1/plot.png"`,
+		`<img src="../../../logout" alt="x">`: `src="/a/b/resolve/v%2F1/logout"`,
+		"[x](https://example.com/a)":          `href="https://example.com/a"`,
+		"|a|\n|-:|\n|1|":                      `<td align="right">1</td>`,
+		"<details><summary>x</summary>":       "<details><summary>",
+	} {
+		if got := string(render(source, link)); !strings.Contains(got, want) {
+			t.Errorf("%q became %s", source, got)
+		}
+	}
+	for _, source := range []string{
+		"[x](javascript:alert(1))", `<a href=" JaVaScRiPt:alert(1)">x</a>`, markup, `<iframe src="/alert"></iframe>`,
+		`<form action="/alert"><button>x</button></form>`, `<p style="background:url(/alert)">x</p>`, `<svg onload=alert(1)>`,
+	} {
+		if got := string(render(source, link)); strings.Contains(got, "alert") {
+			t.Errorf("%q became %s", source, got)
+		}
+	}
+}
+
+func TestShellWordSurvivesAShell(t *testing.T) {
+	for _, name := range []string{"plain.txt", "a b", "it's", "$HOME", "`echo x`", `a\b;"c"`, "*", "é"} {
+		if out, err := exec.Command("sh", "-c", "printf %s "+shellWord(name)).Output(); err != nil || string(out) != name {
+			t.Errorf("%q came back as %q (%v)", name, out, err)
+		}
+	}
+}
