@@ -59,6 +59,7 @@ var allFaults = []fault{
 		return n.cluster.Heal, n.cluster.Partition(n.others(nodes), nodes, true)
 	}},
 	{"strand with a gateway", 2, "control", false, (*nemesis).strand},
+	{"leave no spare", 2, "host", false, (*nemesis).leaveNoSpare},
 	{"slow down", 3, "host host stager", false, (*nemesis).slowDown},
 	{"kill all", 1, "all", false, (*nemesis).kill},
 	{"wipe", 4, anyRole, true, (*nemesis).wipe},
@@ -130,19 +131,22 @@ func (n *nemesis) busy(node string) bool {
 	return slices.ContainsFunc(n.active, func(a active) bool { return slices.Contains(a.nodes, node) })
 }
 
-// victims draws nodes that no other fault holds. Half the time the leader comes first.
+// victims draws nodes that no other fault holds. The leader tends to come first.
 func (n *nemesis) victims(role string, f fault) (nodes []string) {
 	if role == "all" {
 		return slices.DeleteFunc(n.cluster.Names(""), n.busy)
 	}
 	all := n.cluster.Names(role)
 	n.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	if i := slices.Index(all, n.leader()); n.rng.IntN(2) == 0 && i > 0 {
+	if i := slices.Index(all, n.leader()); n.rng.IntN(3) > 0 && i > 0 {
 		all[0], all[i] = all[i], all[0]
 	}
 	sizes := map[string][]int{"control": {1, 1, 1, 2, 2, 2, 3, 5}, "stager": {1, 1, 2, 2, 3, 5}, "gateway": {1, 1, 1, 2},
 		"host": {1, 3, len(all) - wantShards, len(all) - wantShards + 1, 20, len(all)}}[role]
 	size, harmed := sizes[n.rng.IntN(len(sizes))], 0
+	if f.name == "leave no spare" {
+		size = len(all) - wantShards + 1
+	}
 	for _, node := range all {
 		if n.harmed[node] {
 			harmed++
@@ -206,10 +210,24 @@ func (n *nemesis) pause(nodes []string) (func() error, error) {
 	return func() error { return n.cluster.Resume(nodes...) }, n.cluster.Pause(nodes...)
 }
 
-// strand leaves a gateway with only these control nodes, one of which may still believe that it leads.
+// strand leaves a gateway with only these control nodes. They sleep through the
+// election on the other side, so a leader among them wakes in the belief that it still leads.
 func (n *nemesis) strand(nodes []string) (func() error, error) {
 	gateways := n.cluster.Names("gateway")
-	return n.cluster.Heal, n.cluster.Partition(append(slices.Clone(nodes), gateways[n.rng.IntN(len(gateways))]), nil, false)
+	side := append(slices.Clone(nodes), gateways[n.rng.IntN(len(gateways))])
+	if err := errors.Join(n.cluster.Partition(side, nil, false), n.cluster.Pause(nodes...)); err != nil {
+		return nil, err
+	}
+	time.Sleep(2500 * time.Millisecond)
+	return n.cluster.Heal, n.cluster.Resume(nodes...)
+}
+
+// leaveNoSpare kills all hosts but 30, and makes one of those fail half its requests.
+func (n *nemesis) leaveNoSpare(hosts []string) (func() error, error) {
+	reset, err := n.set(hosts[:1], "--error=0.5")
+	err = errors.Join(err, n.cluster.Kill(hosts[1:]...))
+	time.Sleep(time.Second)
+	return func() error { return errors.Join(reset(), n.cluster.Revive(hosts...)) }, err
 }
 
 func (n *nemesis) set(nodes []string, how ...string) (func() error, error) {

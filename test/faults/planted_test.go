@@ -36,8 +36,9 @@ var plantedBugs = []struct {
 			"for b := &c.barrier; ; {\n\t\tb.mu.Lock()\n\t\tif last := b.last; time.Since(b.at) < 20*time.Millisecond {\n\t\t\tb.mu.Unlock()\n\t\t\treturn last, nil\n\t\t}\n\t\tif b.next == nil {"},
 		{"internal/cluster/barrier.go", "\t\tclose(f.done)", "\t\tif b.mu.Lock(); err == nil {\n\t\t\tb.last, b.at = reply.Versions, time.Now()\n\t\t}\n\t\tb.mu.Unlock()\n\t\tclose(f.done)"},
 		{"internal/cluster/barrier.go", "type barrier struct {", "type barrier struct {\n\tlast catalog.Versions\n\tat time.Time"}}},
-	{"a control node answers when it cannot confirm that it leads", NeverOlder, []edit{
-		{"internal/control/control.go", "if err := n.Raft.Confirm(ctx); err != nil {", "if err := n.Raft.Confirm(ctx); err != nil && n.Raft.Status().Leader != \"\" {"}}},
+	{"a leader answers without confirming that it still leads", NeverOlder, []edit{
+		{"internal/control/control.go", "n.Raft.Confirm(ctx); err != nil {", "n.believe(); err != nil {"},
+		{"internal/control/control.go", "func (n *Node) view(", "func (n *Node) believe() error {\n\tif s := n.Raft.Status(); s.Leader != s.Self {\n\t\treturn consensus.ErrNotLeader\n\t}\n\treturn nil\n}\n\nfunc (n *Node) view("}}},
 	{"a commit is applied in two steps", AllOrNone, []edit{
 		{"internal/gateway/hub/commit.go", "\tmade, err := withFiles(c, body.cmd, sums)",
 			"\tif half := body.cmd; half.Parent == \"\" {\n\t\thalf.Changes = half.Changes[:len(half.Changes)/2]\n\t\t_, _ = withFiles(c, half, sums)\n\t}\n\tmade, err := withFiles(c, body.cmd, sums)"}}},

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	controls "granary/internal/cluster"
 	"granary/internal/hubclient"
+	"granary/internal/keeper"
 	"granary/test/cluster"
 )
 
@@ -23,7 +25,7 @@ const faultsInStorm = 12
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func Options() cluster.Options {
-	return cluster.Options{Gateways: 3, Args: []string{"--gc-grace=1s", "--staging-size=128MiB", "--cache-size=64MiB", "--placement-wait=100ms"}}
+	return cluster.Options{Gateways: 3, Args: []string{"--gc-grace=1s", "--staging-size=128MiB", "--cache-size=64MiB", "--host-latency=20ms"}}
 }
 
 // Result is what a run did and found.
@@ -137,7 +139,7 @@ func (r *run) storms(ctx context.Context, faults int) error {
 		}
 	})
 	every(time.Second, func() {
-		if _, err := r.cluster.Granary("gc"); err == nil { // faults make it fail
+		if _, err := controls.CallLong(ctx, r.watcher.catalog, keeper.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
 		}
 	})
@@ -150,7 +152,6 @@ func (r *run) storms(ctx context.Context, faults int) error {
 	for ; faults > 0 && !r.broken(); faults -= faultsInStorm {
 		cold.Store(!cold.Load())
 		if err := r.nemesis.storm(min(faults, faultsInStorm)); err != nil {
-			r.cluster.Crash() // or the background's commands would wait for nodes that are down
 			return err
 		}
 		r.check()

@@ -2,6 +2,8 @@ package faults
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -12,14 +14,12 @@ import (
 	"granary/internal/catalog"
 	controls "granary/internal/cluster"
 	"granary/internal/gateway"
-	"granary/internal/hubclient"
 	"granary/internal/node"
 	"granary/internal/rpc"
-	"granary/internal/xet"
 	"granary/test/cluster"
 )
 
-// watcher checks that every saved file is on enough disks. It asks the hub only
+// watcher checks that every saved file is on enough disks. It asks the catalog only
 // which generations a file is made of; where those lie it finds out for itself.
 type watcher struct {
 	workload *Workload
@@ -28,12 +28,11 @@ type watcher struct {
 
 	mu     sync.Mutex
 	gens   map[savedFile][]uint64
-	turn   int
 	checks int // of one generation at one moment
 }
 
-// savedFile is a file in one repository, by the first saved commit that has it.
-type savedFile struct{ repo, commit, path string }
+// savedFile is a large file in one repository, and the first saved commit that has it.
+type savedFile struct{ repo, commit, sha256 string }
 
 func newWatcher(c *cluster.Cluster, w *Workload, d *disks) (*watcher, error) {
 	secret, peers, err := node.Access{Key: filepath.Join(c.Dir, "cluster.key")}.Open()
@@ -43,9 +42,9 @@ func newWatcher(c *cluster.Cluster, w *Workload, d *disks) (*watcher, error) {
 func (w *watcher) saved() map[savedFile]bool {
 	files, seen := map[savedFile]bool{}, map[[2]string]bool{}
 	for _, e := range w.workload.History.Saved() {
-		for path, sum := range e.Files {
-			if key := [2]string{e.Repo, sum}; path != markerPath && !seen[key] {
-				seen[key], files[savedFile{e.Repo, e.Commit, path}] = true, true
+		for _, sum := range e.Files {
+			if key := [2]string{e.Repo, sum}; len(sum) == 2*sha256.Size && !seen[key] {
+				seen[key], files[savedFile{e.Repo, e.Commit, sum}] = true, true
 			}
 		}
 	}
@@ -54,36 +53,18 @@ func (w *watcher) saved() map[savedFile]bool {
 
 // resolve asks what a file is made of now.
 func (w *watcher) resolve(ctx context.Context, f savedFile) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	w.turn++
-	snapshot, err := w.workload.client(w.turn%len(w.workload.Endpoints)).SnapshotAt(ctx, f.repo, f.commit)
+	repo, err := controls.Read(ctx, w.catalog, catalog.GetRepo{Type: catalog.Model, Name: f.repo})
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(snapshot.Files, func(e hubclient.Entry) bool { return e.Path == f.path && e.XetHash != "" })
-	if i < 0 {
-		return fmt.Errorf("%v is not listed as a large file", f)
-	}
-	plan, err := snapshot.Plan(ctx, snapshot.Files[i])
+	sum, _ := hex.DecodeString(f.sha256) // the client computed it
+	file, err := controls.Read(ctx, w.catalog, catalog.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
 	if err != nil {
-		return err
-	}
-	var q catalog.GetBundles
-	for name := range plan.Xorbs {
-		hash, err := xet.ParseHash(name)
-		if err != nil {
-			return err
-		}
-		q.Hashes = append(q.Hashes, hash)
-	}
-	bundles, err := controls.Read(ctx, w.catalog, q)
-	if err != nil {
-		return err
+		return fmt.Errorf("%v: %w", f, err)
 	}
 	w.gens[f] = nil
-	for _, b := range bundles {
-		w.gens[f] = append(w.gens[f], b.Ref.Gen)
+	for _, ref := range file.Refs {
+		w.gens[f] = append(w.gens[f], ref.Gen)
 	}
 	return nil
 }
@@ -107,7 +88,9 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 	defer w.mu.Unlock()
 	files := w.saved()
 	maps.DeleteFunc(w.gens, func(f savedFile, _ []uint64) bool { return !files[f] })
-	_ = w.resolveNew(ctx, files) // the others are checked meanwhile
+	soon, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	_ = w.resolveNew(soon, files) // the others are checked meanwhile
 	found, short := w.disks.list(true, census{}), map[uint64]bool{}
 	isShort := func(gen uint64) bool {
 		copies, shards := found.count(gen)
