@@ -103,6 +103,7 @@ func (c RecordFiles) Apply(tx *Tx) (struct{}, error) {
 		if len(f.Bundles) > MaxFileBundles || len(f.Terms) > MaxInlineTerms || len(f.Samples) > MaxSamples {
 			return struct{}{}, refuse(Invalid, "file %s is made of too many parts", f.SHA256)
 		}
+		tx.prefetchRecipe(c.Repo, f.Recipe)
 		for _, hash := range f.Bundles {
 			if !bundles.has(tx.View, hash[:]) {
 				return struct{}{}, refuse(BundleMissing, "bundle %s is not stored", hash)
@@ -189,6 +190,8 @@ func (tx *Tx) commitFile(user UserID, repo RepoID, sum SHA256) (FileInfo, error)
 		return FileInfo{}, refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.get(tx.View, k)
+	tx.prefetchRecipe(repo, recipe)
+	tx.prefetchGenerations(recipe.Bundles)
 	for _, hash := range recipe.Bundles {
 		if g := tx.current(hash); g.Ref.Gen == 0 {
 			return FileInfo{}, refuse(FileMissing, "part of file %s was cleaned up before its commit: upload it again", sum)
