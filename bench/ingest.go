@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,11 @@ func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 				watching, stop := context.WithCancel(ctx)
 				watched := make(chan []float64)
 				go func() { watched <- watchBacklog(watching, t, m) }()
+				placing, placed := context.WithCancel(ctx)
+				var watcher sync.WaitGroup
+				watcher.Go(func() { t.watchPlacement(placing, &m.samples) })
+				defer watcher.Wait()
+				defer placed()
 				last, err = c.upload(ctx, t, m, rng)
 				pushed = time.Since(start).Seconds()
 				stop()
@@ -68,6 +74,8 @@ func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 		out.set("push_p50_s", m.median("push_s"))
 		out.set("push_p99_s", m.quantile("push_s", 0.99))
 		out.set("bundle_p99_s", m.quantile("bundle_s", 0.99))
+		out.set("staged_p50_s", m.median("staged_s"))
+		out.set("staged_p99_s", m.quantile("staged_s", 0.99))
 		out.set("failed_tries", m.failedTries)
 		out.set("host_bytes_x", float64(spent.hostIn)/float64(3*m.sent))
 		out.set("hub_cpu_s_per_gb", spent.hubCPU()/gb(m.sent))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"granary/internal/rpc"
 )
@@ -145,7 +146,7 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 	defer func() { err = errors.Join(err, f.Close()) }()
 	buf := buffers.Get().(*[copyBuffer]byte)
 	defer buffers.Put(buf)
-	size, err = io.CopyBuffer(struct{ io.Writer }{f}, io.LimitReader(body, p.Len), buf[:])
+	size, err = io.CopyBuffer(&writeBehind{file: f}, io.LimitReader(body, p.Len), buf[:])
 	if err != nil {
 		return 0, err
 	}
@@ -158,6 +159,22 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 		return 0, err
 	}
 	return size, f.Sync()
+}
+
+// writeBehind has the disk start on a piece while the rest is still arriving, so that little is left for the sync.
+type writeBehind struct {
+	file             vfs.File
+	written, started int64
+}
+
+func (w *writeBehind) Write(p []byte) (int, error) {
+	const batch = 2 << 20
+	n, err := w.file.Write(p)
+	if w.written += int64(n); w.written-w.started >= batch {
+		_ = unix.SyncFileRange(int(w.file.Fd()), w.started, batch, unix.SYNC_FILE_RANGE_WRITE) // the sync reports any failure
+		w.started += batch
+	}
+	return n, err
 }
 
 // settle turns a reservation into a piece, or into nothing if the write failed.
