@@ -179,6 +179,7 @@ func (r *run) await(ctx context.Context, what string, try func(context.Context) 
 		case time.Since(told) > 15*time.Second:
 			told = time.Now()
 			r.logf("still waiting until %s: %v", what, err)
+			r.check() // a broken promise may be the reason
 		}
 	}
 }
