@@ -24,6 +24,12 @@ func (v *View) Piece(at Location) (Piece, bool) {
 	return Piece{}, false
 }
 
+// Referenced reports whether a committed file uses the bundle.
+func (v *View) Referenced(hash xet.Hash) bool {
+	b, _ := bundles.get(v, hash[:])
+	return b.Refs > 0
+}
+
 // StagedGenerations is Generations for those that have staged copies.
 func (v *View) StagedGenerations(from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {

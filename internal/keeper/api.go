@@ -53,7 +53,7 @@ type BundleCounts struct {
 	Placed   int64 `json:"placed"`   // have had 30 shards on 30 hosts
 	Degraded int64 `json:"degraded"` // placed, and now miss a shard, if only because its host is down
 	Exposed  int64 `json:"exposed"`  // staged, with fewer than 3 copies within reach
-	Lost     int64 `json:"lost"`     // cannot be rebuilt unless lost nodes or pieces return
+	Lost     int64 `json:"lost"`     // committed, and cannot be rebuilt unless lost nodes or pieces return
 }
 
 // StagingStatus sums the stagers that are not lost.
@@ -70,6 +70,7 @@ type RepairStatus struct {
 	Waiting        int64 `json:"waiting"` // bundles that need repair
 	WaitingBytes   int64 `json:"waiting_bytes"`
 	Running        int   `json:"running"`
+	Checking       int   `json:"checking"` // audits and rechecks under way
 	ShardsRebuilt  int64 `json:"shards_rebuilt"`
 	BundlesAudited int64 `json:"bundles_audited"`
 	BadPieces      int64 `json:"bad_pieces"`       // found absent or corrupt

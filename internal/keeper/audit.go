@@ -122,7 +122,7 @@ func (s *spell) auditor() func() error {
 		}
 		var tasks []*task
 		p, due := s.picture.Load(), int(owed)
-		next, err = s.walk(next, due, func(g *catalog.Generation) {
+		next, err = s.walk(next, due, func(_ *catalog.View, g *catalog.Generation) {
 			if pieces := p.readable(g, 0); len(pieces) > 0 && !p.cutOff {
 				tasks = append(tasks, p.check(g, Audit, pieces, false))
 			}
@@ -187,7 +187,7 @@ func (s *spell) searchHost(id catalog.NodeID, start uint64) (err error) {
 	for from := start; !wrapped || from < start; {
 		var tasks []*task
 		p := s.picture.Load()
-		if from, err = s.walk(from, walkGens, func(g *catalog.Generation) {
+		if from, err = s.walk(from, walkGens, func(_ *catalog.View, g *catalog.Generation) {
 			sound := slices.ContainsFunc(g.Shards, func(piece catalog.Piece) bool { return piece.Node == id && p.reaches(piece) })
 			if sound && (!wrapped || g.Ref.Gen < start) {
 				tasks = append(tasks, p.check(g, Audit, p.readable(g, id), false))

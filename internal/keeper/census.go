@@ -18,6 +18,7 @@ type census struct {
 	took    time.Duration
 
 	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
+	spoilt         int64                 // lost, but no committed file uses them
 	exposed, lost  int64
 	waiting, bytes int64                    // for repair, whether or not it can start
 	stuck          int64                    // of those, how many have no host to go to
@@ -49,7 +50,7 @@ func newSurvey(p *picture) *survey {
 	return &survey{census: c, p: p}
 }
 
-func (c *survey) add(g *catalog.Generation) {
+func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 	p := c.p
 	_, moving := p.crowded(g)
 	if len(c.draining) > 0 {
@@ -71,7 +72,11 @@ func (c *survey) add(g *catalog.Generation) {
 		c.exposed++
 	}
 	if !health(g, p.remains).Readable() {
-		c.lost++
+		if v.Referenced(g.Ref.Hash) {
+			c.lost++
+		} else {
+			c.spoilt++
+		}
 		if job, ok := p.plan(g, Recheck); ok && len(c.rechecks) < maxWaiting/2 {
 			c.rechecks = append(c.rechecks, p.task(job))
 		}
@@ -103,14 +108,14 @@ const walkGens = 1 << 14
 
 // walk calls visit, which must not block, for up to limit generations from the
 // given one. It returns where to go on, or 0 at the end.
-func (s *spell) walk(from uint64, limit int, visit func(*catalog.Generation)) (next uint64, err error) {
+func (s *spell) walk(from uint64, limit int, visit func(*catalog.View, *catalog.Generation)) (next uint64, err error) {
 	err = s.read(func(v *catalog.View) {
 		for g := range v.Generations(from) {
 			if limit--; limit < 0 {
 				next = g.Ref.Gen
 				return
 			}
-			visit(&g)
+			visit(v, &g)
 		}
 	})
 	return next, err
@@ -132,7 +137,7 @@ func (s *spell) recount(ctx context.Context) (*census, error) {
 		return nil, err
 	}
 	if old := s.census.Load(); old != nil {
-		troubled := old.degraded()+old.exposed+old.lost+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
+		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
 		if old.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
 			current := *old
 			current.began = time.Now()

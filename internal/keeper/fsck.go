@@ -32,7 +32,7 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 	for from := uint64(1); req.Deep && from != 0; {
 		var tasks []*task
 		p := s.picture.Load()
-		if from, err = s.walk(from, walkFiles, func(g *catalog.Generation) {
+		if from, err = s.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
 			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), true))
 		}); err != nil {
 			return r, err

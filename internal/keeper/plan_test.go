@@ -103,7 +103,7 @@ func TestSurveyKeepsTheRepairsNearestToLoss(t *testing.T) {
 		if gen%1000 == 999 {
 			first = 1
 		}
-		if c.add(placedOn(uint64(gen+1), first)); len(c.repairs) > 2*maxWaiting {
+		if c.add(nil, placedOn(uint64(gen+1), first)); len(c.repairs) > 2*maxWaiting {
 			t.Fatal("the survey's memory has no bound")
 		}
 	}

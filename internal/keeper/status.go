@@ -57,7 +57,8 @@ func (s *spell) describe() (Status, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	out.Staging.Placing = s.queue.running[Place]
-	out.Repair = RepairStatus{c.waiting, c.bytes, s.queue.running[Repair], s.rebuilt.Load(), s.audited.Load(), s.badPieces.Load(), s.limits(now).rate}
+	out.Repair = RepairStatus{c.waiting, c.bytes, s.queue.running[Repair], s.queue.running[Recheck] + s.queue.running[Audit],
+		s.rebuilt.Load(), s.audited.Load(), s.badPieces.Load(), s.limits(now).rate}
 	for _, st := range p.nodes {
 		n := s.live.nodes[st.ID]
 		if n == nil {

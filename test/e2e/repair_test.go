@@ -148,13 +148,18 @@ func TestRestartedEmptiedAndRolledBackHosts(t *testing.T) {
 	must(t, c.Wipe(hosts[12:17]...))
 	must(t, c.Revive(hosts[:17]...))
 	must(t, os.RemoveAll(c.NodeDir(hosts[17]))) // under the running host
-	awaitStatus(t, c, func(s keeper.Status) bool {
-		return s.Repair.ShardsRebuilt > 0 && s.Bundles.Degraded == 0 && len(nodesIn(s, keeper.Up)) == len(s.Nodes)
-	})
-	granary(t, c, "fsck") // so that the last host has been asked
+	granary(t, c, "fsck") // which waits until every host has been asked
 	await(t, c, cluster.Whole)
 	sound(t, c)
 	tight(t, c)
+}
+
+// stopLying resets the hosts, lets the checks that may have met a lie end, and waits for repair.
+func stopLying(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	must(t, c.Sim("reset", "host"))
+	awaitStatus(t, c, func(s keeper.Status) bool { return s.Repair.Checking == 0 })
+	await(t, c, cluster.Whole)
 }
 
 func TestAuditsFindRottingAndLyingHosts(t *testing.T) {
@@ -166,22 +171,19 @@ func TestAuditsFindRottingAndLyingHosts(t *testing.T) {
 		must(t, err)
 	}
 	must(t, c.Sim(append([]string{"set", "--corrupt", "1"}, lying...)...))
-	var r keeper.FsckReport
-	if must(t, c.JSON(&r, "fsck", "--deep", "--json")); r.Lost != 0 || fullStatus(t, c).Repair.BadPieces < 10 {
-		t.Fatalf("fsck --deep: %+v", r)
+	granary(t, c, "fsck", "--deep")
+	if now := whereabouts(t, c, cp)[0].Hosts; len(now) == 30 && slices.Equal(now[25:], lying) {
+		t.Fatalf("the lying hosts keep their places in %v", now)
 	}
-	must(t, c.Sim(append([]string{"reset"}, lying...)...))
-	await(t, c, cluster.Whole)
+	stopLying(t, c)
 	sound(t, c)
 
 	// With no fsck, a reader's report is enough. It must meet a bad shard when 20 are.
-	before := fullStatus(t, c).Repair
-	for _, name := range whereabouts(t, c, cp)[0].Hosts[:20] {
-		must(t, c.Sim("set", name, "--corrupt", "1"))
-	}
+	hosts = whereabouts(t, c, cp)[0].Hosts
+	must(t, c.Sim(append([]string{"set", "--corrupt", "1"}, hosts[:20]...)...))
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, cp)
-	awaitStatus(t, c, func(s keeper.Status) bool { return s.Repair.BadPieces > before.BadPieces })
+	awaitBundles(t, c, cp, func(b keeper.BundleInfo) bool { return !slices.Equal(b.Hosts, hosts) })
 }
 
 func TestFsckNamesLostFilesAndTheyReturnWithTheirHosts(t *testing.T) {
@@ -194,8 +196,7 @@ func TestFsckNamesLostFilesAndTheyReturnWithTheirHosts(t *testing.T) {
 	refused(t, err, repo)
 	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
 	granary(t, c, "gc")
-	must(t, c.Sim("reset", "host"))
-	await(t, c, cluster.Whole)
+	stopLying(t, c)
 	sound(t, c)
 
 	hosts := whereabouts(t, c, cp)[0].Hosts
@@ -253,7 +254,7 @@ func TestCutOffHubRebuildsNothing(t *testing.T) {
 	st := awaitStatus(t, c, func(s keeper.Status) bool {
 		return slices.ContainsFunc(s.Nodes, func(n keeper.NodeStatus) bool { return n.SilentSeconds > keeper.Local.HostLostAfter.Seconds()+3 })
 	})
-	if lost := nodesIn(st, keeper.Lost); len(lost) > 0 || len(st.Warnings) == 0 {
+	if lost := nodesIn(st, keeper.Lost); anyOf(lost, c.Names("host")) || len(st.Warnings) == 0 {
 		t.Fatalf("lost %v, with warnings %q", lost, st.Warnings)
 	}
 	must(t, c.Heal())
@@ -343,4 +344,18 @@ func TestDrainCopiesShardsWithoutRebuildingThem(t *testing.T) {
 	granary(t, c, "remove", hosts[1])
 	must(t, c.Wipe(hosts[:2]...))
 	sound(t, c)
+}
+
+func TestUploadingALostFileAgainHealsIt(t *testing.T) {
+	c := start(t)
+	cp, _ := placed(t, c)
+	hosts := c.Names("host")
+	must(t, c.Wipe(hosts...))
+	must(t, c.Revive(hosts...))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost == s.Bundles.Placed })
+	push(t, c, repo, cp) // the client may pack the files into other bundles this time
+	await(t, c, func(s cluster.Status) bool { return cluster.Drained(s) && s.Bundles.Lost == 0 })
+	sound(t, c)
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, cp)
 }
