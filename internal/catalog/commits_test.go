@@ -176,3 +176,23 @@ func BenchmarkCommitToALargeFolder(b *testing.B) {
 	}
 	b.ReportMetric(float64(wrote)/float64(b.N), "written-B/op")
 }
+
+func BenchmarkDuplicateAndSquash(b *testing.B) {
+	for b.Loop() {
+		r := newHubRig(b)
+		repo := r.repo("admin/m")
+		for i := range 2000 {
+			r.commit(repo, r.put(repo, fmt.Sprintf("data/sample-%07d.json", i*7919%2000), Inline, fmt.Sprint(i)))
+		}
+		start, id := time.Now(), hubDo(r, BeginDuplicate{User: r.admin, Source: repo, Name: "admin/copy"})
+		for !hubDo(r, ContinueDuplicate{r.admin, id}).Done {
+			continue
+		}
+		b.ReportMetric(time.Since(start).Seconds(), "duplicate-s")
+		start = time.Now()
+		for hubDo(r, Squash{r.admin, repo, "main", "squash"}); hubDo(r, Reclaim{r.admin, repo}).More; {
+			continue
+		}
+		b.ReportMetric(time.Since(start).Seconds(), "squash-s")
+	}
+}

@@ -7,6 +7,10 @@ import tokenizers
 import torch
 import transformers
 
+# By default, datasets also calls a dataset viewer and a download counter, neither of which is the hub.
+datasets.config.USE_PARQUET_EXPORT = False
+datasets.config.HF_UPDATE_DOWNLOAD_COUNTS = False
+
 torch.manual_seed(0)
 config = transformers.GPT2Config(vocab_size=3000, n_positions=64, n_embd=128, n_layer=4, n_head=4)
 model = transformers.GPT2LMHeadModel(config).eval()
