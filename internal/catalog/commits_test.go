@@ -196,3 +196,25 @@ func BenchmarkDuplicateAndSquash(b *testing.B) {
 		b.ReportMetric(time.Since(start).Seconds(), "squash-s")
 	}
 }
+
+func TestDeletingARepositoryHalfwayThroughARelease(t *testing.T) {
+	r := newHubRig(t)
+	repo := r.repo("admin/m")
+	var changes []Change
+	for i := range 1000 {
+		changes = append(changes, r.put(repo, fmt.Sprint("d/", i), Large, fmt.Sprint(i)))
+	}
+	r.commit(repo, changes...)
+	r.commit(repo, Change{Path: "d"})
+	hubDo(r, Squash{r.admin, repo, "main", "squash"})
+	hubDo(r, Reclaim{r.admin, repo})
+	if _, waits := unheld.first(r.view(), idKey(repo).bytes([]byte{fileObject})); !waits {
+		t.Fatal("no file is left waiting")
+	}
+	for hubDo(r, DeleteRepo{r.admin, repo}); hubDo(r, Release{}); {
+		continue
+	}
+	if left := r.view().Meta().LogicalBytes; left != 0 {
+		t.Errorf("%d bytes are still held", left)
+	}
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -53,22 +54,12 @@ func (c BeginDuplicate) Apply(tx *Tx) (RepoID, error) {
 		for _, ref := range refs.scan(tx.View, idKey(src.ID).str(prefix), nil) {
 			repo.Refs++
 			refs.put(tx, idKey(repo.ID).str(ref.Name), ref)
-			tx.holdToCopy(repo.ID, ref.Commit.object())
+			tx.hold(repo.ID, ref.Commit.object())
+			uncopied.put(tx, idKey(repo.ID).bytes(ref.Commit.object()), struct{}{})
 		}
 	}
 	repoCopies.put(tx, idKey(repo.ID), repoCopy{repo, src.ID})
 	return repo.ID, nil
-}
-
-func (tx *Tx) holdToCopy(repo RepoID, o object) {
-	if o == nil {
-		return
-	}
-	k := idKey(repo).bytes(o)
-	if !objectRefs.has(tx.View, k) && (o[0] != fileObject || !fileRefs.has(tx.View, idKey(repo).bytes(o[1:]))) {
-		uncopied.put(tx, k, struct{}{})
-	}
-	tx.hold(repo, o)
 }
 
 // ContinueDuplicate is one bounded step of a copy.
@@ -94,24 +85,25 @@ func (c ContinueDuplicate) Apply(tx *Tx) (out Duplicated, _ error) {
 	if err != nil {
 		return out, err
 	}
-	before := tx.meta.LogicalBytes
-	for found := true; found && !tx.spent() && out.Weak == nil; {
-		found = false
-		for k := range uncopied.scan(tx.View, idKey(c.Repo), nil) {
-			if found = true; tx.spent() || len(out.Weak) == MaxLargeFiles {
-				break
-			}
-			if err := tx.copyObject(job, object(k[8:])); CodeOf(err) == NotDurable {
-				out.Weak = append(out.Weak, SHA256(k[9:]))
-			} else if err != nil {
-				return out, err
-			} else {
-				uncopied.delete(tx, k)
+	before, d := tx.meta.LogicalBytes, tx.descent(c.Repo, uncopied)
+	more := d.run(func(o object) bool {
+		held, failure := tx.copyObject(job, o)
+		if CodeOf(failure) == NotDurable {
+			out.Weak = append(out.Weak, SHA256(o[1:]))
+			return true
+		}
+		for _, below := range held {
+			if d.add(below, +1) == 1 {
+				d.stack = append(d.stack, below)
 			}
 		}
+		err = cmp.Or(err, failure)
+		return false
+	})
+	if err != nil {
+		return out, err
 	}
-	job.Repo.Bytes += tx.meta.LogicalBytes - before
-	if _, more := uncopied.first(tx.View, idKey(c.Repo)); more {
+	if job.Repo.Bytes += tx.meta.LogicalBytes - before; more {
 		repoCopies.put(tx, idKey(c.Repo), job)
 		return out, nil
 	}
@@ -128,10 +120,10 @@ func (c ContinueDuplicate) Apply(tx *Tx) (out Duplicated, _ error) {
 
 var errSourceChanged = refuse(Invalid, "the repository's history was changed while it was being copied: try again")
 
-func (tx *Tx) copyObject(job repoCopy, o object) error {
+// copyObject returns what the object holds.
+func (tx *Tx) copyObject(job repoCopy, o object) (held []object, _ error) {
 	repo := job.Repo.ID
 	from, to := idKey(job.Source).bytes(o[1:]), idKey(repo).bytes(o[1:])
-	var held []object
 	var found bool
 	switch o[0] {
 	case commitObject:
@@ -151,16 +143,13 @@ func (tx *Tx) copyObject(job repoCopy, o object) error {
 		blobs.put(tx, to, content)
 	case fileObject:
 		if found = fileRefs.has(tx.View, from); found {
-			return tx.copyFile(job, SHA256(o[1:]))
+			return nil, tx.copyFile(job, SHA256(o[1:]))
 		}
 	}
 	if !found {
-		return errSourceChanged
+		return nil, errSourceChanged
 	}
-	for _, below := range held {
-		tx.holdToCopy(repo, below)
-	}
-	return nil
+	return held, nil
 }
 
 // copyFile leaves a purged file purged.

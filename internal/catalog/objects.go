@@ -5,7 +5,7 @@ import "github.com/fxamacker/cbor/v2"
 // An object is something that a repository counts references to: a kind byte, then an id.
 //
 // A ref holds a commit. A commit holds its parent, its root page and its card.
-// A page holds the pages, blobs and files that it names. A commit or page whose
+// A page holds the pages, blobs and files that it names. An object whose
 // count falls to zero is only queued: it keeps holding what is below it until a
 // release step removes it, and a new reference takes it off the queue. So
 // whatever exists is whole, and no step has to follow a long chain.
@@ -42,25 +42,39 @@ func (e TreeEntry) target() object {
 
 var (
 	objectRefs = newTable[int64](0x51)    // repository, object other than a file
-	unheld     = newTable[struct{}](0x52) // the same, waiting for a release step
+	unheld     = newTable[struct{}](0x52) // repository, object waiting for a release step
 	blobs      = newTable[[]byte](0x53)   // repository, SHA-256
 	deadRepos  = newTable[struct{}](0x54) // repository whose rows are still to go
 )
 
-func (tx *Tx) hold(repo RepoID, o object) {
-	if o == nil {
-		return
-	}
+// counter is the row that counts references to an object.
+func (o object) counter(repo RepoID) (table[int64], key) {
 	if o[0] == fileObject {
-		tx.holdFile(repo, SHA256(o[1:]))
-		return
+		return fileRefs, idKey(repo).bytes(o[1:])
 	}
-	k := idKey(repo).bytes(o)
-	n, _ := objectRefs.get(tx.View, k)
-	if n == 0 && unheld.has(tx.View, k) {
-		unheld.delete(tx, k)
+	return objectRefs, idKey(repo).bytes(o)
+}
+
+func (tx *Tx) hold(repo RepoID, o object) {
+	t, k := o.counter(repo)
+	n, _ := t.get(tx.View, k)
+	if queued := idKey(repo).bytes(o); n == 0 && unheld.has(tx.View, queued) {
+		unheld.delete(tx, queued)
 	}
-	objectRefs.put(tx, k, n+1)
+	t.put(tx, k, n+1)
+}
+
+func (tx *Tx) release(repo RepoID, o object) {
+	t, k := o.counter(repo)
+	switch n, _ := t.get(tx.View, k); n {
+	case 0:
+		panic("catalog: released an object that nothing holds")
+	case 1:
+		t.delete(tx, k)
+		unheld.put(tx, idKey(repo).bytes(o), struct{}{})
+	default:
+		t.put(tx, k, n-1)
+	}
 }
 
 // Freed is what a repository let go of.
@@ -84,35 +98,6 @@ func (tx *Tx) purge(repo RepoID, sum SHA256) Freed {
 	}
 	stored := tx.purgeFile(repo, sum)
 	return Freed{1, before - tx.meta.LogicalBytes, stored}
-}
-
-func (tx *Tx) release(repo RepoID, o object) (freed Freed) {
-	if o == nil {
-		return freed
-	}
-	id := idKey(repo).bytes(o[1:])
-	if o[0] == fileObject {
-		if n, _ := fileRefs.get(tx.View, id); n == 1 {
-			freed = tx.purge(repo, SHA256(o[1:]))
-			largeFiles.delete(tx, id)
-		}
-		tx.releaseFile(repo, SHA256(o[1:]))
-		return freed
-	}
-	k := idKey(repo).bytes(o)
-	switch n, _ := objectRefs.get(tx.View, k); {
-	case n == 0:
-		panic("catalog: released an object that nothing holds")
-	case n > 1:
-		objectRefs.put(tx, k, n-1)
-	case o[0] == blobObject:
-		objectRefs.delete(tx, k)
-		blobs.delete(tx, id)
-	default:
-		objectRefs.delete(tx, k)
-		unheld.put(tx, k, struct{}{})
-	}
-	return freed
 }
 
 // putBlob stores content that the same step must go on to hold.

@@ -107,10 +107,11 @@ func (v *View) target(user UserID, id RepoID, rev string, newPull bool) (Repo, R
 
 func (tx *Tx) setRef(repo RepoID, ref Ref) {
 	k := idKey(repo).str(ref.Name)
-	old, _ := refs.get(tx.View, k)
-	refs.put(tx, k, ref)
 	tx.hold(repo, ref.Commit.object())
-	tx.release(repo, old.Commit.object())
+	if old, ok := refs.get(tx.View, k); ok {
+		tx.release(repo, old.Commit.object())
+	}
+	refs.put(tx, k, ref)
 }
 
 // addRef and dropRef leave it to the caller to store the repository's row.

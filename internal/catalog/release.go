@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
 
 func init() { registerCommand(Reclaim{}) }
 
@@ -26,6 +30,13 @@ func (tx *Tx) releaseSome() (more bool) {
 func (tx *Tx) eraseRepo(repo RepoID) (more bool) {
 	if tx.releaseRepoFiles(repo) {
 		return true
+	}
+	for k := range unheld.scan(tx.View, idKey(repo).bytes([]byte{fileObject}), nil) {
+		if tx.spent() {
+			return true
+		}
+		unheld.delete(tx, k)
+		tx.purgeFile(repo, SHA256(k[9:]))
 	}
 	for _, t := range []table[cbor.RawMessage]{
 		refs.raw(), commits.raw(), commitSeqs.raw(), pages.raw(), blobs.raw(), objectRefs.raw(), unheld.raw(),
@@ -63,18 +74,15 @@ func (c Reclaim) Apply(tx *Tx) (Reclaimed, error) {
 }
 
 func (tx *Tx) reclaim(id RepoID) (out Reclaimed) {
-	for found := true; found && !out.More; {
-		found = false
-		for k := range unheld.scan(tx.View, idKey(id), nil) {
-			if found, out.More = true, tx.spent(); out.More {
-				break
-			}
-			unheld.delete(tx, k)
-			for _, below := range tx.remove(id, object(k[8:])) {
-				out.Add(tx.release(id, below))
+	d := tx.descent(id, unheld)
+	out.More = d.run(func(o object) bool {
+		for _, below := range tx.remove(id, o, &out.Freed) {
+			if d.add(below, -1) == 0 {
+				d.stack = append(d.stack, below)
 			}
 		}
-	}
+		return false
+	})
 	if out.Bytes > 0 {
 		repo, _ := repos.get(tx.View, idKey(id))
 		repo.Bytes -= out.Bytes
@@ -83,22 +91,31 @@ func (tx *Tx) reclaim(id RepoID) (out Reclaimed) {
 	return out
 }
 
-// remove deletes a commit or a page and returns what it held.
-func (tx *Tx) remove(repo RepoID, o object) []object {
-	k := idKey(repo).bytes(o[1:])
-	if o[0] == commitObject {
+// remove deletes an object that nothing holds, and returns what it held.
+func (tx *Tx) remove(repo RepoID, o object, freed *Freed) (held []object) {
+	switch k := idKey(repo).bytes(o[1:]); o[0] {
+	case commitObject:
 		c, _ := commits.get(tx.View, k)
 		commits.delete(tx, k)
 		commitSeqs.delete(tx, idKey(repo).u64(c.Seq))
 		return c.held()
+	case pageObject:
+		p, _ := pages.get(tx.View, k)
+		pages.delete(tx, k)
+		return p.held()
+	case blobObject:
+		blobs.delete(tx, k)
+	case fileObject:
+		largeFiles.delete(tx, k)
+		freed.Add(tx.purge(repo, SHA256(o[1:])))
 	}
-	p, _ := pages.get(tx.View, k)
-	pages.delete(tx, k)
-	return p.held()
+	return nil
 }
 
+// held puts the parent first, so that a descent visits it last.
 func (c Commit) held() []object {
-	return []object{c.Parent.object(), c.Root.object(), newObject(blobObject, c.Card.Data[:])}
+	return slices.DeleteFunc([]object{c.Parent.object(), c.Root.object(), newObject(blobObject, c.Card.Data[:])},
+		func(o object) bool { return o == nil })
 }
 
 func (p page) held() []object {
