@@ -82,6 +82,20 @@ func TestBudgetBoundsHedges(t *testing.T) {
 	}
 }
 
+func TestOnlyAHopelessTransferIsReplacedForFree(t *testing.T) {
+	p := pack{speed: healthy}
+	for own, want := range map[progress]bool{
+		at(0.5, healthy, 1000):                             false,
+		at(1.2, healthy, 1000):                             true,
+		at(1.2, speed{0.05, 5 * healthy.pace}, fullShard):  false,
+		at(1.2, speed{0.05, 20 * healthy.pace}, fullShard): true,
+	} {
+		if p.hopeless(own) != want {
+			t.Errorf("%+v: want %v", own, want)
+		}
+	}
+}
+
 func TestSlowHostIsAvoidedAndLaterTriedAgain(t *testing.T) {
 	s, now := newScores(), time.Now()
 	observe := func(host string, v speed) { s.end(host, s.begin(host, now), at(60, v, fullShard), false, now) }

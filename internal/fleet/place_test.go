@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/cluster"
 	"granary/internal/erasure"
 	"granary/internal/sim"
 )
@@ -87,6 +89,28 @@ func TestPlaceEndsWithItsContext(t *testing.T) {
 		if h.active != 0 {
 			t.Errorf("%s still counts as loaded", name)
 		}
+	}
+}
+
+func TestStagersShareTheHostsEvenly(t *testing.T) {
+	var members []cluster.Member
+	for id := range catalog.NodeID(6) {
+		members = append(members, cluster.Member{Node: catalog.Node{ID: id + 1, Role: catalog.Stager}, Up: id < 5})
+	}
+	owners := map[catalog.NodeID]int{}
+	for _, stager := range members[:5] {
+		ours, n := (&Fleet{Self: func() catalog.NodeID { return stager.ID }}).share(cluster.NewRoster(members, 8)), 0
+		for host := range catalog.NodeID(600) {
+			if ours(host + 7) {
+				n, owners[host] = n+1, owners[host]+1
+			}
+		}
+		if n < 115 || n > 125 {
+			t.Errorf("stager %d has %d of 600 hosts", stager.ID, n)
+		}
+	}
+	if len(owners) != 600 || slices.Max(slices.Collect(maps.Values(owners))) != 1 {
+		t.Errorf("%d hosts have an owner, or one has two", len(owners))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"granary/internal/erasure"
 	"granary/internal/sim"
@@ -69,6 +70,23 @@ func TestReadSurvivesTwentyBadHosts(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A long range is split between two sets of hosts, so ten good hosts must serve both halves.
+func TestLongReadSurvivesMixedFaults(t *testing.T) {
+	r, rng := newRig(t, 30), rand.New(rand.NewPCG(5, 6))
+	g, stored := r.placeNew(17*erasure.StripeLen + 99)
+	changes := []sim.Change{{Stall: new(1.0)}, {Error: new(1.0)}, {Corrupt: new(1.0)}, {Latency: new(time.Hour)}, {Bandwidth: new(int64(200))}}
+	for _, bad := range []int{0, 3, 12, 20} {
+		for _, i := range rng.Perm(erasure.Shards)[:bad] {
+			r.holder(g, i).Set(changes[rng.IntN(len(changes))])
+		}
+		r.forget()
+		r.expectRead(g, stored, 0, len(stored))
+		for _, h := range r.hosts {
+			h.Reset()
+		}
 	}
 }
 

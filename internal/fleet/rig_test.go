@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ type rig struct {
 type rigHost struct {
 	*sim.Node
 	store  *store.Store
-	server *httptest.Server
+	die    func()
 }
 
 func must[T any](v T, err error) T {
@@ -53,15 +54,24 @@ func newRig(t *testing.T, hosts int) *rig {
 		id, name := catalog.NodeID(i+1), fmt.Sprint("host-", i)
 		h, mux := &rigHost{Node: sim.New(name, sim.Faults{}, nil), store: must(store.Open(t.TempDir(), 0))}, http.NewServeMux()
 		h.store.Register(mux)
-		h.server = httptest.NewServer(h.Wrap(mux))
-		t.Cleanup(func() { h.Reset(); h.server.Close() })
+		server := httptest.NewServer(h.Wrap(mux))
+		t.Cleanup(func() { h.Reset(); server.Close() })
+		h.die = func() { r.members[i].URL = refusingURL(t) }
 		health := must(h.store.Health())
 		r.hosts[id] = h
 		r.members = append(r.members, cluster.Member{Up: true, Capacity: health.Capacity,
-			Node: catalog.Node{ID: id, Name: name, Role: catalog.Host, URL: h.server.URL, Boot: health.Boot, Verified: true}})
+			Node: catalog.Node{ID: id, Name: name, Role: catalog.Host, URL: server.URL, Boot: health.Boot, Verified: true}})
 	}
 	r.forget()
 	return r
+}
+
+// refusingURL holds a port without listening on it. A closed server's port could pass to another test.
+func refusingURL(t *testing.T) string {
+	fd := must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0))
+	t.Cleanup(func() { syscall.Close(fd) })
+	must(0, syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	return fmt.Sprint("http://127.0.0.1:", must(syscall.Getsockname(fd)).(*syscall.SockaddrInet4).Port)
 }
 
 // forget makes the fleet one that has seen nothing yet.
@@ -71,7 +81,7 @@ func (r *rig) forget() {
 
 // faults are the ways in which a host fails without its roster entry saying so.
 var faults = map[string]func(*rigHost){
-	"dead":    func(h *rigHost) { h.server.Close() },
+	"dead":    func(h *rigHost) { h.die() },
 	"stalled": func(h *rigHost) { h.Set(sim.Change{Stall: new(1.0)}) },
 	"failing": func(h *rigHost) { h.Set(sim.Change{Error: new(1.0)}) },
 	"far":     func(h *rigHost) { h.Set(sim.Change{Latency: new(time.Hour)}) },
