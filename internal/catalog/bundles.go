@@ -188,14 +188,14 @@ type MayUseSingles struct {
 
 // Run answers in order.
 func (q MayUseSingles) Run(v *View) ([]bool, error) {
-	out := make([]bool, len(q.Hashes))
+	out, f := make([]bool, len(q.Hashes)), v.finder(q.User)
 	for i, hash := range q.Hashes {
 		if out[i] = singleUploaders.has(v, key(hash[:]).u64(uint64(q.User))); out[i] {
 			continue
 		}
 		n := 0
 		for k := range singleFiles.scan(v, hash[:], nil) {
-			_, out[i] = v.visibleFile(q.User, RepoID(k.u64At(32)), SHA256(k[40:]))
+			_, out[i] = f.visible(RepoID(k.u64At(32)), SHA256(k[40:]))
 			if n++; out[i] || n == maxHolders {
 				break
 			}

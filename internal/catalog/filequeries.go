@@ -35,28 +35,52 @@ func (v *View) locate(repo RepoID, info FileInfo) (Located, bool) {
 	return l, true
 }
 
-// visibleFile finds a file that the user can read, or has uploaded and cleanup has not retired.
-func (v *View) visibleFile(user UserID, repo RepoID, sum SHA256) (FileInfo, bool) {
+// finder looks for files on one user's behalf. Small files share their
+// repository and their bundles, so it remembers both.
+type finder struct {
+	*View
+	user     UserID
+	readable map[RepoID]bool
+	bundles  map[xet.Hash]Bundle
+}
+
+func (v *View) finder(user UserID) finder {
+	return finder{v, user, map[RepoID]bool{}, map[xet.Hash]Bundle{}}
+}
+
+// visible finds a file that the user can read, or has uploaded and cleanup has not retired.
+func (f finder) visible(repo RepoID, sum SHA256) (FileInfo, bool) {
 	k := fileKey(repo, sum)
-	row, _ := files.get(v, k)
-	if row.Committed {
-		return row.FileInfo, v.canRead(user, repo)
+	row, _ := files.get(f.View, k)
+	if !row.Committed {
+		state, _ := idleFiles.get(f.View, k)
+		return row.FileInfo, slices.Contains(row.Uploaders, f.user) && !state.retired()
 	}
-	state, _ := idleFiles.get(v, k)
-	return row.FileInfo, slices.Contains(row.Uploaders, user) && !state.retired()
+	if _, known := f.readable[repo]; !known {
+		f.readable[repo] = f.canRead(f.user, repo)
+	}
+	return row.FileInfo, f.readable[repo]
 }
 
 // offer returns a visible file that new uploads can build on.
-func (v *View) offer(user UserID, repo RepoID, sum SHA256) (Located, bool) {
-	info, ok := v.visibleFile(user, repo, sum)
+func (f finder) offer(repo RepoID, sum SHA256) (Located, bool) {
+	info, ok := f.visible(repo, sum)
 	if !ok {
 		return Located{}, false
 	}
-	l, ok := v.locate(repo, info)
-	return l, ok && !slices.ContainsFunc(l.Bundles, func(hash xet.Hash) bool {
-		b := v.Bundle(hash)
-		return b.Retired || !b.Health.Readable()
-	})
+	recipe, _ := recipes.get(f.View, fileKey(repo, sum))
+	l := Located{File{info, recipe}, repo, make([]bundle.Ref, len(recipe.Bundles))}
+	for i, hash := range recipe.Bundles {
+		b, known := f.bundles[hash]
+		if !known {
+			b = f.Bundle(hash)
+			f.bundles[hash] = b
+		}
+		if l.Refs[i] = b.Ref; b.Retired || !b.Health.Readable() {
+			return Located{}, false
+		}
+	}
+	return l, true
 }
 
 // CommittedFiles yields the committed files of one repository, or of all if
@@ -106,13 +130,13 @@ type FindFiles struct {
 
 // Run answers in order, with the zero Located where there is none.
 func (q FindFiles) Run(v *View) ([]Located, error) {
-	out := make([]Located, len(q.SHA256s))
+	out, f := make([]Located, len(q.SHA256s)), v.finder(q.User)
 	for i, sum := range q.SHA256s {
-		l, ok := v.offer(q.User, q.Repo, sum)
+		l, ok := f.offer(q.Repo, sum)
 		if !ok {
 			n := 0
 			for k := range filesBySHA.scan(v, sum[:], nil) {
-				l, ok = v.offer(q.User, RepoID(k.u64At(32)), sum)
+				l, ok = f.offer(RepoID(k.u64At(32)), sum)
 				if n++; ok || n == maxHolders {
 					break
 				}
@@ -135,15 +159,15 @@ type FindChunk struct {
 
 // Run refuses with NotFound if there is none.
 func (q FindChunk) Run(v *View) (Located, error) {
-	prefix := key{}.u64(Sample(q.Chunk))
+	prefix, f := key{}.u64(Sample(q.Chunk)), v.finder(q.User)
 	if sum, ok := samples.get(v, prefix.u64(uint64(q.Repo))); ok {
-		if l, ok := v.offer(q.User, q.Repo, sum); ok {
+		if l, ok := f.offer(q.Repo, sum); ok {
 			return l, nil
 		}
 	}
 	n := 0
 	for k, sum := range samples.scan(v, prefix, nil) {
-		if l, ok := v.offer(q.User, RepoID(k.u64At(8)), sum); ok {
+		if l, ok := f.offer(RepoID(k.u64At(8)), sum); ok {
 			return l, nil
 		}
 		if n++; n == maxHolders {

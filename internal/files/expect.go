@@ -19,7 +19,6 @@ const (
 	guessesAtOnce = 256
 	guessFor      = 10 * time.Minute
 	tellWithin    = 5 * time.Second
-	homesFor      = 2 * time.Second
 	termsAtOnce   = 48
 )
 
@@ -156,33 +155,21 @@ type arrival struct {
 
 const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
-// homes is the gateways that may be following an upload.
-type homes struct {
-	gateways []catalog.NodeID
-	since    time.Time
-}
-
 // announce tells the homes of the head's largest files about a bundle.
 func (s *Store) announce(to Target, ref bundle.Ref) {
 	s.guess(func(ctx context.Context) error {
-		h, _ := s.homes.Get(to)
-		if time.Since(h.since) > homesFor {
-			head, err := s.head(ctx, to)
-			if err != nil {
-				return err
-			}
-			h = homes{since: time.Now()}
-			for _, f := range head {
-				if f.Size >= s.followFrom && !slices.Contains(h.gateways, f.Home) {
-					h.gateways = append(h.gateways, f.Home)
-				}
-			}
-			if len(h.gateways) > 0 {
-				s.homes.Add(to, h)
+		head, err := s.head(ctx, to)
+		if err != nil {
+			return err
+		}
+		var homes []catalog.NodeID
+		for _, f := range head {
+			if f.Size >= s.followFrom && !slices.Contains(homes, f.Home) {
+				homes = append(homes, f.Home)
 			}
 		}
-		return inParallel(ctx, len(h.gateways), filesAtOnce, func(ctx context.Context, i int) error {
-			tell(ctx, s, h.gateways[i], arrivedMethod, s.arrivedHere, arrival{to.flow(), ref})
+		return inParallel(ctx, len(homes), filesAtOnce, func(ctx context.Context, i int) error {
+			tell(ctx, s, homes[i], arrivedMethod, s.arrivedHere, arrival{to.flow(), ref})
 			return nil
 		})
 	})

@@ -52,18 +52,18 @@ type Config struct {
 // Store is one gateway's access to files.
 type Store struct {
 	Config
-	dedupKey   xet.Hash
-	chunking   *semaphore.Weighted // bytes
-	hashing    *semaphore.Weighted // files
-	answering  *semaphore.Weighted // chunks in dedup answers
-	heads      singleflight.Group
-	readers    atomic.Int64
-	termLists  *lru.Cache[termListID, []catalog.Term]
-	trails     *lru.Cache[catalog.SHA256, []mark]
-	homes      *lru.Cache[Target, homes]
-	guessing   *semaphore.Weighted // background jobs
-	followers  followers
-	followFrom int64
+	dedupKey    xet.Hash
+	chunking    *semaphore.Weighted // bytes
+	hashing     *semaphore.Weighted // files
+	answering   *semaphore.Weighted // chunks in dedup answers
+	heads       singleflight.Group
+	readers     atomic.Int64
+	termLists   *lru.Cache[termListID, []catalog.Term]
+	trails      *lru.Cache[catalog.SHA256, []mark]
+	recentHeads *lru.Cache[Target, recentHead]
+	guessing    *semaphore.Weighted // background jobs
+	followers   followers
+	followFrom  int64
 }
 
 // Target is who is uploading, and to where.
@@ -90,7 +90,7 @@ func New(cfg Config) *Store {
 	}
 	s.termLists, _ = lru.New[termListID, []catalog.Term](32)
 	s.trails, _ = lru.New[catalog.SHA256, []mark](maxTrails)
-	s.homes, _ = lru.New[Target, homes](1024)
+	s.recentHeads, _ = lru.New[Target, recentHead](64)
 	return s
 }
 
