@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/fleet"
@@ -27,6 +29,7 @@ func borrow(n int64) (buf []byte, release func()) {
 	held, ok := pool.Get().(*[]byte)
 	if !ok {
 		held = new(make([]byte, steps<<shift))
+		_ = unix.Madvise(*held, unix.MADV_HUGEPAGE) // only a hint
 	}
 	return (*held)[:n], func() { pool.Put(held) }
 }
