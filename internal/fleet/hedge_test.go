@@ -117,3 +117,19 @@ func TestSlowHostIsAvoidedAndLaterTriedAgain(t *testing.T) {
 		t.Errorf("the slow host costs %.1f times as much soon, and %.1f later", soon, later)
 	}
 }
+
+func TestHostThatKeepsFailingIsTriedEverLessOften(t *testing.T) {
+	s, now := newScores(), time.Now()
+	var rests []int
+	for range maxRelapses + 1 {
+		s.end("bad", s.begin("bad", now), progress{}, true, now)
+		rest := 0
+		for ; s.expect("bad", fullShard, now) > 1.2*s.expect("good", fullShard, now); now = now.Add(time.Second) {
+			rest++
+		}
+		rests = append(rests, rest)
+	}
+	if !slices.IsSorted(rests) || rests[maxRelapses] < 6*rests[0] || rests[maxRelapses] > 600 {
+		t.Fatalf("it rested for %v seconds", rests)
+	}
+}

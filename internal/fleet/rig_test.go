@@ -34,8 +34,8 @@ type rig struct {
 
 type rigHost struct {
 	*sim.Node
-	store  *store.Store
-	die    func()
+	store *store.Store
+	die   func()
 }
 
 func must[T any](v T, err error) T {

@@ -9,6 +9,8 @@ import (
 const (
 	// forgetting is the time in which a host's record fades by a factor of e.
 	forgetting = 30 * time.Second
+	// maxRelapses bounds how often that time doubles for a host that fails each new try.
+	maxRelapses = 3
 	// rateSample is the fewest bytes that say anything of a host's bandwidth.
 	rateSample = 256 << 10
 	// failurePenalty is the seconds that a first failure adds to a host's expected time.
@@ -30,10 +32,12 @@ type scores struct {
 }
 
 type score struct {
-	speed             // 0 where unknown
-	penalty float64   // seconds, for failures
-	at      time.Time // when the above were current
-	active  int       // this process's transfers
+	speed              // 0 where unknown
+	penalty  float64   // seconds, for failures
+	at       time.Time // when the above were current
+	relapses int       // tries that failed after a rest, since it last did well
+	blamed   time.Time // when it last failed
+	active   int       // this process's transfers
 }
 
 func newScores() *scores {
@@ -48,7 +52,7 @@ func (s *scores) current(host string, now time.Time) *score {
 		s.hosts[host] = h
 	}
 	if passed := now.Sub(h.at); passed >= time.Second {
-		keep := math.Exp(-passed.Seconds() / forgetting.Seconds())
+		keep := math.Exp(-passed.Seconds() / (forgetting << h.relapses).Seconds())
 		h.latency, h.pace = fade(h.latency, s.usual.latency, keep), fade(h.pace, s.usual.pace, keep)
 		h.penalty, h.at = h.penalty*keep*keep, now
 	}
@@ -106,9 +110,16 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 	h.active--
 	switch {
 	case failed:
+		if !h.blamed.IsZero() && now.Sub(h.blamed) > forgetting/2 {
+			h.relapses = min(h.relapses+1, maxRelapses)
+		}
+		h.blamed = now
 		h.penalty = min(max(2*h.penalty, failurePenalty), maxPenalty)
 	case t.finished:
-		h.penalty /= 2
+		if h.penalty /= 2; h.relapses == 0 {
+			h.blamed = time.Time{}
+		}
+		h.relapses = max(h.relapses-1, 0)
 	}
 	known := s.speedOf(h)
 	// An unfinished transfer gives only a lower bound, which counts if it is bad news.
