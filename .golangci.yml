@@ -24,7 +24,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - path: _test\.go
-        linters: [errcheck]
+        linters: [errcheck, usestdlibvars]
 formatters:
   enable: [gofmt]
 issues:

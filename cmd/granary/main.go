@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -25,7 +26,8 @@ To try it, run 'granary up --dir cluster' and paste the two lines that it prints
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
+	// A later signal ends the process at once. Some tools send the first one twice.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	var cli struct {
 		Version kong.VersionFlag `help:"Print the version."`
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,27 +44,39 @@ type Config struct {
 	PlacementWait time.Duration
 }
 
+// SplitMemory divides a gateway's memory between its cache, the bundles being
+// uploaded, and the Go heap, which holds neither.
+func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
+	cache, uploads = min(memory/2, cacheSize), memory/4
+	return cache, uploads, memory - cache - uploads
+}
+
 // Gateway serves clients as an http.Handler, and other nodes through Register.
 type Gateway struct {
 	http.Handler
 	cfg   Config
 	cache *cache.Cache
 	files *files.Store
+
+	joined     context.Context // done once the gateway has joined
+	markJoined func()
 }
 
 // New opens the gateway's folder.
 func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.Boot = rand.Uint64() | 1
 	g = &Gateway{cfg: cfg}
+	g.joined, g.markJoined = context.WithCancel(context.Background())
+	cacheMemory, uploadMemory, _ := SplitMemory(cfg.Memory, cfg.CacheSize)
 	reader := origin.New(cfg.Cluster, fleet.New(cfg.Cluster))
-	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cfg.Memory / 2,
+	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory,
 		Cluster: cfg.Cluster, Origin: reader})
 	if err != nil {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, cfg.Memory/4), Cache: g.cache,
+	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := cas.New(store)
@@ -76,8 +89,26 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
-	g.Handler = observe(mux)
+	g.Handler = observe(g.onceJoined(mux))
 	return g, nil
+}
+
+// onceJoined holds requests until the gateway has its id and knows the other nodes.
+// The operator's API passes, since it says why there is no leader to join.
+func (g *Gateway) onceJoined(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {
+			held, cancel := api.Hold(r)
+			defer cancel()
+			select {
+			case <-g.joined.Done():
+			case <-held.Done():
+				api.WriteError(w, r, cluster.ErrUnavailable)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // Register adds the routes that other nodes call.
@@ -98,6 +129,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if err := g.cfg.Cluster.Join(ctx, g.cfg.Self); err != nil {
 		return err
 	}
+	g.markJoined()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{g.cfg.Cluster.Run, g.cache.Run} {
 		group.Go(func() error { return run(ctx) })

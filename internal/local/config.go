@@ -1,9 +1,11 @@
 package local
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"granary/internal/catalog"
@@ -26,8 +28,8 @@ type Options struct {
 
 	StagingSize   node.Size     `default:"16GiB" help:"Cap of each stager."`
 	CacheSize     node.Size     `default:"8GiB" help:"Cap of each gateway's cache, memory and disk together."`
-	GatewayMemory node.Size     `default:"8GiB" help:"Memory for each gateway to stay within."`
-	StagerMemory  node.Size     `default:"4GiB" help:"Memory for each stager to stay within."`
+	GatewayMemory node.Size     `placeholder:"SIZE" help:"Memory for each gateway to stay within (default: its part of a third of the machine's, up to 8GiB)."`
+	StagerMemory  node.Size     `placeholder:"SIZE" help:"The same for each stager (up to 4GiB)."`
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
 	GCGrace       time.Duration `name:"gc-grace" default:"168h" help:"How long unreferenced data is kept before cleanup may take it."`
 	HostLatency   time.Duration `placeholder:"TIME" help:"Delay added to each request to a host."`
@@ -61,6 +63,14 @@ func (o *Options) Validate() error {
 	return nil
 }
 
+// memoryShare divides a third of the machine's memory between the nodes of a role.
+func (s *supervisor) memoryShare(role string, most node.Size) node.Size {
+	var info syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&info) // it fails only on a bad pointer
+	share := node.Size(info.Totalram) * node.Size(info.Unit) / 3 / node.Size(len(s.layout.role(role)))
+	return min(max(share, node.MinGatewayMemory), most)
+}
+
 // writeConfig writes the flags of a node, and returns the file's path.
 func (s *supervisor) writeConfig(m *member) (string, error) {
 	size := func(n node.Size) string { return strconv.FormatInt(int64(n), 10) }
@@ -76,11 +86,11 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["repair-bandwidth"] = size(node.Size(keeper.Local.RepairBandwidth))
 	case "stager":
 		flags["staging-size"] = size(s.StagingSize)
-		flags["memory"] = size(s.StagerMemory)
+		flags["memory"] = size(cmp.Or(s.StagerMemory, s.memoryShare(m.Role, 4<<30)))
 	case "gateway":
 		flags["public-listen"] = loopback(m.Public)
 		flags["cache-size"] = size(s.CacheSize)
-		flags["memory"] = size(s.GatewayMemory)
+		flags["memory"] = size(cmp.Or(s.GatewayMemory, s.memoryShare(m.Role, 8<<30)))
 		flags["placement-wait"] = s.PlacementWait.String()
 		flags["anonymous-read"] = s.AnonymousRead
 		flags["stop-notice"] = "0s"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -161,7 +162,18 @@ func (s *supervisor) start(ctx context.Context, m *member) error {
 	})
 	s.mu.Unlock()
 	<-done
+	go s.reportEnd(p)
 	return err
+}
+
+func (s *supervisor) reportEnd(p *process) {
+	<-p.exited
+	s.mu.Lock()
+	expected := s.stopped
+	s.mu.Unlock()
+	if !expected {
+		fmt.Fprintf(os.Stderr, "%s ended (%v). To start it again: granary sim --dir %s start %[1]s\n", p.Name, p.cmd.ProcessState, s.Dir)
+	}
 }
 
 // stop ends every node: gateways first, then those that they depend on.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"granary/internal/catalog"
@@ -38,6 +39,11 @@ func (o *Options) Run(ctx context.Context) error {
 		return err
 	}
 	ports, err := Reserve(s.layout.ports())
+	// The nodes of an `up` that was just killed take a moment to die.
+	for try := 0; errors.Is(err, syscall.EADDRINUSE) && s.layout.Token != "" && try < 50; try++ {
+		time.Sleep(100 * time.Millisecond)
+		ports, err = Reserve(s.layout.ports())
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -15,6 +16,9 @@ import (
 	"granary/internal/gateway"
 )
 
+// MinGatewayMemory leaves room for a few uploads beside the cache.
+const MinGatewayMemory = 1 << 30
+
 // Gateway holds the flags of a gateway.
 type Gateway struct {
 	Common
@@ -24,14 +28,20 @@ type Gateway struct {
 	TLSKey        string        `name:"tls-key" placeholder:"FILE" help:"Its private key."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
 	CacheSize     Size          `default:"32GiB" help:"The most that the cache may take, in memory and on disk together."`
-	Memory        Size          `default:"8GiB" help:"Memory to stay within."`
+	Memory        Size          `default:"8GiB" help:"Memory to stay within: up to half for the cache, and a quarter for uploads."`
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
 	StopNotice    time.Duration `default:"10s" help:"On SIGTERM, how long /readyz fails before the gateway stops accepting clients, for a load balancer to notice."`
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
 }
 
 // Run serves until ctx ends.
-func (f *Gateway) Run(ctx context.Context) error { return f.run(ctx, "gateway", f.Memory, f.build) }
+func (f *Gateway) Run(ctx context.Context) error {
+	if f.Memory < MinGatewayMemory {
+		return fmt.Errorf("--memory must be at least %dGiB", MinGatewayMemory>>30)
+	}
+	_, _, heap := gateway.SplitMemory(int64(f.Memory), int64(f.CacheSize))
+	return f.run(ctx, "gateway", Size(heap), f.build)
+}
 
 func (f *Gateway) build() (service, error) {
 	m, err := f.link(f.Common, catalog.Gateway)

@@ -94,7 +94,16 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		}
 		return none, m.client.Refresh(ctx)
 	})
-	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), work: work, ready: m.ready}
+	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+		go m.warnUntilJoined(ctx)
+		return work(ctx)
+	}}
+}
+
+func (m member) warnUntilJoined(ctx context.Context) {
+	for time.Sleep(10 * time.Second); ctx.Err() == nil && m.client.Self().ID == 0; time.Sleep(time.Minute) {
+		slog.Warn("waiting to join: check the key, the addresses and `granary control status`", "controls", Peers(m.client.Controls()))
+	}
 }
 
 // ready succeeds if the node has joined and can reach a leader.

@@ -61,13 +61,13 @@ func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
 }
 
 // run builds a role on the locked folder, and serves it until ctx ends.
-func (c Common) run(ctx context.Context, role string, memory Size, build func() (service, error)) error {
+func (c Common) run(ctx context.Context, role string, heap Size, build func() (service, error)) error {
 	if err := CheckName(role, c.Name); err != nil {
 		return err
 	}
 	c.setUpLog()
 	signal.Ignore(syscall.SIGHUP) // a request to reload, which only a gateway with a certificate heeds
-	debug.SetMemoryLimit(int64(memory))
+	debug.SetMemoryLimit(int64(heap))
 	lock, err := LockDir(c.Dir)
 	if err != nil {
 		return err

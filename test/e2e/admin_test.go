@@ -73,6 +73,11 @@ func TestOperatorCommandsCheckTheirCaller(t *testing.T) {
 	_, err = bob.Granary("token", "list", "bob")
 	refused(t, err, "Invalid credentials")
 
+	granary(t, as(granary(t, c, "token", "create", "bob", "--expires", "1h")), "token", "create", "bob")
+	if out := granary(t, c, "token", "list", "bob"); strings.Count(out, "\n") != 2 || strings.Contains(out, "never") {
+		t.Errorf("a token that expires must not make one that lasts:\n%s", out)
+	}
+
 	for path, want := range map[string]bool{"/readyz": true, "/healthz": true, "/metrics": false, "/debug/pprof/heap": false} {
 		noRedirects := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 		if answers(noRedirects, c.Endpoint+path) != want || !answers(noRedirects, c.Nodes("gateway")[0].Ops+path) {

@@ -74,7 +74,8 @@ func TestRestartKeepsDataAndPortsAndLeavesNoProcess(t *testing.T) {
 func TestWipedControlNodesDoNotFoundAnEmptyHub(t *testing.T) {
 	c := start(t)
 	must(t, c.Wipe(c.Names("control")...))
-	must(t, c.Revive("control"))
+	must(t, c.Kill("gateway-0")) // so that one which has never joined explains it
+	must(t, c.Revive("control", "gateway-0"))
 	_, err := c.Granary("status")
 	refused(t, err, "the catalog is not available")
 	refused(t, err, "granary control")

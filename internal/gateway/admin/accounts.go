@@ -77,7 +77,7 @@ func (s *Server) registerAccounts() {
 	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 		secret := api.NewToken()
 		t, err := cluster.Do(r.Context(), s.cluster, catalog.CreateToken{By: c.ID, User: in.User,
-			Hash: catalog.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: in.Lifetime})
+			Hash: catalog.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
 		return describeToken(in.User, t, secret), err
 	})
 	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
