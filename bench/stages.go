@@ -12,19 +12,21 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"granary/bench/checkpoint"
 )
 
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
 type stagesCmd struct {
-	Data    dataFlags    `embed:""`
-	Pushes  []string     `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache and +cold the gateways'."`
-	Repeats int          `default:"3" help:"Checkpoints to take through those pushes."`
-	LFS     bool         `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
-	Alone   bool         `help:"Leave the yardstick out."`
-	Machine machineFlags `embed:""`
-	Target  targetFlags  `embed:""`
+	Data    dataFlags     `embed:""`
+	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
+	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
+	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
+	LFS     bool          `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
+	Alone   bool          `help:"Leave the yardstick out."`
+	Machine machineFlags  `embed:""`
+	Target  targetFlags   `embed:""`
 }
 
 // machineFlags make one machine behave more like many.
@@ -142,13 +144,35 @@ func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, 
 			s.add(name+" yardstick", seconds)
 		}
 		if err == nil {
-			err = measurePush(ctx, s, name, onHub, f)
+			err = c.killing(ctx, hub, name, func() error { return measurePush(ctx, s, name, onHub, f) })
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// killing runs push, kills the node that its name asks for meanwhile, and starts it again afterwards.
+func (c *stagesCmd) killing(ctx context.Context, hub *target, name string, push func() error) error {
+	_, role, ok := strings.Cut(name, "+kill-")
+	if !ok || hub.cluster == nil {
+		return push()
+	}
+	status, err := hub.cluster.Status()
+	if err != nil {
+		return err
+	}
+	node := role + "-1"
+	if role == "leader" {
+		node = status.Leader
+	}
+	killed := make(chan error)
+	go func() {
+		sleep(ctx, c.KillAt)
+		killed <- hub.cluster.Kill(node)
+	}()
+	return errors.Join(push(), <-killed, hub.cluster.Revive(node))
 }
 
 // measurePush counts the hub's work until staging has drained.
@@ -190,7 +214,7 @@ func (t *target) gatewayCounters(ctx context.Context) (map[string]float64, error
 		}
 		resp, err := http.DefaultClient.Do(req)
 		if err != nil {
-			return nil, err
+			continue // it has been killed
 		}
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 			series, text, _ := strings.Cut(lines.Text(), " ")

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/xet"
@@ -52,6 +53,11 @@ func (s spans) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
 	return bundles, terms
 }
 
+// A body that outgrows smallBody moves to a pooled buffer of the full size.
+const smallBody = 1 << 20
+
+var bodies = sync.Pool{New: func() any { return new([xet.MaxBundleLen]byte) }}
+
 // packer fills bundles with frames and stores each when it is full.
 type packer struct {
 	store *Store
@@ -72,6 +78,9 @@ func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int)
 	if p.hash == nil {
 		p.hash = new(xet.Hash)
 	}
+	if len(p.body)+len(frame) > cap(p.body) && len(p.body) > smallBody {
+		p.body = append(bodies.Get().(*[xet.MaxBundleLen]byte)[:0], p.body...)
+	}
 	p.body = append(p.body, frame...)
 	p.chunks, p.decoded = p.chunks+1, p.decoded+size
 	p.tree.Add(hash, size)
@@ -85,6 +94,9 @@ func (p *packer) finish(ctx context.Context) error {
 	}
 	*p.hash = p.tree.BundleHash()
 	err := p.store.putPacked(ctx, p.to, *p.hash, p.body)
-	*p = packer{store: p.store, to: p.to, body: p.body[:0]}
+	if cap(p.body) == xet.MaxBundleLen {
+		bodies.Put((*[xet.MaxBundleLen]byte)(p.body[:xet.MaxBundleLen]))
+	}
+	*p = packer{store: p.store, to: p.to}
 	return err
 }

@@ -39,7 +39,7 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 		}
 	}
 	// A bundle, and the windows on their way to it.
-	memory := min(total, xet.MaxBundleLen) + min(3*total, 4*windowLen) + windowLen
+	memory := min(total, xet.MaxBundleLen) + min(3*total, 3*windowLen) + 2*windowLen
 	err := s.chunking.Acquire(ctx, memory)
 	if err != nil {
 		return nil, err
@@ -105,11 +105,15 @@ func wrongSize(size int64) error {
 }
 
 // windowLen is how much is read, cut, hashed and compressed at a time.
-const windowLen = 4 << 20
+const (
+	windowLen    = 4 << 20
+	frameRoomLen = windowLen + (windowLen/xet.MinChunkLen+1)*xet.FrameHeaderLen
+)
 
 var (
-	windows  = sync.Pool{New: func() any { return new([windowLen]byte) }}
-	encoders = sync.Pool{New: func() any { return new(xet.Encoder) }}
+	windows    = sync.Pool{New: func() any { return new([windowLen]byte) }}
+	frameRooms = sync.Pool{New: func() any { return new([frameRoomLen]byte) }}
+	encoders   = sync.Pool{New: func() any { return new(xet.Encoder) }}
 )
 
 // writer chunks the files of one Put.
@@ -122,7 +126,7 @@ type writer struct {
 type chunk struct {
 	data  []byte
 	hash  xet.Hash
-	frame []byte // nil if the chunk is stored already
+	frame []byte // empty if the chunk is stored already
 }
 
 // write stores one file's chunks. Reading and SHA-256 run a window ahead of the rest.
@@ -211,10 +215,16 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	if err := f.prepareIndex(ctx, chunks); err != nil {
 		return err
 	}
+	room := frameRooms.Get().(*[frameRoomLen]byte)
+	defer frameRooms.Put(room)
+	for i, rest := 0, room[:]; i < len(chunks); i++ {
+		n := xet.FrameHeaderLen + len(chunks[i].data)
+		chunks[i].frame, rest = rest[:0:n], rest[n:]
+	}
 	eachChunk(chunks, func(c *chunk) {
 		if _, ok := f.index.chunks[c.hash]; !ok {
 			e := encoders.Get().(*xet.Encoder)
-			c.frame = e.Append(nil, c.data, xet.ChooseScheme(c.data))
+			c.frame = e.Append(c.frame, c.data, xet.ChooseScheme(c.data))
 			encoders.Put(e)
 		}
 	})

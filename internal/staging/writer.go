@@ -118,7 +118,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	}()
 	if err := src.receive(u.Body, u.Hash); err != nil {
 		cancel()
-		_ = <-staged
+		<-staged //nolint:errcheck // it only repeats the cancellation
 		release()
 		return bundle.Ref{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +43,12 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	if err != nil {
 		return err
 	}
+	// A query blocks its file, so the two calls to the catalog run side by side.
+	admitted := sync.OnceValue(func() error {
+		_, err := g.Pass.Check(r, s.cluster)
+		return err
+	})
+	go admitted() //nolint:errcheck // every answer below waits for it
 	var offered *offer
 	offerHead := func(repo catalog.RepoID) bool {
 		offered = s.openOffer(offerID{g, repo})
@@ -49,6 +56,9 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	size := 0
 	err = s.files.Dedup(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
+		if err := admitted(); err != nil {
+			return err
+		}
 		for _, part := range answer {
 			size += len(part)
 		}
@@ -60,6 +70,9 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		_ = rc.SetWriteDeadline(time.Time{})
 		return nil
 	})
+	if err := admitted(); err != nil {
+		return err
+	}
 	if offered != nil && (err == nil || err == files.ErrNoMatch) { //nolint:errorlint // returned bare
 		s.closeOffer(offered, indexingTime(size))
 	}

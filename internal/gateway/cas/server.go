@@ -58,7 +58,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(catalog.Write, s.putBundle))
 	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
-	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.needs(catalog.Read, s.dedup))
+	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(catalog.Read, s.dedup))
 	s.registerPull(mux, base)
 	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)

@@ -39,8 +39,19 @@ func (g grant) target() files.Target {
 	return files.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
 }
 
-// needs admits requests whose token has the scope.
+// needs admits requests whose token has the scope, and whose pass still holds.
 func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
+	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
+		r, err := g.Pass.Check(r, s.cluster)
+		if err != nil {
+			return err
+		}
+		return serve(w, r, g)
+	})
+}
+
+// signedFor leaves it to serve to check the pass before it answers.
+func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 		if !ok || time.Since(time.Unix(0, g.Expires)) > tokenSlack {
@@ -48,10 +59,6 @@ func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *ht
 		}
 		if scope > catalog.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
-		}
-		r, err := g.Pass.Check(r, s.cluster)
-		if err != nil {
-			return err
 		}
 		return serve(w, r, g)
 	})

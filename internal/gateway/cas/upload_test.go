@@ -152,6 +152,12 @@ func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
 	id := filestest.Get(r.Rig, catalog.Identify{Hash: catalog.HashToken("ann")}).Token.ID
 	filestest.Do(r.Rig, catalog.RevokeToken{By: r.ann.User, User: "ann", ID: id})
 	r.post(good, path, body, http.StatusUnauthorized, "Invalid credentials")
+	r.Push(r.ann, body)
+	for _, chunk := range []xet.Hash{xet.ChunkHash(body), {1}} {
+		if status, _ := r.call(http.MethodGet, good.URL+"/v1/chunks/default/"+chunk.String(), good.Token, nil); status != http.StatusUnauthorized {
+			t.Errorf("a dedup query with a revoked token: %d", status)
+		}
+	}
 }
 
 func TestTheHeadIsOfferedUntilTheClientHasIt(t *testing.T) {
