@@ -13,22 +13,16 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-var trial = os.Getenv("GRANARY_TRIAL")
-
 var turns = sync.OnceValue(func() chan struct{} {
-	if strings.Contains(trial, "noturns") {
-		return make(chan struct{}, 1<<20)
-	}
-	return make(chan struct{}, runtime.GOMAXPROCS(0)-runtime.GOMAXPROCS(0)/8)
+	cores := runtime.GOMAXPROCS(0)
+	return make(chan struct{}, cores-cores/8)
 })
 
 // Extent says that some bytes also lie in a file, from where the kernel can send
@@ -39,7 +33,7 @@ type Extent struct {
 	Off int64
 }
 
-// batchLen is how much is encrypted for one write to the socket. TLS alone would write every 16 KiB.
+// batchLen is how much is encrypted in one turn. The records are collected and sent afterwards, so that the turn cannot block.
 const batchLen = 128 << 10
 
 var batches = sync.Pool{New: func() any { return new([batchLen + 8<<10]byte) }}
@@ -47,14 +41,11 @@ var batches = sync.Pool{New: func() any { return new([batchLen + 8<<10]byte) }}
 // Send writes p to w, the response to the request with this context.
 func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
 	c, ok := ctx.Value(connKey{}).(*conn)
-	if !ok || c.secure && strings.Contains(trial, "nobatch") {
+	if !ok {
 		_, err := w.Write(p)
 		return err
 	}
 	if !c.secure {
-		if strings.Contains(trial, "nosendfile") {
-			in = Extent{}
-		}
 		c.sending, c.extent = p, in
 		_, err := w.Write(p)
 		c.sending = nil
