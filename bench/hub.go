@@ -181,6 +181,14 @@ func (r *hubRun) round(round int) {
 		{"key":"file","value":{"path":%q,"content":"proposal %d"}}`, some(), round), "pullRequestUrl", 1)
 	r.get("pull_diff", pull+"?diff=1", "+proposal", 1)
 	r.call("merge", http.MethodPost, pull+"/merge", nil, "commitOid", 1)
+
+	r.get("page_search", "/?q=bench", "bench-", min(r.Repos, 50))
+	r.get("page_card", "/"+small, "Model", 1)
+	r.get("page_folder", "/"+r.big+"/tree/main/data", "sample-", min(r.Files, 500))
+	r.get("page_file", "/"+r.big+"/blob/main/"+changed.Path, "SHA-256", 1)
+	r.get("page_history", "/"+r.big+"/commits/main", "Update", 1)
+	r.get("page_commit", "/"+r.big+"/commit/main", "proposal", 1)
+	r.call("page_status", http.MethodGet, "/status", nil, "Hosts", 1)
 }
 
 // finish times what can be done only once.

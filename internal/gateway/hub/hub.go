@@ -47,11 +47,12 @@ type Server struct {
 	// overlap the others on one mux.
 	fixed, datasets, models *http.ServeMux
 	bodies                  *semaphore.Weighted // memory for commit bodies
+	listings                *rendered
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), semaphore.NewWeighted(commitMemory)}
+	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), semaphore.NewWeighted(commitMemory), newRendered()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     (*call).whoami,
 		"GET /api/users/{account}/overview":                      (*call).overview,

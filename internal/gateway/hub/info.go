@@ -2,6 +2,8 @@ package hub
 
 import (
 	"encoding/json"
+	"fmt"
+	"iter"
 	"strings"
 
 	"granary/internal/catalog"
@@ -22,7 +24,7 @@ type repoJSON struct {
 	Library      string   `json:"library_name,omitempty"`
 	*fullJSON
 	CardData json.RawMessage `json:"cardData,omitempty"`
-	Siblings []siblingJSON   `json:"siblings,omitzero"`
+	Siblings json.RawMessage `json:"siblings,omitempty"`
 }
 
 // fullJSON is what a listing leaves out unless it is asked.
@@ -66,35 +68,47 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, car
 	if !files {
 		return nil
 	}
-	blobs, siblings := c.flag("blobs"), make([]siblingJSON, 0, at.Count)
-	err = c.eachFile(repo, at, func(e *catalog.TreeEntry) {
-		s := siblingJSON{Name: e.Name}
-		if blobs {
-			s.BlobID, s.Size = e.Oid.String(), &e.Size
-		}
-		if blobs && e.Kind == catalog.Large {
-			s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(catalog.Pointer(e.SHA256, e.Size))}
-		}
-		siblings = append(siblings, s)
-	})
-	if err == nil {
-		out.Siblings = siblings
+	all, err := c.allFiles(repo, at)
+	if err != nil {
+		return err
 	}
+	blobs := c.flag("blobs")
+	out.Siblings, err = c.listings.get(fmt.Sprintf("siblings %d %x %t", repo, at.Root, blobs), func() any {
+		siblings := make([]siblingJSON, 0, at.Count)
+		for e := range all {
+			s := siblingJSON{Name: e.Name}
+			if blobs {
+				s.BlobID, s.Size = e.Oid.String(), &e.Size
+			}
+			if blobs && e.Kind == catalog.Large {
+				s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(catalog.Pointer(e.SHA256, e.Size))}
+			}
+			siblings = append(siblings, s)
+		}
+		return siblings
+	})
 	return err
 }
 
-func (c *call) eachFile(repo catalog.RepoID, at catalog.Commit, visit func(*catalog.TreeEntry)) error {
-	for q := (catalog.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: catalog.MaxTreePage}); ; {
+// allFiles fetches a revision's whole tree, in the pages that a recursive listing will ask for.
+func (c *call) allFiles(repo catalog.RepoID, at catalog.Commit) (iter.Seq[*catalog.TreeEntry], error) {
+	var pages []catalog.TreeEntries
+	for q, more := (catalog.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: catalog.MaxTreePage}), true; more; {
 		list, err := api.Forever(c.Lookup, q)
-		for i := range list.Entries {
-			if list.Entries[i].IsFile() {
-				visit(&list.Entries[i])
+		if err != nil {
+			return nil, err
+		}
+		pages, q.After, more = append(pages, list.Entries), list.Next, list.Next != ""
+	}
+	return func(yield func(*catalog.TreeEntry) bool) {
+		for _, page := range pages {
+			for i := range page {
+				if page[i].IsFile() && !yield(&page[i]) {
+					return
+				}
 			}
 		}
-		if q.After = list.Next; err != nil || list.Next == "" {
-			return err
-		}
-	}
+	}, nil
 }
 
 func (c *call) info() error {
@@ -107,5 +121,15 @@ func (c *call) info() error {
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
 		return err
 	}
-	return c.reply(out)
+	siblings := out.Siblings
+	if siblings == nil {
+		return c.reply(out)
+	}
+	// The encoder would copy the shared list.
+	out.Siblings = nil
+	rest, err := json.Marshal(out)
+	if err != nil {
+		return err
+	}
+	return c.replyParts([]byte(`{"siblings":`), siblings, []byte(","), rest[1:])
 }

@@ -88,12 +88,16 @@ func (c *call) removeFrom(branch string, doomed map[catalog.SHA256]bool) error {
 		if err != nil {
 			return err
 		}
+		all, err := c.allFiles(c.repo.ID, head)
+		if err != nil {
+			return err
+		}
 		var changes []catalog.Change
-		err = c.eachFile(c.repo.ID, head, func(e *catalog.TreeEntry) {
+		for e := range all {
 			if doomed[e.SHA256] && e.Kind != catalog.Inline {
 				changes = append(changes, catalog.Change{Path: e.Name})
 			}
-		})
+		}
 		made := catalog.Committed{ID: head.ID}
 		for batch := range slices.Chunk(changes, catalog.MaxChanges) {
 			if err == nil {

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"fmt"
 	"mime"
 	"net/http"
 	"net/url"
@@ -12,13 +13,19 @@ import (
 )
 
 type entryJSON struct {
-	Type       string   `json:"type"`
-	Oid        string   `json:"oid"`
-	Size       int64    `json:"size"`
-	Path       string   `json:"path"`
-	LFS        *lfsJSON `json:"lfs,omitempty"`
-	XetHash    string   `json:"xetHash,omitempty"`
-	LastCommit object   `json:"lastCommit,omitempty"`
+	Type       string    `json:"type"`
+	Oid        string    `json:"oid"`
+	Size       int64     `json:"size"`
+	Path       string    `json:"path"`
+	LFS        *lfsJSON  `json:"lfs,omitempty"`
+	XetHash    string    `json:"xetHash,omitempty"`
+	LastCommit *lastJSON `json:"lastCommit,omitempty"`
+}
+
+type lastJSON struct {
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	Date  string `json:"date"`
 }
 
 type lfsJSON struct {
@@ -37,17 +44,27 @@ func LastCommits(l api.Lookup, repo catalog.RepoID, at catalog.Commit, entries [
 	return api.Forever(l, catalog.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }
 
-// entries answers with a revision's entries, and if expand with the commit that last changed each.
-func (c *call) entries(at catalog.Commit, entries []catalog.TreeEntry, expand bool) error {
-	last := map[uint64]object{}
+// entries answers with a revision's entries, and if expand with the commit that
+// last changed each. which must tell them from any others of the revision.
+func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEntry, expand bool) (err error) {
+	var commits map[uint64]catalog.Commit
 	if expand {
-		commits, err := LastCommits(c.Lookup, c.repo.ID, at, entries)
-		if err != nil {
+		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
 			return err
 		}
-		for seq, commit := range commits {
-			last[seq] = object{"id": commit.ID.String(), "title": commit.Summary, "date": api.Time(commit.Time)}
-		}
+	}
+	key := fmt.Sprintf("entries %d %x %d %t %s", c.repo.ID, at.Root, at.FirstSeq, expand, which)
+	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits) })
+	if err != nil {
+		return err
+	}
+	return c.replyParts(body)
+}
+
+func entriesJSON(entries []catalog.TreeEntry, commits map[uint64]catalog.Commit) []entryJSON {
+	last := make(map[uint64]*lastJSON, len(commits))
+	for seq, commit := range commits {
+		last[seq] = &lastJSON{commit.ID.String(), commit.Summary, api.Time(commit.Time)}
 	}
 	out := make([]entryJSON, len(entries))
 	for i, e := range entries {
@@ -60,7 +77,7 @@ func (c *call) entries(at catalog.Commit, entries []catalog.TreeEntry, expand bo
 			out[i].XetHash = e.Xet.String()
 		}
 	}
-	return c.reply(out)
+	return out
 }
 
 func (c *call) tree() error {
@@ -79,7 +96,7 @@ func (c *call) tree() error {
 	if list.Next != "" {
 		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
 	}
-	return c.entries(at, list.Entries, c.flag("expand"))
+	return c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
 }
 
 // pathsInfo takes a form from Python and JSON from JavaScript.
@@ -113,5 +130,5 @@ func (c *call) pathsInfo() error {
 			found = append(found, info.Entry)
 		}
 	}
-	return c.entries(at, found, req.Expand)
+	return c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
 }

@@ -1,0 +1,67 @@
+package hub
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
+)
+
+const renderedBytes = 64 << 20
+
+// rendered keeps listings as JSON. One can be megabytes, so a crowd that asks
+// for the same must share one copy, and the work of making it.
+type rendered struct {
+	flights singleflight.Group
+	mu      sync.Mutex
+	byKey   *simplelru.LRU[string, []byte]
+	bytes   int
+}
+
+func newRendered() *rendered {
+	r := &rendered{}
+	r.byKey, _ = simplelru.NewLRU(1<<14, func(key string, body []byte) { r.bytes -= len(key) + len(body) })
+	return r
+}
+
+// get returns the JSON of what build makes, which must depend on nothing but the key.
+func (r *rendered) get(key string, build func() any) ([]byte, error) {
+	shared, err, _ := r.flights.Do(key, func() (any, error) {
+		r.mu.Lock()
+		body, ok := r.byKey.Get(key)
+		r.mu.Unlock()
+		if ok {
+			return body, nil
+		}
+		body, err := json.Marshal(build())
+		if err != nil {
+			return body, err
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.byKey.Add(key, body)
+		for r.bytes += len(key) + len(body); r.bytes > renderedBytes; {
+			r.byKey.RemoveOldest()
+		}
+		return body, nil
+	})
+	return shared.([]byte), err
+}
+
+// replyParts sends JSON that is already encoded.
+func (c *call) replyParts(parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	c.w.Header().Set("Content-Type", "application/json")
+	c.w.Header().Set("Content-Length", strconv.Itoa(length))
+	c.w.WriteHeader(http.StatusOK)
+	for _, part := range parts {
+		c.w.Write(part)
+	}
+	return nil
+}
