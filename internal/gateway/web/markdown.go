@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"strings"
 
 	"github.com/microcosm-cc/bluemonday"
 	"github.com/yuin/goldmark"
@@ -29,9 +30,35 @@ var markdown = goldmark.New(
 
 var alignment = regexp.MustCompile(`^(left|center|right)$`)
 
+var (
+	pairedMarks   = regexp.MustCompile(`[*_~\[]`)
+	searchingMark = regexp.MustCompile("\\]\\(|<[!?]|`+")
+	nesting       = regexp.MustCompile(`^[>\s*+\d.)-]*`)
+)
+
+// affordable reports whether parsing will take time in proportion to the length.
+// Within a paragraph the parser is quadratic in marks that look for a partner,
+// in nested quotes and in a table's missing cells: 256 KB of them takes a minute.
+func affordable(source string) bool {
+	var cost, paired, searching, widest int
+	for line := range strings.Lines(source) {
+		if strings.Trim(line, " \t\r\n") == "" {
+			paired, searching, widest = 0, 0, 0
+		}
+		marks, depth := len(pairedMarks.FindAllStringIndex(line, -1)), len(nesting.FindString(line))
+		paired, widest = paired+marks, max(widest, strings.Count(line, "|"))
+		searching += len(searchingMark.FindAllStringIndex(line, -1))
+		cost += marks*paired + searching*len(line)/2 + depth*depth + 200*widest
+	}
+	return cost <= 1e7+1000*len(source)
+}
+
 // render turns a user's Markdown into safe HTML. link, if set, gives the URL of a
 // repository's file in a view such as "blob" or "resolve".
 func render(source string, link func(view, path string) string) template.HTML {
+	if !affordable(source) {
+		return template.HTML("<pre>" + template.HTMLEscapeString(source) + "</pre>")
+	}
 	local := func(view string, u *url.URL) {
 		if link != nil && u.Scheme == "" && u.Host == "" && u.Path != "" && u.Path[0] != '/' {
 			to, _ := url.Parse(link(view, path.Clean("/" + u.Path)[1:]))

@@ -147,3 +147,15 @@ func TestShellWordSurvivesAShell(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAbsurdMarkdownIsLeftUnparsed(t *testing.T) {
+	for _, unit := range []string{"[a](", "> ", "*a_ ", "*a_\n", "[a](<b", "a <!--\n"} {
+		if got := render(strings.Repeat(unit, maxMarkdown/len(unit)), nil); !strings.HasPrefix(string(got), "<pre>") {
+			t.Errorf("a card of nothing but %q was parsed", unit)
+		}
+	}
+	row := "| [some_model-7b](https://example.com/some_model-7b) | **71.2** | 8.5 | 33.0 | `bf16` |\n"
+	if got := render("|a|b|c|d|e|\n|-|-|-|-|-|\n"+strings.Repeat(row, 500), nil); !strings.HasPrefix(string(got), "<table>") {
+		t.Error("a long table was not parsed")
+	}
+}
