@@ -19,7 +19,7 @@ linters:
         # A failed reply means that the caller has gone.
         - (net/http.ResponseWriter).Write
     staticcheck:
-      checks: [all, -ST1000, -ST1003, -ST1020, -ST1021, -ST1022, -QF1001, -QF1008]
+      checks: [all, -ST1000, -ST1003, -ST1020, -ST1021, -ST1022, -S1005, -QF1001, -QF1008]
   exclusions:
     presets: [std-error-handling]
     rules:

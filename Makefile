@@ -7,6 +7,7 @@ export GRANARY_VENVS ?= $(CURDIR)/.venv
 CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER  ?= .tools/golangci-lint
+SCRIPTS  = $(shell find bench test -name '*.py')
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
@@ -38,9 +39,16 @@ $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
 	$@ install --quiet --disable-pip-version-check -r test/extra/$*.txt || { rm $@; exit 1; }
 
-lint: $(LINTER)
+lint: $(LINTER) .tools/python/bin/mypy clients
 	go vet ./...
-	$(LINTER) run
+	$(LINTER) run --build-tags extra
+	.tools/python/bin/ruff check --no-cache $(SCRIPTS)
+	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \
+		--python-executable $(GRANARY_VENVS)/current/bin/python $(SCRIPTS)
+
+.tools/python/bin/mypy:
+	$(PYTHON) -m venv .tools/python
+	.tools/python/bin/pip install --quiet --disable-pip-version-check -r test/lint.txt
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
