@@ -112,6 +112,11 @@ func TestBadNamesAreRefused(t *testing.T) {
 		strings.Repeat("a", 256), strings.Repeat("a/", 64) + "a"} {
 		hubRefuses(r, Invalid, MakeCommit{User: r.admin, Repo: repo, Summary: "s", Changes: []Change{{Path: path, Kind: Inline}}})
 	}
+	deep := MakeCommit{User: r.admin, Repo: repo, Summary: "s"}
+	for i := range maxFolders/50 + 1 {
+		deep.Changes = append(deep.Changes, Change{Path: fmt.Sprint(i, strings.Repeat("/a", 50)), Kind: Inline})
+	}
+	hubRefuses(r, Invalid, deep)
 	for _, name := range []string{"", "HEAD", "a b", "a..b", "a/", "-a", "a.lock", "refs/pr/1", "a~1", ".a", "\xff", strings.Repeat("a1", 20)} {
 		hubRefuses(r, Invalid, CreateRef{User: r.admin, Repo: repo, Name: name})
 	}

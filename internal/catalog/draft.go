@@ -13,6 +13,7 @@ import (
 const (
 	MaxEntries   = 1_000_000 // files and folders in one revision
 	MaxChanges   = 25_000    // in one commit
+	maxFolders   = 50_000    // that one commit touches
 	MaxInline    = 4 << 10   // bytes of one file kept in the catalog
 	MaxInlineSum = 4 << 20   // of all those in one commit
 	maxPath      = 1024
@@ -69,14 +70,15 @@ func newDraft(base PageID) *draft { return &draft{base, map[string]*Change{}, ma
 // editor applies one commit's changes to a tree.
 type editor struct {
 	*forest
-	tx   *Tx
-	user UserID
-	seq  uint64
-	ref  string
+	tx      *Tx
+	user    UserID
+	seq     uint64
+	ref     string
+	folders int // drafts so far
 }
 
 // apply returns the new root folder, whose page the same step must go on to hold.
-func (e editor) apply(base PageID, changes []Change) (TreeEntry, error) {
+func (e *editor) apply(base PageID, changes []Change) (TreeEntry, error) {
 	root, inline := newDraft(base), 0
 	if len(changes) > MaxChanges {
 		return TreeEntry{}, refuse(Invalid, "a commit can change at most %d paths", MaxChanges)
@@ -97,7 +99,7 @@ func (e editor) apply(base PageID, changes []Change) (TreeEntry, error) {
 	return top, err
 }
 
-func (e editor) note(root *draft, c *Change) error {
+func (e *editor) note(root *draft, c *Change) error {
 	path := c.Path
 	if c.Kind == NoEntry {
 		path = strings.TrimSuffix(path, "/")
@@ -109,6 +111,9 @@ func (e editor) note(root *draft, c *Change) error {
 	for i := strings.IndexByte(name, '/'); i >= 0; i = strings.IndexByte(name, '/') {
 		folder := name[:i+1]
 		if d.folders[folder] == nil {
+			if e.folders++; e.folders > maxFolders {
+				return refuse(Invalid, "a commit can touch at most %d folders", maxFolders)
+			}
 			d.folders[folder] = newDraft(e.find(d.base, folder).Page)
 		}
 		d, name = d.folders[folder], name[i+1:]
@@ -127,7 +132,7 @@ func (e editor) note(root *draft, c *Change) error {
 	return nil
 }
 
-func (e editor) flush(d *draft) (_ TreeEntry, err error) {
+func (e *editor) flush(d *draft) (_ TreeEntry, err error) {
 	edits := map[string]TreeEntry{}
 	for _, name := range slices.Sorted(maps.Keys(d.folders)) {
 		if edits[name], err = e.flush(d.folders[name]); err != nil {
@@ -168,7 +173,7 @@ func (e editor) flush(d *draft) (_ TreeEntry, err error) {
 }
 
 // admit checks and stores a file that is certain to end up in a page.
-func (e editor) admit(c *Change) (TreeEntry, error) {
+func (e *editor) admit(c *Change) (TreeEntry, error) {
 	if c == nil {
 		return TreeEntry{}, nil
 	}

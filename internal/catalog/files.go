@@ -182,7 +182,7 @@ func (v *View) committed(repo RepoID, sum SHA256) bool {
 }
 
 // commitFile is the check that a commit makes of each file it adds: the file is
-// verified, the user's to use, and durable. The same step must go on to holdFile.
+// verified, the user's to use, and durable. The same step must go on to hold it.
 func (tx *Tx) commitFile(user UserID, repo RepoID, sum SHA256) (FileInfo, error) {
 	k := fileKey(repo, sum)
 	row, _ := files.get(tx.View, k)
@@ -211,24 +211,6 @@ func (tx *Tx) commitFile(user UserID, repo RepoID, sum SHA256) (FileInfo, error)
 		tx.namesChanged()
 	}
 	return row.FileInfo, nil
-}
-
-// holdFile counts one more tree entry that names the file.
-func (tx *Tx) holdFile(repo RepoID, sum SHA256) {
-	k := fileKey(repo, sum)
-	n, _ := fileRefs.get(tx.View, k)
-	fileRefs.put(tx, k, n+1)
-}
-
-// releaseFile undoes holdFile. The last release leaves the file to cleanup.
-func (tx *Tx) releaseFile(repo RepoID, sum SHA256) {
-	k := fileKey(repo, sum)
-	if n, _ := fileRefs.get(tx.View, k); n > 1 {
-		fileRefs.put(tx, k, n-1)
-		return
-	}
-	fileRefs.delete(tx, k)
-	tx.purgeFile(repo, sum)
 }
 
 // purgeFile makes a file unreadable and leaves it to cleanup, whatever still

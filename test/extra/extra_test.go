@@ -42,7 +42,10 @@ func TestPagesInABrowser(t *testing.T) {
 	cluster.Must(t, err)
 	_, err = c.Await(cluster.Drained)
 	cluster.Must(t, err)
-	cluster.Must(t, c.Kill("host-3"))
+	weights, err := c.Inspect("admin/larkspur-7b", "model.safetensors")
+	cluster.Must(t, err)
+	dead := weights.Bundles[0].Hosts[0]
+	cluster.Must(t, c.Kill(dead))
 	_, err = c.Await(func(s cluster.Status) bool { return s.Bundles.Degraded > 0 })
 	cluster.Must(t, err)
 
@@ -55,7 +58,7 @@ func TestPagesInABrowser(t *testing.T) {
 	cluster.Must(t, cmp.Or(err, login.Start()))
 
 	printed := regexp.MustCompile(`http://\S+`).FindAllString(out, -1)
-	run(t, c.Client("browser"), append([]string{"pages.py", cmp.Or(os.Getenv("GRANARY_SCREENSHOTS"), t.TempDir()), log}, printed...)...)
+	run(t, c.Client("browser"), append([]string{"pages.py", cmp.Or(os.Getenv("GRANARY_SCREENSHOTS"), t.TempDir()), log, dead}, printed...)...)
 	cluster.Must(t, login.Wait())
 	if who, err := device.HF("auth", "whoami"); err != nil || !strings.Contains(who, "admin") {
 		t.Fatalf("after its login, the device is %q (%v)", who, err)

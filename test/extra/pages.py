@@ -1,4 +1,4 @@
-"""Walks through the pages in Chromium. Run as: pages.py SCREENSHOTS LOGIN_LOG URL..."""
+"""Walks through the pages in Chromium. Run as: pages.py SCREENSHOTS LOGIN_LOG DEAD_HOST URL..."""
 
 import os
 import re
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 
-shots, login_log, printed = Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3:]
+shots, login_log, dead_host, printed = Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3], sys.argv[4:]
 hub = os.environ["HF_ENDPOINT"]
 chromium = shutil.which("chromium") or sys.exit("install Chromium: it is not on PATH")
 quiet = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
@@ -72,7 +72,7 @@ with sync_playwright() as playwright:
     press("Search")
     expect(page.locator("main")).not_to_contain_text("conversations")
     follow("Status")
-    see("status", "host-3")
+    see("status", dead_host)
 
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")
