@@ -112,6 +112,7 @@ func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64,
 func (p *placing) run(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	lastTick := time.Now()
 	for len(p.open) > p.needless {
 		if pending := p.dispatch(ctx); p.running == 0 && !pending {
 			return ErrTooFewHosts
@@ -123,7 +124,9 @@ func (p *placing) run(ctx context.Context) error {
 			}
 			p.settle(s)
 		case <-ticker.C:
-			p.judge()
+			if punctual(&lastTick) {
+				p.judge()
+			}
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {

@@ -125,6 +125,7 @@ type event struct {
 func (r *reading) run(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	lastTick := time.Now()
 	for replan := true; r.next < r.end; {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -142,7 +143,9 @@ func (r *reading) run(ctx context.Context) error {
 				return err
 			}
 		case <-ticker.C:
-			r.judge()
+			if punctual(&lastTick) {
+				r.judge()
+			}
 			replan = true
 		}
 	}

@@ -208,11 +208,12 @@ func (r *reading) judge() {
 		if t.answered {
 			r.slowestAnswer = max(r.slowestAnswer, t.latency)
 		}
-		// Being behind the fleet's usual speed, and not behind the pack, may mean
-		// that all hosts are overloaded. So that takes from the budget.
-		redo := t.total - t.done
-		s.late = pack.late(t, redo) || t.silence > 2+4*usual.latency ||
-			untried && pack.capped(usual).late(t, redo) && (s.late || r.gets.spend())
+		redo, wasLate := t.total-t.done, s.late
+		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
+		s.late = behind && (wasLate || r.gets.spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
+		if wasLate && !s.late {
+			r.gets.fine()
+		}
 		if !r.hedges() {
 			s.late = t.silence > putSilence
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,6 +14,15 @@ import (
 
 // tick is how often a placement or read looks for late transfers.
 const tick = 20 * time.Millisecond
+
+// punctual notes a tick, and reports whether transfers can be judged now. After
+// this process has been held up, they look silent until their goroutines have run.
+// A process that is always held up still judges now and then.
+func punctual(last *time.Time) bool {
+	gap := time.Since(*last)
+	*last = time.Now()
+	return gap < 2*tick || rand.IntN(8) == 0
+}
 
 var errStalled = errors.New("the host stopped answering")
 
