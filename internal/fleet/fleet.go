@@ -85,6 +85,14 @@ func Damaged(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
 }
 
+// quote adds a host's error to a message without wrapping it, so that the whole does not match Damaged.
+func quote(last error) string {
+	if last == nil {
+		return ""
+	}
+	return fmt.Sprintf(" (last error: %v)", last)
+}
+
 // Check reads one whole shard from its host and verifies it. See Damaged.
 func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) error {
 	return f.fetch(ctx, g, index, io.Discard)

@@ -103,8 +103,7 @@ func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64,
 		p.settle(<-p.results)
 	}
 	if err != nil && len(p.open) > 0 {
-		// The hosts' errors are only quoted: they must not match Damaged or ErrFull.
-		return p.Placement, fmt.Errorf("%d shards of generation %d are not placed: %w (last error: %s)", len(p.open), g.Ref.Gen, err, fmt.Sprint(p.lastErr))
+		return p.Placement, fmt.Errorf("%d shards of generation %d are not placed: %w%s", len(p.open), g.Ref.Gen, err, quote(p.lastErr))
 	}
 	return p.Placement, nil
 }

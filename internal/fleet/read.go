@@ -131,8 +131,7 @@ func (r *reading) run(ctx context.Context) error {
 			return err
 		}
 		if replan && !r.plan(ctx) {
-			// The hosts' errors are only quoted: the read as a whole must not match Damaged.
-			return fmt.Errorf("generation %d: %w (last error: %s)", r.gen.Ref.Gen, ErrUnreadable, fmt.Sprint(r.lastErr))
+			return fmt.Errorf("generation %d: %w%s", r.gen.Ref.Gen, ErrUnreadable, quote(r.lastErr))
 		}
 		select {
 		case e := <-r.events:
