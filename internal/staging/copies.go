@@ -19,8 +19,6 @@ const (
 	reserveFor = 2 * time.Second
 	// copyLate is the least time that a copy may lag behind the first to finish.
 	copyLate = 100 * time.Millisecond
-	// allLate is when a spare starts although no copy has finished.
-	allLate = 10 * time.Second
 	// copyFor bounds the wait for copies once the body is whole.
 	copyFor = 2 * time.Minute
 
@@ -66,8 +64,9 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *s
 // race is one try at three copies. It first reserves room on three stagers, all
 // or none, so that uploads never sit on part of the room and starve each other.
 // Then it sends the bytes. In both phases a stager that fails is replaced at
-// once, and one that lags behind the others is joined by a spare. Lateness is
-// judged against the others, so a general overload starts no spares.
+// once, and one that lags behind the first to finish is joined by a spare. When
+// the gateway's own link is the limit, some copy always lags and spares make it
+// worse, so they are rationed, except for a copy that is far behind.
 type race struct {
 	*Writer
 	put    store.Put
@@ -130,32 +129,33 @@ func (r *race) reserve(ctx context.Context) error {
 }
 
 func (r *race) finish(ctx context.Context) error {
-	var since time.Time
-	var late, limit <-chan time.Time
-	for whole, lag := r.src.whole, allLate; len(r.receipts) < catalog.Copies; {
+	began := time.Now()
+	var late, overdue, limit <-chan time.Time
+	for whole := r.src.whole; len(r.receipts) < catalog.Copies; {
 		if !r.fill(ctx) {
 			return errSpoilt
 		}
 		select {
 		case <-whole:
-			whole, since, late, limit = nil, time.Now(), time.After(lag), time.After(copyFor)
+			whole, limit = nil, time.After(copyFor)
 		case e := <-r.events:
 			if r.note(e); e.boot != 0 && len(r.receipts) == 1 {
-				if whole != nil {
-					whole, since, limit = nil, time.Now(), time.After(copyFor)
-				}
-				lag = max(copyLate, time.Since(since))
-				late = time.After(lag)
+				took := time.Since(began)
+				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
 			}
 		case <-late:
-			for range catalog.Copies - len(r.receipts) {
-				if r.start(ctx) {
-					sparesStarted.Inc()
-				}
+			for n := catalog.Copies - len(r.receipts); n > 0 && r.stagers.spend(); n-- {
+				r.startSpare(ctx)
 			}
-			lag *= 4
-			late = time.After(lag)
+		case <-overdue:
+			for range catalog.Copies - len(r.receipts) {
+				r.startSpare(ctx)
+			}
+			overdue = time.After(time.Since(began))
 		case <-limit:
+			for id := range r.running {
+				r.stagers.shun(id)
+			}
 			return errSpoilt
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -164,7 +164,14 @@ func (r *race) finish(ctx context.Context) error {
 	for id := range r.running {
 		r.stagers.shun(id)
 	}
+	r.stagers.earn()
 	return nil
+}
+
+func (r *race) startSpare(ctx context.Context) {
+	if r.start(ctx) {
+		sparesStarted.Inc()
+	}
 }
 
 func (r *race) note(e event) {

@@ -18,7 +18,11 @@ type stagers struct {
 	mu      sync.Mutex
 	sending map[catalog.NodeID]int64 // bytes of the copies under way
 	shunned map[catalog.NodeID]time.Time
+	owed    int // bundles to stage before the spares that were started are paid for
 }
+
+// A gateway may start one early spare for each spareEvery bundles, and spareBurst in a row.
+const spareEvery, spareBurst = 5, 8
 
 // shunFor is how long a stager that failed or was overtaken is chosen last.
 const shunFor = 5 * time.Second
@@ -56,4 +60,21 @@ func (s *stagers) shun(id catalog.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shunned[id] = time.Now().Add(shunFor)
+}
+
+// spend reports whether an early spare may start, and counts it.
+func (s *stagers) spend() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed > (spareBurst-1)*spareEvery {
+		return false
+	}
+	s.owed += spareEvery
+	return true
+}
+
+func (s *stagers) earn() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed = max(s.owed-1, 0)
 }

@@ -182,6 +182,8 @@ func TestTwoBadStagersAreRoutedRound(t *testing.T) {
 			r.all[3].set(fault)
 			for seed := range uint64(4) {
 				clear(r.stagers.shunned)
+				for seed%2 == 1 && r.stagers.spend() { // no early spare is left
+				}
 				body, hash := randomBundle(seed, 60)
 				r.copies(must(r.put(Flow{}, body, hash)), body)
 			}
