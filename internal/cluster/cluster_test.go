@@ -161,6 +161,21 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 	}
 }
 
+func TestRosterStaysWholeWhenHostsAreLeftOut(t *testing.T) {
+	c := clustertest.New(t).Client(t, "gateway-0")
+	go func() { _ = c.Run(t.Context()) }() // it ends with the test
+	for i, n := range []catalog.Node{{Name: "host-0", Role: catalog.Host}, {Name: "stager-0", Role: catalog.Stager}, {Name: "host-1", Role: catalog.Host}} {
+		n.URL = "http://" + n.Name
+		id := must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{n}}))[0].ID
+		for _, ok := c.Roster().Member(id); !ok; _, ok = c.Roster().Member(id) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if r := c.Roster(); len(r.Members) != i+1 || len(r.For(cluster.Heartbeat{Stamp: r.Stamp}).Members) != min(i, 1) {
+			t.Fatalf("after adding %s the roster is %+v", n.Name, r.Members)
+		}
+	}
+}
+
 func TestNewLeaderIsFoundThroughAFollower(t *testing.T) {
 	control := clustertest.New(t)
 	leader, mux := control.Serve(t, "control-5", control.Mux), http.NewServeMux()

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"hash/maphash"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,16 +26,43 @@ type Member struct {
 type Roster struct {
 	Members   []Member
 	DomainCap int
-	byID      map[catalog.NodeID]int
+	// Stamp is a digest of the hosts, their room aside. Hosts are most of a
+	// roster and seldom change, so a node that has them is not sent them again.
+	Stamp uint64
+	byID  map[catalog.NodeID]int
 }
 
 // NewRoster indexes members.
 func NewRoster(members []Member, domainCap int) *Roster {
-	r := &Roster{members, domainCap, make(map[catalog.NodeID]int, len(members))}
+	r := &Roster{Members: members, DomainCap: domainCap, byID: make(map[catalog.NodeID]int, len(members))}
 	for i, m := range members {
 		r.byID[m.ID] = i
 	}
 	return r
+}
+
+// Stamped is NewRoster for the leader, which sends it with For.
+func Stamped(members []Member, domainCap int) *Roster {
+	r := NewRoster(members, domainCap)
+	var h maphash.Hash
+	h.SetSeed(stampSeed)
+	for _, m := range r.WithRole(catalog.Host) {
+		m.Used, m.Capacity = 0, 0
+		maphash.WriteComparable(&h, m)
+	}
+	r.Stamp = h.Sum64() | 1
+	return r
+}
+
+var stampSeed = maphash.MakeSeed()
+
+// For is the answer to a heartbeat. It leaves out the hosts if the sender has them.
+func (r *Roster) For(beat Heartbeat) Roster {
+	reply := *r
+	if beat.Stamp == r.Stamp {
+		reply.Members = append(r.WithRole(catalog.Stager), r.WithRole(catalog.Gateway)...)
+	}
+	return reply
 }
 
 // Member finds a node by id.
@@ -57,6 +87,7 @@ func (r *Roster) WithRole(role catalog.Role) (members []Member) {
 // Heartbeat is what a stager or gateway tells the leader. It stays out of the log.
 type Heartbeat struct {
 	Node    catalog.NodeID
+	Stamp   uint64                     // of the roster that it has, or zero to be sent all
 	Reports map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
 }
 
@@ -68,6 +99,8 @@ const (
 	// searchBeats is how often a node asks after the control nodes even though
 	// the leader answers, so that it knows of replacements before it needs them.
 	searchBeats = 4
+	// wholeBeats is how often it asks for the hosts anyway, to learn their room.
+	wholeBeats = 10
 )
 
 // Join registers this node by Name, Role, URL and Boot, and fetches the first roster.
@@ -95,16 +128,25 @@ func (c *Client) Roster() *Roster { return c.roster.Load() }
 func (c *Client) Report(name string, value func() any) { c.reports.Store(name, value) }
 
 // Refresh sends one heartbeat and takes the roster that comes back.
-func (c *Client) Refresh(ctx context.Context) error {
-	beat := Heartbeat{c.Self().ID, map[string]cbor.RawMessage{}}
+func (c *Client) Refresh(ctx context.Context) error { return c.beat(ctx, &Roster{}) }
+
+func (c *Client) beat(ctx context.Context, have *Roster) error {
+	beat := Heartbeat{c.Self().ID, have.Stamp, map[string]cbor.RawMessage{}}
 	for name, value := range c.reports.Range {
 		beat.Reports[name.(string)] = catalog.Marshal(value.(func() any)())
 	}
 	r, err := Call(ctx, c, HeartbeatMethod, beat)
-	if err == nil {
-		c.roster.Store(NewRoster(r.Members, r.DomainCap))
+	if err != nil {
+		return err
 	}
-	return err
+	if r.Stamp != 0 && r.Stamp == have.Stamp {
+		r.Members = append(r.Members, have.WithRole(catalog.Host)...)
+		slices.SortFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	now := NewRoster(r.Members, r.DomainCap)
+	now.Stamp = r.Stamp
+	c.roster.Store(now)
+	return nil
 }
 
 // Run keeps the roster current until ctx ends.
@@ -113,7 +155,11 @@ func (c *Client) Run(ctx context.Context) error {
 		if beat%searchBeats == 0 {
 			c.leaders.search()
 		}
-		if err := c.Refresh(ctx); err != nil && ctx.Err() == nil {
+		have := c.Roster()
+		if beat%wholeBeats == 0 {
+			have = &Roster{}
+		}
+		if err := c.beat(ctx, have); err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
 		select {

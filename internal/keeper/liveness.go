@@ -204,6 +204,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 		st.target = m.Up && !r.Draining && store.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		p.add(st, m)
 	}
+	p.roster = cluster.Stamped(p.members, p.domainCap)
 	return p
 }
 

@@ -34,6 +34,7 @@ func (n *standing) state() NodeState {
 type picture struct {
 	nodes     []standing // by id; zero for a removed node
 	members   []cluster.Member
+	roster    *cluster.Roster
 	domainCap int
 	cutOff    bool
 	bundles   int64

@@ -134,6 +134,5 @@ func (s *spell) heartbeat(_ context.Context, beat cluster.Heartbeat) (cluster.Ro
 		}
 		n.reports, n.load = beat.Reports, load
 	}
-	p := s.picture.Load()
-	return cluster.Roster{Members: p.members, DomainCap: p.domainCap}, nil
+	return s.picture.Load().roster.For(beat), nil
 }

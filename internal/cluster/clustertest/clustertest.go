@@ -43,13 +43,13 @@ func New(t testing.TB) *Control {
 	cluster.ClaimMethod.Handle(c.Mux, func(context.Context, struct{}) (cluster.Claim, error) {
 		return cluster.Claim{Leading: true}, nil
 	})
-	cluster.HeartbeatMethod.Handle(c.Mux, func(context.Context, cluster.Heartbeat) (r cluster.Roster, err error) {
+	cluster.HeartbeatMethod.Handle(c.Mux, func(_ context.Context, beat cluster.Heartbeat) (r cluster.Roster, err error) {
 		var nodes []catalog.Node
 		c.View(func(v *catalog.View) { nodes, err = catalog.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
 		for _, n := range nodes {
 			r.Members = append(r.Members, cluster.Member{Node: n, Up: true, Capacity: 1 << 40})
 		}
-		return r, err
+		return cluster.Stamped(r.Members, r.DomainCap).For(beat), err
 	})
 	return c
 }
