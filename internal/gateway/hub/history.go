@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"html"
 	"slices"
+	"strconv"
 	"strings"
 
 	"granary/internal/catalog"
@@ -65,6 +66,7 @@ func (c *call) commits() error {
 	if err != nil {
 		return err
 	}
+	c.w.Header().Set("X-Total-Count", strconv.Itoa(at.Depth))
 	formatted := slices.Contains(c.Request.URL.Query()["expand[]"], "formatted")
 	out := make([]object, len(page))
 	for i, commit := range page {

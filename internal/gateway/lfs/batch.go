@@ -80,7 +80,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 	switch {
 	case b.Operation != "upload":
 		return nil, 0, api.Errorf(http.StatusNotImplemented, "LFS serves only uploads here; download with `hf download`")
-	case b.HashAlgo != "" && b.HashAlgo != "sha256":
+	case b.HashAlgo != "" && b.HashAlgo != "sha256" && b.HashAlgo != "sha_256":
 		return nil, 0, api.Errorf(http.StatusConflict, "the only hash is sha256")
 	case len(b.Objects) > maxObjects:
 		return nil, 0, api.Errorf(http.StatusRequestEntityTooLarge, "a batch may have at most %d objects", maxObjects)
