@@ -21,11 +21,11 @@ shards to spare the wait is cheap. A staged bundle has only 2 copies to spare an
 The hub counts as cut off when more than two thirds of the hosts are silent. Half was the first thought, but
 the promise is about losing 20 of 30, and between a half and two thirds repair still has something to work with.
 
-## What the tests changed
+## What changed along the way
 
 - **Failure domains.** The cap loosens when a domain is lost, or repair could not finish. Nothing tightened the
   bundles again afterwards, so with two domains one outage would have left everything in one for good. Found
-  by reading the rule while writing its test. Shards beyond the cap now move, as if their host were draining.
+  by reading the rule. Shards beyond the cap now move, as if their host were draining.
 - **Healing a lost file.** I had written that uploading the same bytes to any repository heals a lost bundle.
   The test passed once and then failed twice: the client does not always pack the same files into the same
   bundle. Uploading to the same repository replaces the file's recipe, and does heal it. The old bundle then
