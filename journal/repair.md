@@ -14,7 +14,7 @@ stager that a job had failed on.
 
 ## Delays
 
-These are judgements, not measurements. Rebuilding one full host reads 90 TB: 14 hours at the default budget
+These are judgements, not measurements. Rebuilding one full host reads 90 TB: 15 hours at the default budget
 of 1.8 GB/s for 600 hosts. A host that is away for less than an hour should not start that, and with 20
 shards to spare the wait is cheap. A staged bundle has only 2 copies to spare and is small, so a stager gets 15 s.
 

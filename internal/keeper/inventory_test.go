@@ -158,7 +158,7 @@ func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
 
 // BenchmarkWalks times the leader's walks for each bundle, with 2,000 hosts of which a tenth are lost.
 func BenchmarkWalks(b *testing.B) {
-	const bundles, hosts = 20_000, 2000
+	const bundles, hosts = 50_000, 2000
 	r := newRig(b, hosts, 0)
 	for range bundles {
 		first, stride := rand.IntN(hosts), 1+rand.IntN(60)
