@@ -38,10 +38,10 @@ type supervisor struct {
 
 	starting sync.Mutex // one start at a time, so that no node starts twice
 
-	mu      sync.Mutex
-	procs   map[string]*process
-	cuts    map[string][]sim.Cut
-	stopped bool
+	mu             sync.Mutex
+	procs          map[string]*process
+	cuts           map[string][]sim.Cut
+	ready, stopped bool
 }
 
 func (s *supervisor) routes() http.Handler {
@@ -169,7 +169,7 @@ func (s *supervisor) start(ctx context.Context, m *member) error {
 func (s *supervisor) reportEnd(p *process) {
 	<-p.exited
 	s.mu.Lock()
-	expected := s.stopped
+	expected := s.stopped || !s.ready // until then, `up` fails with the reason
 	s.mu.Unlock()
 	if !expected {
 		fmt.Fprintf(os.Stderr, "%s ended (%v). To start it again: granary sim --dir %s start %[1]s\n", p.Name, p.cmd.ProcessState, s.Dir)
@@ -200,6 +200,7 @@ func (s *supervisor) publish() error {
 	if s.stopped {
 		return nil
 	}
+	s.ready = true
 	return writeJSON(filepath.Join(s.Dir, "cluster.json"), s.info(), 0)
 }
 

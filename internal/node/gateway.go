@@ -16,8 +16,8 @@ import (
 	"granary/internal/gateway"
 )
 
-// MinGatewayMemory leaves room for a few uploads beside the cache.
-const MinGatewayMemory = 1 << 30
+// MinGatewayMemory leaves room for two full bundles beside the cache.
+const MinGatewayMemory = 768 << 20
 
 // Gateway holds the flags of a gateway.
 type Gateway struct {
@@ -37,7 +37,7 @@ type Gateway struct {
 // Run serves until ctx ends.
 func (f *Gateway) Run(ctx context.Context) error {
 	if f.Memory < MinGatewayMemory {
-		return fmt.Errorf("--memory must be at least %dGiB", MinGatewayMemory>>30)
+		return fmt.Errorf("--memory must be at least %dMiB", MinGatewayMemory>>20)
 	}
 	_, _, heap := gateway.SplitMemory(int64(f.Memory), int64(f.CacheSize))
 	return f.run(ctx, "gateway", Size(heap), f.build)
