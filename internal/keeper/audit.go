@@ -82,10 +82,12 @@ func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.
 		return err
 	}
 	for _, at := range bad {
-		slog.Warn("piece is absent or corrupt", "node", s.picture.Load().node(at.Node).Name, "piece", PieceName(at).String())
 		s.mu.Lock()
-		s.live.strike(at, time.Now())
+		run := s.live.strike(at, time.Now())
 		s.mu.Unlock()
+		if run&(run-1) == 0 { // ever more rarely
+			slog.Warn("piece is absent or corrupt", "on", s.picture.Load().node(at.Node).Name, "piece", PieceName(at).String(), "lately", run)
+		}
 	}
 	found, err := s.listed(r.Good, true)
 	if err == nil && len(found) > 0 {

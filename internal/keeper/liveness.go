@@ -135,11 +135,11 @@ func (l *liveness) probeEvery(n *vitals) time.Duration {
 	return 2 * tick
 }
 
-// strike notes a bad piece.
-func (l *liveness) strike(at catalog.Location, now time.Time) {
+// strike notes a bad piece, and returns how many its node has had lately.
+func (l *liveness) strike(at catalog.Location, now time.Time) int {
 	n := l.nodes[at.Node]
 	if n == nil {
-		return
+		return 0
 	}
 	if now.Sub(n.badAt) > 2*l.delay(n) {
 		n.strikes, n.badGen = 0, at.Gen
@@ -147,6 +147,7 @@ func (l *liveness) strike(at catalog.Location, now time.Time) {
 	n.bad++
 	n.strikes++
 	n.badAt = now
+	return n.strikes
 }
 
 // changes returns what the catalog should be told.

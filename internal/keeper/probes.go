@@ -109,7 +109,7 @@ func (s *spell) recordNodes() error {
 			return err
 		}
 		for _, id := range lost {
-			slog.Warn("node is lost", "node", s.picture.Load().node(id).Name)
+			slog.Warn("node is lost", "name", s.picture.Load().node(id).Name)
 		}
 	}
 	return s.refresh()

@@ -148,7 +148,7 @@ func TestRestartedEmptiedAndRolledBackHosts(t *testing.T) {
 	must(t, c.Wipe(hosts[12:17]...))
 	must(t, c.Revive(hosts[:17]...))
 	must(t, os.Rename(c.NodeDir(hosts[17]), c.NodeDir(hosts[17])+".gone")) // under the running host
-	granary(t, c, "fsck") // which waits until every host has been asked
+	granary(t, c, "fsck")                                                  // which waits until every host has been asked
 	await(t, c, cluster.Whole)
 	sound(t, c)
 	tight(t, c)
