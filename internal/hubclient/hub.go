@@ -33,6 +33,11 @@ func (c *Client) DeleteRepo(ctx context.Context, repo string) error {
 	return c.Do(ctx, c.API(StepRepo, http.MethodDelete, "/api/repos/delete", object{"organization": owner, "name": name}), nil)
 }
 
+// Squash replaces the history of main with one commit.
+func (c *Client) Squash(ctx context.Context, repo string) error {
+	return c.Do(ctx, c.API(StepCommit, http.MethodPost, repoPath(repo, "super-squash", "main"), object{"message": "Squash"}), nil)
+}
+
 // Revision returns the id of the commit that rev names.
 func (c *Client) Revision(ctx context.Context, repo, rev string) (string, error) {
 	var info struct{ SHA string }

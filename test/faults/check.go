@@ -179,7 +179,7 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	for _, s := range steps {
 		end := s.Return
 		switch {
-		case s.Kind == Upload || s.Kind == List || s.Kind == Fetch:
+		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch:
 			continue
 		case s.Outcome == OK || s.Outcome == Absent || s.Kind == Create && s.Status == http.StatusConflict:
 		case s.Outcome == Unknown && (s.Kind == Create || s.Kind == Delete):

@@ -195,17 +195,42 @@ func (d *disks) repaired(whole []uint64, present census) {
 	maps.DeleteFunc(d.excused, func(gen uint64, _ map[piece]bool) bool { return present[gen] == nil })
 }
 
+// files returns the size of each file in a node's folder.
+func (d *disks) files(node string) map[string]int64 {
+	sizes := map[string]int64{}
+	_ = filepath.WalkDir(d.cluster.NodeDir(node), func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() {
+			if info, err := e.Info(); err == nil {
+				sizes[path] = info.Size()
+			}
+		}
+		return nil // files are deleted meanwhile
+	})
+	return sizes
+}
+
+// fullestStager is the most bytes that one stager's folder certainly held at
+// one moment: those of the files that a second look still finds.
+func (d *disks) fullestStager() (most int64) {
+	for _, node := range d.cluster.Names("stager") {
+		var sum int64
+		first := d.files(node)
+		for path, size := range d.files(node) {
+			sum += min(size, first[path])
+		}
+		most = max(most, sum)
+	}
+	return most
+}
+
 // leftovers lists the files of stagers and hosts that hold any bytes.
 func (d *disks) leftovers() (paths []string) {
 	for _, node := range d.nodes {
-		_ = filepath.WalkDir(d.cluster.NodeDir(node), func(path string, e fs.DirEntry, err error) error {
-			if err == nil && e.Type().IsRegular() {
-				if info, err := e.Info(); err == nil && info.Size() > 0 {
-					paths = append(paths, path)
-				}
+		for path, size := range d.files(node) {
+			if size > 0 {
+				paths = append(paths, path)
 			}
-			return nil // files are deleted meanwhile
-		})
+		}
 	}
 	return paths
 }

@@ -16,7 +16,7 @@ var (
 	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random)")
 )
 
-func TestPromisesHoldUnderFaults(t *testing.T) { survive(t, 1, 2*faultsInStorm) }
+func TestPromisesHoldUnderFaults(t *testing.T) { survive(t, Plan{Seed: 1, Faults: 2 * faultsInStorm}) }
 
 func TestSoak(t *testing.T) {
 	if *soakFaults == 0 {
@@ -26,19 +26,20 @@ func TestSoak(t *testing.T) {
 	for i := range uint64(*soakClusters) {
 		t.Run(fmt.Sprint("seed-", first+i), func(t *testing.T) {
 			t.Parallel()
-			survive(t, first+i, *soakFaults)
+			survive(t, Plan{Seed: first + i, Faults: *soakFaults, Heavy: (first+i)%4 == 0})
 		})
 	}
 }
 
-func survive(t *testing.T, seed uint64, faults int) {
-	result, err := Run(t.Context(), cluster.New(t, Options()), seed, faults, t.Logf)
+func survive(t *testing.T, plan Plan) {
+	result, err := Run(t.Context(), cluster.New(t, Options()), plan, t.Logf)
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
 	}
 	t.Logf("%d faults: %v", result.Injected(), result.Faults)
 	t.Logf("calls %v", result.Events)
-	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v", result.DiskChecks, result.Cleanups, result.Recovery)
+	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v, fullest stager %d MiB",
+		result.DiskChecks, result.Cleanups, result.Recovery, result.Staged>>20)
 	cluster.Must(t, err)
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")

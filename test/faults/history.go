@@ -26,12 +26,15 @@ type Kind string
 const (
 	Create Kind = "create"
 	Delete Kind = "delete"
+	Squash Kind = "squash" // deletes the history, and leaves the files of main
 	Upload Kind = "upload"
 	Commit Kind = "commit"
 	Head   Kind = "head"  // look up main
 	List   Kind = "list"  // list a commit's files
 	Fetch  Kind = "fetch" // download from a commit
 )
+
+func (k Kind) deletes() bool { return k == Delete || k == Squash }
 
 // Outcome is what the client learnt.
 type Outcome string
@@ -123,7 +126,7 @@ func now() int64 { return started.UnixNano() + int64(time.Since(started)) }
 
 // record runs call, which may fill in what it learns, and adds the event.
 func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) Event {
-	if e.Kind == Delete {
+	if e.Kind.deletes() {
 		h.countDeletion(e.Repo, +1)
 		defer h.countDeletion(e.Repo, -1)
 	}
@@ -178,13 +181,13 @@ func (h *History) Saved() (commits []Event) {
 	return commits
 }
 
-// deletions holds the deletions that took effect or may have, by repository.
+// deletions holds the deletions and squashes that took effect or may have, by repository.
 type deletions map[string][]Event
 
 func deletionsIn(events []Event) deletions {
 	d := deletions{}
 	for _, e := range events {
-		if e.Kind == Delete && (e.Outcome == OK || e.Outcome == Unknown) {
+		if e.Kind.deletes() && (e.Outcome == OK || e.Outcome == Unknown) {
 			d[e.Repo] = append(d[e.Repo], e)
 		}
 	}

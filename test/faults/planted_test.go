@@ -61,7 +61,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			c, err := cluster.Start(opts)
 			cluster.Must(t, err)
 			defer c.Close()
-			result, err := Run(t.Context(), c, 1, 20*faultsInStorm, func(string, ...any) {})
+			result, err := Run(t.Context(), c, Plan{Seed: 1, Faults: 20 * faultsInStorm}, func(string, ...any) {})
 			i := slices.IndexFunc(result.Violations, func(v Violation) bool { return v.Promise == bug.breaks })
 			if i < 0 {
 				t.Fatalf("promise %d seems to hold: %.1000v, %v", bug.breaks, result.Violations, err)

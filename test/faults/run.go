@@ -20,12 +20,22 @@ import (
 	"granary/test/cluster"
 )
 
-// faultsInStorm is how many faults come between two waits for repair.
-const faultsInStorm = 12
+const (
+	faultsInStorm = 12 // between two waits for repair
+	stagingCap    = 128 << 20
+)
+
+// Plan is the size of a run.
+type Plan struct {
+	Seed   uint64 // decides faults and traffic, but not their timing
+	Faults int
+	// Heavy makes pushes fewer and so large that they fill staging and overflow the caches.
+	Heavy bool
+}
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func Options() cluster.Options {
-	return cluster.Options{Gateways: 3, Args: []string{"--gc-grace=1s", "--staging-size=128MiB", "--cache-size=64MiB", "--host-latency=20ms"}}
+	return cluster.Options{Gateways: 3, Args: []string{"--gc-grace=1s", fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
 }
 
 // Result is what a run did and found.
@@ -35,6 +45,7 @@ type Result struct {
 	Events     map[string]int // by kind and outcome
 	DiskChecks int
 	Cleanups   int
+	Staged     int64 // the most bytes seen on one stager
 	// Recovery is the longest time from the end of a storm until everything was repaired.
 	Recovery time.Duration
 }
@@ -62,25 +73,27 @@ type run struct {
 // until the given number is reached or a promise is broken. After each storm the
 // hub must repair itself. In the end every saved commit must read back, also
 // with all the losses that are promised at once, and deleting everything must
-// empty the disks. The seed decides faults and traffic, but not their timing.
-// The history goes to history.jsonl in the cluster's folder.
-func Run(ctx context.Context, c *cluster.Cluster, seed uint64, faults int, logf func(string, ...any)) (Result, error) {
+// empty the disks. The history goes to history.jsonl in the cluster's folder.
+func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, ...any)) (Result, error) {
 	log, err := os.Create(filepath.Join(c.Dir, "history.jsonl"))
 	if err != nil {
 		return Result{}, err
 	}
 	defer log.Close()
 	r := &run{cluster: c, logf: func(format string, args ...any) { logf(time.Now().Format("15:04:05.000 ")+format, args...) }}
-	r.workload = &Workload{Endpoints: c.Gateways(), User: c.User, Token: c.Token, Seed: seed,
+	r.workload = &Workload{Endpoints: c.Gateways(), User: c.User, Token: c.Token, Seed: plan.Seed,
 		Clients: 12, Size: 2 << 20, Think: 180 * time.Millisecond, History: &History{Log: log}}
+	if plan.Heavy {
+		r.workload.Size, r.workload.Think = 64<<20, time.Second
+	}
 	d := newDisks(c)
 	if r.watcher, err = newWatcher(c, r.workload, d); err != nil {
 		return Result{}, err
 	}
-	r.nemesis = &nemesis{cluster: c, disks: d, rng: rand.New(rand.NewPCG(seed, 1<<32)), logf: r.logf,
+	r.nemesis = &nemesis{cluster: c, disks: d, rng: rand.New(rand.NewPCG(plan.Seed, 1<<32)), logf: r.logf,
 		harmed: map[string]bool{}, saved: map[string]bool{}, counts: map[string]int{}}
 
-	err = r.storms(ctx, faults)
+	err = r.storms(ctx, plan.Faults)
 	for _, stage := range []func(context.Context) error{r.settle, r.badDay, r.deleteAll} {
 		if r.check(); err != nil || r.broken() {
 			break
@@ -130,6 +143,11 @@ func (r *run) storms(ctx context.Context, faults int) error {
 	every(300*time.Millisecond, func() {
 		if name := r.watcher.leader(ctx); name != "" {
 			leader.Store(name)
+		}
+	})
+	every(500*time.Millisecond, func() {
+		if r.result.Staged = max(r.result.Staged, r.nemesis.disks.fullestStager()); r.result.Staged > stagingCap {
+			r.found(violated(AllOrNone, "a stager held %d bytes, over its cap of %d", r.result.Staged, stagingCap))
 		}
 	})
 	var cold atomic.Bool // in every other storm, most reads go to stagers and hosts
@@ -190,9 +208,15 @@ func (r *run) recover(ctx context.Context) {
 	r.await(ctx, "every node is ready", r.ready)
 	u := user{r.workload, rand.New(rand.NewPCG(r.nemesis.rng.Uint64(), 0)), nil, 0}
 	for i := range u.Endpoints {
-		r.await(ctx, "a push works", func(ctx context.Context) error {
+		r.await(ctx, "a push and both kinds of pull work", func(ctx context.Context) error {
 			repo := fmt.Sprintf("%s/faults-%d-probe", u.User, u.Seed)
-			if e := u.push(ctx, u.client(i), repo, checkpoint.New(u.rng.Uint64(), 60e3, 3)); e.Kind != Commit || e.Outcome != OK {
+			e := u.push(ctx, u.client(i), repo, checkpoint.New(u.rng.Uint64(), 60e3, 3))
+			for _, plain := range []bool{false, true} {
+				if e.Kind != Upload && e.Outcome == OK {
+					e = u.History.pull(ctx, u.client(i), repo, e.Commit, plain, nil)
+				}
+			}
+			if e.Kind != Fetch || e.Outcome != OK {
 				return errors.New(e.String())
 			}
 			return nil

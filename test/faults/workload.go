@@ -24,7 +24,7 @@ const (
 	away   = 400 * time.Millisecond
 )
 
-// Workload is concurrent clients that push, pull and delete, with Zipf traffic.
+// Workload is concurrent clients that push, pull, squash and delete, with Zipf traffic.
 // Pushes share chunks with each other and with deleted repositories, so that they
 // race with cleanup.
 //
@@ -40,12 +40,13 @@ type Workload struct {
 	Think       time.Duration // a client's mean pause between calls
 	History     *History
 
-	mu     sync.Mutex
-	slots  [slots]slot
-	recent []version
+	mu      sync.Mutex
+	slots   [slots]slot
+	recent  []version
+	givenUp []string // names
 }
 
-// slot is a series of repositories. Each name serves for two of them.
+// slot is a series of repositories. A name serves until its second deletion or squash.
 type slot struct {
 	deletions int
 	latest    *checkpoint.Checkpoint
@@ -100,12 +101,10 @@ func (u user) act() {
 	switch {
 	case p < 30:
 		u.push(ctx, c, repo, u.nextVersion(i, recent))
-	case p < 32 && i%4 != 1: // a quarter of the repositories grow old
-		outcome := u.History.delete(ctx, c, repo).Outcome
-		u.mu.Lock()
-		// A deletion with no answer would excuse any later loss, so its name is given up.
-		u.slots[i].deletions += map[Outcome]int{OK: 1, Unknown: 2}[outcome]
-		u.mu.Unlock()
+	case p < 33:
+		if i%4 != 1 || u.rng.IntN(8) == 0 { // a quarter of the repositories grow old
+			u.remove(ctx, c, i, repo)
+		}
 	case p < 60:
 		u.History.head(ctx, c, repo, u.rng.IntN(3))
 	case p < 80 || len(recent) == 0:
@@ -117,6 +116,31 @@ func (u user) act() {
 		u.History.pull(ctx, c, v.repo, v.commit, u.rng.IntN(4) == 0, nil)
 	default:
 		u.readRange(ctx, c, recent[u.rng.IntN(len(recent))])
+	}
+}
+
+// remove deletes or squashes a repository. It also deletes those that were given
+// up longest ago, so that a long run needs no more space than a short one.
+func (u user) remove(ctx context.Context, c *hubclient.Client, i int, repo string) {
+	var e Event
+	if u.rng.IntN(3) == 0 {
+		e = u.History.record(c, Event{Kind: Squash, Repo: repo}, func(*Event) error { return c.Squash(ctx, repo) })
+	} else {
+		e = u.History.delete(ctx, c, repo)
+	}
+	u.mu.Lock()
+	s := &u.slots[i]
+	name := s.deletions / 2
+	// A deletion with no answer would excuse any later loss, so its name is given up.
+	if s.deletions += map[Outcome]int{OK: 1, Unknown: 2}[e.Outcome]; s.deletions/2 != name {
+		u.givenUp = append(u.givenUp, repo)
+	}
+	n := max(len(u.givenUp)-slots, 0)
+	stale := u.givenUp[:n]
+	u.givenUp = u.givenUp[n:]
+	u.mu.Unlock()
+	for _, repo := range stale {
+		u.History.delete(ctx, c, repo)
 	}
 }
 
