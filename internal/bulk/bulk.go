@@ -22,7 +22,7 @@ import (
 
 var turns = sync.OnceValue(func() chan struct{} {
 	cores := runtime.GOMAXPROCS(0)
-	return make(chan struct{}, cores-cores/8)
+	return make(chan struct{}, cores-(cores+4)/8)
 })
 
 // Extent says that some bytes also lie in a file, from where the kernel can send
