@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -95,11 +96,13 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	return c, nil
 }
 
-// Run saves pages to disk and hands pushed bundles to their owners, until ctx ends.
+// Run saves pages to disk, returns memory to the system and hands pushed bundles to their owners,
+// until ctx ends.
 func (c *Cache) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.stop)()
 	var workers sync.WaitGroup
-	for range 4 {
+	workers.Go(c.scrapLoop)
+	for range 8 {
 		workers.Go(c.saveLoop)
 		workers.Go(c.handoverLoop)
 	}
@@ -107,25 +110,32 @@ func (c *Cache) Run(ctx context.Context) error {
 	return nil
 }
 
+// diskPatience is how long Add waits, in all, for a disk that has fallen behind.
+const diskPatience = 250 * time.Millisecond
+
 // Add puts a pushed bundle, already checked, in this cache and later in its owner's. It copies its arguments.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	owned := c.peers.owns(ref)
-	add := func(index int, data []byte) {
-		c.mu.Lock()
-		if c.holds(keyOf(ref, index)) {
-			c.mu.Unlock()
-			return
+	var pages []*page // all made at once, so that a reader who comes meanwhile waits for them
+	c.mu.Lock()
+	for i := tableIndex; i < pagesIn(len(body)); i++ {
+		if !c.holds(keyOf(ref, i)) {
+			pages = append(pages, c.memory.create(ref, i, owned))
 		}
-		p := c.memory.create(ref, index, owned)
-		c.mu.Unlock()
-		c.allocate(p)
-		copy(p.data, data)
+	}
+	c.mu.Unlock()
+	impatient := time.Now().Add(diskPatience)
+	for _, p := range pages {
+		for c.diskIsBehind() && time.Now().Before(impatient) {
+			time.Sleep(time.Millisecond)
+		}
+		if c.allocate(p); p.index == tableIndex {
+			copy(p.data, table)
+		} else {
+			copy(p.data, body[p.index*PageLen:])
+		}
 		c.loaded(p, checksum(p.data), fromPush)
 		c.release(p)
-	}
-	add(tableIndex, table)
-	for i := range pagesIn(len(body)) {
-		add(i, body[i*PageLen:])
 	}
 	if !owned {
 		select {

@@ -50,12 +50,22 @@ func (d disk) read(f file, dst []byte) error {
 	return nil
 }
 
-func (d disk) write(f file, data []byte) error {
-	err := os.WriteFile(d.path(f), data, 0o600)
-	if errors.Is(err, fs.ErrNotExist) { // the folder was emptied under us
-		err = errors.Join(os.MkdirAll(string(d), 0o700), os.WriteFile(d.path(f), data, 0o600))
+// write saves f in the place of the evicted files. It overwrites one of the
+// same length if it can, which spares the kernel freeing and finding the space.
+func (d disk) write(f file, data []byte, evicted []file) error {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	if len(evicted) > 0 && evicted[0].len == f.len && os.Rename(d.path(evicted[0]), d.path(f)) == nil {
+		flags, evicted = os.O_WRONLY, evicted[1:]
 	}
-	return err
+	d.remove(evicted...)
+	out, err := os.OpenFile(d.path(f), flags, 0o600)
+	if errors.Is(err, fs.ErrNotExist) { // the folder was emptied under us, so this page is the last to fail
+		return errors.Join(err, os.MkdirAll(string(d), 0o700))
+	} else if err != nil {
+		return err
+	}
+	_, err = out.Write(data)
+	return errors.Join(err, out.Close())
 }
 
 func (d disk) remove(files ...file) {
@@ -125,13 +135,14 @@ func (c *Cache) loadFile(p *page, f file) {
 		c.loaded(p, f.sum, fromDisk)
 		return
 	}
-	if !errors.Is(err, fs.ErrNotExist) { // as when it has just been evicted
-		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
-	}
 	c.mu.Lock()
+	_, wanted := c.policy.find(f.key) // or else it was evicted during the read
 	c.policy.remove(f.key)
 	c.mu.Unlock()
-	c.disk.remove(f)
+	if wanted {
+		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
+		c.disk.remove(f)
+	}
 	c.failed(p, errRetry)
 }
 
@@ -156,11 +167,19 @@ func (c *Cache) note(p *page) {
 	default:
 		return
 	}
-	if m := c.memory; m.unsaved < m.inUse()/4 {
+	if m := c.memory; m.mayHoldUnsaved() {
 		p.unsaved = true
 		m.unsaved += p.cost()
 		m.pin(p)
 	}
+}
+
+// diskIsBehind reports whether a new page might be evicted before it is saved.
+func (c *Cache) diskIsBehind() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.memory
+	return !m.mayHoldUnsaved() && int64(len(c.unsaved))*PageLen > m.budget/2
 }
 
 func (c *Cache) saveLoop() {
@@ -194,10 +213,11 @@ func (c *Cache) save(p *page) {
 	m.yieldTo(c.policy.bytes())
 
 	c.mu.Unlock()
-	c.disk.remove(evicted...)
 	var err error
 	if admitted {
-		err = c.disk.write(f, p.data)
+		err = c.disk.write(f, p.data, evicted)
+	} else {
+		c.disk.remove(evicted...)
 	}
 	c.mu.Lock()
 

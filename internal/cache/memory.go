@@ -194,18 +194,7 @@ func (m *memory) trim() {
 	}
 }
 
-// allocate gives p its data, and reports whether that is memory not yet touched.
-func (m *memory) allocate(p *page) (fresh bool) {
-	m.used += p.cost()
-	m.trim()
-	if !p.inSlot() {
-		p.data = make([]byte, p.len)
-		return false
-	}
-	p.slot, fresh = m.slots.get()
-	p.data = p.slot.data[:p.len]
-	return fresh
-}
+func (m *memory) mayHoldUnsaved() bool { return m.unsaved < m.inUse()/4 }
 
 func (m *memory) free(p *page) {
 	if p.data == nil {
@@ -224,10 +213,37 @@ func (c *Cache) allocate(p *page) {
 		return
 	}
 	c.mu.Lock()
-	fresh := c.memory.allocate(p)
+	c.memory.used += p.cost()
+	c.memory.trim()
+	if !p.inSlot() {
+		c.mu.Unlock()
+		p.data = make([]byte, p.len)
+		return
+	}
+	s := c.memory.slots.get()
 	c.mu.Unlock()
-	if fresh {
-		_ = unix.Madvise(p.slot.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+	s.prepare()
+	p.slot, p.data = s, s.data[:p.len]
+}
+
+// scrapLoop empties the slots that are not wanted, which is too slow to do under mu.
+func (c *Cache) scrapLoop() {
+	slots := &c.memory.slots
+	for {
+		select {
+		case <-slots.scrapped:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		for len(slots.scrap) > 0 {
+			s := pop(&slots.scrap)
+			c.mu.Unlock()
+			s.empty()
+			c.mu.Lock()
+			slots.cold = append(slots.cold, s)
+		}
+		c.mu.Unlock()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/bulk"
 	"granary/internal/bundle"
+	"granary/internal/origin"
 	"granary/internal/rpc"
 )
 
@@ -234,7 +235,7 @@ func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err er
 // get returns page i, loaded and pinned.
 func (r *reader) get(ctx context.Context, i int) (*page, error) {
 	k := keyOf(r.ref, i)
-	for {
+	for doubted := false; ; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -277,7 +278,11 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
-		if r.release(p); !errors.Is(err, errRetry) {
+		r.release(p)
+		// The fill may have begun before this read, and before a pushed bundle was recorded.
+		if errors.Is(err, origin.ErrGone) && !doubted {
+			doubted = true
+		} else if !errors.Is(err, errRetry) {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,7 @@ import (
 type slot struct {
 	data []byte
 	bulk.Extent
+	backed  bool // it has memory
 	exposed bool // a socket may refer to its memory
 }
 
@@ -22,10 +24,12 @@ type slot struct {
 // old memory to the sockets. Slots lie a huge page apart, because the kernel may
 // zero a huge page in place when a hole covers only part of it.
 type slots struct {
-	fd   int
-	size int64
-	warm []slot // backed by memory
-	cold []slot // only addresses
+	fd       int
+	size     int64
+	warm     []slot // ready for use
+	scrap    []slot // exposed or surplus, and waiting to be emptied
+	cold     []slot // empty
+	scrapped chan struct{}
 }
 
 const (
@@ -35,21 +39,33 @@ const (
 
 func newSlots() (slots, error) {
 	fd, err := unix.MemfdCreate("granary-cache", unix.MFD_CLOEXEC)
-	return slots{fd: fd}, err
+	return slots{fd: fd, scrapped: make(chan struct{}, 1)}, err
 }
 
-func (s *slots) get() (_ slot, fresh bool) {
-	from := &s.warm
-	if fresh = len(s.warm) == 0; fresh {
-		if from = &s.cold; len(s.cold) == 0 {
-			if err := s.grow(); err != nil {
-				panic(fmt.Sprintf("out of memory for the cache: %v", err)) // as make would
-			}
-		}
+// get returns a slot, which the caller prepares.
+func (s *slots) get() slot {
+	switch {
+	case len(s.warm) > 0:
+		return pop(&s.warm)
+	case len(s.scrap) > 0:
+		return pop(&s.scrap)
+	case len(s.cold) == 0:
+		mustHaveMemory(s.grow())
 	}
+	return pop(&s.cold)
+}
+
+func pop(from *[]slot) slot {
 	last := (*from)[len(*from)-1]
 	*from = (*from)[:len(*from)-1]
-	return last, fresh
+	return last
+}
+
+// mustHaveMemory ends the process as a failed make would.
+func mustHaveMemory(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("the kernel refused memory for the cache: %v", err))
+	}
 }
 
 func (s *slots) grow() error {
@@ -72,8 +88,32 @@ func (s *slots) grow() error {
 func (s *slots) put(one slot, keep bool) {
 	if keep && !one.exposed {
 		s.warm = append(s.warm, one)
-	} else if unix.Fallocate(s.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, one.Off, slotStride) == nil {
-		one.exposed = false
-		s.cold = append(s.cold, one)
+		return
+	}
+	s.scrap = append(s.scrap, one)
+	select {
+	case s.scrapped <- struct{}{}:
+	default:
+	}
+}
+
+func (s *slot) empty() {
+	for {
+		if err := unix.Fallocate(s.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.Off, slotStride); !errors.Is(err, unix.EINTR) {
+			mustHaveMemory(err)
+			break
+		}
+	}
+	s.backed, s.exposed = false, false
+}
+
+// prepare makes the slot safe to write.
+func (s *slot) prepare() {
+	if s.exposed {
+		s.empty()
+	}
+	if !s.backed {
+		_ = unix.Madvise(s.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+		s.backed = true
 	}
 }
