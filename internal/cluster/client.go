@@ -18,6 +18,7 @@ import (
 const (
 	ProposeMethod rpc.Method[catalog.Entry, catalog.Reply]   = "/v1/catalog/propose"
 	QueryMethod   rpc.Method[catalog.Request, catalog.Reply] = "/v1/catalog/query"
+	PeekMethod    rpc.Method[catalog.Request, catalog.Reply] = "/v1/catalog/peek"
 )
 
 // ErrNotLeader is what a control node's handler returns to send the caller elsewhere.
@@ -68,6 +69,16 @@ func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, e
 // Read runs a query on a state at least as new as when it was called.
 func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
 	reply, err := c.query(ctx, catalog.NewRequest(q))
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+// Peek is Read without the leader's round of confirmation, so the state may be
+// old. Use it only where acting on an old answer costs nothing but efficiency.
+func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	reply, err := Call(ctx, c, PeekMethod, catalog.NewRequest(q))
 	if err != nil {
 		return out, err
 	}

@@ -62,6 +62,7 @@ func (n *Node) Register(mux *http.ServeMux) {
 	n.backups.Register(mux)
 	cluster.ProposeMethod.Handle(mux, n.propose)
 	cluster.QueryMethod.Handle(mux, n.query)
+	cluster.PeekMethod.Handle(mux, n.peek)
 	cluster.ClaimMethod.Handle(mux, n.claim)
 }
 
@@ -106,6 +107,10 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 	if err := n.Raft.Confirm(ctx); err != nil {
 		return reply, elsewhere(err)
 	}
+	return n.peek(ctx, req)
+}
+
+func (n *Node) peek(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
 	err := n.view(func(v *catalog.View) error { reply = catalog.Answer(v, req); return nil })
 	return reply, elsewhere(err)
 }

@@ -67,7 +67,7 @@ func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead 
 }
 
 func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
-	f, err := cluster.Read(ctx, s.Cluster, catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk})
+	f, err := s.findChunk(ctx, to, chunk)
 	if err == nil {
 		if likely = append(likely, f); f.Repo != to.Repo {
 			to.Repo, to.Rev = f.Repo, ""
@@ -86,6 +86,15 @@ func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offe
 		err = nil
 	}
 	return append(likely, head...), err
+}
+
+// findChunk confirms only a hit, which rests on the user's access. Most queries miss, and each blocks its file.
+func (s *Store) findChunk(ctx context.Context, to Target, chunk xet.Hash) (catalog.Located, error) {
+	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
+	if _, err := cluster.Peek(ctx, s.Cluster, q); err != nil {
+		return catalog.Located{}, err
+	}
+	return cluster.Read(ctx, s.Cluster, q)
 }
 
 // startingAt drops the terms that come before the chunk's.

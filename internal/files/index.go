@@ -7,7 +7,6 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
 	"granary/internal/xet"
 )
 
@@ -95,7 +94,7 @@ func (x *index) guess(ctx context.Context, offset int64) {
 // ask learns the file that holds a sampled chunk, if there is one.
 func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		f, err := cluster.Read(ctx, x.store.Cluster, catalog.FindChunk{User: x.to.User, Repo: x.to.Repo, Chunk: chunk})
+		f, err := x.store.findChunk(ctx, x.to, chunk)
 		if err != nil {
 			return err
 		}

@@ -36,10 +36,12 @@ func New(t testing.TB) *Control {
 	}
 	c := &Control{Secret: rpc.NewSecret(), Mux: http.NewServeMux(), db: db}
 	cluster.ProposeMethod.Handle(c.Mux, c.propose)
-	cluster.QueryMethod.Handle(c.Mux, func(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+	query := func(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
 		c.View(func(v *catalog.View) { reply = catalog.Answer(v, req) })
 		return reply, nil
-	})
+	}
+	cluster.QueryMethod.Handle(c.Mux, query)
+	cluster.PeekMethod.Handle(c.Mux, query)
 	cluster.ClaimMethod.Handle(c.Mux, func(context.Context, struct{}) (cluster.Claim, error) {
 		return cluster.Claim{Leading: true}, nil
 	})

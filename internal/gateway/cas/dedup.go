@@ -1,10 +1,11 @@
 package cas
 
 import (
+	"cmp"
+	"fmt"
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,10 +21,11 @@ var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),
 })
 
-// offerID is one token's interest in one repository's head.
+// offerID is one client's interest in one repository's head.
 type offerID struct {
-	token grant
-	repo  catalog.RepoID
+	to     files.Target
+	client string
+	repo   catalog.RepoID
 }
 
 // offer tracks whether a client has a head yet. It chunks several files at
@@ -31,6 +33,14 @@ type offerID struct {
 // it has read by then. So the head goes to every query until one answer has
 // arrived and had time to be indexed.
 type offer struct{ until time.Time }
+
+// offerAgain is when a client that keeps running is offered the head again, since others may have moved it.
+const offerAgain = 5 * time.Minute
+
+// clientID names a client's cache. The stock client takes a new token for each commit, but keeps its session.
+func clientID(r *http.Request, g grant) string {
+	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
+}
 
 // indexingTime allows a slow client 10 MB/s.
 func indexingTime(answerLen int) time.Duration {
@@ -43,21 +53,16 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	if err != nil {
 		return err
 	}
-	// A query blocks its file, so the two calls to the catalog run side by side.
-	admitted := sync.OnceValue(func() error {
-		_, err := g.Pass.Check(r, s.cluster)
-		return err
-	})
-	go admitted() //nolint:errcheck // every answer below waits for it
 	var offered *offer
 	offerHead := func(repo catalog.RepoID) bool {
-		offered = s.openOffer(offerID{g, repo})
+		offered = s.openOffer(offerID{g.target(), clientID(r, g), repo})
 		return offered != nil
 	}
 	size := 0
 	err = s.files.Dedup(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
-		if err := admitted(); err != nil {
-			return err
+		// A miss reveals nothing and skips this check, so failing it must look like a miss.
+		if _, err := g.Pass.Check(r, s.cluster); err != nil {
+			return files.ErrNoMatch
 		}
 		for _, part := range answer {
 			size += len(part)
@@ -70,9 +75,6 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		_ = rc.SetWriteDeadline(time.Time{})
 		return nil
 	})
-	if err := admitted(); err != nil {
-		return err
-	}
 	if offered != nil && (err == nil || err == files.ErrNoMatch) { //nolint:errorlint // returned bare
 		s.closeOffer(offered, indexingTime(size))
 	}
@@ -88,7 +90,7 @@ func (s *Server) openOffer(id offerID) *offer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, ok := s.offers.Get(id)
-	if !ok {
+	if !ok || !o.until.IsZero() && time.Since(o.until) > offerAgain {
 		o = &offer{}
 		s.offers.Add(id, o)
 	}

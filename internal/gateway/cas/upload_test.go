@@ -154,7 +154,7 @@ func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
 	r.post(good, path, body, http.StatusUnauthorized, "Invalid credentials")
 	r.Push(r.ann, body)
 	for _, chunk := range []xet.Hash{xet.ChunkHash(body), {1}} {
-		if status, _ := r.call(http.MethodGet, good.URL+"/v1/chunks/default/"+chunk.String(), good.Token, nil); status != http.StatusUnauthorized {
+		if status, _ := r.call(http.MethodGet, good.URL+"/v1/chunks/default/"+chunk.String(), good.Token, nil); status != http.StatusNotFound {
 			t.Errorf("a dedup query with a revoked token: %d", status)
 		}
 	}
