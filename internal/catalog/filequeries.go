@@ -42,10 +42,11 @@ type finder struct {
 	user     UserID
 	readable map[RepoID]bool
 	bundles  map[xet.Hash]Bundle
+	retired  bool // include what cleanup has retired
 }
 
 func (v *View) finder(user UserID) finder {
-	return finder{v, user, map[RepoID]bool{}, map[xet.Hash]Bundle{}}
+	return finder{View: v, user: user, readable: map[RepoID]bool{}, bundles: map[xet.Hash]Bundle{}}
 }
 
 // visible finds a file that the user can read, or has uploaded and cleanup has not retired.
@@ -54,7 +55,7 @@ func (f finder) visible(repo RepoID, sum SHA256) (FileInfo, bool) {
 	row, _ := files.get(f.View, k)
 	if !row.Committed {
 		state, _ := idleFiles.get(f.View, k)
-		return row.FileInfo, slices.Contains(row.Uploaders, f.user) && !state.retired()
+		return row.FileInfo, slices.Contains(row.Uploaders, f.user) && (f.retired || !state.retired())
 	}
 	if _, known := f.readable[repo]; !known {
 		f.readable[repo] = f.canRead(f.user, repo)
@@ -76,7 +77,7 @@ func (f finder) offer(repo RepoID, sum SHA256) (Located, bool) {
 			b = f.Bundle(hash)
 			f.bundles[hash] = b
 		}
-		if l.Refs[i] = b.Ref; b.Retired || !b.Health.Readable() {
+		if l.Refs[i] = b.Ref; b.Retired && !f.retired || !b.Health.Readable() {
 			return Located{}, false
 		}
 	}
@@ -126,11 +127,14 @@ type FindFiles struct {
 	User    UserID
 	Repo    RepoID
 	SHA256s []SHA256
+	// Retired includes those that a cleanup pass has retired, for an upload that was under way.
+	Retired bool
 }
 
 // Run answers in order, with the zero Located where there is none.
 func (q FindFiles) Run(v *View) ([]Located, error) {
 	out, f := make([]Located, len(q.SHA256s)), v.finder(q.User)
+	f.retired = q.Retired
 	for i, sum := range q.SHA256s {
 		l, ok := f.offer(q.Repo, sum)
 		if !ok {

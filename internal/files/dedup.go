@@ -16,7 +16,8 @@ import (
 
 const (
 	// maxAnswerChunks bounds a dedup answer to 48 MiB, which describes about 64 GB.
-	maxAnswerChunks = 1 << 20
+	maxAnswerChunks     = 1 << 20
+	bytesPerListedChunk = 48
 	// smallFile is the size below which a file is not worth a query of its own.
 	smallFile = 32 << 20
 	// answerWithin bounds a query, which blocks its file in the client. A miss costs a resend.

@@ -13,8 +13,8 @@ import (
 const (
 	// defaultFollowFrom is the size below which a mostly unchanged file fills no bundle before its end.
 	defaultFollowFrom = 512 << 20
-	// followedBytes bounds the files followed at once. Each GB takes about 1 MB of memory.
-	followedBytes = 256 << 30
+	// followedPerByte is how many bytes of a file one byte of a follower's memory describes.
+	followedPerByte = 1000
 	// followIdle is how long a follower waits for a bundle or the manifest.
 	followIdle = 5 * time.Minute
 	maxUnread  = 256 // bundles
@@ -40,9 +40,9 @@ type followerID struct {
 }
 
 type followers struct {
-	mu    sync.Mutex
-	byID  map[followerID]*follower
-	bytes int64
+	mu   sync.Mutex
+	byID map[followerID]*follower
+	room int64 // bytes of further files that may be followed
 }
 
 // follow starts a follower, in place of any that an earlier try left.
@@ -109,10 +109,10 @@ func (fs *followers) add(id followerID, f *follower) bool {
 	if old := fs.removeLocked(id); old != nil {
 		old.cancel()
 	}
-	if fs.bytes+f.size > followedBytes {
+	if f.size > fs.room {
 		return false
 	}
-	fs.byID[id], fs.bytes = f, fs.bytes+f.size
+	fs.byID[id], fs.room = f, fs.room-f.size
 	return true
 }
 
@@ -134,7 +134,7 @@ func (fs *followers) removeLocked(id followerID) *follower {
 	f := fs.byID[id]
 	if f != nil {
 		delete(fs.byID, id)
-		fs.bytes -= f.size
+		fs.room += f.size
 	}
 	return f
 }

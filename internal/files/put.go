@@ -38,8 +38,7 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 			return nil, invalid("a file may have at most %d bytes", MaxFileSize)
 		}
 	}
-	// A bundle, and the windows on their way to it.
-	memory := min(total, xet.MaxBundleLen) + min(3*total, 3*windowLen) + 2*windowLen
+	memory := putMemory(total)
 	err := s.chunking.Acquire(ctx, memory)
 	if err != nil {
 		return nil, err
@@ -61,7 +60,15 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 		d.Bundles, d.Terms = runs[i].terms(nil)
 		infos[i] = d.FileInfo
 	}
-	return infos, s.record(ctx, to, drafts)
+	if err = s.record(ctx, to, drafts); catalog.CodeOf(err) == catalog.BundleMissing {
+		err = errors.New("cleanup took chunks that the upload meant to reuse") // not a refusal: a retry sends them
+	}
+	return infos, err
+}
+
+// putMemory is a bundle, and the windows on their way to it.
+func putMemory(total int64) int64 {
+	return min(total, xet.MaxBundleLen) + min(3*total, 3*windowLen) + 2*windowLen
 }
 
 // PutBytes is Put for files that are in memory.
@@ -77,7 +84,7 @@ func (s *Store) PutBytes(ctx context.Context, to Target, contents ...[]byte) ([]
 // checks it against sum and size. It chunks the whole again, so that the result
 // is the same as from any other way of uploading; only the seams are new.
 func (s *Store) Join(ctx context.Context, to Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
-	found, err := cluster.Read(ctx, s.Cluster, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts})
+	found, err := cluster.Read(ctx, s.Cluster, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/files"
@@ -140,6 +141,10 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	wantError(t, r.Join(t.Context(), r.User("bob"), parts, sum, size), catalog.Invalid, "part 1 was not uploaded")
 	wantError(t, r.Join(t.Context(), ann, parts[:2], sum, size), catalog.Invalid, "changed during upload")
 	wantError(t, r.Join(t.Context(), ann, []catalog.SHA256{parts[1], parts[0], parts[2]}, sum, size), catalog.Invalid, "changed during upload")
+	// A cleanup pass retires the parts, but their grace period has only begun.
+	for step := (&catalog.Sweep{Grace: time.Hour}); step != nil; {
+		step = Do(r, *step).Next
+	}
 	Must(0, r.Join(t.Context(), ann, parts, sum, size))
 	Must(0, r.Commit(ann, sum))
 	f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum})

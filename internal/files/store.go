@@ -32,9 +32,6 @@ const (
 	queryBatch    = 4096 // hashes in one catalog query
 	filesPerQuery = 256
 	filesAtOnce   = 32 // of one manifest
-
-	// chunkingMemory bounds the buffers of all server-side chunking together.
-	chunkingMemory = 1 << 30
 )
 
 // Config is what a gateway gives its Store.
@@ -45,6 +42,9 @@ type Config struct {
 	Secret  rpc.Secret
 	// CacheSize is the cache's, from which the limits of reading ahead are derived.
 	CacheSize int64
+	// Memory bounds the buffers of server-side chunking. Manifests, dedup answers
+	// and followers are rarely large, and may each take a fraction of it besides.
+	Memory int64
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration
 }
@@ -81,12 +81,12 @@ func New(cfg Config) *Store {
 	s := &Store{
 		Config:     cfg,
 		dedupKey:   cfg.Secret.Derive("dedup answers"),
-		chunking:   semaphore.NewWeighted(chunkingMemory),
+		chunking:   semaphore.NewWeighted(max(cfg.Memory, putMemory(MaxFileSize))),
 		hashing:    semaphore.NewWeighted(hashingAtOnce()),
-		answering:  semaphore.NewWeighted(4 * maxAnswerChunks),
+		answering:  semaphore.NewWeighted(max(cfg.Memory/4/bytesPerListedChunk, maxAnswerChunks)),
 		guessing:   semaphore.NewWeighted(guessesAtOnce),
 		followFrom: defaultFollowFrom,
-		followers:  followers{byID: map[followerID]*follower{}},
+		followers:  followers{byID: map[followerID]*follower{}, room: max(cfg.Memory, 64<<20) / 4 * followedPerByte},
 	}
 	s.termLists, _ = lru.New[termListID, []catalog.Term](32)
 	s.trails, _ = lru.New[catalog.SHA256, []mark](maxTrails)

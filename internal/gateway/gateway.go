@@ -77,7 +77,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
 	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, uploadMemory), Cache: g.cache,
-		Secret: cfg.Secret, CacheSize: cfg.CacheSize, PlacementWait: cfg.PlacementWait})
+		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := cas.New(store)
 	large := lfs.New(store, xet)

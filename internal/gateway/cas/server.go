@@ -46,7 +46,7 @@ func New(store *files.Store) *Server {
 		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
 		tokens:    signed.New[grant](store.Secret, "xet token"),
 		urls:      signed.New[pass](store.Secret, "bundle url"),
-		manifests: semaphore.NewWeighted(4 * xet.MaxManifestLen),
+		manifests: semaphore.NewWeighted(max(store.Memory/2, 2*xet.MaxManifestLen)),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
 	return s

@@ -118,7 +118,13 @@ func (s *Server) readManifest(w http.ResponseWriter, r *http.Request) (_ []xet.F
 		s.manifests.Release(size)
 		return nil, nil, explain(err)
 	}
-	return manifest, func() { s.manifests.Release(size) }, nil
+	// Most of a large manifest is listings, which are not kept.
+	var kept int64
+	for _, f := range manifest {
+		kept = min(kept+96*int64(1+len(f.Terms)), size)
+	}
+	s.manifests.Release(size - kept)
+	return manifest, func() { s.manifests.Release(kept) }, nil
 }
 
 func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) error {
