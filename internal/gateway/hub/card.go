@@ -163,9 +163,14 @@ func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
 }
 
 // validateCard needs no token: ModelCard.validate sends none, and it reads nothing of the hub's.
-func validateCard(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
+	body, release, err := s.cardBodies.reserve(w, r)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var req struct{ Content, RepoType string }
-	err := api.ReadJSON(w, r, 2*maxRegular, &req)
+	err = json.NewDecoder(http.MaxBytesReader(w, body, 2*maxRegular)).Decode(&req)
 	if err == nil {
 		_, _, err = parseCard(req.Content, catalog.RepoType(req.RepoType))
 	}

@@ -2,37 +2,23 @@ package hub
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 )
 
-const (
-	// A commit reserves a multiple of its length, up to what reading one line and
-	// storing one batch can hold. Small ones reserve nothing, so they never wait.
-	commitMemory    = 512 << 20
-	mostPerCommit   = 128 << 20
-	smallCommitBody = 256 << 10
-
-	commitTries = 4
-)
+const commitTries = 4
 
 func (c *call) commit() error {
 	if _, err := c.mayCommit(); err != nil {
 		return err
 	}
-	if n := c.Request.ContentLength; n < 0 || n > smallCommitBody {
-		need := int64(mostPerCommit)
-		if n > 0 && n < mostPerCommit/4 {
-			need = 4 * n
-		}
-		if err := c.bodies.Acquire(c.Request.Context(), need); err != nil {
-			return err
-		}
-		defer c.bodies.Release(need)
+	lines, release, err := c.commitBodies.reserve(c.w, c.Request)
+	if err != nil {
+		return err
 	}
+	defer release()
 	body := commitBody{
 		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")},
 		kind: c.kind,
@@ -40,7 +26,7 @@ func (c *call) commit() error {
 			return c.Files.PutBytes(c.Request.Context(), c.target(), contents...)
 		},
 	}
-	if err := body.read(http.MaxBytesReader(c.w, io.NopCloser(api.Body(c.w, c.Request)), maxCommitBody)); err != nil {
+	if err := body.read(http.MaxBytesReader(c.w, lines, maxCommitBody)); err != nil {
 		return err
 	}
 	var sums []catalog.SHA256

@@ -11,8 +11,6 @@ import (
 	"net/http"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"granary/internal/catalog"
 	"granary/internal/files"
 	"granary/internal/gateway/api"
@@ -46,13 +44,14 @@ type Server struct {
 	// A model's URLs start with its owner's name, so their patterns would
 	// overlap the others on one mux.
 	fixed, datasets, models *http.ServeMux
-	bodies                  *semaphore.Weighted // memory for commit bodies
-	listings                *rendered
+	// Cards have a budget of their own, because anyone may send them.
+	commitBodies, cardBodies budget
+	listings                 *rendered
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), semaphore.NewWeighted(commitMemory), newRendered()}
+	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newBudget(4, 4), newBudget(2, 64), newRendered()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     (*call).whoami,
 		"GET /api/users/{account}/overview":                      (*call).overview,
@@ -66,7 +65,7 @@ func New(cfg Config) *Server {
 	} {
 		s.fixed.Handle(pattern, s.route("", h))
 	}
-	s.fixed.Handle("POST /api/validate-yaml", api.Handler(validateCard))
+	s.fixed.Handle("POST /api/validate-yaml", api.Handler(s.validateCard))
 	s.fixed.Handle("POST /oauth/device", api.Handler(startDeviceLogin))
 	s.fixed.Handle("POST /oauth/token", api.Handler(s.finishDeviceLogin))
 	s.fixed.Handle("POST /oauth/revoke", api.Handler(s.revokeOne))
