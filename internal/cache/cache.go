@@ -58,6 +58,7 @@ type Cache struct {
 
 	unsaved   chan *page
 	handovers chan bundle.Ref
+	handing   sync.Map // the refs of pushed bundles, which count as owned until their owners have them
 	reads     atomic.Uint64
 	counts    [sources]atomic.Int64
 
@@ -115,12 +116,15 @@ const diskPatience = 250 * time.Millisecond
 
 // Add puts a pushed bundle, already checked, in this cache and later in its owner's. It copies its arguments.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
-	owned := c.peers.owns(ref)
+	if !c.peers.owns(ref) {
+		c.handing.Store(ref, true)
+		defer c.startHandover(ref)
+	}
 	var pages []*page // all made at once, so that a reader who comes meanwhile waits for them
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
 		if !c.holds(keyOf(ref, i)) {
-			pages = append(pages, c.memory.create(ref, i, owned))
+			pages = append(pages, c.memory.create(ref, i, true))
 		}
 	}
 	c.mu.Unlock()
@@ -136,12 +140,6 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 		}
 		c.loaded(p, checksum(p.data), fromPush)
 		c.release(p)
-	}
-	if !owned {
-		select {
-		case c.handovers <- ref:
-		default: // the owner will read it from the origin when someone asks
-		}
 	}
 }
 

@@ -156,7 +156,8 @@ type reader struct {
 
 func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
 	c.reads.Add(1)
-	return &reader{Cache: c, ref: ref, owned: c.peers.owns(ref), first: first, end: end, ahead: first}
+	_, handing := c.handing.Load(ref)
+	return &reader{Cache: c, ref: ref, owned: handing || c.peers.owns(ref), first: first, end: end, ahead: first}
 }
 
 // load makes sure that every page has been in the cache.

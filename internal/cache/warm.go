@@ -52,21 +52,43 @@ func (c *Cache) callLoad(ctx context.Context, owner rpc.Peer, req loadRequest) e
 	return err
 }
 
-// handoverLoop has the owner of each pushed bundle fetch it from this gateway.
+func (c *Cache) startHandover(ref bundle.Ref) {
+	select {
+	case c.handovers <- ref:
+	default: // the owner will read it from the origin when someone asks
+		c.handing.Delete(ref)
+	}
+}
+
 func (c *Cache) handoverLoop() {
 	for {
 		select {
 		case ref := <-c.handovers:
-			above, _ := c.peers.ranked(ref)
-			if len(above) == 0 {
-				continue
-			}
-			req := loadRequest{spansOf(ref, 0, int(ref.BodyLen)), c.peers.current().self.Peer}
-			if err := c.callLoad(c.ctx, above[0].Peer, req); err != nil {
-				slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
-			}
+			c.handOver(ref)
 		case <-c.ctx.Done():
 			return
+		}
+	}
+}
+
+// handOver has the owner of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
+func (c *Cache) handOver(ref bundle.Ref) {
+	defer c.handing.Delete(ref)
+	above, _ := c.peers.ranked(ref)
+	if len(above) == 0 {
+		return
+	}
+	req := loadRequest{spansOf(ref, 0, int(ref.BodyLen)), c.peers.current().self.Peer}
+	if err := c.callLoad(c.ctx, above[0].Peer, req); err != nil {
+		slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := tableIndex; i < pagesIn(int(ref.BodyLen)); i++ {
+		c.policy.use(keyOf(ref, i), false, time.Now())
+		if p := c.memory.pages[keyOf(ref, i)]; p != nil {
+			p.owned = false
 		}
 	}
 }
