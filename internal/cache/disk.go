@@ -178,8 +178,7 @@ func (c *Cache) note(p *page) {
 func (c *Cache) diskIsBehind() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m := c.memory
-	return !m.mayHoldUnsaved() && int64(len(c.unsaved))*PageLen > m.budget/2
+	return !c.memory.mayHoldUnsaved()
 }
 
 func (c *Cache) saveLoop() {
@@ -205,7 +204,11 @@ func (c *Cache) save(p *page) {
 		m.unsaved -= p.cost()
 		m.unpin(p)
 	}
-	if _, saved := c.policy.find(p.key); saved || m.pages[p.key] != p {
+	if _, saved := c.policy.find(p.key); saved {
+		return
+	}
+	if m.pages[p.key] != p {
+		unsavedBytes.Add(float64(p.len))
 		return
 	}
 	f := file{p.key, p.len, p.sum}

@@ -26,6 +26,8 @@ var (
 		Name: "granary_cache_served_bytes_total", Help: "Bytes read from the cache, by this gateway or by others."}, []string{"reader"})
 	copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "granary_cache_copied_bytes_total", Help: "Bytes served from a copy because slow readers held their share of memory."})
+	unsavedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "granary_cache_unsaved_bytes_total", Help: "Bytes that left memory while they waited for the cache's disk."})
 	diskErrors = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "granary_cache_disk_errors_total", Help: "Cache files that were corrupt or could not be read, written or removed."})
 	peerFailures = promauto.NewCounter(prometheus.CounterOpts{
