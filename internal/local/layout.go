@@ -52,8 +52,10 @@ func readLayout(dir string) (*layout, error) {
 func openLayout(opts Options) (*layout, error) {
 	l, err := readLayout(opts.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(filepath.Join(opts.Dir, "nodes")); err == nil {
-			return nil, fmt.Errorf("%s has nodes but no layout.json: put that file back, or use another --dir", opts.Dir)
+		for _, name := range []string{"nodes", keyFile} { // which a new cluster would overwrite
+			if _, err := os.Stat(filepath.Join(opts.Dir, name)); err == nil {
+				return nil, fmt.Errorf("%s has %s but no layout.json: put that file back, or use another --dir", opts.Dir, name)
+			}
 		}
 		l = &layout{Version: layoutVersion}
 	} else if err != nil {
@@ -105,8 +107,16 @@ func (l *layout) role(role string) (members []*member) {
 	return members
 }
 
+// save syncs the folder too: with an older layout, the next start would found the cluster anew.
 func (l *layout) save(dir string) error {
-	return writeJSON(filepath.Join(dir, "layout.json"), l, os.O_SYNC)
+	if err := writeJSON(filepath.Join(dir, "layout.json"), l, os.O_SYNC); err != nil {
+		return err
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
 }
 
 // writeJSON replaces a file atomically. Only its owner may read it.

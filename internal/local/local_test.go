@@ -49,9 +49,11 @@ func TestRestartNeverDropsANode(t *testing.T) {
 	if _, err := openLayout(Options{Dir: dir, Controls: 3}); err == nil {
 		t.Error("the number of control nodes changed")
 	}
-	os.Mkdir(filepath.Join(dir, "nodes"), 0o700)
-	os.Remove(filepath.Join(dir, "layout.json"))
-	if _, err := openLayout(Options{Dir: dir}); err == nil {
-		t.Error("a new cluster would have been founded over the old one's nodes")
+	for _, name := range []string{"nodes", keyFile} {
+		dir := t.TempDir()
+		os.WriteFile(filepath.Join(dir, name), nil, 0o600)
+		if _, err := openLayout(Options{Dir: dir}); err == nil {
+			t.Errorf("a new cluster would have been founded over another's %s", name)
+		}
 	}
 }

@@ -172,7 +172,7 @@ func (s *supervisor) reportEnd(p *process) {
 	expected := s.stopped || !s.ready // until then, `up` fails with the reason
 	s.mu.Unlock()
 	if !expected {
-		fmt.Fprintf(os.Stderr, "%s ended (%v). To start it again: granary sim --dir %s start %[1]s\n", p.Name, p.cmd.ProcessState, s.Dir)
+		fmt.Fprintf(os.Stderr, "%s ended (%v). To start it again: granary sim --dir DIR start %[1]s\n", p.Name, p.cmd.ProcessState)
 	}
 }
 
