@@ -1,0 +1,55 @@
+# Caching stripes instead of whole bundles
+
+The starting design cached whole bundles. Four needs did not fit it: a cache smaller than one bundle, a small
+cold range that must not wait for 64 MB, checkpoints that are scraps of many bundles, and stuck clients that would
+each pin 64 MB.
+
+## Options
+
+| Unit | For | Against |
+|---|---|---|
+| Whole bundle | one entry, one fetch | each of the four needs wants a special case |
+| A few MiB of whole chunks | readers get whole frames | its ends fall inside stripes, so each fetch reads up to one stripe twice: 16% for 4 MiB. Lengths vary, and nothing can be found without the chunk table |
+| **One stripe, 640 KiB** | exactly what ten shards rebuild; equal slots; a signed URL needs no table | a reader of frames copies the one that straddles two pages |
+
+Only the last was built. The first two were judged on paper. A run of pages is still one request to each host, so
+a whole bundle costs the hosts what it would have.
+
+## Scraps
+
+`bench chain`, 50 versions of 256 MB in 4 files, then one cold pull; shared machine, one run each.
+
+| Each version changes | Requests | Host bytes over bytes needed | Cold pull |
+|---|---|---|---|
+| (the first version) | 4 | 1.00 | 1.0 s |
+| 5% of the tensors | 82 | 1.14 | 1.3 s |
+| scattered rows | 1,582 | 2.19 | 4.8 s |
+
+The rows case is over the 1.5 that was wanted. Its ranges average 140 kB, and the dead chunks lie between them in
+nearly every stripe. Pages of one 64 KiB block would bring it to about 1.45 on paper, but a block comes from
+one particular host, or from ten if that one is slow, and no range would arrive with its neighbour. I left it:
+the hosts send the extra once for the whole hub.
+
+The time was the worse problem, as every range waited for the hosts in turn. Three ways to cut it:
+
+- **Several ranges in one request.** The gateway serves this, but the client sends it only with
+  `HF_XET_CLIENT_ENABLE_MULTIRANGE_FETCHING=true`.
+- **Merging ranges across small gaps.** The gaps may be chunks of a file that the caller cannot read. Filling them
+  with dummy chunks would poison any client that caches chunks by bundle and index. Not built.
+- **Loading ahead.** A reconstruction, and a request for one range of a URL, start fills for the ranges to come. This
+  was kept. The rows case then took 1.4 s against 0.6 s for its first version. That run had 100 hosts and a 1 GB cache
+  where the table's had 40 and 500 MB, so compare the ratios: 4.8 became 2.2.
+
+## Memory and disk in one size
+
+With a fixed share each and the same pages in both, a loop of 140 through 100 loses the whole memory share, and the goal
+of 35% allows losing only 9%. Keeping each page in just one tier makes every disk hit a write. So the disk may take 95%
+and memory has whatever it has not taken. A cache with room keeps both copies, and a full one leans on the
+kernel's cache of its files, paying a copy and a CRC for each load.
+
+## Wrong guesses
+
+- I expected pushed bundles to stay cached. In a full 1 GB cache, pushes of 600 MB read 124 MB back from the hosts,
+  because a burst left the 50 MB of memory before the disk had it. Counting a pushed bundle as owned until its
+  handover did not help. Having `Add` wait up to 250 ms for the disk did: under 3 MB a push then left unsaved.
+- Returning a slot's memory to the kernel takes about 0.3 ms, and I first did it under the cache's one lock.

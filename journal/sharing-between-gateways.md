@@ -1,0 +1,26 @@
+# Filling from the owner, or redirecting to it
+
+Each bundle has one owner, so that the hosts send it once. Another gateway can fetch the bytes from the owner and serve
+them itself, or answer 307. Redirecting moves each byte once and keeps one copy.
+
+Both were built; redirecting is commit `a2b4d69`. Eight gateways had one core each, and 160 pullers took 256 MB in 4 files
+from cold caches. The runs alternated on a shared machine with a load average over 200, so only the order means much.
+
+| | Last puller, three runs | GB sent by each gateway |
+|---|---|---|
+| **Fill** | 5.0, 6.2, 7.7 s | 4.4 to 4.6 on all eight |
+| Redirect | 9.5, 9.7, 12.5 s | 17.8, 8.9, 8.9, and none on five |
+
+A crowd moves in step, so at any moment it wants a few bundles, and with redirects only their owners work. Four bundles
+overstate this: a stock client has 4 to 64 requests open, and a crowd drifts apart. But there may be 128 gateways, and
+filling costs one extra transfer for each gateway against 53 to its clients. Redirects also need every gateway to be reachable
+by clients under a name of its own.
+
+Filling loses when a release is larger than one cache and arrivals are spread, as borrowed pages are then fetched from
+their owners again and again. In the simulation in [cache-policy.md](cache-policy.md), 35% of such reads miss.
+
+## A slow owner and a dead one
+
+A gateway that gives up on a slow owner makes the hosts send the bundle again. So an owner that is waiting sends a signal
+four times a second, and only silence counts. A gateway waits only for those that outrank it for that bundle, so two that
+disagree about who is up cannot wait for each other.
