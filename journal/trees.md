@@ -74,6 +74,10 @@ We first made a commit for every request, expecting clients to skip empty ones. 
 commit when a folder is unchanged apart from an ignored file. Now a commit that leaves the root page as it was returns
 the head.
 
+Two branches can get the same git commit within one second. We first stored it once, which was wrong: git cannot tell a
+large file from the text of its pointer, so one branch could get the other's bytes. The later commit is now dated a
+second on.
+
 ## Purging
 
 The public Hub rewrites history to remove a file. That changes every later commit id, which release jobs pin and

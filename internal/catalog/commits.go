@@ -124,10 +124,8 @@ func (c MakeCommit) Apply(tx *Tx) (out Committed, _ error) {
 	return out, err
 }
 
-// digest leaves the branch out, because the same commit made on two branches
-// within a second is one object. A purge makes any earlier request new again.
+// digest changes with each purge, after which the same request has work to do again.
 func (c MakeCommit) digest(repo Repo) SHA256 {
-	c.Rev = ""
 	return sha256.Sum256(idKey(uint64(repo.Purges)).bytes(Marshal(c)))
 }
 
@@ -178,19 +176,17 @@ func (tx *Tx) addCommit(repo *Repo, user UserID, ref string, c Commit) Commit {
 	if c.Parent == (Oid{}) {
 		c.FirstSeq = c.Seq
 	}
-	c.ID = gitHash("commit", c.gitObject())
+	// Every commit gets an id of its own, even one that git would call the same as
+	// another: to git a large file is no different from the text of its pointer.
+	for c.ID = gitHash("commit", c.gitObject()); commits.has(tx.View, idKey(repo.ID).bytes(c.ID[:])); {
+		c.Time = c.Time.Add(time.Second)
+		c.ID = gitHash("commit", c.gitObject())
+	}
 	for _, o := range c.held() {
 		tx.hold(repo.ID, o)
 	}
-	if same, ok := tx.commit(repo.ID, c.ID); ok {
-		for _, o := range c.held() {
-			tx.release(repo.ID, o)
-		}
-		c = same
-	} else {
-		commits.put(tx, idKey(repo.ID).bytes(c.ID[:]), c)
-		commitSeqs.put(tx, idKey(repo.ID).u64(c.Seq), c.ID)
-	}
+	commits.put(tx, idKey(repo.ID).bytes(c.ID[:]), c)
+	commitSeqs.put(tx, idKey(repo.ID).u64(c.Seq), c.ID)
 	tx.setRef(repo.ID, Ref{Name: ref, Commit: c.ID})
 	if repo.Modified = tx.Now; ref == MainRef {
 		repo.Head, repo.Card = c.ID, c.Card

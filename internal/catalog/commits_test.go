@@ -223,3 +223,18 @@ func TestDeletingARepositoryHalfwayThroughARelease(t *testing.T) {
 		t.Errorf("%d bytes are still held", left)
 	}
 }
+
+// Git cannot tell a large file from the text of its pointer, but a download must.
+func TestCommitsThatGitWouldConfuseStayApart(t *testing.T) {
+	r := newHubRig(t)
+	repo := r.repo("admin/m")
+	hubDo(r, CreateRef{User: r.admin, Repo: repo, Name: "other"})
+	large := r.put(repo, "w", Large, "weights")
+	r.commit(repo, r.put(repo, "w", Inline, string(Pointer(large.SHA256, large.Size))))
+	hubDo(r, MakeCommit{User: r.admin, Repo: repo, Rev: "other", Summary: "change", Changes: []Change{large}})
+	for rev, want := range map[string]EntryKind{"main": Inline, "other": Large} {
+		if got := hubAsk(r, GetPaths{repo, rev, []string{"w"}})[0].Entry.Kind; got != want {
+			t.Errorf("%s has a file of kind %d, want %d", rev, got, want)
+		}
+	}
+}
