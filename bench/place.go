@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,12 +32,12 @@ type placeCmd struct {
 	Rate     float64       `default:"9" help:"Bundles a second, arriving at random whether or not the last is done."`
 	Duration time.Duration `default:"30s" help:"Of each case."`
 	Cases    []string      `default:"0,0.05" help:"Run in turn. Each is a share of slow hosts, or xN for a whole fleet that turns N times slower."`
-	Policies []string      `default:"both" enum:"both,wait,resend,score,twice,wider,alone,unshared,ten,thirty"`
 	Target   targetFlags   `embed:""`
 	Slow     slowFlags     `embed:""`
 }
 
 func (c *placeCmd) Run(ctx context.Context, out *figures) error {
+	fmt.Println("seed", c.Seed)
 	out.set("seed", c.Seed)
 	return c.Target.with(func(t *target) error {
 		control, secret, err := t.asNode()
@@ -51,11 +50,8 @@ func (c *placeCmd) Run(ctx context.Context, out *figures) error {
 			return err
 		}
 		for _, condition := range c.Cases {
-			for _, policy := range c.Policies {
-				p.policy = policy
-				if err := p.runCase(ctx, t, condition, out); err != nil {
-					return err
-				}
+			if err := p.runCase(ctx, t, condition, out); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -83,7 +79,6 @@ type placer struct {
 	roster            *cluster.Roster
 	rng               *rand.Rand
 	data              []byte
-	policy            string
 	stagers, gateways []*fleet.Fleet
 	deletes           sync.WaitGroup
 }
@@ -93,9 +88,7 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 	defer client.Close()
 	fleets := func(n int) (all []*fleet.Fleet) {
 		for range n {
-			f := fleet.NewWithRoster(client, func() *cluster.Roster { return p.roster })
-			f.Policy = p.policy
-			all = append(all, f)
+			all = append(all, fleet.NewWithRoster(client, func() *cluster.Roster { return p.roster }))
 		}
 		return all
 	}
@@ -107,28 +100,20 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // so that the slowness comes as a surprise
 		return err
 	}
-	s, cpu := &samples{}, cpuSeconds(os.Getpid())
+	s := &samples{}
 	spent, err := t.spend(func() error {
 		return p.under(t, condition, func() error { return p.offer(ctx, hosts, p.Duration, s) })
 	})
 	p.deletes.Wait()
 	n := s.count("place")
 	shards := float64(n) * float64(erasure.ShardLen(p.ref()))
-	var line figures
-	for _, f := range []*figures{&line, out} {
-		name := p.policy + "_" + condition + "_"
-		if f == &line {
-			name = ""
-		}
-		for _, step := range []string{"place", "read"} {
-			f.set(name+step+"_p50_s", s.median(step))
-			f.set(name+step+"_p99_s", s.quantile(step, 0.99))
-		}
-		f.set(name+"put_x", float64(spent.hostIn)/shards/erasure.Shards)
-		f.set(name+"get_x", float64(spent.hostOut)/shards/erasure.Data)
+	fmt.Printf("case %s: %d bundles\n", condition, n)
+	for _, step := range []string{"place", "read"} {
+		out.set(condition+"_"+step+"_p50_s", s.median(step))
+		out.set(condition+"_"+step+"_p99_s", s.quantile(step, 0.99))
 	}
-	stored := gb(int64(n) * int64(p.Bundle))
-	fmt.Printf("%s %s n=%d %s cpu=%.1f host_cpu=%.1f\n", p.policy, condition, n, line.String(), (cpuSeconds(os.Getpid())-cpu)/stored, spent.cpu["host"]/stored)
+	out.set(condition+"_put_x", float64(spent.hostIn)/shards/erasure.Shards)
+	out.set(condition+"_get_x", float64(spent.hostOut)/shards/erasure.Data)
 	return err
 }
 
@@ -180,9 +165,7 @@ func (p *placer) cycle(ctx context.Context, hosts store.Client, i int, g catalog
 	s.add("place", time.Since(start).Seconds())
 	for _, r := range placed.Receipts {
 		placed.Strays = append(placed.Strays, catalog.Location{Node: r.Node, Index: r.Index})
-		if r.Index < erasure.Shards {
-			g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt}
-		}
+		g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt}
 	}
 	got, ok := readBuffers.Get().(*[]byte)
 	if !ok {

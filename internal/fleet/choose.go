@@ -74,7 +74,7 @@ func (f *Fleet) share(roster *cluster.Roster) func(catalog.NodeID) bool {
 	return func(host catalog.NodeID) bool {
 		// Fibonacci hashing deals evenly, whatever pattern failure domains follow in the ids.
 		share, _ := bits.Mul64(uint64(host)*0x9e3779b97f4a7c15, stagers)
-		return rank == 0 || share+1 == rank || f.Policy == "unshared"
+		return rank == 0 || share+1 == rank
 	}
 }
 
@@ -87,9 +87,6 @@ func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	c.cost = (f.puts.expect(c.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
 	if c.foreign {
 		c.cost *= 1.6 // after any idle host of ours, and before a busy one
-	}
-	if f.blind() {
-		c.cost = rand.Float64()
 	}
 }
 

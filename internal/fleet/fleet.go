@@ -26,19 +26,10 @@ type Fleet struct {
 	// Self, if set before use, names the stager that this process is.
 	Self func() catalog.NodeID
 
-	// Policy picks a rival for measurement: wait, resend, score, twice or wider. Anything else is the product.
-	Policy string
-
 	client     store.Client
 	roster     func() *cluster.Roster
 	puts, gets *direction
 }
-
-func (f *Fleet) hedges() bool {
-	return f.Policy != "wait" && f.Policy != "score" && f.Policy != "twice" && f.Policy != "wider"
-}
-
-func (f *Fleet) blind() bool { return f.Policy == "wait" || f.Policy == "resend" }
 
 // direction is what puts or gets have in common.
 type direction struct {
@@ -76,7 +67,7 @@ func New(c *cluster.Client) *Fleet {
 
 // NewWithRoster returns a fleet that needs no control node.
 func NewWithRoster(client *rpc.Client, roster func() *cluster.Roster) *Fleet {
-	return &Fleet{nil, "", store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
+	return &Fleet{nil, store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong

@@ -45,11 +45,7 @@ func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64,
 			indexes = append(indexes, i)
 		}
 	}
-	shared := indexes
-	if f.Policy == "alone" {
-		shared = nil
-	}
-	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, shared)
+	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes)
 	if err != nil {
 		return Placement{}, err
 	}
@@ -67,12 +63,11 @@ type placing struct {
 	staying   map[string]int // shards by failure domain, apart from those of this placement
 	domainCap int
 
-	open     []int  // the indexes that have no receipt yet
-	sends    []*put // running or won
-	needless int
-	running  int
-	results  chan *put
-	lastErr  error
+	open    []int  // the indexes that have no receipt yet
+	sends   []*put // running or won
+	running int
+	results chan *put
+	lastErr error
 	Placement
 }
 
@@ -91,10 +86,6 @@ func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64,
 		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put)}
 	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
 	f.puts.earn(len(indexes))
-	if f.Policy == "wider" { // as if the code had 36 shards, of which the first 30 to arrive are kept
-		p.open, p.needless = append(p.open, 30, 31, 32, 33, 34, 35), 6
-		p.write = func(w io.Writer, i int) error { return write(w, i%erasure.Shards) }
-	}
 	err := p.run(ctx)
 	for _, s := range p.sends {
 		s.drop()
@@ -112,7 +103,7 @@ func (p *placing) run(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	lastTick := time.Now()
-	for len(p.open) > p.needless {
+	for len(p.open) > 0 {
 		if pending := p.dispatch(ctx); p.running == 0 && !pending {
 			return ErrTooFewHosts
 		}
@@ -157,9 +148,6 @@ func (p *placing) dispatch(ctx context.Context) (pending bool) {
 			if p.send(ctx, index, host); racing == maxRacing {
 				worst.drop()
 			}
-			if twin, _ := cheapest(p.hosts, now, func(*candidate) bool { return true }); p.Policy == "twice" && twin != nil {
-				p.send(ctx, index, twin)
-			}
 		}
 	}
 	return pending
@@ -170,7 +158,7 @@ func (p *placing) domainHasRoom(domain string, index int) bool {
 	if domain == "" {
 		return true
 	}
-	var counted [64]bool
+	var counted [erasure.Shards]bool
 	n := p.staying[domain]
 	for _, s := range p.sends {
 		if s.to.Domain == domain && s.index != index && !counted[s.index] {
@@ -211,7 +199,7 @@ func (s *put) drop() {
 func (p *placing) judge() {
 	now := time.Now()
 	all := make([]progress, len(p.sends))
-	var lead [64]int64
+	var lead [erasure.Shards]int64
 	for i, s := range p.sends {
 		all[i] = s.progress(now)
 	}
@@ -224,7 +212,7 @@ func (p *placing) judge() {
 			continue
 		}
 		s.hopeless = pack.hopeless(all[i])
-		if s.late = pack.late(all[i], p.size) && p.hedges(); !s.late {
+		if s.late = pack.late(all[i], p.size); !s.late {
 			lead[s.index] = max(lead[s.index], all[i].done)
 		}
 	}

@@ -84,11 +84,12 @@ type reading struct {
 	direct           bool // fetch only the data shards that hold the range
 	sources          [erasure.Shards]source
 	finished         []progress
-	underWay         bool
-	running          int
-	slowestAnswer    float64
-	events           chan event
-	lastErr          error
+	// underWay is set once the first streams have been opened.
+	underWay      bool
+	running       int
+	slowestAnswer float64
+	events        chan event
+	lastErr       error
 }
 
 // shardSet has bit i set for shard i.

@@ -46,9 +46,6 @@ func (r *reading) rankSources() {
 			continue
 		}
 		src.cost = (r.gets.expect(src.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
-		if r.blind() {
-			src.cost = 1 + rand.Float64()
-		}
 		if !src.host.Up || r.gen.Shards[i].Missing {
 			src.cost += suspect
 		}
@@ -87,6 +84,7 @@ func (r *reading) firstGap(s int) int {
 
 // plan opens streams until no stripe falls short, or no shard is free. It returns false if there is no hope.
 func (r *reading) plan(ctx context.Context) bool {
+	defer func() { r.underWay = true }()
 	now := time.Now()
 	for s := r.firstGap(r.next); s < r.end; s = r.firstGap(s) {
 		if r.direct && r.openHolder(ctx, s) {
@@ -106,22 +104,11 @@ func (r *reading) plan(ctx context.Context) bool {
 			}
 		}
 		if best < 0 {
-			r.underWay = true
 			r.breakStalls(now)
 			return st.decodable(hope)
 		}
 		r.open(ctx, best, s, r.reach(s))
 	}
-	for extra := map[string]int{"twice": 20, "wider": 12}[r.Policy]; r.running < extra && !r.underWay; {
-		best := -1
-		for i := range r.sources {
-			if src := &r.sources[i]; src.usable && src.stream == nil && (best < 0 || src.before(&r.sources[best])) {
-				best = i
-			}
-		}
-		r.open(ctx, best, r.next, r.end)
-	}
-	r.underWay = true
 	return true
 }
 
@@ -133,14 +120,8 @@ func (r *reading) plan(ctx context.Context) bool {
 func (r *reading) reach(s int) int {
 	const shortest = 8 // stripes: below this, a request costs more than it saves
 	parts := 2
-	if r.Policy == "thirty" {
-		parts = 3
-	}
 	if r.underWay {
 		parts = 6
-	}
-	if r.Policy == "ten" || !r.hedges() {
-		return r.end
 	}
 	end, limit := s+1, s+max((len(r.stripes)+parts-1)/parts, shortest)
 	if r.end-limit < shortest/2 {
@@ -214,12 +195,9 @@ func (r *reading) judge() {
 		if wasLate && !s.late {
 			r.gets.fine()
 		}
-		if !r.hedges() {
-			s.late = t.silence > putSilence
-		}
 	}
 	for _, s := range streams {
-		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() && r.hedges() {
+		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() {
 			if s.late = true; wasLate || r.firstGap(r.next) == r.end {
 				s.drop()
 			}
