@@ -105,10 +105,11 @@ func (c RecordFiles) Apply(tx *Tx) (struct{}, error) {
 		}
 		tx.prefetchRecipe(c.Repo, f.Recipe)
 		for _, hash := range f.Bundles {
-			if !bundles.has(tx.View, hash[:]) {
+			if b, ok := bundles.get(tx.View, hash[:]); !ok {
 				return struct{}{}, refuse(BundleMissing, "bundle %s is not stored", hash)
+			} else if b.Refs == 0 {
+				tx.reviveBundle(hash)
 			}
-			tx.reviveBundle(hash)
 		}
 		tx.recordFile(c.Repo, c.User, f)
 	}

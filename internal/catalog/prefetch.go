@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -22,13 +23,14 @@ func (tx *Tx) prefetch(keys [][]byte) {
 	if workers < 2 {
 		return
 	}
+	slices.SortFunc(keys, bytes.Compare) // each worker then only seeks forward
 	values, errs := make([][]byte, len(keys)), make([]error, workers)
 	var wg sync.WaitGroup
 	for w := range workers {
 		it, err := tx.reader.NewIter(nil) // a batch is not safe to share, but its iterators are independent
 		check(err)
 		wg.Go(func() {
-			for i := w; i < len(keys) && errs[w] == nil; i += workers {
+			for i := w * len(keys) / workers; i < (w+1)*len(keys)/workers && errs[w] == nil; i++ {
 				if it.SeekPrefixGE(keys[i]) {
 					values[i] = slices.Clone(it.Value())
 				}
@@ -48,7 +50,7 @@ func (tx *Tx) prefetch(keys [][]byte) {
 func (tx *Tx) prefetchRecipe(repo RepoID, r Recipe) {
 	var keys [][]byte
 	for _, hash := range r.Bundles {
-		keys = append(keys, bundles.full(hash[:]), idleBundles.full(hash[:]))
+		keys = append(keys, bundles.full(hash[:]))
 	}
 	for _, s := range r.Samples {
 		keys = append(keys, samples.full(key{}.u64(s).u64(uint64(repo))))
