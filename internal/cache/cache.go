@@ -31,6 +31,7 @@ const MinSize = 32 << 20
 type Origin interface {
 	Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 	Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte, progress func(int64)) error
+	Drop()
 }
 
 // Config describes a gateway's cache.
@@ -150,6 +151,7 @@ func (c *Cache) Drop() {
 	files := c.policy.clear()
 	c.mu.Unlock()
 	c.disk.remove(files...)
+	c.origin.Drop()
 }
 
 // holds reports whether a page is in memory, on its way there, or on disk. The caller holds mu.

@@ -99,6 +99,8 @@ func (r *rig) Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte,
 	return nil
 }
 
+func (*rig) Drop() {}
+
 // store makes a bundle of size bytes, in frames of uneven lengths.
 func (r *rig) store(size int) stored {
 	gen := r.lastGen.Add(1)

@@ -54,6 +54,12 @@ func New(c *cluster.Client, f *fleet.Fleet) *Reader {
 	}
 }
 
+// Drop forgets the tables and records that recent reads have left.
+func (r *Reader) Drop() {
+	r.tables.Purge()
+	r.records.Purge()
+}
+
 // Table reads ref's chunk table. Callers share it and must not modify it.
 func (r *Reader) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
 	if t, ok := r.tables.Get(ref); ok {
