@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
@@ -101,15 +100,14 @@ func TestReadSurvivesAFleetThatFailsHalfTheTime(t *testing.T) {
 	}
 }
 
-func TestReadUsesTheGoodBlocksOfRottenShards(t *testing.T) {
-	r := newRig(t, 30)
-	g, stored := r.placeNew(testBody)
-	for i := range erasure.Shards {
-		piece := must(r.holder(g, i).store.Open(shardName(g, i)))
-		piece.Close()
-		shard := must(os.ReadFile(piece.Name()))
-		shard[erasure.LayoutOf(g.Ref).ShardOffset(i%3)+9] ^= 1
-		must(0, os.WriteFile(piece.Name(), shard, 0o600))
+func TestReadNeedsOnlyTenGoodBlocksOfEachStripe(t *testing.T) {
+	r, rng := newRig(t, 30), rand.New(rand.NewPCG(7, 8))
+	g, stored := r.placeNew(16 * erasure.StripeLen)
+	layout := erasure.LayoutOf(g.Ref)
+	for stripe := range layout.Stripes() {
+		for _, i := range rng.Perm(erasure.Shards)[erasure.Data:] {
+			r.rot(g, i, layout.ShardOffset(stripe))
+		}
 	}
 	if damaged := r.expectRead(g, stored, 0, len(stored)); len(damaged) == 0 {
 		t.Fatal("no shard is called damaged")

@@ -22,17 +22,16 @@ type source struct {
 	usable  bool    // its host is known, and has not denied having it
 	cost    float64 // lower is better
 	stream  *stream // running
-	opened  int
-	served  bool
+	opened  int     // streams, apart from those that ended well
+	served  bool    // a stream of it has ended well
 	damaged bool
 
-	strikes  int // failures at stripe struckAt, which say nothing of later stripes
-	struckAt int
-	retryAt  time.Time
+	strikes map[int]int // failures by stripe: a rotten block says nothing of the others
+	retryAt time.Time
 }
 
 func (s *source) canServe(stripe int) bool {
-	return s.usable && (s.strikes < maxStrikes || stripe > s.struckAt)
+	return s.usable && s.strikes[stripe] < maxStrikes
 }
 
 func (r *reading) rankSources() {
@@ -165,7 +164,7 @@ func (r *reading) breakStalls(now time.Time) {
 		patience = 8 // nobody has answered, so they may all be far away
 	}
 	for _, src := range r.sources {
-		if src.stream != nil && src.stream.progress(now).silence > min(patience*float64(src.strikes+1), 10) {
+		if src.stream != nil && src.stream.progress(now).silence > min(patience*float64(src.strikes[src.stream.at]+1), 10) {
 			src.stream.cancel(errStalled)
 		}
 	}
@@ -220,17 +219,17 @@ func (r *reading) settle(s *stream, err error) {
 	if !failed {
 		return
 	}
-	if s.at > src.struckAt {
-		src.strikes = 0
+	if src.strikes == nil {
+		src.strikes = map[int]int{}
 	}
-	r.lastErr, src.struckAt, src.retryAt = err, s.at, time.Now().Add(tick<<min(src.strikes, maxStrikes))
+	r.lastErr, src.retryAt = err, time.Now().Add(tick<<min(src.strikes[s.at], maxStrikes))
 	src.damaged = src.damaged || Damaged(err)
 	switch {
 	case errors.Is(err, bundle.ErrCorrupt):
-		src.strikes += maxStrikes / 2
+		src.strikes[s.at] += maxStrikes / 2
 	case Damaged(err):
 		src.usable = false
 	default:
-		src.strikes++
+		src.strikes[s.at]++
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -127,6 +128,15 @@ func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
 }
 
 func (r *rig) holder(g catalog.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
+
+// rot damages the block at off in a shard on disk.
+func (r *rig) rot(g catalog.Generation, index int, off int64) {
+	piece := must(r.holder(g, index).store.Open(shardName(g, index)))
+	defer piece.Close()
+	f := must(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
+	defer f.Close()
+	must(f.WriteAt([]byte("rotten"), off+9))
+}
 
 // expectRead checks the bytes, and that each prefix was right when it was announced.
 func (r *rig) expectRead(g catalog.Generation, stored []byte, off, n int) []catalog.Location {
