@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -40,11 +41,15 @@ func (s *Store) Read(ctx context.Context, w io.Writer, f catalog.Located, offset
 	if err != nil {
 		return err
 	}
-	return s.copyRange(ctx, w, l, offset, offset+length)
+	return s.copyWith(ctx, w, l, offset, offset+length, s.decodeInStep)
 }
 
 // copyRange writes bytes [from, to) to w. Fetching, decoding and writing overlap.
 func (s *Store) copyRange(ctx context.Context, w io.Writer, l layout, from, to int64) error {
+	return s.copyWith(ctx, w, l, from, to, s.decodeAhead)
+}
+
+func (s *Store) copyWith(ctx context.Context, w io.Writer, l layout, from, to int64, decode func(context.Context, layout, func([]byte) error) error) error {
 	if from == to {
 		return nil
 	}
@@ -52,32 +57,55 @@ func (s *Store) copyRange(ctx context.Context, w io.Writer, l layout, from, to i
 	if err != nil {
 		return err
 	}
+	left := to - from
+	err = decode(ctx, l, func(block []byte) error {
+		part := block[min(skip, len(block)):]
+		part = part[:min(int64(len(part)), left)]
+		skip, left = skip-min(skip, len(block)), left-int64(len(part))
+		_, err := w.Write(part)
+		return err
+	})
+	if err == nil && left != 0 {
+		err = fmt.Errorf("a file's terms are %d bytes short: %w", left, bundle.ErrCorrupt)
+	}
+	return err
+}
+
+// decodeInStep uses half of one block, since a slow client holds it for as long as it likes.
+func (s *Store) decodeInStep(ctx context.Context, l layout, write func([]byte) error) error {
+	only := blocks.Get().(*[blockLen]byte)
+	defer blocks.Put(only)
+	return s.decode(ctx, l, only[:0:blockLen/2], func(block []byte) ([]byte, error) { return block[:0], write(block) })
+}
+
+// decodeAhead decodes in a goroutine of its own, a few blocks ahead of write.
+func (s *Store) decodeAhead(ctx context.Context, l layout, write func([]byte) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	decoded := make(chan []byte, blocksAhead)
 	var g errgroup.Group
 	g.Go(func() error {
 		defer close(decoded)
-		return s.decode(ctx, l, decoded)
+		next := blocks.Get().(*[blockLen]byte)
+		defer func() { blocks.Put(next) }()
+		return s.decode(ctx, l, next[:0], func(block []byte) ([]byte, error) {
+			select {
+			case decoded <- block:
+				next = blocks.Get().(*[blockLen]byte)
+				return next[:0], nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
 	})
-	left := to - from
 	for block := range decoded {
-		part := block[min(skip, len(block)):]
-		part = part[:min(int64(len(part)), left)]
-		skip, left = skip-min(skip, len(block)), left-int64(len(part))
-		_, err = w.Write(part)
+		err = write(block)
 		blocks.Put((*[blockLen]byte)(block[:blockLen]))
 		if err != nil {
 			break
 		}
 	}
 	cancel()
-	if readErr := g.Wait(); err == nil {
-		err = readErr
-	}
-	if err == nil && left != 0 {
-		err = fmt.Errorf("a file's terms are %d bytes short: %w", left, bundle.ErrCorrupt)
-	}
-	return err
+	return cmp.Or(err, g.Wait())
 }
 
 // trim keeps the chunks that overlap bytes [from, to), and says how much of the first lies before them.
@@ -112,23 +140,14 @@ func chunkAt(table bundle.Table, offset int) uint32 {
 	return uint32(sort.Search(table.Chunks(), func(i int) bool { return table.DecodedOffset(i+1) > offset }))
 }
 
-// decode sends the layout's bytes in pooled blocks.
-func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
+// decode fills block with the layout's bytes, and swaps it for an empty one whenever it is full.
+func (s *Store) decode(ctx context.Context, l layout, block []byte, swap func(full []byte) ([]byte, error)) error {
 	s.readers.Add(1)
 	defer s.readers.Add(-1)
 	ahead := s.readAhead(ctx, l)
 	defer ahead.stop()
 	d := decoders.Get().(*xet.Decoder)
 	defer decoders.Put(d)
-	block := blocks.Get().(*[blockLen]byte)[:0]
-	send := func() error {
-		select {
-		case out <- block:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 	for _, t := range l.Terms {
 		err := s.Cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
 			for len(frames) > 0 {
@@ -136,11 +155,10 @@ func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
 				if err != nil {
 					return err
 				}
-				if len(block)+h.Size > blockLen {
-					if err := send(); err != nil {
+				if len(block)+h.Size > cap(block) {
+					if block, err = swap(block); err != nil {
 						return err
 					}
-					block = blocks.Get().(*[blockLen]byte)[:0]
 				}
 				if block, err = d.Append(block, frames[:h.Len]); err != nil {
 					return err
@@ -154,7 +172,8 @@ func (s *Store) decode(ctx context.Context, l layout, out chan<- []byte) error {
 		}
 		ahead.consumed()
 	}
-	return send()
+	_, err := swap(block)
+	return err
 }
 
 // lookahead loads terms into the cache shortly before a reader needs them.
