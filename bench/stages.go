@@ -20,7 +20,7 @@ import (
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
 type stagesCmd struct {
 	Data    dataFlags     `embed:""`
-	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
+	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
 	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
 	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
 	LFS     bool          `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
@@ -181,8 +181,18 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 	if err != nil {
 		return err
 	}
-	spent, err := r.target.spend(func() error {
-		seconds, err := r.upload(ctx, 0, f)
+	var paused []string
+	if c := r.target.cluster; c != nil && strings.Contains(name, "+paused-hosts") {
+		paused = c.Names("host")
+	}
+	spent, err := r.target.spend(func() (err error) {
+		if paused != nil {
+			err = r.target.cluster.Pause(paused...)
+		}
+		seconds, failed := r.upload(ctx, 0, f)
+		if err = errors.Join(err, failed); paused != nil {
+			err = errors.Join(err, r.target.cluster.Resume(paused...))
+		}
 		if s.add(name, seconds); err == nil {
 			_, err = r.target.drain()
 		}
