@@ -238,3 +238,16 @@ func TestCommitsThatGitWouldConfuseStayApart(t *testing.T) {
 		}
 	}
 }
+
+// A clone made without LFS holds pointers as text, which git cannot tell from the files themselves.
+func TestMergeReplacesAPointerWithItsFile(t *testing.T) {
+	r := newHubRig(t)
+	repo := r.repo("admin/m")
+	weights := r.put(repo, "step-1/w.bin", Large, "weights")
+	r.commit(repo, r.put(repo, weights.Path, Inline, string(Pointer(weights.SHA256, weights.Size))))
+	pull := hubDo(r, MakeCommit{User: r.admin, Repo: repo, NewPull: true, Summary: "real weights", Changes: []Change{weights}}).Pull
+	hubDo(r, Merge{User: r.admin, Repo: repo, Num: pull})
+	if e := hubAsk(r, GetPaths{Repo: repo, Paths: []string{weights.Path}})[0].Entry; e.SHA256 != weights.SHA256 {
+		t.Fatalf("after the merge the file is %+v", e)
+	}
+}

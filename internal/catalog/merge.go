@@ -29,7 +29,7 @@ func (f *forest) diff(out []Difference, prefix string, from, to PageID) []Differ
 		switch a, b := old[name], now[name]; {
 		case len(out) > MaxChanges:
 			return out
-		case a.Oid == b.Oid:
+		case a.Page == b.Page && sameFile(a, b):
 		case both[name].Kind == Folder:
 			out = f.diff(out, prefix+name, a.Page, b.Page)
 		default:
@@ -38,6 +38,9 @@ func (f *forest) diff(out []Difference, prefix string, from, to PageID) []Differ
 	}
 	return out
 }
+
+// sameFile does not go by git's id alone, which a large file shares with the text of its pointer.
+func sameFile(a, b TreeEntry) bool { return a.Oid == b.Oid && a.SHA256 == b.SHA256 }
 
 func (f *forest) entriesOnlyIn(these, others []PageID) map[string]TreeEntry {
 	shared, out := map[PageID]bool{}, map[string]TreeEntry{}
@@ -90,7 +93,7 @@ func (v *View) proposed(repo RepoID, d Discussion) (changes []Difference, confli
 	changes = f.diff(nil, "", base.Root, head.Root)
 	if target, err := v.resolve(repo, d.Target); err == nil && d.Status != Merged {
 		for _, c := range changes {
-			if now := f.file(target.Root, c.Path); now.Oid != c.Old.Oid && now.Oid != c.New.Oid {
+			if now := f.file(target.Root, c.Path); !sameFile(now, c.Old) && !sameFile(now, c.New) {
 				conflicts = append(conflicts, c.Path)
 			}
 		}
