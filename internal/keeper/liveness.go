@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -119,7 +121,7 @@ func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint
 		return
 	}
 	n.err = err.Error()
-	if n.failures++; n.took >= n.patience() {
+	if n.failures++; n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
 		n.failures = max(n.failures, probeTries)
 	}
 	if n.failures < probeTries {

@@ -10,10 +10,7 @@ import (
 )
 
 func (s *spell) status(ctx context.Context, _ struct{}) (Status, error) {
-	if err := s.confirm(ctx); err != nil {
-		return Status{}, err
-	}
-	if err := s.probeNow(ctx, 3*tick, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+	if err := s.lookAround(ctx, 3*tick); err != nil {
 		return Status{}, err
 	}
 	if c := s.census.Load(); s.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
@@ -22,6 +19,26 @@ func (s *spell) status(ctx context.Context, _ struct{}) (Status, error) {
 		}
 	}
 	return s.describe()
+}
+
+// smallFleet is the most nodes that are all probed for each status.
+const smallFleet = 128
+
+// lookAround brings the picture up to date before an answer, so that whoever has
+// just killed or restarted a node is not told that all is well.
+func (s *spell) lookAround(ctx context.Context, wait time.Duration) error {
+	if err := s.confirm(ctx); err != nil {
+		return err
+	}
+	if err := s.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+		return err
+	}
+	// A dead host refuses at once, and a slow one must not hold up every answer.
+	small := len(s.picture.Load().members) <= smallFleet
+	if err := s.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
+		return err
+	}
+	return s.recordNodes()
 }
 
 // describe puts together what is known, without waiting for anything.
@@ -92,7 +109,8 @@ func warnings(p *picture, c *census) (all []string) {
 	}
 	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
 	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
-	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost.")
+	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
+		"If they are gone for good, `granary remove --force` each before uploading their files again.")
 	warn(p.hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", p.hosts, catalog.Shards)
 	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
 	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
@@ -100,7 +118,7 @@ func warnings(p *picture, c *census) (all []string) {
 }
 
 func (s *spell) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
-	if err := s.confirm(ctx); err != nil {
+	if err := s.lookAround(ctx, 3*tick); err != nil {
 		return nil, err
 	}
 	p, out := s.picture.Load(), make([]BundleInfo, len(hashes))

@@ -25,7 +25,8 @@ const MaxMessage = 256 << 20
 
 const callerHeader = "Granary-Caller"
 
-var decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode()
+// Text need not be UTF-8: an error may quote whatever a host has sent.
+var decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // Peer is a node's name and its address, as an http:// or https:// URL.
 type Peer struct {
