@@ -14,6 +14,7 @@ func init() {
 	registerQuery(FindChunk{})
 	registerQuery(KnownFiles{})
 	registerQuery(WeakBundles{})
+	registerQuery(LostFiles{})
 }
 
 // Located is a file with the current generation of each of its bundles.
@@ -218,4 +219,21 @@ func (q WeakBundles) Run(v *View) (weak []Bundle, _ error) {
 		}
 	}
 	return weak, nil
+}
+
+// LostFiles asks, of a repository's files, whether too few pieces count to read each.
+type LostFiles struct {
+	Repo    RepoID
+	SHA256s []SHA256
+}
+
+// Run answers with those that are lost.
+func (q LostFiles) Run(v *View) (map[SHA256]bool, error) {
+	lost := map[SHA256]bool{}
+	for _, sum := range q.SHA256s {
+		if recipe, _ := recipes.get(v, fileKey(q.Repo, sum)); !v.all(recipe.Bundles, Health.Readable) {
+			lost[sum] = true
+		}
+	}
+	return lost, nil
 }

@@ -112,8 +112,26 @@ func (c RecordFiles) Apply(tx *Tx) (struct{}, error) {
 			}
 		}
 		tx.recordFile(c.Repo, c.User, f)
+		tx.healElsewhere(c.Repo, f)
 	}
 	return struct{}{}, nil
+}
+
+// maxHealed bounds the other repositories that one upload looks at.
+const maxHealed = 16
+
+// healElsewhere offers a file's recipe to the other repositories that have committed it, in case they have lost it.
+func (tx *Tx) healElsewhere(except RepoID, f File) {
+	f.NewBytes = 0
+	n := 0
+	for k := range filesByHash.scan(tx.View, f.Hash[:], nil) {
+		if repo := RepoID(k.u64At(32)); repo != except && tx.committed(repo, f.SHA256) {
+			tx.recordFile(repo, 0, f)
+		}
+		if n++; n > maxHealed {
+			return
+		}
+	}
 }
 
 func (tx *Tx) recordFile(repo RepoID, user UserID, f File) {
@@ -122,7 +140,7 @@ func (tx *Tx) recordFile(repo RepoID, user UserID, f File) {
 	old, _ := recipes.get(tx.View, k)
 	if row.Committed {
 		// The first recipe stays, unless the new one can heal the file.
-		if f.Hash != row.Hash || tx.all(old.Bundles, Health.Readable) || !tx.all(f.Bundles, Health.Durable) {
+		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || tx.all(old.Bundles, Health.Readable) || !tx.all(f.Bundles, Health.Durable) {
 			return
 		}
 		tx.refBundles(f.Bundles, +1)

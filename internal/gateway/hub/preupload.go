@@ -80,6 +80,10 @@ func (c *call) preupload() error {
 	if err != nil {
 		return err
 	}
+	lost, err := c.lostAmong(existing)
+	if err != nil {
+		return err
+	}
 	out := make([]object, len(req.Files))
 	var large []int64
 	for i, f := range req.Files {
@@ -89,7 +93,7 @@ func (c *call) preupload() error {
 		// As in git, the rules do not apply to a file that is already committed.
 		e := existing[i].Entry
 		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": !e.IsFile() && ignore.ignores(f.Path)}
-		if e.IsFile() && !existing[i].Purged {
+		if e.IsFile() && !existing[i].Purged && !lost[e.SHA256] {
 			out[i]["oid"] = etag(e)
 		}
 		if out[i]["uploadMode"] == "lfs" {
@@ -98,6 +102,20 @@ func (c *call) preupload() error {
 	}
 	c.Files.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
+}
+
+// lostAmong finds the files that a client must send even if its own are the same, so that they heal.
+func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
+	q := catalog.LostFiles{Repo: c.repo.ID}
+	for _, info := range existing {
+		if e := info.Entry; e.Kind == catalog.Stored || e.Kind == catalog.Large {
+			q.SHA256s = append(q.SHA256s, e.SHA256)
+		}
+	}
+	if len(q.SHA256s) == 0 {
+		return nil, nil
+	}
+	return api.Read(c.Lookup, q)
 }
 
 const maxPreupload = 1000
