@@ -31,8 +31,11 @@ func (s *Server) registerPull(mux *http.ServeMux, base string) {
 // reconstruction would help, because no other status makes the client ask for one.
 func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	pass, ok := s.urls.Open(r.PathValue("grant"))
-	if !ok || time.Now().Unix() > pass.Expires {
-		return api.Errorf(http.StatusForbidden, "the URL is wrong or has expired")
+	if !ok {
+		return api.Errorf(http.StatusForbidden, "the URL is wrong")
+	}
+	if time.Now().Unix() > pass.Expires {
+		return s.askAgain(r, pass.Of, errors.New("the URL has expired"))
 	}
 	size := int64(pass.Ref.BodyLen)
 	ranges, err := parseRanges(r.Header.Get("Range"), size)
@@ -54,11 +57,42 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 		out.Status = http.StatusOK
 	}
 	if len(ranges) > 1 {
-		return out.Finish(refusal(s.sendParts(r.Context(), out, pass.Ref, ranges)))
+		err = s.sendParts(r.Context(), out, pass.Ref, ranges)
+	} else {
+		out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
+		out.Header.Set("Content-Range", ranges[0].header(size))
+		err = s.cache.Send(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), out.Send)
 	}
-	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
-	out.Header.Set("Content-Range", ranges[0].header(size))
-	return out.Finish(refusal(s.cache.Send(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), out.Send)))
+	switch err = out.Finish(err); {
+	case err == nil:
+		return nil
+	case errors.Is(err, origin.ErrGone):
+		return s.askAgain(r, pass.Of, err)
+	}
+	return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+}
+
+// askAgain sends the client for a new reconstruction, if that will have the same
+// terms. The client takes the new ranges for the old ones by position and checks
+// at most their length, and a file that is healed or pushed again can get other
+// terms. A lost file waits too, as its reconstruction would be retried until then.
+func (s *Server) askAgain(r *http.Request, was source, why error) error {
+	l := api.Lookup{Request: r, Cluster: s.cluster}
+	file, err := api.Stable(l, catalog.GetFile{Repo: was.Repo, SHA256: was.File})
+	if err != nil {
+		return err
+	}
+	if sourceOf(file) != was {
+		return api.Errorf(http.StatusServiceUnavailable, "the file has been stored anew since this download began: run it again")
+	}
+	lost, err := api.Read(l, catalog.LostFiles{Repo: was.Repo, SHA256s: []catalog.SHA256{was.File}})
+	if err != nil {
+		return err
+	}
+	if lost[was.File] {
+		return api.Errorf(http.StatusServiceUnavailable, "%v", origin.ErrUnreadable)
+	}
+	return api.Errorf(http.StatusForbidden, "%v", why)
 }
 
 // expect starts loading the ranges of p that lie after from. A client asks for
@@ -91,18 +125,6 @@ func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Re
 		}
 	}
 	return parts.Close()
-}
-
-// refusal is the status for a failed read of the cache.
-func refusal(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, origin.ErrGone):
-		return api.Errorf(http.StatusForbidden, "%v", err)
-	default:
-		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
-	}
 }
 
 func (r byteRange) header(size int64) string {

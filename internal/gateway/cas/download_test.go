@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/files"
 	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
 	"granary/internal/origin"
@@ -194,6 +195,38 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 			t.Errorf("%s: status %d", name, got.status)
 		}
 	}
+}
+
+// The client would take the new plan's ranges for the old one's, by position.
+func TestClientIsNotSentToRefreshAPlanThatHasChanged(t *testing.T) {
+	r := newPullRig(t)
+	old := r.plan(2, "")
+	f := old.Bundles[old.Terms[0].Hash][0]
+	p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
+	expired, gone := p, p
+	expired.Expires, gone.Ref.Gen = 0, p.Ref.Gen+1000
+	want := func(status int) {
+		t.Helper()
+		for _, p := range []pass{expired, gone} {
+			if got := r.get(r.url+dataPath+r.server.urls.Sign(p), f.Ranges[0].Bytes.text()); got.status != status {
+				t.Errorf("status %d, want %d: %s", got.status, status, got.body)
+			}
+		}
+	}
+	want(http.StatusForbidden)
+
+	// The file is purged, and pushed again with nothing to build on.
+	to := files.Target{User: filestest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
+	var all []catalog.SHA256
+	for _, f := range filestest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
+		all = append(all, f.SHA256)
+	}
+	filestest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	want(http.StatusNotFound)
+	if again := r.Push(to, r.data); again.Hash != r.file.Hash || slices.Equal(again.Terms, r.file.Terms) {
+		t.Fatalf("the file came back as %+v", again.Terms)
+	}
+	want(http.StatusServiceUnavailable)
 }
 
 func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {

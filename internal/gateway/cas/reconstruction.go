@@ -103,7 +103,7 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 		}
 	}
 
-	expires := time.Now().Add(passLifetime).Unix()
+	expires, of := time.Now().Add(passLifetime).Unix(), sourceOf(file)
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -130,7 +130,7 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 			}
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
 				p, ranges := passFor(table, group)
-				p.Ref, p.Expires = ref, expires
+				p.Ref, p.Expires, p.Of = ref, expires, of
 				if indexes[0] < soon && fetches[b] == nil {
 					s.expect(p, -1)
 				}
