@@ -87,6 +87,8 @@ type Reply struct {
 	Value    cbor.RawMessage `cbor:",omitempty"`
 	Err      *Error          `cbor:",omitempty"`
 	Versions Versions
+	// Era is the control node's, on answers to queries. Versions of different eras cannot be compared.
+	Era uint64 `cbor:",omitempty"`
 }
 
 // Result decodes a reply.

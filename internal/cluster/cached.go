@@ -69,6 +69,7 @@ type answers struct {
 	mu    sync.Mutex
 	byKey *simplelru.LRU[[32]byte, *flight]
 	bytes int
+	era   uint64
 }
 
 const answerBytes = 96 << 20
@@ -77,6 +78,17 @@ func newAnswers() *answers {
 	a := &answers{}
 	a.byKey, _ = simplelru.NewLRU(1<<17, func(_ [32]byte, f *flight) { a.bytes -= f.size })
 	return a
+}
+
+// enter forgets everything when the era changes. If disks were lost or old, the
+// catalog has gone back, and answers from its lost future would pass for current.
+func (a *answers) enter(era uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if era != a.era {
+		a.era = era
+		a.byKey.Purge()
+	}
 }
 
 // cached returns a value read at step valueSince or later, a refusal read at

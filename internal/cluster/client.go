@@ -89,6 +89,7 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 	reply, err := Call(ctx, c, QueryMethod, req)
 	if err == nil {
 		c.saw(reply)
+		c.answers.enter(reply.Era)
 	}
 	return reply, err
 }

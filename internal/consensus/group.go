@@ -32,6 +32,7 @@ type group struct {
 	node  *Node
 	store *store
 	id    uint64
+	era   uint64 // conf's, which never changes
 	ctx   context.Context
 	stop  context.CancelFunc
 	wg    sync.WaitGroup
@@ -65,7 +66,7 @@ type contact struct {
 }
 
 func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
-	g := &group{node: n, store: s, id: id, conf: conf, appends: newMailbox(), applies: newMailbox(),
+	g := &group{node: n, store: s, id: id, era: conf.Era, conf: conf, appends: newMailbox(), applies: newMailbox(),
 		contacts: map[uint64]contact{}, links: map[rpc.Peer]*link{}}
 	_, applied, _ := s.progress()
 	var err error

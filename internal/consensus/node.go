@@ -207,5 +207,13 @@ func (n *Node) View(f func(pebble.Reader) error) error {
 	return g.store.view(f)
 }
 
+// Era changes at each census, which is the only way that the state can go back. It is zero without a seat.
+func (n *Node) Era() uint64 {
+	if g := n.group.Load(); g != nil {
+		return g.era
+	}
+	return 0
+}
+
 // Applied returns a channel that is closed at the next applied entry.
 func (n *Node) Applied() <-chan struct{} { return n.applied.next() }

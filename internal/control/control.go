@@ -112,6 +112,7 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 
 func (n *Node) peek(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
 	err := n.view(func(v *catalog.View) error { reply = catalog.Answer(v, req); return nil })
+	reply.Era = n.Raft.Era()
 	return reply, elsewhere(err)
 }
 
