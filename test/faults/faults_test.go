@@ -26,13 +26,15 @@ func TestSoak(t *testing.T) {
 	for i := range uint64(*soakClusters) {
 		t.Run(fmt.Sprint("seed-", first+i), func(t *testing.T) {
 			t.Parallel()
-			survive(t, Plan{Seed: first + i, Faults: *soakFaults, Heavy: (first+i)%4 == 0})
+			plan := []Plan{{Heavy: true}, {}, {Domains: 5}, {}}[(first+i)%4]
+			plan.Seed, plan.Faults = first+i, *soakFaults
+			survive(t, plan)
 		})
 	}
 }
 
 func survive(t *testing.T, plan Plan) {
-	result, err := Run(t.Context(), cluster.New(t, Options()), plan, t.Logf)
+	result, err := Run(t.Context(), cluster.New(t, plan.Options()), plan, t.Logf)
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
 	}

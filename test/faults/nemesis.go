@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"granary/internal/keeper"
 	"granary/test/cluster"
 )
 
@@ -24,6 +25,7 @@ type nemesis struct {
 	logf    func(format string, args ...any)
 
 	active  []active
+	away    active          // for the whole storm
 	harmed  map[string]bool // since the last repair
 	saved   map[string]bool // nodes with an old copy of their folder
 	spoiled bool            // pieces were damaged in a way that only reading them finds
@@ -70,10 +72,32 @@ var allFaults = []fault{
 
 var errSkipped = errors.New("this fault cannot be made now")
 
-// storm injects n faults and ends them all.
+// longEnough is how long nodes must be away for a local cluster to give them up as lost.
+var longEnough = keeper.Local.HostLostAfter + 3*time.Second
+
+var longFaults = []fault{
+	{"kill for long", 1, "host host host stager control gateway", false, (*nemesis).kill},
+	{"pause for long", 1, "host host host stager control gateway", false, (*nemesis).pause},
+}
+
+// longStorm begins with a long absence, so that the storm hits while the hub replaces those nodes.
+func (n *nemesis) longStorm(faults int) error {
+	if err := n.injectOne(longFaults); err != nil {
+		return err
+	}
+	n.away, n.active = n.active[0], nil
+	time.Sleep(longEnough - 4*time.Second)
+	due := time.After(4 * time.Second)
+	err := n.storm(faults - 1)
+	<-due
+	n.active, n.away = append(n.active, n.away), active{}
+	return errors.Join(err, n.undoOne())
+}
+
+// storm injects faults and ends them all.
 func (n *nemesis) storm(faults int) error {
 	for faults > 0 {
-		switch err := n.injectOne(); {
+		switch err := n.injectOne(allFaults); {
 		case err == nil:
 			faults--
 			time.Sleep(time.Duration(100+n.rng.IntN(900)) * time.Millisecond)
@@ -95,9 +119,9 @@ func (n *nemesis) storm(faults int) error {
 	return nil
 }
 
-func (n *nemesis) injectOne() error {
+func (n *nemesis) injectOne(from []fault) error {
 	var urn []fault
-	for _, f := range allFaults {
+	for _, f := range from {
 		urn = append(urn, slices.Repeat([]fault{f}, f.weight)...)
 	}
 	f := urn[n.rng.IntN(len(urn))]
@@ -128,7 +152,7 @@ func (n *nemesis) undoOne() error {
 }
 
 func (n *nemesis) busy(node string) bool {
-	return slices.ContainsFunc(n.active, func(a active) bool { return slices.Contains(a.nodes, node) })
+	return slices.Contains(n.away.nodes, node) || slices.ContainsFunc(n.active, func(a active) bool { return slices.Contains(a.nodes, node) })
 }
 
 // victims draws nodes that no other fault holds. The leader tends to come first.

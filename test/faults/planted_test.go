@@ -56,12 +56,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			opts := Options()
+			plan := Plan{Seed: 1, Faults: 40 * faultsInStorm}
+			opts := plan.Options()
 			opts.Binary = buildWith(t, bug.edits)
 			c, err := cluster.Start(opts)
 			cluster.Must(t, err)
 			defer c.Close()
-			result, err := Run(t.Context(), c, Plan{Seed: 1, Faults: 20 * faultsInStorm}, func(string, ...any) {})
+			result, err := Run(t.Context(), c, plan, func(string, ...any) {})
 			i := slices.IndexFunc(result.Violations, func(v Violation) bool { return v.Promise == bug.breaks })
 			if i < 0 {
 				t.Fatalf("promise %d seems to hold: %.1000v, %v", bug.breaks, result.Violations, err)

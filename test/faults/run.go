@@ -31,11 +31,14 @@ type Plan struct {
 	Faults int
 	// Heavy makes pushes fewer and so large that they fill staging and overflow the caches.
 	Heavy bool
+	// Domains is the number of failure domains, or 0 for none.
+	Domains int
 }
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
-func Options() cluster.Options {
-	return cluster.Options{Gateways: 3, Args: []string{"--gc-grace=1s", fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
+func (p Plan) Options() cluster.Options {
+	return cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains),
+		"--gc-grace=1s", fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
 }
 
 // Result is what a run did and found.
@@ -167,9 +170,13 @@ func (r *run) storms(ctx context.Context, faults int) error {
 			return err
 		}
 	}
-	for ; faults > 0 && !r.broken(); faults -= faultsInStorm {
-		cold.Store(!cold.Load())
-		if err := r.nemesis.storm(min(faults, faultsInStorm)); err != nil {
+	for i := 0; faults > 0 && !r.broken(); i, faults = i+1, faults-faultsInStorm {
+		cold.Store(i%2 == 0)
+		storm := r.nemesis.storm
+		if i%3 == 2 {
+			storm = r.nemesis.longStorm
+		}
+		if err := storm(min(faults, faultsInStorm)); err != nil {
 			return err
 		}
 		r.check()
