@@ -21,7 +21,7 @@ type warmCmd struct {
 }
 
 func (*warmCmd) Help() string {
-	return "Each bundle goes to the gateway that owns it, so the gateways' caches together must be large enough. " +
+	return "Each part goes to the gateway that owns it, so the gateways' caches together must be large enough. " +
 		"What is cached already is skipped, so it is safe to interrupt and run again."
 }
 

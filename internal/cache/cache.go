@@ -115,12 +115,10 @@ func (c *Cache) Run(ctx context.Context) error {
 // diskPatience is how long Add waits, in all, for a disk that has fallen behind.
 const diskPatience = 250 * time.Millisecond
 
-// Add puts a pushed bundle, already checked, in this cache and later in its owner's. It copies its arguments.
+// Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
-	if !c.peers.owns(ref) {
-		c.handing.Store(ref, true)
-		defer c.startHandover(ref)
-	}
+	c.handing.Store(ref, true)
+	defer c.startHandover(ref)
 	var pages []*page // all made at once, so that a reader who comes meanwhile waits for them
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {

@@ -10,7 +10,6 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/origin"
-	"granary/internal/rpc"
 )
 
 // fill fetches consecutive pages of one bundle for all who wait for them. It
@@ -18,9 +17,9 @@ import (
 // to its readers as it arrives, and a second source starts where the first failed.
 type fill struct {
 	*Cache
-	ref    bundle.Ref
-	holder rpc.Peer
-	pages  []*page // still to load; the fill has a pin on each
+	ref   bundle.Ref
+	from  []peerSource // to try before the origin
+	pages []*page      // still to load; the fill has a pin on each
 }
 
 const (
@@ -47,7 +46,7 @@ func (f *fill) run() {
 }
 
 func (f *fill) fetch() error {
-	for _, s := range f.peers.sources(f.ref, f.holder) {
+	for _, s := range f.from {
 		err := f.try(f.peerTurns, func(ctx context.Context, done func(uint32)) error {
 			return f.peers.read(ctx, s, f.ref, f.pages, done)
 		}, fromPeer)

@@ -23,7 +23,19 @@ type membership interface {
 	Roster() *cluster.Roster
 }
 
-// peers ranks the gateways for each bundle by rendezvous hashing. The first is
+// share is a run of a bundle's pages that has one owner. With whole bundles, a
+// release of a few dozen would often give one gateway more than it can hold.
+type share struct {
+	gen    uint64
+	number int
+}
+
+const pagesPerShare = 16
+
+// shareOf puts the table in the first share.
+func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
+
+// peers ranks the gateways for each share by rendezvous hashing. The first is
 // its owner. A gateway waits only for those that outrank it, and all agree on
 // the order even when they disagree on who is up, so waits cannot form a circle.
 type peers struct {
@@ -49,10 +61,11 @@ type gateway struct {
 
 func gatewayOf(n catalog.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
 
-func (g gateway) score(ref bundle.Ref) uint64 {
-	var b [16]byte
+func (g gateway) score(s share) uint64 {
+	var b [24]byte
 	binary.LittleEndian.PutUint64(b[:], g.seed)
-	binary.LittleEndian.PutUint64(b[8:], ref.Gen)
+	binary.LittleEndian.PutUint64(b[8:], s.gen)
+	binary.LittleEndian.PutUint64(b[16:], uint64(s.number))
 	return xxhash.Sum64(b[:])
 }
 
@@ -80,19 +93,19 @@ func (p *peers) usable(g gateway) bool {
 	return !shunned
 }
 
-func (p *peers) owns(ref bundle.Ref) bool {
+func (p *peers) owns(s share) bool {
 	v := p.current()
-	mine := v.self.score(ref)
-	return !slices.ContainsFunc(v.others, func(g gateway) bool { return g.score(ref) > mine && p.usable(g) })
+	mine := v.self.score(s)
+	return !slices.ContainsFunc(v.others, func(g gateway) bool { return g.score(s) > mine && p.usable(g) })
 }
 
 // ranked returns the usable gateways that outrank this one and those that do not, best first.
-func (p *peers) ranked(ref bundle.Ref) (above, below []gateway) {
+func (p *peers) ranked(s share) (above, below []gateway) {
 	v := p.current()
 	all := slices.DeleteFunc(slices.Clone(v.others), func(g gateway) bool { return !p.usable(g) })
-	slices.SortFunc(all, func(a, b gateway) int { return cmp.Compare(b.score(ref), a.score(ref)) })
+	slices.SortFunc(all, func(a, b gateway) int { return cmp.Compare(b.score(s), a.score(s)) })
 	n := 0
-	for n < len(all) && all[n].score(ref) > v.self.score(ref) {
+	for n < len(all) && all[n].score(s) > v.self.score(s) {
 		n++
 	}
 	return all[:n], all[n:]
@@ -106,16 +119,16 @@ type peerSource struct {
 
 const (
 	maxOwnersTried = 3
-	// newFor is how long after starting a gateway expects its bundles to be with their previous owners.
+	// newFor is how long after starting a gateway expects its shares to be with their previous owners.
 	newFor = 15 * time.Minute
 )
 
 // sources lists the gateways to try before the origin.
-func (p *peers) sources(ref bundle.Ref, holder rpc.Peer) (list []peerSource) {
+func (p *peers) sources(s share, holder rpc.Peer) (list []peerSource) {
 	if holder.URL != "" {
 		list = append(list, peerSource{holder, true})
 	}
-	above, below := p.ranked(ref)
+	above, below := p.ranked(s)
 	for _, g := range above[:min(len(above), maxOwnersTried)] {
 		list = append(list, peerSource{g.Peer, false})
 	}

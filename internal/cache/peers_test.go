@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/bundle"
 	"granary/internal/origin"
 )
 
@@ -48,6 +47,22 @@ func TestOriginSendsOnceForAllGateways(t *testing.T) {
 			t.Fatal("wrong table")
 		}
 	}
+}
+
+func TestLargeBundleIsSharedOutAndSentOnce(t *testing.T) {
+	r := newRig(t)
+	nodes := r.joinMany(3, 256*mib)
+	cold, warmed := r.store(5*pagesPerShare*PageLen+1), r.store(3*pagesPerShare*PageLen)
+	stampede(nodes, cold)
+	for _, n := range nodes {
+		if n.Stats().FromOrigin >= int64(len(cold.body)) {
+			t.Fatalf("%s owns the whole bundle", n.self.Name)
+		}
+	}
+	must(0, nodes[0].Warm(r.ctx, warmed.ref, 0, len(warmed.body)))
+	r.wantSent(int64(len(cold.body) + len(warmed.body)))
+	stampede(nodes, warmed)
+	r.wantSent(int64(len(cold.body) + len(warmed.body)))
 }
 
 func TestSlowOriginIsNotAStalledOwner(t *testing.T) {
@@ -99,7 +114,7 @@ func TestFailingOwnerPassesToTheNext(t *testing.T) {
 			}
 			nodes[0].fault.Store(nil)
 			r.await("the owner is trusted again", func() bool {
-				above, _ := nodes[1].peers.ranked(s.ref)
+				above, _ := nodes[1].peers.ranked(shareOf(s.ref, 0))
 				return len(above) > 0 && above[0].Name == nodes[0].self.Name
 			})
 		})
@@ -131,7 +146,7 @@ func TestOwnersAreEvenAndStable(t *testing.T) {
 		of := map[uint64]int{}
 		for gen := range uint64(5000) {
 			for i, n := range nodes {
-				if n.peers.owns(bundle.Ref{Gen: gen}) {
+				if n.peers.owns(share{gen / 7, int(gen % 7)}) {
 					of[gen] += i + 1
 				}
 			}
@@ -143,7 +158,7 @@ func TestOwnersAreEvenAndStable(t *testing.T) {
 	shares := map[int]int{}
 	for gen, owner := range owners() {
 		if shares[owner]++; owner != before[gen] && owner != 5 {
-			t.Fatalf("generation %d moved from %d to %d", gen, before[gen], owner)
+			t.Fatalf("share %d moved from %d to %d", gen, before[gen], owner)
 		}
 	}
 	for owner, share := range shares {

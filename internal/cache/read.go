@@ -146,7 +146,7 @@ var spares = sync.Pool{New: func() any { return new([spareLen]byte) }}
 type reader struct {
 	*Cache
 	ref        bundle.Ref
-	owned      bool
+	handing    bool
 	first, end int
 	ahead      int      // the pages before it have been looked for
 	exposing   bool     // its parts have extents
@@ -157,8 +157,10 @@ type reader struct {
 func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
 	c.reads.Add(1)
 	_, handing := c.handing.Load(ref)
-	return &reader{Cache: c, ref: ref, owned: handing || c.peers.owns(ref), first: first, end: end, ahead: first}
+	return &reader{Cache: c, ref: ref, handing: handing, first: first, end: end, ahead: first}
 }
+
+func (r *reader) owns(page int) bool { return r.handing || r.peers.owns(shareOf(r.ref, page)) }
 
 // load makes sure that every page has been in the cache.
 func (r *reader) load(ctx context.Context) error {
@@ -235,7 +237,7 @@ func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err er
 
 // get returns page i, loaded and pinned.
 func (r *reader) get(ctx context.Context, i int) (*page, error) {
-	k := keyOf(r.ref, i)
+	k, owned := keyOf(r.ref, i), r.owns(i)
 	for doubted := false; ; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -251,12 +253,12 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		p, f, fromFile := r.memory.pages[k], file{}, false
 		if p == nil {
 			f, fromFile = r.policy.find(k)
-			p = r.memory.create(r.ref, i, r.owned)
+			p = r.memory.create(r.ref, i, owned)
 		} else {
 			r.memory.pin(p)
 			r.memory.read(p)
 		}
-		p.owned = r.owned
+		p.owned = owned
 		r.readAhead(i)
 		select {
 		case <-p.ready:
@@ -308,11 +310,16 @@ func (r *reader) readAhead(i int) {
 	}
 }
 
-// startFill fetches up to n missing pages in a row, from i, and returns the index after them. The caller holds mu.
+// startFill fetches up to n missing pages in a row, from i, and returns the index
+// after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
-	f := &fill{Cache: r.Cache, ref: r.ref, holder: r.holder}
+	first, owned := shareOf(r.ref, i), r.owns(i)
+	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.sources(first, r.holder)}
 	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
-		p := r.memory.create(r.ref, i, r.owned)
+		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
+			break
+		}
+		p := r.memory.create(r.ref, i, owned)
 		p.filling, p.unread = true, true
 		r.memory.pin(p)
 		f.pages = append(f.pages, p)

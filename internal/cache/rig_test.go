@@ -123,9 +123,9 @@ func (r *rig) storeMany(n, size int) (all []stored, total int64) {
 	return all, int64(n * size)
 }
 
-// ownedBy makes a bundle that n owns.
+// ownedBy makes a bundle whose first share n owns.
 func (r *rig) ownedBy(n *node, size int) stored {
-	for !n.peers.owns(bundle.Ref{Gen: r.lastGen.Load() + 1}) {
+	for !n.peers.owns(share{gen: r.lastGen.Load() + 1}) {
 		r.lastGen.Add(1)
 	}
 	return r.store(size)

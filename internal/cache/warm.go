@@ -5,44 +5,53 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"granary/internal/bundle"
 	"granary/internal/rpc"
 )
 
 // loadRequest asks a gateway to bring pages into its cache.
 type loadRequest struct {
-	Spans  []span
+	Span   span
 	Holder rpc.Peer // who has them, if known
 }
 
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
 
 func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error) {
-	for _, s := range req.Spans {
-		if err := s.check(); err != nil {
-			return struct{}{}, err
-		}
-		r := c.newReader(s.Ref, s.First, s.End)
-		r.holder = req.Holder
-		if err := r.load(ctx); err != nil {
-			return struct{}{}, err
-		}
+	if err := req.Span.check(); err != nil {
+		return struct{}{}, err
 	}
-	return struct{}{}, nil
+	r := c.newReader(req.Span.Ref, req.Span.First, req.Span.End)
+	r.holder = req.Holder
+	return struct{}{}, r.load(ctx)
 }
 
-// Warm brings the table and bytes [off, end) of a bundle into its owner's cache.
+// Warm brings the table and bytes [off, end) of a bundle into their owners' caches.
 func (c *Cache) Warm(ctx context.Context, ref bundle.Ref, off, end int) error {
-	req := loadRequest{Spans: spansOf(ref, off, end)}
-	if above, _ := c.peers.ranked(ref); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
-		return nil
+	g, ctx := errgroup.WithContext(ctx)
+	for _, s := range spansOf(ref, off, end) {
+		g.Go(func() error {
+			req := loadRequest{Span: s}
+			if above, _ := c.peers.ranked(shareOf(ref, s.First)); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
+				return nil
+			}
+			_, err := c.serveLoad(ctx, req) // which finds the next owner, or the reason
+			return err
+		})
 	}
-	_, err := c.serveLoad(ctx, req) // which finds the next owner, or the reason
-	return err
+	return g.Wait()
 }
 
+// spansOf returns the table's span, and one for each share of bytes [off, end).
 func spansOf(ref bundle.Ref, off, end int) []span {
-	return []span{{ref, tableIndex, tableIndex + 1}, {ref, off / PageLen, pagesIn(end)}}
+	spans := []span{{ref, tableIndex, tableIndex + 1}}
+	for first := off / PageLen; first < pagesIn(end); {
+		next := min((first/pagesPerShare+1)*pagesPerShare, pagesIn(end))
+		spans, first = append(spans, span{ref, first, next}), next
+	}
+	return spans
 }
 
 func (c *Cache) callLoad(ctx context.Context, owner rpc.Peer, req loadRequest) error {
@@ -71,24 +80,25 @@ func (c *Cache) handoverLoop() {
 	}
 }
 
-// handOver has the owner of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
+// handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
 func (c *Cache) handOver(ref bundle.Ref) {
 	defer c.handing.Delete(ref)
-	above, _ := c.peers.ranked(ref)
-	if len(above) == 0 {
-		return
-	}
-	req := loadRequest{spansOf(ref, 0, int(ref.BodyLen)), c.peers.current().self.Peer}
-	if err := c.callLoad(c.ctx, above[0].Peer, req); err != nil {
-		slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := tableIndex; i < pagesIn(int(ref.BodyLen)); i++ {
-		c.policy.use(keyOf(ref, i), false, time.Now())
-		if p := c.memory.pages[keyOf(ref, i)]; p != nil {
-			p.owned = false
+	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {
+		above, _ := c.peers.ranked(shareOf(ref, s.First))
+		if len(above) == 0 {
+			continue
 		}
+		if err := c.callLoad(c.ctx, above[0].Peer, loadRequest{s, c.peers.current().self.Peer}); err != nil {
+			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
+			return
+		}
+		c.mu.Lock()
+		for i := s.First; i < s.End; i++ {
+			c.policy.use(keyOf(ref, i), false, time.Now())
+			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
+				p.owned = false
+			}
+		}
+		c.mu.Unlock()
 	}
 }
