@@ -189,7 +189,8 @@ func (v *View) merge(g Generation, o Outcome) Generation {
 }
 
 // putShard fills slot i, unless it needs no filling or the shard would share a
-// host or overfill a domain. A host gives up a shard that it is missing for one it has.
+// host or overfill a domain. A host whose shard is missing can refill only that
+// slot: giving it another would condemn two pieces, which may both be good, for one.
 func (v *View) putShard(slots Pieces, i int, p Piece) {
 	// full reports whether a host's domain has its share of the other slots.
 	full := func(host NodeID) bool {
@@ -205,10 +206,7 @@ func (v *View) putShard(slots Pieces, i int, p Piece) {
 		return
 	}
 	if j := slices.IndexFunc(slots, func(q Piece) bool { return q.Node == p.Node }); j >= 0 && j != i {
-		if !slots[j].Missing {
-			return
-		}
-		slots[j] = Piece{}
+		return
 	}
 	slots[i] = p
 }

@@ -17,6 +17,7 @@ type candidate struct {
 	cost    float64 // lower is better
 	foreign bool    // it is in another stager's share
 	taken   bool    // it has, or is being sent, a shard
+	slot    int     // if it has lost a shard, the only one that it may take; otherwise -1
 	tries   int     // that came to nothing
 	retryAt time.Time
 }
@@ -32,24 +33,24 @@ func (f *Fleet) candidates(roster *cluster.Roster, g catalog.Generation, indexes
 		moving[i] = true
 	}
 	staying = map[string]int{}
-	holds := map[catalog.NodeID]catalog.Piece{}
+	slots := map[catalog.NodeID]int{}
 	for i, p := range g.Shards {
-		holds[p.Node] = p
+		slots[p.Node] = i
 		if m, _ := roster.Member(p.Node); m.Counts(p) && (!moving[i] || len(indexes) > 1) {
 			staying[m.Domain]++ // the catalog counts a shard that is moving until its own receipt comes
 		}
 	}
 	now, ours := time.Now(), f.share(roster)
 	for _, m := range roster.Members {
-		p, holder := holds[m.ID]
-		if m.Role != catalog.Host || !m.Up || m.Lost || m.Draining || holder && !p.Missing ||
+		slot, holder := slots[m.ID]
+		if m.Role != catalog.Host || !m.Up || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
 			store.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}
-		c := &candidate{Member: m, foreign: !ours(m.ID)}
+		c := &candidate{Member: m, foreign: !ours(m.ID), slot: -1}
 		f.price(c, size, now)
 		if holder {
-			c.tries = 1 // it has lost a shard of this bundle before
+			c.slot, c.tries = slot, 1 // it has lost a shard of this bundle before
 		}
 		hosts = append(hosts, c)
 	}

@@ -143,7 +143,9 @@ func (p *placing) dispatch(ctx context.Context) (pending bool) {
 		if onTime {
 			continue
 		}
-		host, later := cheapest(p.hosts, now, func(c *candidate) bool { return p.domainHasRoom(c.Domain, index) })
+		host, later := cheapest(p.hosts, now, func(c *candidate) bool {
+			return (c.slot < 0 || c.slot == index) && p.domainHasRoom(c.Domain, index)
+		})
 		if pending = pending || later; host != nil && (hopeless || p.puts.spend()) {
 			if p.send(ctx, index, host); racing == maxRacing {
 				worst.drop()

@@ -183,6 +183,8 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 			continue
 		}
 		switch n := p.node(g.Shards[i].Node); {
+		case g.Shards[i].Missing && n.target:
+			write = slices.Insert(write, 0, i) // first, since its host can take no other
 		case !p.holds(g.Shards[i]) || n.Draining && !n.up:
 			write = append(write, i)
 		case n.Draining || excess[i]:

@@ -222,6 +222,19 @@ func TestReturningHostCountsUntilItsShardIsReplaced(t *testing.T) {
 	w.has('a', 0, 30)
 }
 
+func TestRepairDoesNotTradeTwoShardsForOne(t *testing.T) {
+	w := script(t)
+	gen := w.upload('a').Gen
+	w.mend(gen)
+	absent, liar := w.generation('a').Shards[0].Node, w.generation('a').Shards[1].Node
+	must(w, catalog.NodesLost{IDs: []nodeID{absent}})
+	must(w, catalog.MarkPieces{Missing: w.list(liar)})
+	o := w.open(gen)
+	offered := location{Node: liar, Gen: gen, Attempt: o.Attempt, Index: 0}
+	condemned := w.record(o, []catalog.Receipt{w.put(offered)})
+	w.expect(len(condemned) == 1 && condemned[0] == offered, "the absent host's shard was given up for one on a host that had another")
+}
+
 func TestGoodReadOvertakenByAWipe(t *testing.T) {
 	w := script(t)
 	w.mend(w.upload('a').Gen)

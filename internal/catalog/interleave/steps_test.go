@@ -60,23 +60,32 @@ func (w *world) open(gen uint64) (o catalog.Opened) {
 }
 
 // place writes up to limit of the shards that the attempt found wanting, trying hosts from the nth on.
+// A host whose shard is missing gets that one again.
 func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Receipt) {
 	g := o.Generation
 	var free []nodeID
 	for i := range hosts {
 		n := w.view.Node(nodeID(1 + stagers + (nth+i)%hosts))
-		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node == n.ID && !p.Missing }) {
+		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node == n.ID }) {
 			free = append(free, n.ID)
 		}
 	}
 	for i := range uint8(catalog.Shards) {
+		var to nodeID
 		if len(g.Shards) > 0 {
-			if n := w.view.Node(g.Shards[i].Node); n.Counts(g.Shards[i]) && !n.Draining {
+			switch n := w.view.Node(g.Shards[i].Node); {
+			case n.Draining:
+			case n.Counts(g.Shards[i]):
 				continue
+			case g.Shards[i].Missing:
+				to = n.ID
 			}
 		}
-		if len(receipts) < min(limit, len(free)) {
-			receipts = append(receipts, w.put(location{Node: free[len(receipts)], Gen: g.Ref.Gen, Attempt: o.Attempt, Index: i}))
+		if to == 0 && len(free) > 0 {
+			to, free = free[0], free[1:]
+		}
+		if to != 0 && len(receipts) < limit {
+			receipts = append(receipts, w.put(location{Node: to, Gen: g.Ref.Gen, Attempt: o.Attempt, Index: i}))
 		}
 	}
 	return receipts
