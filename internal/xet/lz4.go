@@ -50,7 +50,7 @@ func decodeLZ4(dst, src []byte) error {
 		block, room, n := src[4:4+size], dst[:min(len(dst), blockLimit)], size
 		if word&lz4Stored == 0 {
 			var err error
-			if n, err = lz4.UncompressBlock(block, room); err != nil || n == 0 {
+			if n, err = lz4.UncompressBlock(block, room); err != nil || n == 0 || mayEndInMatch(block, room[:n]) && !endsInLiterals(block) {
 				return errLZ4
 			}
 		} else if copy(room, block) < size {
@@ -64,10 +64,49 @@ func decodeLZ4(dst, src []byte) error {
 	return nil
 }
 
+// endsInLiterals walks a block's sequences. The format requires the last to have
+// no match, and so does the stock client, but the library does not.
+func endsInLiterals(block []byte) bool {
+	at := 0
+	length := func(nibble byte) int {
+		n := int(nibble)
+		for more := nibble == 15; more && at < len(block); at++ {
+			n, more = n+int(block[at]), block[at] == 255
+		}
+		return n
+	}
+	for at < len(block) {
+		token := block[at]
+		at++
+		literals := length(token >> 4)
+		if at += literals; at == len(block) {
+			return true
+		}
+		at += 2 // the offset
+		length(token & 15)
+	}
+	return false
+}
+
+// mayEndInMatch spares most blocks that walk. A final match copies at least the
+// last 4 bytes, and its offset is followed by nothing, by one byte of length, or
+// by several of which all but the last are 255.
+func mayEndInMatch(block, decoded []byte) bool {
+	n, last := len(block), len(decoded)-4
+	if n < 3 || last < 0 || block[n-2] == 255 {
+		return true
+	}
+	copies := func(offset []byte) bool {
+		from := last - int(le.Uint16(offset))
+		return from >= 0 && le.Uint32(decoded[from:]) == le.Uint32(decoded[last:])
+	}
+	return copies(block[n-2:]) || copies(block[n-3:])
+}
+
 // decodeOtherLZ4 handles frames with linked blocks, checksums or a size, as other clients write them.
 func decodeOtherLZ4(dst, src []byte) error {
 	flags := src[4]
-	if string(src[:4]) != lz4Magic || flags>>6 != 1 || flags&(lz4FlagDictionary|lz4FlagReserved) != 0 || src[5]&0x8f != 0 {
+	if string(src[:4]) != lz4Magic || flags>>6 != 1 || flags&(lz4FlagDictionary|lz4FlagReserved) != 0 || src[5]&0xcf != 0x40 {
 		return errLZ4
 	}
 	optional := func(flag byte, n int) int {
@@ -78,8 +117,9 @@ func decodeOtherLZ4(dst, src []byte) error {
 	}
 	at := lz4HeaderLen + optional(lz4FlagSize, 8)
 	for at+4 <= len(src) && le.Uint32(src[at:]) != 0 {
-		size := int(le.Uint32(src[at:]) &^ lz4Stored)
-		if size == 0 {
+		word := le.Uint32(src[at:])
+		size := int(word &^ lz4Stored)
+		if size == 0 || size > len(src)-at-4 || word&lz4Stored == 0 && !endsInLiterals(src[at+4:][:size]) {
 			return errLZ4
 		}
 		at += 4 + size + optional(lz4FlagBlockSums, 4)

@@ -242,3 +242,27 @@ func TestKeyedMatchesAnotherBLAKE3(t *testing.T) {
 		}
 	}
 }
+
+// The stock client cannot decode such a block, and whoever uploads a bundle first chooses its encoding for all.
+func TestLZ4BlockMustEndInLiterals(t *testing.T) {
+	const linked = lz4Magic + "\x40\x40\xc0"
+	for block, size := range map[string]int{
+		"\x14a\x01\x00":             9,
+		"\x1fa\x01\x00\x50":         100,
+		"\x1fa\x01\x00\xff\xff\x05": 535,
+		"\x40abcd\x04\x00":          8,
+	} {
+		for _, header := range []string{lz4Header64, linked} {
+			decode := func(block string, size int) error {
+				frame := append(le.AppendUint32([]byte(header), uint32(len(block))), block...)
+				return decodeLZ4(make([]byte, size), le.AppendUint32(frame, 0))
+			}
+			if decode(block, size) == nil {
+				t.Errorf("%q was accepted after %q", block, header)
+			}
+			if err := decode(block+"\x50hello", size+5); err != nil {
+				t.Errorf("%q with literals after it, after %q: %v", block, header, err)
+			}
+		}
+	}
+}
