@@ -108,7 +108,14 @@ type AdoptPieces struct{ Found []Location }
 func (c AdoptPieces) Apply(tx *Tx) (adopted int, _ error) {
 	for _, at := range c.Found {
 		if old, ok := tx.Generation(at.Gen); ok {
-			g := tx.merge(old, Outcome{at.Attempt, at.Gen, []Receipt{{Node: at.Node, Boot: tx.Node(at.Node).Boot, Index: at.Index}}})
+			g := old
+			g.Shards = slices.Clone(g.Shards)
+			for i, p := range g.Shards {
+				if p.Node == at.Node && p.Missing { // the host has been given another shard since
+					g.Shards[i] = Piece{}
+				}
+			}
+			g = tx.merge(g, Outcome{at.Attempt, at.Gen, []Receipt{{Node: at.Node, Boot: tx.Node(at.Node).Boot, Index: at.Index}}})
 			if tx.changeGeneration(old, g); g.piece(at) != nil {
 				adopted++
 			}

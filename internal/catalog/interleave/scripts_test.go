@@ -272,3 +272,19 @@ func TestInventoryOvertakenByAWipe(t *testing.T) {
 	})
 	w.has('a', 0, 29)
 }
+
+// Since the backup, two hosts have each lost their shard and later been given the other's.
+func TestRestoreAdoptsShardsThatHaveChangedPlaces(t *testing.T) {
+	w := script(t)
+	gen := w.upload('a').Gen
+	w.mend(gen)
+	a, b := w.generation('a').Shards[0].Node, w.generation('a').Shards[1].Node
+	must(w, catalog.MarkPieces{Missing: append(w.list(a), w.list(b)...)})
+	later := w.open(gen).Attempt
+	found := []location{{Node: a, Gen: gen, Attempt: later, Index: 1}, {Node: b, Gen: gen, Attempt: later, Index: 0}}
+	for _, at := range found {
+		w.put(at)
+	}
+	w.expect(must(w, catalog.AdoptPieces{Found: found}) == 2, "a shard was left out")
+	w.has('a', 0, 30)
+}
