@@ -61,9 +61,6 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	fmt.Printf("start: first_commit_s=%.2f\n", time.Since(start).Seconds())
-	c.awaitStatus(ctx, func(st keeper.Status) bool {
-		return st.Bundles.Degraded == 0 && st.CensusAgeSeconds < 1 && st.ShardsLeft[catalog.Shards] >= int64(c.hosts.loaded)
-	})
 
 	ctx, done := context.WithCancel(ctx)
 	defer done()
@@ -157,6 +154,9 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	stop()
 	line := fmt.Sprintf("%s: took_s=%.1f%s longest_pause_ms=%d", event, time.Since(start).Seconds(), note, (<-probing).Milliseconds())
 	_, now := c.controls.settle(ctx)
+	if ctx.Err() != nil {
+		line, now = line+" (interrupted)", term
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, bundles := range []int{64, 2200} {
