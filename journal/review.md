@@ -56,6 +56,7 @@ had no tests. They now do, and needed no change.
 - After `--accept-loss`, pieces that moved in the lost entries are not looked for, as a restore would.
 - A file that is purged and then pushed by a client with another chunker has a new Xet hash, and older
   revisions still list the old one. They can be read without Xet.
+- An anonymous Xet token works for up to two hours after a gateway is restarted without `--anonymous-read`.
 
 ## Wrong guesses
 
