@@ -34,6 +34,7 @@ func init() {
 	registerCommand(FinishBackup{})
 	registerCommand(MarkRestored{})
 	registerCommand(AdoptPieces{})
+	registerCommand(SkipIDs{})
 	registerQuery(GetBackups{})
 }
 
@@ -97,6 +98,15 @@ func (c MarkRestored) Apply(tx *Tx) (struct{}, error) {
 		attempts.delete(tx, key{}.u64(a.ID))
 	}
 	backups.put(tx, nil, Backups{Latest: c.Backup.ID, Kept: []Backup{c.Backup}, Restored: true})
+	return struct{}{}, nil
+}
+
+// SkipIDs passes over the numbers that lost commands may have issued, so that no piece's name is reused.
+type SkipIDs struct{}
+
+// Apply implements Command.
+func (SkipIDs) Apply(tx *Tx) (struct{}, error) {
+	tx.meta.LastID += 1 << 28
 	return struct{}{}, nil
 }
 

@@ -122,6 +122,7 @@ func (c census) decide() (conf config, wait string) {
 		return conf, fmt.Sprintf("There is no leader. The folders of %s are empty or gone, and the latest commits may have been on those alone. "+
 			"Bring one back, or go on from the newest that is left with `granary control replace %s --accept-loss`.", strings.Join(lost, ", "), lost[0])
 	}
+	conf.Lossy = !founding && len(lost) >= quorum(len(c.roster))
 	conf.Floor = c.newest().Last
 	conf.Index = conf.Floor.Index
 	hash := fnv.New64a()

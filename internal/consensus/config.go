@@ -62,6 +62,7 @@ type config struct {
 	Era      uint64   // names one census; messages from another era are dropped
 	Term     uint64   // the highest term that the census saw
 	Floor    position // the newest log that it saw; no vote goes to an older one
+	Lossy    bool     // the operator accepted that commits may be missing from it
 	Index    uint64   // changes up to here are included, or belong to an earlier era
 	Seats    seats    // replaced, never edited
 	Outgoing []uint64 // the old voters, during a joint change

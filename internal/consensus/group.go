@@ -200,9 +200,11 @@ func (g *group) applyAll(msgs []*pb.Message) error {
 		}
 		g.respond(m)
 	}
-	keep := g.node.cfg.keepLog
+	// Replaying a byte of log takes far longer than sending a byte of state, so a small state keeps a short log.
+	most := g.node.cfg.keepLog
+	keep := min(max(g.store.tableBytes.Load()/4, most/16), most)
 	if g.sending.Load() > 0 {
-		keep *= 16 // the receiver will need what follows its snapshot
+		keep = 16 * most // the receiver will need what follows its snapshot
 	}
 	g.applying.Lock()
 	defer g.applying.Unlock()

@@ -77,7 +77,7 @@ type testMember struct {
 }
 
 func newCluster(t testing.TB, size int) *testCluster {
-	c := &testCluster{t: t, secret: rpc.NewSecret(), keepLog: 16 << 10, cut: map[[2]string]bool{}}
+	c := &testCluster{t: t, secret: rpc.NewSecret(), keepLog: 256 << 10, cut: map[[2]string]bool{}}
 	for range size {
 		c.peers = append(c.peers, c.addMachine())
 	}
@@ -138,7 +138,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{}, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{}, AfterLoss: func() []byte { return []byte("loss=accepted") }, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -50,9 +50,12 @@ type Config struct {
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
+	// AfterLoss, if set, returns a command that each leader puts before all others
+	// once the operator has accepted that commits may be lost.
+	AfterLoss func() []byte
 
 	fs      vfs.FS
-	keepLog int64 // bytes of applied log kept for nodes that are behind
+	keepLog int64 // the most bytes of applied log kept for nodes that are behind
 }
 
 // Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.

@@ -38,6 +38,7 @@ func TestOldDisksDoNotOutvoteTheOnlyCopy(t *testing.T) {
 	c.expectWait(has[0], "An election is under way")
 	c.mute("")
 	c.expect("k", "new")
+	c.expect("loss", "")
 	c.settle()
 }
 
@@ -73,6 +74,8 @@ func TestThreeEmptyDisksNeedTheOperator(t *testing.T) {
 	if err := c.reconfigure(Change{Old: "control-0", AcceptLoss: true}); err != nil {
 		t.Fatal(err)
 	}
+	c.set("next", "v")
+	c.expect("loss", "accepted")
 	c.expect("k", "v")
 	c.settle()
 }

@@ -23,7 +23,12 @@ func (s *store) scrub(ctx context.Context, passed func()) {
 	for ctx.Err() == nil {
 		start := time.Now()
 		levels, _ := s.db.SSTables()
-		for _, table := range slices.Concat(levels...) {
+		tables, size := slices.Concat(levels...), uint64(0)
+		for _, table := range tables {
+			size += table.Size
+		}
+		s.tableBytes.Store(int64(size))
+		for _, table := range tables {
 			if ctx.Err() != nil {
 				return
 			}

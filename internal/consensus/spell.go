@@ -45,6 +45,10 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex()}
 		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
 		g.tendMembers() // so that no command precedes the roster in the log
+		if afterLoss := g.node.cfg.AfterLoss; g.conf.Lossy && afterLoss != nil {
+			g.spell.proposals[0] = make(chan []byte, 1)
+			_ = g.raft.Propose(append(make([]byte, ticketSize), afterLoss()...))
+		}
 		g.node.elected.fire()
 		slog.Info("leading", "term", e.GetTerm())
 		spells.Inc()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -65,6 +66,8 @@ type store struct {
 
 	readers sync.RWMutex // Pebble's snapshots survive neither an excise nor Close
 	closed  bool
+
+	tableBytes atomic.Int64 // as of the last scrub
 
 	writing sync.Mutex
 	stamp   uint64

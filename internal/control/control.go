@@ -5,6 +5,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"time"
@@ -27,7 +28,7 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // Config describes a control node.
 type Config struct {
-	Raft   consensus.Config // Machine is filled in
+	Raft   consensus.Config // Machine and AfterLoss are filled in
 	Keeper keeper.Settings
 	Secret rpc.Secret // seals backups
 }
@@ -41,7 +42,7 @@ type Node struct {
 
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
-	cfg.Raft.Machine = catalog.Machine{}
+	cfg.Raft.Machine, cfg.Raft.AfterLoss = catalog.Machine{}, skipIDs
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -53,6 +54,13 @@ func Open(cfg Config) (*Node, error) {
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Keeper.GCGrace, keeper.DefaultGCGrace)})
 	return n, nil
+}
+
+func skipIDs() []byte {
+	const neverStale = 1 << 62
+	e := catalog.Entry{Request: catalog.NewRequest(catalog.SkipIDs{}), Format: catalog.Format, After: neverStale, Time: time.Now().UTC()}
+	rand.Read(e.ID[:])
+	return catalog.Marshal(e)
 }
 
 // Register adds the node's routes to mux.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/test/cluster"
 )
@@ -92,4 +93,38 @@ func TestRestoreAfterLosingEveryControlNode(t *testing.T) {
 		t.Fatalf("generation %d was issued after %d", generation, lostGeneration)
 	}
 	expect("placed.bin", "staged.bin", "late.bin")
+}
+
+func TestAcceptingLossReusesNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{})
+	must := func(_ any, err error) { t.Helper(); cluster.Must(t, err) }
+	push := func(repo string) (generation uint64) {
+		t.Helper()
+		path, data := filepath.Join(t.TempDir(), "a.bin"), make([]byte, 1<<20)
+		must(rand.NewChaCha8([32]byte{repo[len(repo)-1]}).Read(data))
+		cluster.Must(t, os.WriteFile(path, data, 0o600))
+		must(c.Client(cluster.Current).HF("upload", repo, path, "a.bin"))
+		var file struct{ Bundles []struct{ Generation uint64 } }
+		cluster.Must(t, c.JSON(&file, "inspect", repo, "a.bin", "--json"))
+		return file.Bundles[0].Generation
+	}
+	controls := c.Names("control")
+	push("admin/a")
+	cluster.Must(t, c.Kill(controls[3:]...))
+	lost := push("admin/b")
+	cluster.Must(t, c.Wipe(controls[:3]...))
+	cluster.Must(t, c.Revive(controls...))
+	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(100 * time.Millisecond) {
+		_, err := c.Granary("control", "replace", controls[0], "--accept-loss", "--key="+filepath.Join(c.Dir, "cluster.key"))
+		if err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+	if next := push("admin/c"); next <= lost {
+		t.Fatalf("generation %d was issued after %d", next, lost)
+	}
+	must(c.Client(cluster.Current).HF("download", "admin/a"))
 }
