@@ -63,3 +63,6 @@ empty disks then elected without the operator.
 Rot needed more than "corrupt is empty". Flips in blocks that nobody reads can gather on all five nodes,
 and the first snapshot would then wipe one sender after another. So nodes scrub their tables at start
 and for 1% of the time.
+
+`--accept-loss` first left the id counter where the surviving log had it, so the names of pieces written
+by lost commits would have been issued again. Each leader of such an era now skips 2^28 ids before anything else.
