@@ -19,8 +19,19 @@ by clients under a name of its own.
 Filling loses when a release is larger than one cache and arrivals are spread, as borrowed pages are then fetched from
 their owners again and again. In the simulation in [cache-policy.md](cache-policy.md), 35% of such reads miss.
 
+## How much one owner gets
+
+At first a whole bundle had one owner, as above. With 2,500 pullers, 4 gateways and caches at 100/140 of 241 MB, the hosts sent
+1.26 and 1.36 times the checkpoint in two runs, and 1.01 and 1.04 in two with fewer pullers. Part of the first was hedged reads
+on a starved machine. But that checkpoint was 6 bundles, and a gateway that draws three full ones cannot hold them.
+I did not catch a bad run with the counters on, so this cause is inferred.
+
+Each 10 MiB now has its own owner, which also spreads the load of serving a hot bundle to the other gateways. The next run with
+2,500 gave 1.01. It costs more and smaller requests to the hosts: four cold pullers of 512 MB took 1.80 and 1.76 s
+against 1.48 and 1.70, with host bytes of 1.02 to 1.03 against 1.01. A lone gateway still fetches whole runs.
+
 ## A slow owner and a dead one
 
 A gateway that gives up on a slow owner makes the hosts send the bundle again. So an owner that is waiting sends a signal
-four times a second, and only silence counts. A gateway waits only for those that outrank it for that bundle, so two that
+four times a second, and only silence counts. A gateway waits only for those that outrank it for those pages, so two that
 disagree about who is up cannot wait for each other.
