@@ -138,7 +138,8 @@ func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) er
 			return nil
 		}
 		err = fmt.Errorf("%s: %w", r.Step, err)
-		if r.retry == nil || failures == maxTries || !Retryable(err) {
+		miss := r.Step == StepDedup && Status(err) == http.StatusTooManyRequests
+		if r.retry == nil || failures == maxTries || !Retryable(err) || miss {
 			return err
 		}
 		select {
