@@ -61,3 +61,10 @@ not show, because it has short delays and a fixed set of control nodes:
 - Draining a dead host waited the full hour for it to count as lost.
 - `control replace`, run just after the leader died, went to the dead leader, whom the followers still named.
 - Gateways learnt of control nodes only from a leader. Once a new node led, they never found it.
+
+One run of the fault test never saw staging drain. Its stagers held no file and its catalog no staged
+bundle, which left the stagers' own count of used bytes. That count fell only by the size of a file at
+its deletion, so a copy that the disk had lost or cut short kept its room until a restart.
+`TestCopiesThatADiskLosesGiveBackTheirRoom` hangs in the same way without the fix: stagers now count
+their files again in the background. Hosts do not, since they hold millions; their count can stay too
+high until they restart.

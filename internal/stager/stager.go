@@ -84,6 +84,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	defer s.work.Wait()
 	s.reached = time.Now()
 	s.work.Go(func() { s.watchHosts(ctx) })
+	s.work.Go(func() { s.watchDisk(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
@@ -93,6 +94,18 @@ func (s *Stager) Run(ctx context.Context) error {
 		}
 	})
 	return s.Cluster.Run(ctx)
+}
+
+// watchDisk keeps copies that the disk has lost from taking staging room for ever.
+// It rests longer the longer a count takes.
+func (s *Stager) watchDisk(ctx context.Context) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		if err := s.store.Recount(); err != nil {
+			slog.Warn("cannot count the staged copies", "error", err)
+		}
+		sleep(ctx, min(max(100*time.Since(began), 2*time.Second), time.Minute))
+	}
 }
 
 // cutOffAfter is the time for ten probes, to as many hosts.

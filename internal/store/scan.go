@@ -56,6 +56,30 @@ func (s *Store) load() error {
 	return nil
 }
 
+// Recount gives back the room of pieces that the disk has lost or cut short, which
+// no delete would. It holds nothing up, and so does nothing if a piece comes or goes meanwhile.
+func (s *Store) Recount() error {
+	s.mu.Lock()
+	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
+	s.mu.Unlock()
+	var held int64
+	for _, b := range buckets {
+		pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		for _, p := range pieces {
+			held += charge(p.Size)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.boot == boot && s.changes == changes {
+		s.held = held
+	}
+	return nil
+}
+
 // prepare makes the root folder durable and removes what earlier incarnations left unfinished.
 func (s *Store) prepare() error {
 	dir := filepath.Dir(s.root)

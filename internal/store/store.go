@@ -50,6 +50,7 @@ type Store struct {
 	mu       sync.Mutex // also orders renames and removals, so that held is exact
 	boot     uint64
 	held     int64
+	changes  uint64 // to held
 	reserved int64
 	buckets  map[uint64]bool // the folders that exist and are synced
 }
@@ -208,6 +209,7 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 		return err
 	}
 	s.held += charge(size) - replaced
+	s.changes++
 	s.reserved -= charge(p.Len)
 	return nil
 }
@@ -243,6 +245,7 @@ func (s *Store) remove(n Name) error {
 		return err
 	}
 	s.held = max(s.held-freed, 0)
+	s.changes++
 	return nil
 }
 

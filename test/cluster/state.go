@@ -29,6 +29,7 @@ type File struct {
 	Size    int64
 	Bundles []struct {
 		Hash, State    string
+		Generation     uint64
 		Stagers, Hosts []string
 	}
 }
