@@ -11,7 +11,12 @@ import (
 func TestChangedCheckpointCostsOnlyItsChanges(t *testing.T) {
 	c := start(t)
 	received := func() int64 { return int64(metric(t, c.Nodes("gateway"), "granary_gateway_received_bytes_total")) }
-	first := newCheckpoint(t, 256*mib, 4)
+	// Tensors differ in size, so one in 20 of them can be anything from 2% to 7% of the bytes.
+	var first, second *checkpoint.Checkpoint
+	for second == nil || second.Changed*22 < second.Size() || second.Changed*18 > second.Size() {
+		first = newCheckpoint(t, 256*mib, 4)
+		second = first.Next(checkpoint.Tensors)
+	}
 	push(t, c, repo, first)
 	_, err := c.Client(cluster.Current).HF("repos", "tag", "create", repo, "first")
 	must(t, err)
@@ -20,14 +25,13 @@ func TestChangedCheckpointCostsOnlyItsChanges(t *testing.T) {
 		t.Fatalf("the first push of %d bytes sent %d and stored %d", first.Size(), sentBefore, storedBefore)
 	}
 
-	second := first.Next(checkpoint.Tensors)
 	push(t, c, repo, second)
 	sent := float64(received()-sentBefore) / float64(sentBefore)
 	stored := float64(status(t, c).UniqueBytes-storedBefore) / float64(storedBefore)
 	changed := float64(second.Changed) / float64(second.Size())
 	t.Logf("%.1f%% changed, %.1f%% sent, %.1f%% stored", 100*changed, 100*sent, 100*stored)
 	// The chunks at each changed tensor's two ends are new too.
-	if changed < 0.03 || changed > 0.08 || max(sent, stored) > changed+0.02 || min(sent, stored) < changed-0.01 {
+	if max(sent, stored) > changed+0.02 || min(sent, stored) < changed-0.01 {
 		t.Error("what was sent and stored should be about what changed")
 	}
 
