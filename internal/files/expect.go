@@ -3,9 +3,8 @@ package files
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
@@ -70,31 +69,36 @@ func (s *Store) Expect(to Target, sizes []int64) {
 		if err != nil {
 			return err
 		}
+		// Tables go first: the client is about to wait for them, and on the hosts they would queue behind the data.
+		previous := predecessors(head, sizes)
+		if err := s.loadTables(ctx, previous); err != nil {
+			return err
+		}
 		byHome := map[catalog.NodeID][]expected{}
-		for _, f := range predecessors(head, sizes) {
+		for _, f := range previous {
 			l, err := s.layout(ctx, f)
 			if err != nil {
 				return err
 			}
 			byHome[f.Home] = append(byHome[f.Home], expected{version{f.SHA256, l}, slices.Contains(sizes, f.Size)})
 		}
-		var g errgroup.Group
+		var telling sync.WaitGroup
+		defer telling.Wait()
 		for home, files := range byHome {
-			g.Go(func() error {
-				tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.flow(), files})
-				return nil
-			})
+			telling.Go(func() { tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.flow(), files}) })
 		}
-		g.Go(func() error {
-			all, err := s.joined(ctx, head)
-			if err != nil {
-				return err
-			}
-			all, _ = all.covering(maxAnswerChunks)
-			return s.eachTerm(ctx, all, func(int, bundle.Table) error { return nil })
-		})
-		return g.Wait()
+		return s.loadTables(ctx, head)
 	})
+}
+
+// loadTables caches the chunk tables that a dedup answer about the files would need.
+func (s *Store) loadTables(ctx context.Context, files []catalog.Located) error {
+	all, err := s.joined(ctx, files)
+	if err != nil {
+		return err
+	}
+	all, _ = all.covering(maxAnswerChunks)
+	return s.eachTerm(ctx, all, func(int, bundle.Table) error { return nil })
 }
 
 // predecessors picks for each size the newest file that has it. For the bytes
