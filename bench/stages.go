@@ -55,6 +55,8 @@ func (m machineFlags) apply(t *target) (err error) {
 	return err
 }
 
+const receivedSeries = "granary_gateway_received_bytes_total"
+
 // stageSeries are the gateways' counters that a push is broken down by.
 var stageSeries = []struct {
 	name, series string
@@ -70,7 +72,7 @@ var stageSeries = []struct {
 	{"placement_s", `granary_manifest_stage_seconds_sum{stage="placement"}`, 1},
 	{"hashed_ahead_gb", `granary_sha256_bytes_total{when="ahead"}`, 1e-9},
 	{"hashed_after_gb", `granary_sha256_bytes_total{when="after"}`, 1e-9},
-	{"received_gb", "granary_gateway_received_bytes_total", 1e-9},
+	{"received_gb", receivedSeries, 1e-9},
 }
 
 func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
@@ -96,6 +98,7 @@ func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
 			for _, part := range stageSeries {
 				fmt.Printf(" %s=%.3g", part.name, s.median(name+part.name))
 			}
+			fmt.Printf(" received_per_changed=%.3g", s.median(name+"sent"))
 			fmt.Printf(" host_read_gb=%.3g gateway_cpu_s=%.3g hub_cpu_s=%.3g\n", s.median(name+"hosts"), s.median(name+"gateway"), s.median(name+"cpu"))
 			out.set(name+"_s", s.median(name))
 		}
@@ -205,6 +208,7 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 	for _, part := range stageSeries {
 		s.add(name+part.name, (after[part.series]-before[part.series])*part.scale)
 	}
+	s.add(name+"sent", (after[receivedSeries]-before[receivedSeries])/float64(max(f.Changed, 1)))
 	s.add(name+"hosts", gb(spent.hostOut))
 	s.add(name+"gateway", spent.cpu["gateway"])
 	s.add(name+"cpu", spent.hubCPU())
