@@ -18,6 +18,10 @@ hundreds of faults by then, and none of these had shown in them.
 | `status` and `inspect` called bundles whole just after their hosts were killed, so a script that waits for repair would not have waited. | `degraded: 0` with three hosts dead. | Probe a small fleet first; a refused connection means down. | `TestStatusKnowsOfAKillAtOnce` |
 | One host whose error text was not UTF-8 made every `status` fail to decode. | That test. | Decode text as bytes. | `TestStatusOutlivesAHostThatAnswersWithNoise` |
 | The rule that a host refills only its own slot, which is right for repair, made a restore leave out shards that had changed hosts since the backup. | That test. | Adoption first empties the host's missing slot. | `TestRestoreAdoptsShardsThatHaveChangedPlaces` |
+| The terms could still change between that 403 and the reconstruction that follows it. | That reconstruction answered 200 with other terms. | A 403 first records a promise in the catalog, which bars other terms for 10 minutes. | `TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh` |
+| While more than two thirds of the hosts were silent, their shards counted for ever, so an upload of a lost file added nothing. | `hf upload` succeeded, and `fsck` still called the files lost. | After the usual delay the hosts are treated as restarted: their shards count again once an inventory finds them. | `TestUploadHealsWhileMostHostsAreSilent` |
+| A file that was purged, then pushed by a client with another chunker, had a new Xet hash, and older revisions listed the old one. | That test. | In a repository that has purged files, listings and `resolve` look the hash up. | `TestOlderRevisionsFollowAPurgedFileToItsNewXetHash` |
+| An anonymous Xet token worked for up to two hours after a gateway was restarted without `--anonymous-read`. | That test. | Check the setting at each use. | `TestAnonymousTokenEndsWithAnonymousReading` |
 
 Repair's yielding to users, cleanup across elections, and `remove --force` while the hub takes itself to be cut off
 had no tests. They now do, and needed no change.
@@ -31,7 +35,13 @@ had no tests. They now do, and needed no change.
   catalog has overtaken the old. Dropping it at each election is safe but refills 128 caches for nothing.
   The state can go back only at a census, so the era is the exact signal.
 - **Changed terms.** Tying terms to the Xet token fails, because a token serves many downloads and is renewed in the
-  middle of one.
+  middle of one. A gateway cannot remember its 403s either, since the refresh may reach another. Holding back every
+  file whose terms have just changed needs no promise, but would stall each download after a heal.
+- **Silent hosts.** Declaring them lost would start a repair of everything when a mere network cut ends. Failing the
+  upload is honest, but leaves no way to heal. Not counting their shards costs a push its deduplication, and only
+  in a cut that outlasts `--host-lost-after`.
+- **A new Xet hash.** Keeping the old hash as an alias needs a table that is copied and released with the
+  history. Looking it up costs one query, and only in a repository that has purged files.
 
 ## Read and found sound
 
@@ -48,15 +58,10 @@ had no tests. They now do, and needed no change.
 
 ## Left as it is
 
-- While more than two thirds of the hosts are silent, their shards count. An upload of the same bytes succeeds and
-  adds nothing, even when `status` shows the bundle as lost. Declaring them lost would fail every deduplicated push
-  during a mere network cut. The warning now names `remove --force`.
-- A file's terms can still change between a 403 and the reconstruction that follows it. It would have to be lost or
-  removed, and pushed again, within that time.
 - After `--accept-loss`, pieces that moved in the lost entries are not looked for, as a restore would.
-- A file that is purged and then pushed by a client with another chunker has a new Xet hash, and older
-  revisions still list the old one. They can be read without Xet.
-- An anonymous Xet token works for up to two hours after a gateway is restarted without `--anonymous-read`.
+- A client that is suspended for over 10 minutes between a 403 and its refresh outlasts the promise. The file would
+  also have to be lost or removed, and pushed again, in that time.
+- A client that kept an old listing of a purged file asks for the old Xet hash, and gets 404.
 
 ## Wrong guesses
 

@@ -1,7 +1,5 @@
 package catalog
 
-import "slices"
-
 // UserID names an account for ever. Zero is a caller with no token.
 type UserID uint64
 
@@ -22,14 +20,6 @@ const (
 var roleNames = []string{"none", "read", "write", "admin"}
 
 func (r Access) String() string { return roleNames[min(r, Admin)] }
-
-// ParseAccess is the reverse of String.
-func ParseAccess(s string) (Access, error) {
-	if i := slices.Index(roleNames, s); i >= 0 {
-		return Access(i), nil
-	}
-	return NoAccess, refuse(Invalid, "unknown role %.20q: use read, write or admin", s)
-}
 
 // Identity is all that access depends on. The zero value has no token.
 type Identity struct {

@@ -15,6 +15,7 @@ func init() {
 	registerQuery(KnownFiles{})
 	registerQuery(WeakBundles{})
 	registerQuery(LostFiles{})
+	registerQuery(NewHashes{})
 }
 
 // Located is a file with the current generation of each of its bundles.
@@ -22,12 +23,14 @@ type Located struct {
 	File
 	Repo RepoID
 	Refs []bundle.Ref // in the order of Bundles
+	// Promise is the latest made of its terms. Only GetFile fills it in.
+	Promise Promise
 }
 
 // locate fails if cleanup has taken one of an uncommitted file's bundles.
 func (v *View) locate(repo RepoID, info FileInfo) (Located, bool) {
 	recipe, _ := recipes.get(v, fileKey(repo, info.SHA256))
-	l := Located{File{info, recipe}, repo, make([]bundle.Ref, len(recipe.Bundles))}
+	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
 		if l.Refs[i] = v.current(hash).Ref; l.Refs[i].Gen == 0 {
 			return Located{}, false
@@ -71,7 +74,7 @@ func (f finder) offer(repo RepoID, sum SHA256) (Located, bool) {
 		return Located{}, false
 	}
 	recipe, _ := recipes.get(f.View, fileKey(repo, sum))
-	l := Located{File{info, recipe}, repo, make([]bundle.Ref, len(recipe.Bundles))}
+	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
 		b, known := f.bundles[hash]
 		if !known {
@@ -116,6 +119,7 @@ func (q GetFile) Run(v *View) (Located, error) {
 	}
 	if row, _ := files.get(v, fileKey(q.Repo, q.SHA256)); row.Committed {
 		if l, ok := v.locate(q.Repo, row.FileInfo); ok {
+			l.Promise, _ = promises.get(v, fileKey(q.Repo, q.SHA256))
 			return l, nil
 		}
 	}
@@ -236,4 +240,22 @@ func (q LostFiles) Run(v *View) (map[SHA256]bool, error) {
 		}
 	}
 	return lost, nil
+}
+
+// NewHashes asks which files have another Xet hash than their entries say,
+// having been purged and then pushed by a client that cuts chunks elsewhere.
+type NewHashes struct {
+	Repo   RepoID
+	Listed map[xet.Hash]SHA256
+}
+
+// Run maps each listed hash that is out of date to the present one.
+func (q NewHashes) Run(v *View) (map[xet.Hash]xet.Hash, error) {
+	out := map[xet.Hash]xet.Hash{}
+	for listed, sum := range q.Listed {
+		if row, _ := files.get(v, fileKey(q.Repo, sum)); row.Committed && row.Hash != listed {
+			out[listed] = row.Hash
+		}
+	}
+	return out, nil
 }

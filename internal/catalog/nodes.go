@@ -30,7 +30,7 @@ type Node struct {
 
 	// Boot is the incarnation from which receipts are accepted.
 	Boot uint64
-	// Life advances at every restart and every return from being lost. Pieces
+	// Life advances at every restart, doubt and return from being lost. Pieces
 	// from earlier lives count only once an inventory has made the node Verified.
 	Life     uint32
 	Verified bool
@@ -66,6 +66,7 @@ func init() {
 	registerCommand(AddNodes{})
 	registerCommand(NodesBooted{})
 	registerCommand(NodesLost{})
+	registerCommand(NodesDoubted{})
 	registerCommand(NodesVerified{})
 	registerCommand(DrainNode{})
 	registerCommand(RemoveNode{})
@@ -181,6 +182,21 @@ func (c NodesLost) Apply(tx *Tx) (struct{}, error) {
 		}
 	}
 	tx.updateDomainCap()
+	return struct{}{}, nil
+}
+
+// NodesDoubted stops counting what the nodes hold until their next inventory, as
+// a restart would. Unlike NodesLost it starts no repair, and they can take new pieces.
+type NodesDoubted struct{ IDs []NodeID }
+
+// Apply implements Command.
+func (c NodesDoubted) Apply(tx *Tx) (struct{}, error) {
+	for _, id := range c.IDs {
+		if n := tx.Node(id); n.ID != 0 {
+			n.Life, n.Verified = n.Life+1, false
+			tx.putNode(n)
+		}
+	}
 	return struct{}{}, nil
 }
 

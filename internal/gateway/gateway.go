@@ -80,6 +80,7 @@ func New(cfg Config) (g *Gateway, err error) {
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := cas.New(store)
+	xet.AnonymousRead = cfg.AnonymousRead
 	large := lfs.New(store, xet)
 
 	mux := http.NewServeMux()

@@ -30,6 +30,7 @@ type vitals struct {
 	probeAt  time.Time // when the next probe is due
 	heard    time.Time // when the last good probe began, or else when the node was first seen
 	excused  time.Time // silence before this does not count towards being lost
+	doubted  time.Time // the value of heard when its pieces last stopped counting
 	took     time.Duration
 	failures int
 	err      string
@@ -63,7 +64,8 @@ func (n *vitals) patience() time.Duration {
 // A node is lost once it has been silent for its delay. But when more than two
 // thirds of the hosts are silent at once, the hub is more likely cut off than
 // the hosts gone, and no repair could help if they were. Then none is declared
-// lost, and each gets its whole delay again from the moment that ends.
+// lost, and each gets its whole delay again from the moment that ends. Their
+// pieces do stop counting, so that no upload rests on them.
 type liveness struct {
 	settings Settings
 	nodes    map[catalog.NodeID]*vitals
@@ -175,6 +177,22 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 	return booted, lost
 }
 
+// doubts returns the hosts that would be lost by now if the hub were not cut off
+// and whose pieces still count, with when each was last heard.
+func (l *liveness) doubts(now time.Time) map[catalog.NodeID]time.Time {
+	since := map[catalog.NodeID]time.Time{}
+	for id, n := range l.nodes {
+		if l.cutOff && n.Role == catalog.Host && !n.Lost && n.Boot != 0 && l.overdue(n, now) && !n.doubted.Equal(n.heard) {
+			since[id] = n.heard
+		}
+	}
+	return since
+}
+
+func (l *liveness) overdue(n *vitals, now time.Time) bool {
+	return !n.up() && now.Sub(n.heard) > l.delay(n)
+}
+
 // look judges every node.
 func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time) *picture {
 	l.sync(records, now)
@@ -197,7 +215,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 		if l.cutOff && n.Role == catalog.Host {
 			n.excused = now
 		}
-		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || !n.up() && now.Sub(n.heard) > l.delay(n)}
+		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
 		m := cluster.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
 		if n.health.Boot == 0 {
 			m.Capacity = 1 << 40 // not known yet, which must not read as full

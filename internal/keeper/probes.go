@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -95,9 +96,22 @@ func (s *spell) probeNow(ctx context.Context, wait time.Duration, choose func(*v
 func (s *spell) recordNodes() error {
 	s.mu.Lock()
 	booted, lost := s.live.changes(time.Now())
+	doubted := s.live.doubts(time.Now())
 	s.mu.Unlock()
-	if len(booted)+len(lost) == 0 {
+	if len(booted)+len(lost)+len(doubted) == 0 {
 		return nil
+	}
+	if len(doubted) > 0 {
+		if _, err := cluster.Do(s.ctx, s.Cluster, catalog.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		for id, n := range s.live.nodes {
+			if heard, ok := doubted[id]; ok {
+				n.doubted = heard
+			}
+		}
+		s.mu.Unlock()
 	}
 	if len(booted) > 0 {
 		if _, err := cluster.Do(s.ctx, s.Cluster, catalog.NodesBooted{Boots: booted}); err != nil {

@@ -110,7 +110,7 @@ func warnings(p *picture, c *census) (all []string) {
 	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
 	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
 	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
-		"If they are gone for good, `granary remove --force` each before uploading their files again.")
+		"If they are gone for good, `granary remove --force` each and upload their files again.")
 	warn(p.hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", p.hosts, catalog.Shards)
 	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
 	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)

@@ -68,3 +68,14 @@ func TestOperatorGivesUpHostsThatLookLikeACutInTheNetwork(t *testing.T) {
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, cp)
 }
+
+func TestUploadHealsWhileMostHostsAreSilent(t *testing.T) {
+	c := start(t, "--placement-wait=100ms")
+	cp, _ := placed(t, c)
+	must(t, c.Wipe(c.Names("host")...))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
+	push(t, c, repo, cp)
+	granary(t, c, "fsck")
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, cp)
+}

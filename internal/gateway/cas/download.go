@@ -83,7 +83,7 @@ func (s *Server) askAgain(r *http.Request, was source, why error) error {
 		return err
 	}
 	if sourceOf(file) != was {
-		return api.Errorf(http.StatusServiceUnavailable, "the file has been stored anew since this download began: run it again")
+		return errStoredAnew
 	}
 	lost, err := api.Read(l, catalog.LostFiles{Repo: was.Repo, SHA256s: []catalog.SHA256{was.File}})
 	if err != nil {
@@ -92,8 +92,20 @@ func (s *Server) askAgain(r *http.Request, was source, why error) error {
 	if lost[was.File] {
 		return api.Errorf(http.StatusServiceUnavailable, "%v", origin.ErrUnreadable)
 	}
+	// One promise serves a crowd, and an old URL cannot be used to fill the log.
+	if at, _ := s.promised.Get(was); time.Since(at) > catalog.PromiseLife/10 {
+		at = time.Now()
+		if made, err := api.Do(l, catalog.PromiseTerms{Repo: was.Repo, SHA256: was.File, Terms: was.Terms}); err != nil {
+			return err
+		} else if !made {
+			return errStoredAnew
+		}
+		s.promised.Add(was, at)
+	}
 	return api.Errorf(http.StatusForbidden, "%v", why)
 }
+
+var errStoredAnew = api.Errorf(http.StatusServiceUnavailable, "the file has been stored anew since this download began: run it again")
 
 // expect starts loading the ranges of p that lie after from. A client asks for
 // them a few at a time, and would otherwise wait for the hosts at each.

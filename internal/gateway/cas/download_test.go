@@ -215,17 +215,9 @@ func TestClientIsNotSentToRefreshAPlanThatHasChanged(t *testing.T) {
 	}
 	want(http.StatusForbidden)
 
-	// The file is purged, and pushed again with nothing to build on.
-	to := files.Target{User: filestest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
-	var all []catalog.SHA256
-	for _, f := range filestest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
-		all = append(all, f.SHA256)
-	}
-	filestest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	to := r.purge()
 	want(http.StatusNotFound)
-	if again := r.Push(to, r.data); again.Hash != r.file.Hash || slices.Equal(again.Terms, r.file.Terms) {
-		t.Fatalf("the file came back as %+v", again.Terms)
-	}
+	r.pushAnew(to)
 	want(http.StatusServiceUnavailable)
 }
 
@@ -258,4 +250,59 @@ func FuzzParseRanges(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The 403 came while the terms were the same, and they changed before the client asked again.
+func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
+	r := newPullRig(t)
+	old := r.plan(2, "")
+	f := old.Bundles[old.Terms[0].Hash][0]
+	p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
+	p.Expires = 0
+	if got := r.get(r.url+dataPath+r.server.urls.Sign(p), f.Ranges[0].Bytes.text()); got.status != http.StatusForbidden {
+		t.Fatalf("status %d", got.status)
+	}
+	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
+		t.Fatalf("the same plan got status %d", got.status)
+	}
+	r.pushAnew(r.purge())
+	if got := r.reconstruct(2, ""); got.status != http.StatusServiceUnavailable {
+		t.Fatalf("another plan got status %d", got.status)
+	}
+}
+
+// purge leaves nothing for a push to build on.
+func (r *pullRig) purge() files.Target {
+	to := files.Target{User: filestest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
+	var all []catalog.SHA256
+	for _, f := range filestest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
+		all = append(all, f.SHA256)
+	}
+	filestest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	return to
+}
+
+// pushAnew brings the purged file back with other terms.
+func (r *pullRig) pushAnew(to files.Target) {
+	if again := r.Push(to, r.data); again.Hash != r.file.Hash || slices.Equal(again.Terms, r.file.Terms) {
+		r.T.Fatalf("the file came back as %+v", again.Terms)
+	}
+}
+
+func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
+	r := newPullRig(t)
+	ann := filestest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID
+	to := files.Target{User: ann, Repo: filestest.Do(r.Rig, catalog.CreateRepo{User: ann, Type: catalog.Model, Name: "ann/open"}).ID}
+	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
+	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
+		t.Fatalf("a closed gateway answered %d", got.status)
+	}
+	open, mux := New(r.Store), http.NewServeMux()
+	open.AnonymousRead = true
+	open.Register(mux)
+	listener := httptest.NewServer(mux)
+	defer listener.Close()
+	if r.url = listener.URL; r.reconstruct(2, "").status != http.StatusOK {
+		t.Fatal("an open gateway refused")
+	}
 }

@@ -5,7 +5,9 @@ package cas
 import (
 	"net/http"
 	"sync"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
@@ -24,6 +26,9 @@ const Prefix = "/api/xet/"
 
 // Server is the Xet API of one gateway.
 type Server struct {
+	// AnonymousRead admits the tokens of callers who had no Hub token.
+	AnonymousRead bool
+
 	cluster *cluster.Client
 	cache   *cache.Cache
 	files   *files.Store
@@ -33,6 +38,7 @@ type Server struct {
 	tokens    signed.Codec[grant]
 	urls      signed.Codec[pass]
 	manifests *semaphore.Weighted // bytes being worked on
+	promised  *lru.Cache[source, time.Time]
 
 	mu     sync.Mutex
 	offers *simplelru.LRU[offerID, *offer]
@@ -49,6 +55,7 @@ func New(store *files.Store) *Server {
 		manifests: semaphore.NewWeighted(max(store.Memory/2, 2*xet.MaxManifestLen)),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
+	s.promised, _ = lru.New[source, time.Time](4096)
 	return s
 }
 

@@ -1,11 +1,8 @@
 package cas
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
@@ -30,16 +27,7 @@ type source struct {
 }
 
 func sourceOf(f catalog.Located) source {
-	b := make([]byte, 0, 32*len(f.Bundles)+12*len(f.Terms))
-	for _, hash := range f.Bundles {
-		b = append(b, hash[:]...)
-	}
-	for _, t := range f.Terms {
-		for _, n := range [...]uint32{t.Bundle, t.Start, t.End} {
-			b = binary.LittleEndian.AppendUint32(b, n)
-		}
-	}
-	return source{Repo: f.Repo, File: f.SHA256, Terms: xxhash.Sum64(b)}
+	return source{Repo: f.Repo, File: f.SHA256, Terms: f.Digest()}
 }
 
 // byteRange is bytes [From, To) of a bundle's body.

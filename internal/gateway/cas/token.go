@@ -57,6 +57,9 @@ func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter,
 		if !ok || time.Since(time.Unix(0, g.Expires)) > tokenSlack {
 			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
 		}
+		if g.Pass.User == 0 && !s.AnonymousRead {
+			return api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
+		}
 		if scope > catalog.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
 		}

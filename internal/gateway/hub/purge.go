@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/xet"
 )
 
 func (c *call) largeFiles() (err error) {
@@ -119,4 +121,27 @@ func (c *call) reportFreed(freed catalog.Freed, out object) error {
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
 	return c.reply(out)
+}
+
+// rehashed gives purged files that have come back the Xet hash that they have now.
+// It also returns the changes as text, which is empty if there are none.
+func (c *call) rehashed(entries ...catalog.TreeEntry) (_ []catalog.TreeEntry, changes string, _ error) {
+	if c.repo.Purges == 0 {
+		return entries, "", nil
+	}
+	q := catalog.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
+	for _, e := range entries {
+		if e.Kind == catalog.Large {
+			q.Listed[e.Xet] = e.SHA256
+		}
+	}
+	now, err := api.Read(c.Lookup, q)
+	if len(now) == 0 {
+		return entries, "", err
+	}
+	entries = slices.Clone(entries) // they are shared with the cache
+	for i, e := range entries {
+		entries[i].Xet = cmp.Or(now[e.Xet], e.Xet)
+	}
+	return entries, fmt.Sprint(now), nil
 }

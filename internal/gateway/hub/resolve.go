@@ -44,7 +44,11 @@ func (c *call) resolve() error {
 			return err
 		}
 	}
-	out := &api.Download{W: c.w, R: c.Request, Header: c.fileHeader(at, e), Status: http.StatusOK}
+	now, _, err := c.rehashed(e)
+	if err != nil {
+		return err
+	}
+	out := &api.Download{W: c.w, R: c.Request, Header: c.fileHeader(at, now[0]), Status: http.StatusOK}
 	offset, length, tag := int64(0), e.Size, out.Header.Get("ETag")
 	spec, ranged := strings.CutPrefix(c.Request.Header.Get("Range"), "bytes=")
 	if c.Request.Header.Get("If-None-Match") == tag {

@@ -53,7 +53,11 @@ func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEn
 			return err
 		}
 	}
-	key := fmt.Sprintf("entries %d %x %d %t %s", c.repo.ID, at.Root, at.FirstSeq, expand, which)
+	entries, changes, err := c.rehashed(entries...)
+	if err != nil {
+		return err
+	}
+	key := fmt.Sprintf("entries %d %x %d %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, changes, which)
 	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits) })
 	if err != nil {
 		return err

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Promise says that a download was sent to ask for a file's terms again, and
+// expects the ones with this digest. Its client would take others for them by
+// position, so until the promise ends, no others are given out.
+type Promise struct {
+	Terms uint64
+	Until time.Time
+}
+
+// Bars reports whether the promise forbids giving out these terms.
+func (p Promise) Bars(terms uint64, now time.Time) bool {
+	return p.Terms != terms && now.Before(p.Until)
+}
+
+// PromiseLife outlasts the stock client's retries, which sleep for 363 s at most.
+const PromiseLife = 10 * time.Minute
+
+// A promise outlives its file's record, since the file may be removed and pushed again.
+var promises = newTable[Promise](0x23) // repository, SHA-256
+
+func init() { registerCommand(PromiseTerms{}) }
+
+// Digest tells one list of terms from another.
+func (r Recipe) Digest() uint64 {
+	b := make([]byte, 0, 32*len(r.Bundles)+12*len(r.Terms))
+	for _, hash := range r.Bundles {
+		b = append(b, hash[:]...)
+	}
+	for _, t := range r.Terms {
+		for _, n := range [...]uint32{t.Bundle, t.Start, t.End} {
+			b = binary.LittleEndian.AppendUint32(b, n)
+		}
+	}
+	return xxhash.Sum64(b)
+}
+
+// PromiseTerms makes a Promise, if the file still has those terms. It advances no
+// version: it matters only once they change, and that step advances Versions.Data.
+type PromiseTerms struct {
+	Repo   RepoID
+	SHA256 SHA256
+	Terms  uint64
+}
+
+// Apply reports whether the promise was made, and drops some that have ended.
+func (c PromiseTerms) Apply(tx *Tx) (bool, error) {
+	const sweep = 64
+	n := 0
+	for k, p := range promises.scan(tx.View, nil, nil) {
+		if tx.Now.After(p.Until) {
+			promises.delete(tx, k)
+		}
+		if n++; n == sweep {
+			break
+		}
+	}
+	k := fileKey(c.Repo, c.SHA256)
+	recipe, _ := recipes.get(tx.View, k)
+	if p, _ := promises.get(tx.View, k); recipe.Digest() != c.Terms || p.Bars(c.Terms, tx.Now) {
+		return false, nil
+	}
+	promises.put(tx, k, Promise{c.Terms, tx.Now.Add(PromiseLife)})
+	return true, nil
+}

@@ -1,0 +1,37 @@
+package hub
+
+import (
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/files/filestest"
+)
+
+func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
+	r := newRig(t)
+	f := r.Push(r.ann, filestest.Noise(1, 1<<20))
+	old := r.head()
+	check := func() {
+		t.Helper()
+		want := f.Hash.String()
+		if got := r.want(200, "ann", "HEAD /ann/model/resolve/"+old+"/file-0", "").Header.Get("X-Xet-Hash"); got != want {
+			t.Errorf("resolve gives %s, want %s", got, want)
+		}
+		for _, a := range []answer{
+			r.want(200, "ann", "GET "+model+"/tree/"+old, ""),
+			r.want(200, "ann", "POST "+model+"/paths-info/"+old, `{"paths":["file-0"]}`, "Content-Type", "application/json"),
+		} {
+			if !strings.Contains(a.body, want) {
+				t.Errorf("%s lacks %s", a.body, want)
+			}
+		}
+	}
+	check()
+	r.want(200, "ann", "POST "+model+"/lfs-files/batch", `{"deletions":{"sha":["`+f.SHA256.String()+`"]}}`)
+
+	f.Hash[0]++ // as another chunker would have it
+	filestest.Do(r.Rig, catalog.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []catalog.File{f.File}})
+	filestest.Must(0, r.Commit(r.ann, f.SHA256))
+	check()
+}
