@@ -82,7 +82,7 @@ then 11% of the push of one large file, and was left alone.
 ## Wrong guesses
 
 - **Saved states would matter most.** With 25 changed tensors in one file, the first comes within 4% on average.
-  They save a fifth of the hashing for 16 files, and no time on a quiet machine, where the slowest file decides.
+  They save a fifth of the hashing for 16 files, and little time on a quiet machine, where the slowest file decides.
 - **A run ends at the first old boundary that it meets.** The simulation agreed, and the first test with real
   chunks guessed nothing: 13% of chunks are cut at the 128 KiB limit, so a new and an old one often end together
   in the middle of an edit. A run now goes on to the next match.
