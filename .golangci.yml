@@ -18,6 +18,8 @@ linters:
       exclude-functions:
         # A failed reply means that the caller has gone.
         - (net/http.ResponseWriter).Write
+        # Its error is the context's, which the next step sees too.
+        - granary/internal/clock.Sleep
     staticcheck:
       checks: [all, -ST1000, -ST1003, -ST1020, -ST1021, -ST1022, -S1005, -QF1001, -QF1008]
   exclusions:

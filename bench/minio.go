@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"granary/internal/clock"
 	"granary/internal/sim"
 )
 
@@ -114,7 +115,7 @@ func (m *minio) start(ctx context.Context, c *minioCmd, dir string) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		sleep(ctx, 10*time.Second) // long enough for every node to have found every drive
+		clock.Sleep(ctx, 10*time.Second) // long enough for every node to have found every drive
 		if _, err := m.call(ctx, "PUT", "/bench", nil); err == nil || ctx.Err() != nil {
 			return err
 		}

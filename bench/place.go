@@ -16,6 +16,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/erasure"
 	"granary/internal/fleet"
@@ -61,7 +62,7 @@ func (c *placeCmd) Run(ctx context.Context, out *figures) error {
 func hostsUp(ctx context.Context, c *cluster.Client) (*cluster.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for ; ; sleep(ctx, 100*time.Millisecond) {
+	for ; ; clock.Sleep(ctx, 100*time.Millisecond) {
 		if err := c.Refresh(ctx); err != nil {
 			return nil, err
 		}
@@ -148,7 +149,7 @@ func (p *placer) offer(ctx context.Context, hosts store.Client, d time.Duration,
 		stored := p.data[p.rng.Int64N(int64(len(p.data))-g.Ref.Len()):][:g.Ref.Len()]
 		group.Go(func() error { return p.cycle(ctx, hosts, i, g, attempt, stored, s) })
 		next = next.Add(time.Duration(p.rng.ExpFloat64() / p.Rate * float64(time.Second)))
-		sleep(ctx, time.Until(next))
+		clock.Sleep(ctx, time.Until(next))
 	}
 	return group.Wait()
 }

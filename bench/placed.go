@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -34,7 +35,7 @@ func (t *target) watchPlacement(ctx context.Context, s *samples) {
 	}
 	const window = 200 // numbers, on each side of the highest seen
 	since, placed := map[uint64]time.Time{}, map[uint64]bool{}
-	for highest := uint64(0); ctx.Err() == nil; sleep(ctx, 40*time.Millisecond) {
+	for highest := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, 40*time.Millisecond) {
 		var q catalog.GetGenerations
 		for gen := max(highest, window) - window + 1; gen <= highest+window; gen++ {
 			if _, staged := since[gen]; !staged && !placed[gen] {

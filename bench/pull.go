@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/clock"
 	"granary/internal/hubclient"
 )
 
@@ -46,7 +47,7 @@ func (c crowd) pull(ctx context.Context, t *target, repo string, sums map[string
 	p.spent, err = t.spend(func() error {
 		g, ctx := errgroup.WithContext(ctx)
 		start := time.Now()
-		arrive := func(i, n int) { sleep(ctx, time.Until(start.Add(c.Spread*time.Duration(i)/time.Duration(n)))) }
+		arrive := func(i, n int) { clock.Sleep(ctx, time.Until(start.Add(c.Spread*time.Duration(i)/time.Duration(n)))) }
 		for i := range c.Pullers {
 			g.Go(func() error {
 				arrive(i, c.Pullers)

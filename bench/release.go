@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/clock"
 	"granary/test/cluster"
 )
 
@@ -146,7 +147,7 @@ func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp 
 	if err := crowd.Start(); err != nil {
 		return err
 	}
-	sleep(ctx, 3*c.Crowd.Spread)
+	clock.Sleep(ctx, 3*c.Crowd.Spread)
 	var seconds float64
 	spent, err := t.spend(func() (err error) {
 		seconds, err = timed(func() error { return pushes("during_s", c.Pushes) })

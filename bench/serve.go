@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/clock"
 	"granary/internal/hubclient"
 )
 
@@ -194,7 +195,7 @@ func (r *race) time(ctx context.Context, name, base string, command ...string) e
 			conn.Close()
 			break
 		}
-		sleep(ctx, 100*time.Millisecond)
+		clock.Sleep(ctx, 100*time.Millisecond)
 	}
 	transport := hubclient.NewTransport()
 	transport.TLSClientConfig = r.trust

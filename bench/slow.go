@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"granary/internal/clock"
 )
 
 // slowFlags describe the slow hosts.
@@ -106,15 +108,8 @@ func (c *slowCmd) Run(ctx context.Context, out *figures) error {
 		s := c.Slow.on(t, rand.New(rand.NewPCG(c.Seed, 0)))
 		out.set("slow_hosts", s.n)
 		return s.during(func() error {
-			sleep(ctx, c.Duration)
+			clock.Sleep(ctx, c.Duration)
 			return nil
 		})
 	})
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

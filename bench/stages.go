@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/clock"
 )
 
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
@@ -172,7 +173,7 @@ func (c *stagesCmd) killing(ctx context.Context, hub *target, name string, push 
 	}
 	killed := make(chan error)
 	go func() {
-		sleep(ctx, c.KillAt)
+		clock.Sleep(ctx, c.KillAt)
 		killed <- hub.cluster.Kill(node)
 	}()
 	return errors.Join(push(), <-killed, hub.cluster.Revive(node))

@@ -19,6 +19,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/consensus"
 	"granary/internal/fleet"
@@ -94,10 +95,8 @@ func (w *Writer) Lead(ctx context.Context) {
 			slog.Error("catalog backup failed", "err", err)
 			wait = min(period, retryAfter)
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, wait) != nil {
 			return
-		case <-time.After(wait):
 		}
 	}
 }

@@ -13,14 +13,9 @@ import (
 	"sync"
 	"testing"
 	"time"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"granary/internal/must"
+)
 
 func serve(t *testing.T, secure bool, h http.HandlerFunc) *httptest.Server {
 	s := httptest.NewUnstartedServer(h)
@@ -34,18 +29,18 @@ func serve(t *testing.T, secure bool, h http.HandlerFunc) *httptest.Server {
 }
 
 func get(s *httptest.Server, query string) *http.Response {
-	return must(s.Client().Do(must(http.NewRequest(http.MethodGet, s.URL+"?"+query, nil))))
+	return must.Get(s.Client().Do(must.Get(http.NewRequest(http.MethodGet, s.URL+"?"+query, nil))))
 }
 
 func TestSendKeepsEveryByteInOrder(t *testing.T) {
 	data, path := make([]byte, 12<<20), filepath.Join(t.TempDir(), "data")
-	must(rand.NewChaCha8([32]byte{}).Read(data))
-	must(0, os.WriteFile(path, data, 0o600))
-	file := must(os.Open(path))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(data))
+	must.Do(os.WriteFile(path, data, 0o600))
+	file := must.Get(os.Open(path))
 	defer file.Close()
 	for _, secure := range []bool{false, true} {
 		s := serve(t, secure, func(w http.ResponseWriter, r *http.Request) {
-			seed := must(strconv.ParseUint(r.URL.RawQuery, 10, 64))
+			seed := must.Get(strconv.ParseUint(r.URL.RawQuery, 10, 64))
 			if seed%2 == 0 {
 				w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 			}
@@ -53,18 +48,18 @@ func TestSendKeepsEveryByteInOrder(t *testing.T) {
 				p := data[off:min(off+1+rng.IntN(2<<20)>>rng.IntN(16), len(data))]
 				switch rng.IntN(3) {
 				case 0:
-					must(w.Write(p))
+					must.Get(w.Write(p))
 				case 1:
-					must(0, Send(r.Context(), w, p, Extent{}))
+					must.Do(Send(r.Context(), w, p, Extent{}))
 				default:
-					must(0, Send(r.Context(), w, p, Extent{int(file.Fd()), int64(off)}))
+					must.Do(Send(r.Context(), w, p, Extent{int(file.Fd()), int64(off)}))
 				}
 				off += len(p)
 			}
 		})
 		for seed := range 6 {
 			resp := get(s, fmt.Sprint(seed))
-			if !bytes.Equal(must(io.ReadAll(resp.Body)), data) {
+			if !bytes.Equal(must.Get(io.ReadAll(resp.Body)), data) {
 				t.Errorf("seed %d, TLS %v: wrong bytes", seed, secure)
 			}
 			resp.Body.Close()
@@ -79,7 +74,7 @@ func TestStuckClientsHoldNoTurnAndMeetTheDeadline(t *testing.T) {
 		page := make([]byte, 1<<20)
 		s := serve(t, secure, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.RawQuery == "brief" {
-				must(0, Send(r.Context(), w, page, Extent{}))
+				must.Do(Send(r.Context(), w, page, Extent{}))
 				return
 			}
 			defer stuck.Done()
@@ -94,11 +89,11 @@ func TestStuckClientsHoldNoTurnAndMeetTheDeadline(t *testing.T) {
 			open = append(open, get(s, "endless")) //nolint:bodyclose // closed below
 		}
 		resp := get(s, "brief")
-		if n := must(io.Copy(io.Discard, resp.Body)); n != int64(len(page)) {
+		if n := must.Get(io.Copy(io.Discard, resp.Body)); n != int64(len(page)) {
 			t.Errorf("got %d bytes", n)
 		}
 		for control := range controls.Range {
-			must(0, control.(*http.ResponseController).SetWriteDeadline(time.Now()))
+			must.Do(control.(*http.ResponseController).SetWriteDeadline(time.Now()))
 		}
 		stuck.Wait()
 		for _, resp := range append(open, resp) {

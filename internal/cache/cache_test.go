@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/bulk"
+	"granary/internal/must"
 	"granary/internal/origin"
 )
 
@@ -32,7 +33,7 @@ func TestReadPassesWholeFrames(t *testing.T) {
 			for range 30 {
 				from := rng.IntN(s.table.Chunks() + 1)
 				to := from + rng.IntN(s.table.Chunks()-from+1)
-				must(0, n.Read(r.ctx, s.ref, from, to, func(frames []byte) error {
+				must.Do(n.Read(r.ctx, s.ref, from, to, func(frames []byte) error {
 					next := from + 1
 					for s.table.Offset(next)-s.table.Offset(from) < len(frames) {
 						next++
@@ -53,7 +54,7 @@ func TestReadPassesWholeFrames(t *testing.T) {
 
 func TestSmallRangeFetchesOnePage(t *testing.T) {
 	r := newRig(t)
-	must(0, r.join(MinSize).readRange(r.ctx, r.store(10*PageLen), 3*PageLen+5, 3*PageLen+100))
+	must.Do(r.join(MinSize).readRange(r.ctx, r.store(10*PageLen), 3*PageLen+5, 3*PageLen+100))
 	if got := r.sent.Load(); got != PageLen {
 		t.Fatalf("the origin sent %d bytes", got)
 	}
@@ -102,14 +103,16 @@ func TestFailureIsNotCached(t *testing.T) {
 	}
 }
 
-func (n *node) files() []string { return must(filepath.Glob(filepath.Join(n.dir, diskFolder, "*"))) }
+func (n *node) files() []string {
+	return must.Get(filepath.Glob(filepath.Join(n.dir, diskFolder, "*")))
+}
 
 func (n *node) checkSize() {
 	n.rig.Helper()
 	n.settle()
 	total := n.Stats().Memory
 	for _, path := range n.files() {
-		total += must(os.Stat(path)).Size()
+		total += must.Get(os.Stat(path)).Size()
 	}
 	if total > n.memory.size {
 		n.rig.Fatalf("the cache holds %d bytes of %d", total, n.memory.size)
@@ -121,15 +124,15 @@ func TestRestartKeepsGoodFilesAndServesNoBadOnes(t *testing.T) {
 	n, s := r.join(64*mib), r.store(10*PageLen)
 	n.pullSlowly(s)
 	files := n.files()
-	flipped := must(os.ReadFile(files[0]))
+	flipped := must.Get(os.ReadFile(files[0]))
 	flipped[len(flipped)-1] ^= 1
-	must(0, errors.Join(
+	must.Do(errors.Join(
 		os.WriteFile(files[0], flipped, 0o600),
 		os.Truncate(files[1], 100),
-		os.WriteFile(files[2], must(os.ReadFile(files[9])), 0o600),
+		os.WriteFile(files[2], must.Get(os.ReadFile(files[9])), 0o600),
 		os.WriteFile(filepath.Join(n.dir, diskFolder, "stray"), nil, 0o600)))
 	n = r.restart(n, 64*mib)
-	must(0, os.Remove(files[3]))
+	must.Do(os.Remove(files[3]))
 	r.sent.Store(0)
 	if n.pullSlowly(s); r.sent.Load() != 4*PageLen || len(n.files()) != 10 {
 		t.Fatalf("the origin sent %d bytes for 4 bad pages, and there are %d files", r.sent.Load(), len(n.files()))
@@ -198,7 +201,7 @@ func TestStuckReadersPinBoundedMemory(t *testing.T) {
 	for _, s := range all {
 		for off := 0; off < len(s.body); off += PageLen {
 			readers.Go(func() {
-				must(0, n.Bytes(r.ctx, s.ref, off, off+1000, func(b []byte) error {
+				must.Do(n.Bytes(r.ctx, s.ref, off, off+1000, func(b []byte) error {
 					stuck.Add(1)
 					if <-wake; !bytes.Equal(b, s.body[off:off+1000]) {
 						t.Error("a stuck reader's bytes changed")
@@ -221,12 +224,12 @@ func TestBrokenDiskCostsOnlyHits(t *testing.T) {
 	r := newRig(t)
 	n := r.join(MinSize)
 	folder := filepath.Join(n.dir, diskFolder)
-	must(0, errors.Join(os.Remove(folder), os.WriteFile(folder, nil, 0o600)))
+	must.Do(errors.Join(os.Remove(folder), os.WriteFile(folder, nil, 0o600)))
 	all, _ := r.storeMany(3, 4*PageLen)
 	if n.pullSlowly(all...); n.Stats().Disk != 0 {
 		t.Fatal("pages that could not be written count as saved")
 	}
-	must(0, os.Remove(folder))
+	must.Do(os.Remove(folder))
 	n.pullSlowly(r.store(PageLen))
 	if n.pullSlowly(r.store(4 * PageLen)); len(n.files()) < 4 {
 		t.Fatalf("%d files after the disk came back", len(n.files()))
@@ -286,12 +289,12 @@ func FuzzParseName(f *testing.F) {
 func TestEvictionLeavesSentBytesAlone(t *testing.T) {
 	r := newRig(t)
 	n, s := r.join(MinSize), r.store(PageLen)
-	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
+	ends := must.Get(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0))
 	defer unix.Close(ends[0])
 	client := os.NewFile(uintptr(ends[1]), "client")
 	defer client.Close()
 	const off, length = 5000, 32 << 10
-	must(0, n.Send(r.ctx, s.ref, off, off+length, func(b []byte, in bulk.Extent) error {
+	must.Do(n.Send(r.ctx, s.ref, off, off+length, func(b []byte, in bulk.Extent) error {
 		_, err := unix.Sendfile(ends[0], in.FD, &in.Off, len(b))
 		return err
 	}))
@@ -299,7 +302,7 @@ func TestEvictionLeavesSentBytesAlone(t *testing.T) {
 	n.Drop()
 	n.pull(r.store(8 * PageLen))
 	got := make([]byte, length)
-	if must(io.ReadFull(client, got)); !bytes.Equal(got, s.body[off:off+length]) {
+	if must.Get(io.ReadFull(client, got)); !bytes.Equal(got, s.body[off:off+length]) {
 		t.Fatal("the bytes changed while they waited in the socket")
 	}
 }

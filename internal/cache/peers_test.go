@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/must"
 	"granary/internal/origin"
 )
 
@@ -43,7 +44,7 @@ func TestOriginSendsOnceForAllGateways(t *testing.T) {
 	stampede(nodes, all...)
 	r.wantSent(total)
 	for _, n := range nodes {
-		if !bytes.Equal(must(n.Cache.Table(r.ctx, all[0].ref)), all[0].table) {
+		if !bytes.Equal(must.Get(n.Cache.Table(r.ctx, all[0].ref)), all[0].table) {
 			t.Fatal("wrong table")
 		}
 	}
@@ -59,7 +60,7 @@ func TestLargeBundleIsSharedOutAndSentOnce(t *testing.T) {
 			t.Fatalf("%s owns the whole bundle", n.self.Name)
 		}
 	}
-	must(0, nodes[0].Warm(r.ctx, warmed.ref, 0, len(warmed.body)))
+	must.Do(nodes[0].Warm(r.ctx, warmed.ref, 0, len(warmed.body)))
 	r.wantSent(int64(len(cold.body) + len(warmed.body)))
 	stampede(nodes, warmed)
 	r.wantSent(int64(len(cold.body) + len(warmed.body)))
@@ -183,7 +184,7 @@ func TestWarmLoadsTheOwnerAlone(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(2, 256*mib)
 	s := r.ownedBy(nodes[0], 4*PageLen)
-	must(0, nodes[1].Warm(r.ctx, s.ref, 0, len(s.body)))
+	must.Do(nodes[1].Warm(r.ctx, s.ref, 0, len(s.body)))
 	if owner, other := nodes[0].Stats(), nodes[1].Stats(); owner.FromOrigin != s.ref.Len() || other.Memory != 0 {
 		t.Fatalf("the owner has %+v and the other %+v", owner, other)
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/must"
 )
 
 // The traces are one gateway's reads, scaled so that its cache has 1,000 pages.
@@ -98,7 +100,7 @@ type candidate interface {
 
 // misses plays a trace through memory and disk, as Cache does.
 func misses(all []access, disk candidate) (n int) {
-	memory := must(simplelru.NewLRU[int, time.Time](memoryPages, nil))
+	memory := must.Get(simplelru.NewLRU[int, time.Time](memoryPages, nil))
 	for _, a := range all {
 		now := time.Unix(1e9, int64(a.at*1e9))
 		noted, inMemory := memory.Get(a.page)

@@ -15,17 +15,11 @@ import (
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/must"
 	"granary/internal/origin"
 	"granary/internal/rpc"
 	"granary/internal/xet"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 type stored struct {
 	ref   bundle.Ref
@@ -144,7 +138,7 @@ func (r *rig) joinAt(dir string, size int64) *node {
 	}))
 	n.self = catalog.Node{ID: catalog.NodeID(len(members) + 1), Name: fmt.Sprint("gateway-", len(members)), Role: catalog.Gateway, URL: n.server.URL}
 	client := rpc.NewClient(rpc.Secret{}, n.self.Name)
-	n.Cache = must(newCache(Config{Dir: dir, Size: size, Origin: r}, client, n))
+	n.Cache = must.Get(newCache(Config{Dir: dir, Size: size, Origin: r}, client, n))
 	n.peers.silence = r.silence
 	n.Register(mux)
 	r.roster.Store(cluster.NewRoster(append(members[:len(members):len(members)], cluster.Member{Node: n.self, Up: true}), 0))

@@ -13,15 +13,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/cluster/clustertest"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // through returns a client whose requests pass through h on their way to the catalog.
 func through(t *testing.T, control *clustertest.Control, h http.HandlerFunc) *cluster.Client {
@@ -29,7 +23,7 @@ func through(t *testing.T, control *clustertest.Control, h http.HandlerFunc) *cl
 }
 
 func newEpoch(t *testing.T, c *cluster.Client) {
-	must(cluster.Do(t.Context(), c, catalog.ForgetBundles{Epoch: 1 << 60}))
+	must.Get(cluster.Do(t.Context(), c, catalog.ForgetBundles{Epoch: 1 << 60}))
 }
 
 func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
@@ -43,7 +37,7 @@ func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
 		control.Mux.ServeHTTP(w, r)
 	})
 	newEpoch(t, c)
-	if epoch := must(cluster.Read(t.Context(), c, catalog.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
+	if epoch := must.Get(cluster.Read(t.Context(), c, catalog.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
 		t.Fatalf("after %d sends the command ran %d times", sent.Load(), epoch)
 	}
 }
@@ -61,15 +55,15 @@ func TestFreshNeverSharesAnEarlierConfirmation(t *testing.T) {
 		}
 		_, _ = w.Write(reply.Body.Bytes())
 	})
-	must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{}))
+	must.Get(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{}))
 
 	var wg sync.WaitGroup
 	hold.Store(true)
-	wg.Go(func() { must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})) })
+	wg.Go(func() { must.Get(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})) })
 	<-answered
 	newEpoch(t, control.Client(t, "gateway-1"))
 	time.AfterFunc(50*time.Millisecond, func() { close(release) })
-	if epoch := must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); epoch != 1 {
+	if epoch := must.Get(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); epoch != 1 {
 		t.Errorf("a read that began after the change saw epoch %d", epoch)
 	}
 	wg.Wait()
@@ -84,7 +78,7 @@ func TestFreshSeesEveryEarlierWriteInACrowd(t *testing.T) {
 		wg.Go(func() {
 			for floor := uint64(0); floor < 100; {
 				floor = written.Load()
-				if got := must(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); got < floor {
+				if got := must.Get(cluster.Fresh(t.Context(), reader, catalog.GetEpoch{})); got < floor {
 					t.Errorf("read epoch %d after %d was acknowledged", got, floor)
 				}
 			}
@@ -106,10 +100,10 @@ func TestCachedQueryRunsOncePerChange(t *testing.T) {
 		}
 		control.Mux.ServeHTTP(w, r)
 	})
-	ctx := must(c.Confirm(t.Context()))
+	ctx := must.Get(c.Confirm(t.Context()))
 	var wg sync.WaitGroup
 	for range 500 {
-		wg.Go(func() { must(cluster.Fresh(ctx, c, catalog.ListNodes{})) })
+		wg.Go(func() { must.Get(cluster.Fresh(ctx, c, catalog.ListNodes{})) })
 	}
 	wg.Wait()
 	if n := queries.Load(); n != 2 {
@@ -137,7 +131,7 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 	c := cluster.New(rpc.NewClient(control.Secret, "gateway-0"), []rpc.Peer{old, next})
 	newEpoch(t, c)
 	paused.Store(true)
-	must(cluster.CallLong(t.Context(), c, cluster.QueryMethod, catalog.NewRequest(catalog.GetEpoch{})))
+	must.Get(cluster.CallLong(t.Context(), c, cluster.QueryMethod, catalog.NewRequest(catalog.GetEpoch{})))
 	if c.Leader() != next {
 		t.Fatalf("the leader is %v", c.Leader())
 	}
@@ -152,7 +146,7 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 		}
 		control.Mux.ServeHTTP(w, r)
 	})
-	must(cluster.Fresh(t.Context(), c, catalog.GetEpoch{}))
+	must.Get(cluster.Fresh(t.Context(), c, catalog.GetEpoch{}))
 	cut.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
@@ -166,7 +160,7 @@ func TestRosterStaysWholeWhenHostsAreLeftOut(t *testing.T) {
 	go func() { _ = c.Run(t.Context()) }() // it ends with the test
 	for i, n := range []catalog.Node{{Name: "host-0", Role: catalog.Host}, {Name: "stager-0", Role: catalog.Stager}, {Name: "host-1", Role: catalog.Host}} {
 		n.URL = "http://" + n.Name
-		id := must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{n}}))[0].ID
+		id := must.Get(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{n}}))[0].ID
 		for _, ok := c.Roster().Member(id); !ok; _, ok = c.Roster().Member(id) {
 			time.Sleep(10 * time.Millisecond)
 		}

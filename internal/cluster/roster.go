@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -162,10 +163,8 @@ func (c *Client) Run(ctx context.Context) error {
 		if err := c.beat(ctx, have); err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, heartbeatEvery) != nil {
 			return nil
-		case <-time.After(heartbeatEvery):
 		}
 	}
 }

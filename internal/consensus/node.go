@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -180,7 +181,7 @@ func (n *Node) runOn(ctx context.Context, s *store) error {
 	checking, passed := context.WithCancel(ctx)
 	defer passed()
 	scrubber.Go(func() { s.scrub(ctx, passed) })
-	sleep(checking, startupScrub)
+	clock.Sleep(checking, startupScrub)
 	for ctx.Err() == nil && s.ctx.Err() == nil {
 		id, conf, err := n.findSeat(ctx, s)
 		if err != nil {

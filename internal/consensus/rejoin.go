@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -102,7 +103,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 		roster = n.cfg.Peers
 	}
 	seated := func(r report) bool { return r.Conf != nil && r.Conf.Seats.holding(self.ID) >= 0 }
-	for ; ctx.Err() == nil; sleep(ctx, tick) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, tick) {
 		c, found := n.survey(ctx, roster, n.cfg.Peers, func(r report) bool { return seated(r) || r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
 		switch {
 		case found != nil && seated(*found):
@@ -147,7 +148,7 @@ func (n *Node) found(ctx context.Context, c census, id uint64) (config, bool) {
 // safe, since to Raft it is a crash, but it costs a vote until the node is back.
 func (n *Node) watch(ctx context.Context, g *group) {
 	allHeard, tidied := time.Now(), false
-	for ; ctx.Err() == nil && g.ctx.Err() == nil; sleep(ctx, tick) {
+	for ; ctx.Err() == nil && g.ctx.Err() == nil; clock.Sleep(ctx, tick) {
 		full, spent := g.store.room()
 		g.full.Store(full)
 		g.spent.Store(spent)
@@ -214,11 +215,4 @@ func (n *Node) declare(change Change) {
 	maps.Copy(next.gone, old.gone)
 	next.gone[change.Old] = change.New
 	n.verdicts.Store(&next)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/clock"
 )
 
 // startupScrub is how long a starting node checks its files before it asks for a seat.
@@ -42,7 +44,7 @@ func (s *store) scrub(ctx context.Context, passed func()) {
 			}
 		}
 		passed()
-		sleep(ctx, max(10*time.Second, 100*time.Since(start)))
+		clock.Sleep(ctx, max(10*time.Second, 100*time.Since(start)))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -72,7 +73,7 @@ func (g *group) sendSnapshot(peer rpc.Peer, m *pb.Message) {
 	if err != nil {
 		slog.Warn("sending the catalog failed", "to", peer.Name, "err", err)
 		outcome = raft.SnapshotFailure
-		sleep(g.ctx, time.Second)
+		clock.Sleep(g.ctx, time.Second)
 	} else {
 		slog.Info("sent the catalog", "to", peer.Name, "took", time.Since(start))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"granary/internal/bundle"
+	"granary/internal/must"
 )
 
 // BadShardError names a shard whose block is not the one that was sealed. It matches bundle.ErrCorrupt.
@@ -39,7 +40,7 @@ func (b *Block) plain(st Stripe) []byte { return b[headerLen : headerLen+st.Bloc
 // code is the 10+20 code. Callers run in parallel already, and a cache of
 // inversions would grow with the 30 million ways to choose 10 shards.
 var code = sync.OnceValue(func() reedsolomon.Encoder {
-	return must(reedsolomon.New(Data, Shards-Data, reedsolomon.WithCauchyMatrix(),
+	return must.Get(reedsolomon.New(Data, Shards-Data, reedsolomon.WithCauchyMatrix(),
 		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
 })
 
@@ -53,7 +54,7 @@ type Coder struct {
 // NewCoder returns the coder of ref, whose key is used for no other generation.
 func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
 	context := binary.BigEndian.AppendUint64([]byte{version, codecNone}, ref.Gen)
-	return &Coder{LayoutOf(ref), must(cipher.NewGCM(must(aes.NewCipher(key[:])))), append(context, ref.TableSum[:]...)}
+	return &Coder{LayoutOf(ref), must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:])))), append(context, ref.TableSum[:]...)}
 }
 
 func nonce(index, stripe int) []byte {
@@ -132,12 +133,4 @@ func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) 
 		copy(dst[max(at, 0):], block[max(-at, 0):])
 	}
 	return nil
-}
-
-// must is for calls whose arguments are constants of the format.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

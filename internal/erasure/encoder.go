@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
+
+	"granary/internal/must"
 )
 
 // sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
@@ -125,7 +127,7 @@ func (e *Encoder) encode(code reedsolomon.Encoder, st Stripe, out ...*Block) {
 	for _, b := range out {
 		shards = append(shards, b.plain(st))
 	}
-	must(0, code.Encode(shards))
+	must.Do(code.Encode(shards))
 }
 
 // dataBlock is block i of the stripe, padded with zeros where the stripe ends inside it.
@@ -155,9 +157,9 @@ func splitCode(n int) (codes []reedsolomon.Encoder) {
 			rows[i][i] = 1
 		}
 	}
-	must(0, code().Encode(rows))
+	must.Do(code().Encode(rows))
 	for part := range slices.Chunk(rows[Data:], n) {
-		codes = append(codes, must(reedsolomon.New(Data, n, reedsolomon.WithCustomMatrix(part), reedsolomon.WithMaxGoroutines(1))))
+		codes = append(codes, must.Get(reedsolomon.New(Data, n, reedsolomon.WithCustomMatrix(part), reedsolomon.WithMaxGoroutines(1))))
 	}
 	return codes
 }

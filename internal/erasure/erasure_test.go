@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"granary/internal/bundle"
+	"granary/internal/must"
 )
 
 type sample struct {
@@ -158,7 +159,7 @@ func TestFormatIsAsDocumented(t *testing.T) {
 		}
 	}
 	s := encode(t, 1234, 92)
-	aead := must(cipher.NewGCM(must(aes.NewCipher(testKey[:]))))
+	aead := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(testKey[:]))))
 	context := slices.Concat([]byte{1, 0}, binary.BigEndian.AppendUint64(nil, s.ref.Gen), s.ref.TableSum[:])
 	for i := range 30 {
 		var want []byte
@@ -217,9 +218,9 @@ func BenchmarkDecode(b *testing.B) {
 				for stripe := range s.Stripes() {
 					var have [Shards]*Block
 					for i := first; i < first+Data; i++ {
-						have[i] = must(s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), i, stripe))
+						have[i] = must.Get(s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), i, stripe))
 					}
-					must(0, s.Decode(dst, 0, stripe, &have))
+					must.Do(s.Decode(dst, 0, stripe, &have))
 					for _, block := range have[first : first+Data] {
 						block.Free()
 					}

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/staging"
 )
 
@@ -57,9 +58,7 @@ func (s *Store) follow(id followerID, previous layout) {
 		defer cancel()
 		_ = f.run(ctx, s, id.previous, previous) // what it has hashed so far stays useful
 		close(f.done)
-		select {
-		case <-ctx.Done():
-		case <-time.After(followIdle):
+		if clock.Sleep(ctx, followIdle) == nil {
 			s.followers.remove(id, f)
 		}
 	}()

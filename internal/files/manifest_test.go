@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/files"
 	. "granary/internal/files/filestest"
+	"granary/internal/must"
 	"granary/internal/xet"
 )
 
@@ -34,7 +35,7 @@ func describe(seed byte, chunks int) (b sent, body []byte) {
 
 func send(r *Rig, to files.Target, seed byte, chunks int) sent {
 	b, body := describe(seed, chunks)
-	Must(0, r.PutBundle(r.T.Context(), to, b.hash, int64(len(body)), bytes.NewReader(body), nil))
+	must.Do(r.PutBundle(r.T.Context(), to, b.hash, int64(len(body)), bytes.NewReader(body), nil))
 	return b
 }
 
@@ -57,8 +58,8 @@ func (b sent) file(bounds ...int) (f xet.File, data []byte) {
 }
 
 func commit(r *Rig, to files.Target, f xet.File) catalog.Located {
-	Must(0, r.AddManifest(r.T.Context(), to, []xet.File{f}))
-	Must(0, r.Commit(to, f.SHA256))
+	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
+	must.Do(r.Commit(to, f.SHA256))
 	return Get(r, catalog.GetFile{Repo: to.Repo, Hash: f.Hash})
 }
 

@@ -12,12 +12,13 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/files"
 	. "granary/internal/files/filestest"
+	"granary/internal/must"
 	"granary/internal/xet"
 )
 
 func read(r *Rig, f catalog.Located, offset, length int64) []byte {
 	var got bytes.Buffer
-	Must(0, r.Read(r.T.Context(), &got, f, offset, length))
+	must.Do(r.Read(r.T.Context(), &got, f, offset, length))
 	return got.Bytes()
 }
 
@@ -72,10 +73,10 @@ func TestSmallFilesShareABundle(t *testing.T) {
 		contents = append(contents, Noise(byte(i), 1+i*100))
 	}
 	var sums []catalog.SHA256
-	for _, info := range Must(r.PutBytes(t.Context(), ann, contents...)) {
+	for _, info := range must.Get(r.PutBytes(t.Context(), ann, contents...)) {
 		sums = append(sums, info.SHA256)
 	}
-	Must(0, r.Commit(ann, sums...))
+	must.Do(r.Commit(ann, sums...))
 	for i, sum := range sums {
 		if f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(read(r, f, 0, f.Size), contents[i]) {
 			t.Fatalf("file %d differs", i)
@@ -102,7 +103,7 @@ func TestPutReusesOnlyWhatTheUserCanRead(t *testing.T) {
 	if f := r.Push(bob, edit(len(data)-1, 1)); f.NewBytes != f.Size {
 		t.Error("chunks were taken from a private repository")
 	}
-	if Must(r.Find(t.Context(), bob, []catalog.SHA256{first.SHA256}))[0] != (catalog.FileInfo{}) {
+	if must.Get(r.Find(t.Context(), bob, []catalog.SHA256{first.SHA256}))[0] != (catalog.FileInfo{}) {
 		t.Error("a private file was found by its SHA-256")
 	}
 
@@ -111,8 +112,8 @@ func TestPutReusesOnlyWhatTheUserCanRead(t *testing.T) {
 	if f := r.Push(eve, edit(len(data)/2, 1)); f.NewBytes > 3*xet.MaxChunkLen {
 		t.Errorf("an edit of a public file cost %d bytes", f.NewBytes)
 	}
-	Must(r.Find(t.Context(), eve, []catalog.SHA256{first.SHA256}))
-	Must(0, r.Commit(eve, first.SHA256))
+	must.Get(r.Find(t.Context(), eve, []catalog.SHA256{first.SHA256}))
+	must.Do(r.Commit(eve, first.SHA256))
 }
 
 func TestPutRefusesOtherBytesThanAnnounced(t *testing.T) {
@@ -135,7 +136,7 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	parts := make([]catalog.SHA256, 3)
 	for _, i := range []int{2, 0, 1} {
 		src := files.Source{Body: bytes.NewReader(data[i*3<<20:][:3<<20]), Size: 3 << 20, Offset: int64(i * 3 << 20)}
-		parts[i] = Must(r.Put(t.Context(), ann, src))[0].SHA256
+		parts[i] = must.Get(r.Put(t.Context(), ann, src))[0].SHA256
 	}
 	sum, size := catalog.SHA256(sha256.Sum256(data)), int64(len(data))
 	wantError(t, r.Join(t.Context(), r.User("bob"), parts, sum, size), catalog.Invalid, "part 1 was not uploaded")
@@ -145,8 +146,8 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	for step := (&catalog.Sweep{Grace: time.Hour}); step != nil; {
 		step = Do(r, *step).Next
 	}
-	Must(0, r.Join(t.Context(), ann, parts, sum, size))
-	Must(0, r.Commit(ann, sum))
+	must.Do(r.Join(t.Context(), ann, parts, sum, size))
+	must.Do(r.Commit(ann, sum))
 	f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum})
 	if f.Hash != fileHash(data) || !bytes.Equal(read(r, f, 0, size), data) || stored(r) > size+1<<20 {
 		t.Fatalf("joined %+v in %d bytes", f.FileInfo, stored(r))
@@ -156,16 +157,16 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 func TestMakeDurableLetsACommitThrough(t *testing.T) {
 	r := New(t)
 	ann := r.User("ann")
-	sum := Must(r.PutBytes(t.Context(), ann, Noise(1, 1<<20)))[0].SHA256
+	sum := must.Get(r.PutBytes(t.Context(), ann, Noise(1, 1<<20)))[0].SHA256
 	loseACopy(r, Get(r, catalog.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{sum}})[0])
 	wantError(t, r.Commit(ann, sum), catalog.NotDurable, "")
-	Must(0, r.MakeDurable(t.Context(), ann, []catalog.SHA256{sum}))
-	Must(0, r.Commit(ann, sum))
+	must.Do(r.MakeDurable(t.Context(), ann, []catalog.SHA256{sum}))
+	must.Do(r.Commit(ann, sum))
 }
 
 func loseACopy(r *Rig, f catalog.Located) {
 	g := Get(r, catalog.GetGenerations{Gens: []uint64{f.Refs[0].Gen}})[0]
 	Do(r, catalog.NodesLost{IDs: []catalog.NodeID{g.Copies[0].Node}})
-	Must(0, r.Cluster.Refresh(r.T.Context()))
+	must.Do(r.Cluster.Refresh(r.T.Context()))
 	r.Cache.Drop()
 }

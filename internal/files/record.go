@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/xet"
 )
@@ -140,10 +141,7 @@ func (s *Store) awaitPlacement(ctx context.Context, hashes []xet.Hash) <-chan st
 				hashes = hashes[len(batch):]
 				continue
 			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(pollEvery):
-			}
+			clock.Sleep(ctx, pollEvery)
 		}
 	}()
 	return done

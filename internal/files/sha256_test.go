@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/files"
 	. "granary/internal/files/filestest"
+	"granary/internal/must"
 	"granary/internal/xet"
 )
 
@@ -40,7 +41,7 @@ func (c *client) send(r *Rig, data []byte) xet.File {
 		all, rest = append(all, hash), rest[len(chunk):]
 	}
 	name := bundle.BundleHash()
-	Must(0, r.PutBundle(r.T.Context(), c.to, name, int64(len(body)), bytes.NewReader(body), nil))
+	must.Do(r.PutBundle(r.T.Context(), c.to, name, int64(len(body)), bytes.NewReader(body), nil))
 	for _, hash := range fresh {
 		t := c.known[hash]
 		t.Bundle = name

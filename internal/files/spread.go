@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/rpc"
 	"granary/internal/xet"
@@ -99,10 +100,8 @@ func (s *Store) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) 
 	go func() {
 		defer cancel()
 		for err := error(nil); err == nil; {
-			select {
-			case <-ctx.Done():
+			if clock.Sleep(ctx, probeEvery) != nil {
 				return
-			case <-time.After(probeEvery):
 			}
 			probing, stop := context.WithTimeout(ctx, probeWithin)
 			_, err = rpc.Probe.Call(probing, s.Cluster.RPC, gateway, struct{}{})

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/erasure"
+	"granary/internal/must"
 	"granary/internal/sim"
 )
 
@@ -71,7 +72,7 @@ func TestPlaceOnTwentyNineHostsFailsAndCanBeFinished(t *testing.T) {
 	}
 	r.hosts[7].Reset()
 	r.lastID++
-	r.record(g, must(r.Place(r.ctx, g, r.lastID, stored, []int{slices.Index(g.Shards, catalog.Piece{})})))
+	r.record(g, must.Get(r.Place(r.ctx, g, r.lastID, stored, []int{slices.Index(g.Shards, catalog.Piece{})})))
 }
 
 func TestPlaceEndsWithItsContext(t *testing.T) {
@@ -117,9 +118,9 @@ func TestStagersShareTheHostsEvenly(t *testing.T) {
 func TestCheckAndCopy(t *testing.T) {
 	r := newRig(t, 31)
 	g, stored := r.placeNew(testBody)
-	must(0, r.Check(r.ctx, g, 17))
+	must.Do(r.Check(r.ctx, g, 17))
 	r.lastID++
-	moved := r.record(g, must(r.Copy(r.ctx, g, r.lastID, 17)))
+	moved := r.record(g, must.Get(r.Copy(r.ctx, g, r.lastID, 17)))
 	if moved.Shards[17].Node == g.Shards[17].Node {
 		t.Fatal("the shard did not move")
 	}

@@ -17,6 +17,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/erasure"
+	"granary/internal/must"
 	"granary/internal/rpc"
 	"granary/internal/sim"
 	"granary/internal/store"
@@ -39,13 +40,6 @@ type rigHost struct {
 	die   func()
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newRig(t *testing.T, hosts int) *rig {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -53,12 +47,12 @@ func newRig(t *testing.T, hosts int) *rig {
 	r := &rig{t: t, ctx: ctx, hosts: map[catalog.NodeID]*rigHost{}, domainCap: 8}
 	for i := range hosts {
 		id, name := catalog.NodeID(i+1), fmt.Sprint("host-", i)
-		h, mux := &rigHost{Node: sim.New(name, sim.Faults{}, nil), store: must(store.Open(t.TempDir(), 0))}, http.NewServeMux()
+		h, mux := &rigHost{Node: sim.New(name, sim.Faults{}, nil), store: must.Get(store.Open(t.TempDir(), 0))}, http.NewServeMux()
 		h.store.Register(mux)
 		server := httptest.NewServer(h.Wrap(mux))
 		t.Cleanup(func() { h.Reset(); server.Close() })
 		h.die = func() { r.members[i].URL = refusingURL(t) }
-		health := must(h.store.Health())
+		health := must.Get(h.store.Health())
 		r.hosts[id] = h
 		r.members = append(r.members, cluster.Member{Up: true, Capacity: health.Capacity,
 			Node: catalog.Node{ID: id, Name: name, Role: catalog.Host, URL: server.URL, Boot: health.Boot, Verified: true}})
@@ -69,10 +63,10 @@ func newRig(t *testing.T, hosts int) *rig {
 
 // refusingURL holds a port without listening on it. A closed server's port could pass to another test.
 func refusingURL(t *testing.T) string {
-	fd := must(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0))
+	fd := must.Get(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0))
 	t.Cleanup(func() { syscall.Close(fd) })
-	must(0, syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	return fmt.Sprint("http://127.0.0.1:", must(syscall.Getsockname(fd)).(*syscall.SockaddrInet4).Port)
+	must.Do(syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	return fmt.Sprint("http://127.0.0.1:", must.Get(syscall.Getsockname(fd)).(*syscall.SockaddrInet4).Port)
 }
 
 // forget makes the fleet one that has seen nothing yet.
@@ -101,7 +95,7 @@ func (r *rig) placeNew(bodyLen int) (catalog.Generation, []byte) {
 	r.t.Helper()
 	g, stored := r.newBundle(bodyLen)
 	r.lastID++
-	return r.record(g, must(r.Place(r.ctx, g, r.lastID, stored, nil))), stored
+	return r.record(g, must.Get(r.Place(r.ctx, g, r.lastID, stored, nil))), stored
 }
 
 // record takes in the receipts of attempt lastID, and checks that all 30 shards are whole on 30 hosts.
@@ -117,8 +111,8 @@ func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
 			r.t.Fatalf("shard %d has no host of its own: %v", i, g.Shards)
 		}
 		seen[piece.Node] = true
-		f := must(r.hosts[piece.Node].store.Open(shardName(g, i)))
-		must(0, erasure.NewCoder(g.Ref, g.Key).CopyShard(new(bytes.Buffer), f, i))
+		f := must.Get(r.hosts[piece.Node].store.Open(shardName(g, i)))
+		must.Do(erasure.NewCoder(g.Ref, g.Key).CopyShard(new(bytes.Buffer), f, i))
 		f.Close()
 		if slices.Contains(p.Strays, catalog.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: uint8(i)}) {
 			r.t.Fatalf("shard %d is called a stray", i)
@@ -131,11 +125,11 @@ func (r *rig) holder(g catalog.Generation, index int) *rigHost { return r.hosts[
 
 // rot damages the block at off in a shard on disk.
 func (r *rig) rot(g catalog.Generation, index int, off int64) {
-	piece := must(r.holder(g, index).store.Open(shardName(g, index)))
+	piece := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
 	defer piece.Close()
-	f := must(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
+	f := must.Get(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
 	defer f.Close()
-	must(f.WriteAt([]byte("rotten"), off+9))
+	must.Get(f.WriteAt([]byte("rotten"), off+9))
 }
 
 // expectRead checks the bytes, and that each prefix was right when it was announced.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/must"
 )
 
 // check stands for a stager that finds pieces good or bad. read counts its reads of each.
@@ -68,7 +69,7 @@ func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
 	r.busyAt = time.Time{}
 	r.mu.Unlock()
 	for range 2 { // from a random start to the end, and then from the first
-		must(0, step())
+		must.Do(step())
 	}
 	if reads, missing := read(), r.missing(); len(reads) != 20*30 || !slices.Equal(missing, shards[11:12]) {
 		t.Fatalf("%d shards were read, and %v are missing", len(reads), missing)
@@ -84,9 +85,9 @@ func TestOneBadShardLeadsToTheOthersOnItsHost(t *testing.T) {
 	// The search starts near the end, wraps round, and stops after a long clean run.
 	bad := []catalog.Location{shards[3], shards[30], shards[140], shards[149]}
 	read := r.check(t, func(at catalog.Location) bool { return slices.Contains(bad, at) })
-	must(r.suspect(r.ctx, []catalog.Location{shards[140], shards[141], {Node: 4, Gen: 1 << 40}}))
+	must.Get(r.suspect(r.ctx, []catalog.Location{shards[140], shards[141], {Node: 4, Gen: 1 << 40}}))
 	for deadline := time.Now().Add(time.Minute); len(r.missing()) < len(bad) && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		must(0, r.auditSuspects())
+		must.Do(r.auditSuspects())
 	}
 	r.work.Wait()
 	if reads, missing := read(), r.missing(); len(reads) > 120 || !slices.Equal(missing, bad) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -87,7 +88,7 @@ func (s *spell) watchStaged() {
 		if len(tasks) > 0 {
 			s.offer(tasks...)
 		}
-		if !sleep(s.ctx, 4*time.Since(began)) { // a long backlog may take a fifth of a core
+		if clock.Sleep(s.ctx, 4*time.Since(began)) != nil { // a long backlog may take a fifth of a core
 			return
 		}
 		select {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/store"
 )
@@ -237,7 +238,7 @@ func (s *spell) call(ctx context.Context, n catalog.Node, do func(context.Contex
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for sleep(ctx, 2*tick) && s.picture.Load().node(n.ID).up {
+		for clock.Sleep(ctx, 2*tick) == nil && s.picture.Load().node(n.ID).up {
 		}
 		cancel()
 	}()
@@ -245,7 +246,7 @@ func (s *spell) call(ctx context.Context, n catalog.Node, do func(context.Contex
 		try, stop := context.WithTimeout(ctx, callTime)
 		err = do(try)
 		stop()
-		if err == nil || !sleep(ctx, tick) {
+		if err == nil || clock.Sleep(ctx, tick) != nil {
 			break
 		}
 	}
@@ -293,7 +294,7 @@ func (s *spell) startInventories() func() error {
 
 func (s *spell) sweepStrays(role catalog.Role, pause time.Duration) {
 	s.work.Go(func() {
-		for took := time.Duration(0); sleep(s.ctx, max(pause, min(4*took, 4*pause))); {
+		for took := time.Duration(0); clock.Sleep(s.ctx, max(pause, min(4*took, 4*pause))) == nil; {
 			began := time.Now()
 			_, err := s.inventory(s.ctx, role, s.picture.Load().reachable(role))
 			s.failed("an inventory", err)

@@ -13,16 +13,10 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/cluster/clustertest"
+	"granary/internal/must"
 	"granary/internal/store"
 	"granary/internal/xet"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // rig is a leader with none of its loops running, a real catalog, and real stores.
 type rig struct {
@@ -48,8 +42,8 @@ func newRig(t testing.TB, hosts, real int) *rig {
 			n.Role = catalog.Stager
 		} else if i < 3+real {
 			r.dirs[id] = t.TempDir()
-			r.disks[id] = must(store.Open(r.dirs[id], 0))
-			n.Boot = must(r.disks[id].Health()).Boot
+			r.disks[id] = must.Get(store.Open(r.dirs[id], 0))
+			n.Boot = must.Get(r.disks[id].Health()).Boot
 			n.URL = r.control.Serve(t, n.Name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 				mux := http.NewServeMux()
 				r.disks[id].Register(mux)
@@ -58,15 +52,15 @@ func newRig(t testing.TB, hosts, real int) *rig {
 		}
 		nodes, r.boots[id] = append(nodes, n), n.Boot
 	}
-	must(cluster.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: nodes}))
-	must(0, r.refresh())
+	must.Get(cluster.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: nodes}))
+	must.Do(r.refresh())
 	return r
 }
 
 // place records a bundle whose shard i is on host(i), and returns the shards on hosts that exist.
 func (r *rig) place(host func(i int) catalog.NodeID) (shards []catalog.Location) {
 	hash := xet.ChunkHash(fmt.Append(nil, rand.Uint64()))
-	ref := bundle.Ref{Gen: must(cluster.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
+	ref := bundle.Ref{Gen: must.Get(cluster.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
 	var receipts []catalog.Receipt
 	for id := range catalog.NodeID(3) {
 		receipts = append(receipts, catalog.Receipt{Node: id + 1, Boot: 1, Index: catalog.CopyIndex})
@@ -79,18 +73,18 @@ func (r *rig) place(host func(i int) catalog.NodeID) (shards []catalog.Location)
 			shards = append(shards, at)
 		}
 	}
-	must(cluster.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: ref, Receipts: receipts}))
+	must.Get(cluster.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: ref, Receipts: receipts}))
 	return shards
 }
 
 func (r *rig) put(at catalog.Location, size int64) {
-	must(r.disks[at.Node].Put(store.Put{Name: PieceName(at), Len: size}, bytes.NewReader(make([]byte, size))))
+	must.Get(r.disks[at.Node].Put(store.Put{Name: PieceName(at), Len: size}, bytes.NewReader(make([]byte, size))))
 }
 
 func (r *rig) restart(id catalog.NodeID) catalog.Node {
-	r.disks[id] = must(store.Open(r.dirs[id], 0))
-	must(cluster.Do(r.ctx, r.Cluster, catalog.NodesBooted{Boots: map[catalog.NodeID]uint64{id: must(r.disks[id].Health()).Boot}}))
-	must(0, r.refresh())
+	r.disks[id] = must.Get(store.Open(r.dirs[id], 0))
+	must.Get(cluster.Do(r.ctx, r.Cluster, catalog.NodesBooted{Boots: map[catalog.NodeID]uint64{id: must.Get(r.disks[id].Health()).Boot}}))
+	must.Do(r.refresh())
 	return r.picture.Load().node(id).Node
 }
 
@@ -103,7 +97,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 		for _, at := range r.place(inOrder) {
 			switch good[at] = false; rng.IntN(5) {
 			case 0:
-				must(0, r.disks[at.Node].Delete(PieceName(at)))
+				must.Do(r.disks[at.Node].Delete(PieceName(at)))
 			case 1:
 				r.put(at, 3) // truncated, but listed, so not a stray
 				kept++
@@ -120,12 +114,12 @@ func TestInventoryOverManyWindows(t *testing.T) {
 		}
 	}
 	// Neither a piece of an open attempt nor one from the catalog's future may be touched.
-	open := must(cluster.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
+	open := must.Get(cluster.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
 	r.put(catalog.Location{Node: 4, Gen: open, Attempt: open}, 3)
 	r.put(catalog.Location{Node: 4, Gen: 1, Attempt: open + 1}, 3)
 	kept += 2
 
-	found := must(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(4), r.restart(5), r.restart(6)}))
+	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(4), r.restart(5), r.restart(6)}))
 	if len(found.failed) > 0 || found.strays != strays {
 		t.Fatalf("found %+v, want %d strays", found, strays)
 	}
@@ -137,7 +131,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 		}
 	})
 	for _, disk := range r.disks {
-		kept -= len(must(disk.List(store.Range{ToGen: math.MaxUint64})).Pieces)
+		kept -= len(must.Get(disk.List(store.Range{ToGen: math.MaxUint64})).Pieces)
 	}
 	if kept != 0 {
 		t.Fatalf("%d more pieces should have been kept", kept)
@@ -148,9 +142,9 @@ func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
 	r := newRig(t, 30, 1)
 	r.place(inOrder)
 	n := r.restart(4)
-	r.disks[4] = must(store.Open(r.dirs[4], 0))
-	found := must(r.inventory(r.ctx, catalog.Host, []catalog.Node{n}))
-	must(0, r.refresh())
+	r.disks[4] = must.Get(store.Open(r.dirs[4], 0))
+	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{n}))
+	must.Do(r.refresh())
 	if !errors.Is(found.failed[4], errRestarted) || r.picture.Load().node(4).Verified {
 		t.Fatalf("found %+v", found)
 	}
@@ -172,7 +166,7 @@ func BenchmarkWalks(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/bundles, "ns/bundle")
 		})
 	}
-	count := func() { r.marks.Add(1); r.census.Store(nil); must(r.recount(r.ctx)) }
+	count := func() { r.marks.Add(1); r.census.Store(nil); must.Get(r.recount(r.ctx)) }
 	window := func(nodes []catalog.Node) func() {
 		return func() {
 			for w := (window{}); !w.last; {
@@ -188,7 +182,7 @@ func BenchmarkWalks(b *testing.B) {
 	for _, i := range rand.Perm(hosts)[:hosts/10] {
 		lost.IDs = append(lost.IDs, all[i].ID)
 	}
-	must(cluster.Do(r.ctx, r.Cluster, lost))
-	must(0, r.refresh())
+	must.Get(cluster.Do(r.ctx, r.Cluster, lost))
+	must.Do(r.refresh())
 	run("census-after-loss", count)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/rpc"
 	"granary/internal/store"
@@ -109,7 +110,7 @@ func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp
 func (k *Keeper) Lead(ctx context.Context) {
 	s := newSpell(ctx, k.cfg)
 	for s.refresh() != nil {
-		if !sleep(ctx, tick) {
+		if clock.Sleep(ctx, tick) != nil {
 			return
 		}
 	}
@@ -142,7 +143,7 @@ func (s *spell) every(pause time.Duration, what string, step func() error) {
 			if s.failed(what, step()) {
 				wait = max(pause, time.Second)
 			}
-			if !sleep(s.ctx, wait) {
+			if clock.Sleep(s.ctx, wait) != nil {
 				return
 			}
 		}
@@ -178,15 +179,6 @@ func (s *spell) confirm(ctx context.Context) error {
 		return cluster.ErrNotLeader
 	}
 	return s.refresh()
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // acquire takes a place in a semaphore, unless ctx ends first.

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/must"
 )
 
 func TestStatusKnowsOfAKillAtOnce(t *testing.T) {
@@ -15,9 +16,9 @@ func TestStatusKnowsOfAKillAtOnce(t *testing.T) {
 	for _, n := range r.live.nodes {
 		n.probed = true // and found up, a moment ago
 	}
-	must(0, r.lookAround(r.ctx, time.Minute))
-	must(r.recount(r.ctx))
-	if st := must(r.describe()); st.Bundles.Degraded != 1 {
+	must.Do(r.lookAround(r.ctx, time.Minute))
+	must.Get(r.recount(r.ctx))
+	if st := must.Get(r.describe()); st.Bundles.Degraded != 1 {
 		t.Fatalf("the status has %+v", st.Bundles)
 	}
 }
@@ -27,7 +28,7 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 	noisy := r.control.Serve(t, "node-4", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "\xff\xfe", http.StatusBadGateway)
 	}))
-	host := must(cluster.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: noisy.Name, Role: catalog.Host, URL: noisy.URL}}}))[0]
+	host := must.Get(cluster.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: noisy.Name, Role: catalog.Host, URL: noisy.URL}}}))[0]
 	r.probe(r.ctx, host, time.Minute)
 
 	k := &Keeper{}
@@ -58,11 +59,11 @@ func TestNewLeaderNeitherSkipsNorRepeatsCleanup(t *testing.T) {
 		cfg := r.Config
 		cfg.GCEvery = every
 		s := newSpell(r.ctx, cfg)
-		must(0, s.refresh())
-		must(0, s.cleanIfDue())
-		return must(s.meta()).Pass
+		must.Do(s.refresh())
+		must.Do(s.cleanIfDue())
+		return must.Get(s.meta()).Pass
 	}
-	must(cluster.Do(r.ctx, r.Cluster, catalog.Sweep{})) // its leader died part-way
+	must.Get(cluster.Do(r.ctx, r.Cluster, catalog.Sweep{})) // its leader died part-way
 	if n := passesAfterElection(time.Hour); n != 2 {
 		t.Fatalf("%d passes began, so the unfinished one was not made up for", n)
 	}

@@ -20,18 +20,12 @@ import (
 	"granary/internal/cluster/clustertest"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
+	"granary/internal/must"
 	"granary/internal/sim"
 	"granary/internal/staging"
 	"granary/internal/store"
 	"granary/internal/xet"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 type holder struct {
 	*sim.Node
@@ -69,13 +63,13 @@ func newRig(t *testing.T, hosts int) *rig {
 		}
 		node.Name = fmt.Sprint(node.Role, "-", i)
 		h, mux := holder{Node: sim.New(node.Name, sim.Faults{}, nil), dir: t.TempDir()}, http.NewServeMux()
-		h.store = must(store.Open(h.dir, 0))
+		h.store = must.Get(store.Open(h.dir, 0))
 		h.store.Register(mux)
-		node.URL, node.Boot = control.Serve(t, node.Name, h.Wrap(mux)).URL, must(h.store.Health()).Boot
+		node.URL, node.Boot = control.Serve(t, node.Name, h.Wrap(mux)).URL, must.Get(h.store.Health()).Boot
 		t.Cleanup(h.Reset)
-		r.holders[must(cluster.Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0].ID] = h
+		r.holders[must.Get(cluster.Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0].ID] = h
 	}
-	must(0, c.Join(ctx, catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
+	must.Do(c.Join(ctx, catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
 	r.Reader = New(c, fleet.New(c))
 
 	var tree xet.Tree
@@ -83,16 +77,16 @@ func newRig(t *testing.T, hosts int) *rig {
 	source := rand.NewChaCha8([32]byte{})
 	for i := range 40 {
 		chunk := make([]byte, 9000+3000*i)
-		must(source.Read(chunk))
+		must.Get(source.Read(chunk))
 		tree.Add(xet.ChunkHash(chunk), len(chunk))
 		r.body = enc.Append(r.body, chunk, xet.LZ4)
 	}
-	r.ref = must(staging.New(c, 0).Put(ctx, staging.Upload{Hash: tree.BundleHash(), Len: int64(len(r.body)), Body: bytes.NewReader(r.body)}))
+	r.ref = must.Get(staging.New(c, 0).Put(ctx, staging.Upload{Hash: tree.BundleHash(), Len: int64(len(r.body)), Body: bytes.NewReader(r.body)}))
 	return r
 }
 
 func (r *rig) generation() catalog.Generation {
-	return must(cluster.Read(r.ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{r.ref.Gen}}))[0]
+	return must.Get(cluster.Read(r.ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{r.ref.Gen}}))[0]
 }
 
 func (r *rig) copies() (all []catalog.Location) {
@@ -109,11 +103,11 @@ func nameOf(at catalog.Location) store.Name {
 
 // flip changes one bit of a piece on its holder's disk.
 func (r *rig) flip(at catalog.Location, off int) {
-	must(0, filepath.WalkDir(r.holders[at.Node].dir, func(path string, entry os.DirEntry, err error) error {
+	must.Do(filepath.WalkDir(r.holders[at.Node].dir, func(path string, entry os.DirEntry, err error) error {
 		if err != nil || entry.Name() != nameOf(at).String() {
 			return err
 		}
-		b := must(os.ReadFile(path))
+		b := must.Get(os.ReadFile(path))
 		b[off] ^= 1
 		return os.WriteFile(path, b, 0o600)
 	}))
@@ -136,10 +130,10 @@ func (r *rig) read(off, n int) error {
 
 func (r *rig) readRanges() {
 	rng := rand.New(rand.NewPCG(1, 1))
-	must(0, r.read(0, len(r.body)))
+	must.Do(r.read(0, len(r.body)))
 	for range 10 {
 		off := rng.IntN(len(r.body))
-		must(0, r.read(off, rng.IntN(len(r.body)-off)>>rng.IntN(20)))
+		must.Do(r.read(off, rng.IntN(len(r.body)-off)>>rng.IntN(20)))
 	}
 }
 
@@ -147,14 +141,14 @@ func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
 	r := newRig(t, catalog.Shards)
 	r.readRanges()
 	stored := make([]byte, r.ref.Len())
-	must(0, r.Stored(r.ctx, r.ref, stored))
+	must.Do(r.Stored(r.ctx, r.ref, stored))
 
 	staged := r.generation()
-	opened := must(cluster.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0]
-	placed := must(r.fleet.Place(r.ctx, staged, opened.Attempt, stored, nil))
+	opened := must.Get(cluster.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0]
+	placed := must.Get(r.fleet.Place(r.ctx, staged, opened.Attempt, stored, nil))
 	outcome := catalog.Outcome{Attempt: opened.Attempt, Gen: r.ref.Gen, Receipts: placed.Receipts}
-	for _, at := range must(cluster.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))[0].Condemned {
-		must(0, r.holders[at.Node].store.Delete(nameOf(at)))
+	for _, at := range must.Get(cluster.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))[0].Condemned {
+		must.Do(r.holders[at.Node].store.Delete(nameOf(at)))
 	}
 	if g := r.generation(); len(g.Copies) > 0 {
 		t.Fatal("the bundle is still staged")
@@ -162,7 +156,7 @@ func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
 	r.records.Add(r.ref.Gen, staged)
 	r.tables.Purge()
 	r.readRanges()
-	if table := must(r.Table(r.ctx, r.ref)); !bytes.Equal(table, stored[r.ref.BodyLen:]) {
+	if table := must.Get(r.Table(r.ctx, r.ref)); !bytes.Equal(table, stored[r.ref.BodyLen:]) {
 		t.Fatal("the table from the hosts differs")
 	}
 }
@@ -173,7 +167,7 @@ func TestOneGoodCopyIsEnough(t *testing.T) {
 	r.holders[copies[0].Node].Set(sim.Change{Stall: new(1.0)})
 	r.flip(copies[1], len(r.body)/2)
 	r.flip(copies[1], len(r.body)+50)
-	must(cluster.Do(r.ctx, r.cluster, catalog.MarkPieces{Missing: copies[2:]}))
+	must.Get(cluster.Do(r.ctx, r.cluster, catalog.MarkPieces{Missing: copies[2:]}))
 	r.readRanges()
 	for _, told := r.suspects.Load(copies[1]); !told && r.ctx.Err() == nil; _, told = r.suspects.Load(copies[1]) {
 		time.Sleep(time.Millisecond)
@@ -191,7 +185,7 @@ func TestUnreadableIsNotGone(t *testing.T) {
 	if err := r.read(0, len(r.body)); !errors.Is(err, ErrUnreadable) {
 		t.Fatalf("three corrupt copies gave %v", err)
 	}
-	must(0, r.read(0, 1000))
+	must.Do(r.read(0, 1000))
 	r.ref.Gen += 100
 	if err := r.read(0, 1000); !errors.Is(err, ErrGone) {
 		t.Fatalf("an unknown generation gave %v", err)

@@ -12,21 +12,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 	"granary/internal/store"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // timeEcho serves one request in fake time, and returns how long it took.
 func timeEcho(n *Node, size int) time.Duration {
 	start := time.Now()
-	n.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Write(must(io.ReadAll(r.Body))) })).
+	n.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Write(must.Get(io.ReadAll(r.Body))) })).
 		ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/echo", bytes.NewReader(make([]byte, size))))
 	return time.Since(start)
 }
@@ -61,12 +55,12 @@ type fixture struct {
 var piece = bytes.Repeat([]byte("granary"), 400_000)
 
 func newFixture(t *testing.T) fixture {
-	f, mux := fixture{Node: New("host-0", Faults{}, nil), store: must(store.Open(t.TempDir(), 0))}, http.NewServeMux()
+	f, mux := fixture{Node: New("host-0", Faults{}, nil), store: must.Get(store.Open(t.TempDir(), 0))}, http.NewServeMux()
 	f.store.Register(mux)
 	server := httptest.NewServer(f.Wrap(mux))
 	t.Cleanup(server.Close)
 	f.client, f.peer = store.Client{RPC: rpc.NewClient(rpc.NewSecret(), "caller")}, rpc.Peer{Name: "host-0", URL: server.URL}
-	must(0, f.put(t.Context(), 1))
+	must.Do(f.put(t.Context(), 1))
 	return f
 }
 
@@ -86,7 +80,7 @@ func (f fixture) get(ctx context.Context) ([]byte, error) {
 }
 
 func (f fixture) holds(gen uint64) bool {
-	return len(must(f.store.List(store.Range{FromGen: gen, ToGen: gen + 1})).Pieces) == 1
+	return len(must.Get(f.store.List(store.Range{FromGen: gen, ToGen: gen + 1})).Pieces) == 1
 }
 
 // hangs starts call and sees that it does not return. The result waits for its end.
@@ -104,20 +98,20 @@ func hangs(t *testing.T, call func() error) func() error {
 
 func TestCountsCorruptionAndErrors(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	must(Set.Call(ctx, f.client.RPC, f.peer, Change{Corrupt: new(1.0)}))
-	if got := must(f.get(ctx)); len(got) != len(piece) || bytes.Equal(got, piece) {
+	must.Get(Set.Call(ctx, f.client.RPC, f.peer, Change{Corrupt: new(1.0)}))
+	if got := must.Get(f.get(ctx)); len(got) != len(piece) || bytes.Equal(got, piece) {
 		t.Fatal("nothing was flipped")
 	}
 	size := int64(len(piece))
-	if got := must(GetStats.Call(ctx, f.client.RPC, f.peer, struct{}{})); got != (Stats{"host-0", 1, size, 1, size, 0}) {
+	if got := must.Get(GetStats.Call(ctx, f.client.RPC, f.peer, struct{}{})); got != (Stats{"host-0", 1, size, 1, size, 0}) {
 		t.Fatalf("got %+v", got)
 	}
-	must(Set.Call(ctx, f.client.RPC, f.peer, Change{Error: new(1.0)}))
+	must.Get(Set.Call(ctx, f.client.RPC, f.peer, Change{Error: new(1.0)}))
 	if _, err := f.get(ctx); err == nil || f.put(ctx, 2) == nil || f.holds(2) {
 		t.Fatal("a request succeeded")
 	}
-	must(Reset.Call(ctx, f.client.RPC, f.peer, struct{}{}))
-	if !bytes.Equal(must(f.get(ctx)), piece) {
+	must.Get(Reset.Call(ctx, f.client.RPC, f.peer, struct{}{}))
+	if !bytes.Equal(must.Get(f.get(ctx)), piece) {
 		t.Fatal("wrong bytes after a reset")
 	}
 	if _, err := Set.Call(ctx, f.client.RPC, f.peer, Change{Stall: new(1.5)}); rpc.Status(err) != http.StatusBadRequest {
@@ -130,7 +124,7 @@ func TestChangesReachStalledRequests(t *testing.T) {
 	f.Set(Change{Stall: new(1.0)})
 	put, get := hangs(t, func() error { return f.put(ctx, 2) }), hangs(t, func() error { _, err := f.get(ctx); return err })
 	f.Reset()
-	must(0, errors.Join(put(), get()))
+	must.Do(errors.Join(put(), get()))
 
 	f.Set(Change{Stall: new(1.0)})
 	put = hangs(t, func() error { return f.put(ctx, 3) })
@@ -143,7 +137,7 @@ func TestChangesReachStalledRequests(t *testing.T) {
 func TestOneWayCuts(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.AddCut(Cut{Requests: []string{"another"}, Replies: []string{"another"}})
-	must(f.get(ctx))
+	must.Get(f.get(ctx))
 
 	f.AddCut(Cut{Requests: []string{"caller"}})
 	put := hangs(t, func() error { return f.put(ctx, 2) })
@@ -151,7 +145,7 @@ func TestOneWayCuts(t *testing.T) {
 		t.Fatal("a lost request was served")
 	}
 	f.Heal()
-	must(0, put())
+	must.Do(put())
 
 	f.AddCut(Cut{Replies: []string{"caller"}})
 	put = hangs(t, func() error { return f.put(ctx, 3) })
@@ -161,12 +155,12 @@ func TestOneWayCuts(t *testing.T) {
 		}
 	}
 	f.Heal()
-	must(0, put())
+	must.Do(put())
 
-	u := must(f.client.Create(ctx, f.peer, store.Put{Name: store.Name{Gen: 4}, Len: 1}))
+	u := must.Get(f.client.Create(ctx, f.peer, store.Put{Name: store.Name{Gen: 4}, Len: 1}))
 	f.AddCut(Cut{Requests: []string{"caller"}})
-	must(u.Write([]byte{1}))
+	must.Get(u.Write([]byte{1}))
 	commit := hangs(t, func() error { _, err := u.Commit(); return err })
 	f.Heal()
-	must(0, commit())
+	must.Do(commit())
 }

@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
 	"granary/internal/store"
@@ -120,7 +121,7 @@ func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Resul
 // tries. So a byte flipped on the way condemns nothing.
 func (s *Stager) judge(ctx context.Context, job keeper.Job, at catalog.Location) (err error) {
 	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
-		sleep(ctx, time.Duration(try)*100*time.Millisecond)
+		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
 		if err = s.readPiece(ctx, job, at); damaged(err) {
 			bad++
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {

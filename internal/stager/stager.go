@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
@@ -89,7 +90,7 @@ func (s *Stager) Run(ctx context.Context) error {
 		for ctx.Err() == nil {
 			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot get jobs", "error", err)
-				sleep(ctx, time.Second)
+				clock.Sleep(ctx, time.Second)
 			}
 		}
 	})
@@ -104,7 +105,7 @@ func (s *Stager) watchDisk(ctx context.Context) {
 		if err := s.store.Recount(); err != nil {
 			slog.Warn("cannot count the staged copies", "error", err)
 		}
-		sleep(ctx, min(max(100*time.Since(began), 2*time.Second), time.Minute))
+		clock.Sleep(ctx, min(max(100*time.Since(began), 2*time.Second), time.Minute))
 	}
 }
 
@@ -114,7 +115,7 @@ const cutOffAfter = 2500 * time.Millisecond
 // watchHosts probes hosts at random. The leader's own probes cannot tell it that
 // this stager alone is cut off from them, and a job would take minutes to fail.
 func (s *Stager) watchHosts(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, cutOffAfter/10) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, cutOffAfter/10) {
 		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(catalog.Host), func(m cluster.Member) bool { return !m.Up })
 		if len(hosts) == 0 {
 			continue
@@ -160,11 +161,4 @@ func (s *Stager) poll(ctx context.Context) error {
 		})
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

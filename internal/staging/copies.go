@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/store"
 )
@@ -55,7 +56,7 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *s
 			return receipts, err
 		}
 		// The jitter keeps gateways from taking each other's last stager for ever.
-		if err := sleep(ctx, pollRoom/2+rand.N(pollRoom)); err != nil {
+		if err := clock.Sleep(ctx, pollRoom/2+rand.N(pollRoom)); err != nil {
 			return nil, err
 		}
 	}

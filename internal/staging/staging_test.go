@@ -19,16 +19,10 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/cluster/clustertest"
+	"granary/internal/must"
 	"granary/internal/store"
 	"granary/internal/xet"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 type stager struct {
 	*store.Store
@@ -49,18 +43,18 @@ func newRig(t *testing.T, capacity int64) *rig {
 	r := &rig{T: t, control: clustertest.New(t)}
 	c := r.control.Client(t, "gateway-0")
 	for i := range 5 {
-		s, mux := &stager{Store: must(store.Open(t.TempDir(), capacity))}, http.NewServeMux()
+		s, mux := &stager{Store: must.Get(store.Open(t.TempDir(), capacity))}, http.NewServeMux()
 		s.Register(mux)
 		s.set(func(*http.Request) {})
 		peer := r.control.Serve(t, fmt.Sprint("stager-", i), http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			(*s.fault.Load())(req)
 			mux.ServeHTTP(w, req)
 		}))
-		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: must(s.Health()).Boot}
-		s.node = must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0]
+		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: must.Get(s.Health()).Boot}
+		s.node = must.Get(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0]
 		r.all = append(r.all, s)
 	}
-	must(0, c.Join(t.Context(), catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
+	must.Do(c.Join(t.Context(), catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
 	r.Writer = New(c, 0)
 	return r
 }
@@ -89,8 +83,8 @@ func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
 		g, _ := v.Generation(ref.Gen)
 		for _, p := range g.Copies {
 			s := r.all[p.Node-1]
-			f := must(s.Open(store.Name{Gen: ref.Gen, Attempt: p.Attempt, Index: store.Copy}))
-			stored := must(io.ReadAll(f))
+			f := must.Get(s.Open(store.Name{Gen: ref.Gen, Attempt: p.Attempt, Index: store.Copy}))
+			stored := must.Get(io.ReadAll(f))
 			f.Close()
 			if _, err := bundle.ParseTable(ref, stored[ref.BodyLen:]); err != nil || !bytes.Equal(stored[:ref.BodyLen], body) {
 				r.Errorf("the copy on %s differs: %v", s.node.Name, err)
@@ -108,7 +102,7 @@ func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
 
 func (r *rig) used() (sum int64) {
 	for _, s := range r.all {
-		sum += must(s.Health()).Used
+		sum += must.Get(s.Health()).Used
 	}
 	return sum
 }
@@ -125,9 +119,9 @@ func (r *rig) until(what string, ok func() bool) {
 func TestFirstGenerationWinsAndFooterIsDropped(t *testing.T) {
 	r := newRig(t, 0)
 	body, hash := randomBundle(1, 100)
-	first := must(r.put(Flow{}, append(slices.Clone(body), "XETBLOB and the rest of a footer"...), hash))
+	first := must.Get(r.put(Flow{}, append(slices.Clone(body), "XETBLOB and the rest of a footer"...), hash))
 	r.copies(first, body)
-	if again := must(r.put(Flow{}, body, hash)); again != first {
+	if again := must.Get(r.put(Flow{}, body, hash)); again != first {
 		t.Errorf("the second upload made %+v", again)
 	}
 }
@@ -147,7 +141,7 @@ func TestBadBundleLeavesNothing(t *testing.T) {
 		t.Error("an upload that broke off succeeded")
 	}
 	r.until("the room is free", func() bool { return r.used() == 0 })
-	if meta := must(cluster.Read(t.Context(), r.cluster, catalog.GetMeta{})); meta.Bundles != 0 || r.memory.lent != 0 {
+	if meta := must.Get(cluster.Read(t.Context(), r.cluster, catalog.GetMeta{})); meta.Bundles != 0 || r.memory.lent != 0 {
 		t.Errorf("%d bundles recorded, %d bytes of memory held", meta.Bundles, r.memory.lent)
 	}
 }
@@ -185,7 +179,7 @@ func TestTwoBadStagersAreRoutedRound(t *testing.T) {
 				for seed%2 == 1 && r.stagers.spend() { // no early spare is left
 				}
 				body, hash := randomBundle(seed, 60)
-				r.copies(must(r.put(Flow{}, body, hash)), body)
+				r.copies(must.Get(r.put(Flow{}, body, hash)), body)
 			}
 		})
 	}
@@ -195,16 +189,16 @@ func TestRestageReplacesLostCopies(t *testing.T) {
 	r := newRig(t, 0)
 	body, hash := randomBundle(1, 10)
 	tables := make(chan bundle.Table, 1)
-	ref := must(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
+	ref := must.Get(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
 		Checked: func(_ bundle.Ref, t bundle.Table, _ []byte) { tables <- t }}))
 	table := <-tables
-	must(cluster.Do(t.Context(), r.cluster, catalog.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
-	must(0, r.cluster.Refresh(t.Context()))
+	must.Get(cluster.Do(t.Context(), r.cluster, catalog.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
+	must.Do(r.cluster.Refresh(t.Context()))
 
 	if err := r.Restage(t.Context(), Flow{}, ref, table, func(b []byte) error { clear(b); return nil }); !errors.Is(err, bundle.ErrCorrupt) {
 		t.Errorf("restaging wrong bytes gave %v", err)
 	}
-	must(0, r.Restage(t.Context(), Flow{}, ref, table, func(b []byte) error { copy(b, body); return nil }))
+	must.Do(r.Restage(t.Context(), Flow{}, ref, table, func(b []byte) error { copy(b, body); return nil }))
 	r.copies(ref, body)
 }
 
@@ -216,14 +210,14 @@ func TestFullStagingHoldsUploadsAndLetsSmallOnesPass(t *testing.T) {
 	for seed := range uint64(cap(refs)) {
 		wg.Go(func() {
 			body, hash := randomBundle(seed, 60)
-			ref := must(r.put(Flow{1, 1}, body, hash))
+			ref := must.Get(r.put(Flow{1, 1}, body, hash))
 			r.copies(ref, body)
 			refs <- ref
 		})
 	}
 	r.until("the big upload is held", func() bool { return len(refs) > 0 && r.line.stalled(Flow{1, 1}) })
 	body, hash := randomBundle(99, 1)
-	r.copies(must(r.put(Flow{1, 2}, body, hash)), body)
+	r.copies(must.Get(r.put(Flow{1, 2}, body, hash)), body)
 	if len(refs) != 1 {
 		t.Errorf("%d big bundles fit where one should", len(refs))
 	}
@@ -231,10 +225,10 @@ func TestFullStagingHoldsUploadsAndLetsSmallOnesPass(t *testing.T) {
 	for range cap(refs) {
 		ref := <-refs
 		for _, s := range r.all {
-			if used := must(s.Health()).Used; used > capacity {
+			if used := must.Get(s.Health()).Used; used > capacity {
 				t.Errorf("%s holds %d bytes", s.node.Name, used)
 			}
-			must(0, s.Delete(store.Name{Gen: ref.Gen, Attempt: ref.Gen, Index: store.Copy}))
+			must.Do(s.Delete(store.Name{Gen: ref.Gen, Attempt: ref.Gen, Index: store.Copy}))
 		}
 	}
 	wg.Wait()
@@ -272,11 +266,11 @@ func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
 	if len(held) != 6 {
 		t.Fatalf("one flow got %d of 9 buffers", len(held))
 	}
-	m.release(Flow{User: 2}, must(m.acquire(gone, Flow{User: 2}, 2<<20)))
+	m.release(Flow{User: 2}, must.Get(m.acquire(gone, Flow{User: 2}, 2<<20)))
 	for _, buf := range held {
 		m.release(Flow{}, buf)
 	}
-	must(m.acquire(gone, Flow{}, 8<<20))
+	must.Get(m.acquire(gone, Flow{}, 8<<20))
 	if m.mapped > m.budget {
 		t.Fatalf("%d bytes are mapped", m.mapped)
 	}
@@ -285,7 +279,7 @@ func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
 func TestDroppedBodyHasMemoryKeptForItsResend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &Writer{memory: newMemory(1 << 20)}
-		other := must(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20))
+		other := must.Get(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20))
 		time.AfterFunc(15*time.Minute, func() { w.memory.release(Flow{User: 2}, other) })
 		body := bytes.NewReader(make([]byte, 1<<20))
 		u := Upload{Len: body.Size(), Body: body, Received: func() {}}
@@ -294,12 +288,12 @@ func TestDroppedBodyHasMemoryKeptForItsResend(t *testing.T) {
 				t.Fatalf("got %v with %d bytes unread", err, body.Len())
 			}
 			if claimed {
-				buf := must(w.admit(t.Context(), u))
+				buf := must.Get(w.admit(t.Context(), u))
 				time.AfterFunc(time.Minute, func() { w.memory.release(Flow{}, buf) })
-				must(body.Seek(0, io.SeekStart))
+				must.Get(body.Seek(0, io.SeekStart))
 			}
 		}
-		must(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20)) // an unclaimed buffer comes back
+		must.Get(w.memory.acquire(t.Context(), Flow{User: 2}, 1<<20)) // an unclaimed buffer comes back
 	})
 }
 
@@ -310,7 +304,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, in []byte) {
 		src := newSource(make([]byte, len(in)))
 		if err := src.receive(bytes.NewReader(in), hash); err == nil {
-			must(0, src.table.Check(0, 2, src.body()))
+			must.Do(src.table.Check(0, 2, src.body()))
 		} else if !errors.Is(err, xet.ErrMalformed) {
 			t.Fatal(err)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/cluster"
 	"granary/internal/store"
 	"granary/internal/xet"
@@ -240,7 +241,7 @@ func (w *Writer) AwaitRoom(ctx context.Context, flow Flow) {
 	ctx, cancel := context.WithTimeout(ctx, MaxWait)
 	defer cancel()
 	for w.line.stalled(flow) || w.memory.exhausted(flow) {
-		if sleep(ctx, 100*time.Millisecond) != nil {
+		if clock.Sleep(ctx, 100*time.Millisecond) != nil {
 			return
 		}
 	}
@@ -254,14 +255,5 @@ func pause(ctx context.Context, try int, err error) error {
 	if code := catalog.CodeOf(err); !errors.Is(err, errSpoilt) && code != catalog.NotDurable && code != catalog.AttemptClosed {
 		return err
 	}
-	return sleep(ctx, min(time.Duration(try)*100*time.Millisecond, 2*time.Second))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return clock.Sleep(ctx, min(time.Duration(try)*100*time.Millisecond, 2*time.Second))
 }

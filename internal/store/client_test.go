@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -23,7 +24,7 @@ func serve(t *testing.T, h http.Handler) (Client, rpc.Peer) {
 }
 
 func serveStore(t *testing.T, capacity int64) (*Store, Client, rpc.Peer) {
-	s, mux := must(Open(t.TempDir(), capacity)), http.NewServeMux()
+	s, mux := must.Get(Open(t.TempDir(), capacity)), http.NewServeMux()
 	s.Register(mux)
 	c, peer := serve(t, mux)
 	return s, c, peer
@@ -31,9 +32,9 @@ func serveStore(t *testing.T, capacity int64) (*Store, Client, rpc.Peer) {
 
 func awaitUsed(t *testing.T, s *Store, want int64) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); must(s.Health()).Used != want; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); must.Get(s.Health()).Used != want; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are used, want %d", must(s.Health()).Used, want)
+			t.Fatalf("%d bytes are used, want %d", must.Get(s.Health()).Used, want)
 		}
 	}
 }
@@ -47,11 +48,11 @@ func TestPutGetDelete(t *testing.T) {
 	ctx, name, data := t.Context(), Name{1, 2, 3}, make([]byte, 3<<20)
 	rand.NewChaCha8([32]byte{}).Read(data)
 	reports := 0
-	receipt := must(c.Put(ctx, peer, Put{Name: name, Len: 3 << 20}, writeAll(data), func(int64) { reports++ }))
-	if receipt.Boot != must(c.Probe(ctx, peer)).Boot || reports == 0 {
+	receipt := must.Get(c.Put(ctx, peer, Put{Name: name, Len: 3 << 20}, writeAll(data), func(int64) { reports++ }))
+	if receipt.Boot != must.Get(c.Probe(ctx, peer)).Boot || reports == 0 {
 		t.Fatalf("receipt %v after %d reports", receipt, reports)
 	}
-	if got := must(io.ReadAll(must(c.Get(ctx, peer, name, 5, 2<<20)))); !bytes.Equal(got, data[5:][:2<<20]) {
+	if got := must.Get(io.ReadAll(must.Get(c.Get(ctx, peer, name, 5, 2<<20)))); !bytes.Equal(got, data[5:][:2<<20]) {
 		t.Fatal("wrong bytes")
 	}
 	for _, off := range []int64{3<<20 - 1, 4 << 20} {
@@ -59,7 +60,7 @@ func TestPutGetDelete(t *testing.T) {
 			t.Fatalf("at %d: got %v", off, err)
 		}
 	}
-	must(0, c.Delete(ctx, peer, []Name{name}))
+	must.Do(c.Delete(ctx, peer, []Name{name}))
 	if _, err := c.Get(ctx, peer, name, 0, 1); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("got %v", err)
 	}
@@ -68,29 +69,29 @@ func TestPutGetDelete(t *testing.T) {
 func TestUploadHoldsItsRoomUntilItEnds(t *testing.T) {
 	s, c, peer := serveStore(t, 8<<20)
 	p := Put{Name: Name{Index: Copy}, Len: 4 << 20, AtMost: true}
-	u := must(c.Create(t.Context(), peer, p))
+	u := must.Get(c.Create(t.Context(), peer, p))
 	if _, err := c.Create(t.Context(), peer, p); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
-	must(u.Write([]byte("given up")))
+	must.Get(u.Write([]byte("given up")))
 	u.Abort()
 	awaitUsed(t, s, 0)
 
-	u = must(c.Create(t.Context(), peer, p))
-	must(u.Write([]byte("kept")))
-	must(u.Commit())
+	u = must.Get(c.Create(t.Context(), peer, p))
+	must.Get(u.Write([]byte("kept")))
+	must.Get(u.Commit())
 	u.Abort()
-	if page := must(s.List(everything)); !slices.Equal(page.Pieces, []Info{{p.Name, 4}}) || must(s.Health()).Used != diskBlock {
+	if page := must.Get(s.List(everything)); !slices.Equal(page.Pieces, []Info{{p.Name, 4}}) || must.Get(s.Health()).Used != diskBlock {
 		t.Fatalf("got %v", page)
 	}
 }
 
 func TestStalledUploadExpires(t *testing.T) {
-	s, mux := must(Open(t.TempDir(), 0)), http.NewServeMux()
+	s, mux := must.Get(Open(t.TempDir(), 0)), http.NewServeMux()
 	s.idle = time.Second
 	s.Register(mux)
 	c, peer := serve(t, mux)
-	u := must(c.Create(t.Context(), peer, Put{Len: 100, AtMost: true}))
+	u := must.Get(c.Create(t.Context(), peer, Put{Len: 100, AtMost: true}))
 	awaitUsed(t, s, 0)
 	if _, err := u.Commit(); err == nil {
 		t.Fatal("an expired upload got a receipt")
@@ -103,7 +104,7 @@ func TestListPagesThroughARange(t *testing.T) {
 	var all []Info
 	for i := range 60 {
 		n := Name{Gen: rng.Uint64N(12) << (bucketBits - 2), Attempt: rng.Uint64N(3), Index: uint8(i)}
-		must(0, put(s, n))
+		must.Do(put(s, n))
 		all = append(all, Info{n, int64(len(content(n)))})
 	}
 	slices.SortFunc(all, func(a, b Info) int { return a.Name.Compare(b.Name) })
@@ -112,7 +113,7 @@ func TestListPagesThroughARange(t *testing.T) {
 		want := slices.DeleteFunc(slices.Clone(all), func(p Info) bool { return p.Name.Gen < r.FromGen || p.Name.Gen >= r.ToGen })
 		var got []Info
 		for {
-			page := must(c.List(t.Context(), peer, r))
+			page := must.Get(c.List(t.Context(), peer, r))
 			if got = append(got, page.Pieces...); !page.More {
 				break
 			}

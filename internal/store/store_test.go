@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"granary/internal/must"
 )
 
 var everything = Range{ToGen: math.MaxUint64}
@@ -25,13 +27,6 @@ type roomyFS struct{ vfs.FS }
 
 func (roomyFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: 1 << 30}, nil
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func content(n Name) []byte { return bytes.Repeat([]byte(n.String()), 1+int(n.Attempt%500)) }
@@ -51,11 +46,11 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 		for _, percent := range []int{0, 50} {
 			cuts++
 			after := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng})
-			s := must(open(roomyFS{after}, "/a/b/node", 0))
+			s := must.Get(open(roomyFS{after}, "/a/b/node", 0))
 			var found []Name
 			var used int64
-			for _, p := range must(s.List(everything)).Pieces {
-				if !bytes.Equal(must(io.ReadAll(must(after.Open(s.path(p.Name))))), content(p.Name)) {
+			for _, p := range must.Get(s.List(everything)).Pieces {
+				if !bytes.Equal(must.Get(io.ReadAll(must.Get(after.Open(s.path(p.Name))))), content(p.Name)) {
 					t.Fatalf("%v is not whole", p.Name)
 				}
 				found, used = append(found, p.Name), used+charge(p.Size)
@@ -65,20 +60,20 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 					t.Fatalf("%v had a receipt, and is gone", n)
 				}
 			}
-			if h := must(s.Health()); h.Used != used || len(must(after.List(s.root+"/tmp"))) != 1 {
+			if h := must.Get(s.Health()); h.Used != used || len(must.Get(after.List(s.root+"/tmp"))) != 1 {
 				t.Fatalf("counts %d bytes for %d, or kept unfinished pieces", h.Used, used)
 			}
 		}
 		return nil
 	}
-	s := must(open(roomyFS{errorfs.Wrap(mem, errorfs.InjectorFunc(cut))}, "/a/b/node", 0))
+	s := must.Get(open(roomyFS{errorfs.Wrap(mem, errorfs.InjectorFunc(cut))}, "/a/b/node", 0))
 	for i := range 20 {
 		n := Name{Gen: rng.Uint64N(5 << bucketBits), Attempt: rng.Uint64(), Index: uint8(i)}
-		must(0, put(s, n))
+		must.Do(put(s, n))
 		if acknowledged = append(acknowledged, n); i%4 == 3 {
 			gone := acknowledged[0]
 			acknowledged = acknowledged[1:]
-			must(0, s.Delete(gone))
+			must.Do(s.Delete(gone))
 		}
 	}
 	if cut(errorfs.Op{}); cuts < 300 {
@@ -89,7 +84,7 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 func TestFullDiskAtAnyStepIsAnErrorAndLeaksNothing(t *testing.T) {
 	for failAt := 1; ; failAt++ {
 		left := math.MaxInt
-		s := must(open(roomyFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		s := must.Get(open(roomyFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				if left--; left == 0 {
 					return syscall.ENOSPC
@@ -108,38 +103,38 @@ func TestFullDiskAtAnyStepIsAnErrorAndLeaksNothing(t *testing.T) {
 		if !errors.Is(err, ErrFull) {
 			t.Fatalf("step %d: got %v", failAt, err)
 		}
-		must(0, s.Delete(Name{Gen: 1}))
-		if h := must(s.Health()); h.Used != 0 || len(must(s.fs.List(s.tmp(s.boot)))) != 0 {
+		must.Do(s.Delete(Name{Gen: 1}))
+		if h := must.Get(s.Health()); h.Used != 0 || len(must.Get(s.fs.List(s.tmp(s.boot)))) != 0 {
 			t.Fatalf("step %d leaks: %d bytes are used", failAt, h.Used)
 		}
 	}
 }
 
 func TestCapacityKeepsAShareForRepair(t *testing.T) {
-	s := must(Open(t.TempDir(), 8*diskBlock))
+	s := must.Get(Open(t.TempDir(), 8*diskBlock))
 	try := func(gen uint64, blocks int64, repair bool) error {
 		_, err := s.Put(Put{Name: Name{Gen: gen}, Len: blocks * diskBlock, Repair: repair}, bytes.NewReader(make([]byte, blocks*diskBlock)))
 		return err
 	}
-	must(0, try(1, 7, false))
+	must.Do(try(1, 7, false))
 	for _, length := range []int64{0, 1, math.MaxInt64, -1} {
 		if _, err := s.Put(Put{Len: length}, iotest.ErrReader(errors.New("the body was read"))); !errors.Is(err, ErrFull) {
 			t.Fatalf("length %d: got %v", length, err)
 		}
 	}
-	must(0, try(2, 1, true))
+	must.Do(try(2, 1, true))
 	if err := try(3, 1, true); !errors.Is(err, ErrFull) {
 		t.Fatalf("repair passed the capacity: %v", err)
 	}
-	must(0, s.Delete(Name{Gen: 1}, Name{Gen: 99}))
-	must(0, try(2, 1, false))
-	if h := must(s.Health()); h.Used != diskBlock {
+	must.Do(s.Delete(Name{Gen: 1}, Name{Gen: 99}))
+	must.Do(try(2, 1, false))
+	if h := must.Get(s.Health()); h.Used != diskBlock {
 		t.Fatalf("one piece, put twice, uses %d bytes", h.Used)
 	}
 }
 
 func TestWrongLengthIsNeverKept(t *testing.T) {
-	s := must(Open(t.TempDir(), 0))
+	s := must.Get(Open(t.TempDir(), 0))
 	cut := func() io.Reader {
 		return io.MultiReader(strings.NewReader("abc"), iotest.ErrReader(io.ErrUnexpectedEOF))
 	}
@@ -153,7 +148,7 @@ func TestWrongLengthIsNeverKept(t *testing.T) {
 		{Put{Len: 9, AtMost: true}, cut()},
 		{Put{Len: 3}, cut()},
 	} {
-		if _, err := s.Put(c.put, c.body); err == nil || must(s.Health()).Used != 0 || len(must(s.List(everything)).Pieces) != 0 {
+		if _, err := s.Put(c.put, c.body); err == nil || must.Get(s.Health()).Used != 0 || len(must.Get(s.List(everything)).Pieces) != 0 {
 			t.Errorf("case %d was kept: %v", i, err)
 		}
 	}
@@ -161,30 +156,30 @@ func TestWrongLengthIsNeverKept(t *testing.T) {
 
 func TestStrayFilesAndFlippedBytesDoNotStopAStart(t *testing.T) {
 	dir := t.TempDir()
-	s := must(Open(dir, 0))
-	must(0, put(s, Name{Gen: 1}))
+	s := must.Get(Open(dir, 0))
+	must.Do(put(s, Name{Gen: 1}))
 	for _, path := range []string{s.path(Name{Gen: 1}), s.bucket(0) + "/notes", s.root + "/notes", s.tmp(s.boot) + "/half"} {
-		must(0, os.WriteFile(path, []byte("junk"), 0o600))
+		must.Do(os.WriteFile(path, []byte("junk"), 0o600))
 	}
-	again := must(Open(dir, 0))
-	if h := must(again.Health()); h.Used != diskBlock || h.Boot == s.boot {
+	again := must.Get(Open(dir, 0))
+	if h := must.Get(again.Health()); h.Used != diskBlock || h.Boot == s.boot {
 		t.Fatalf("got %+v", h)
 	}
-	must(0, os.Mkdir(filepath.Join(dir, formatPrefix+"2"), 0o700))
+	must.Do(os.Mkdir(filepath.Join(dir, formatPrefix+"2"), 0o700))
 	if _, err := Open(dir, 0); err == nil {
 		t.Fatal("opened a later format")
 	}
 }
 
 func TestEmptyingARunningStoreStartsANewIncarnation(t *testing.T) {
-	s := must(Open(t.TempDir(), 0))
-	must(0, put(s, Name{Gen: 1}))
-	before := must(s.Health())
-	must(0, os.RemoveAll(s.root))
-	if h := must(s.Health()); h.Boot == before.Boot || h.Used != 0 {
+	s := must.Get(Open(t.TempDir(), 0))
+	must.Do(put(s, Name{Gen: 1}))
+	before := must.Get(s.Health())
+	must.Do(os.RemoveAll(s.root))
+	if h := must.Get(s.Health()); h.Boot == before.Boot || h.Used != 0 {
 		t.Fatalf("got %+v after %+v", h, before)
 	}
-	must(0, put(s, Name{Gen: 2}))
+	must.Do(put(s, Name{Gen: 2}))
 }
 
 func FuzzName(f *testing.F) {
@@ -201,22 +196,22 @@ func FuzzName(f *testing.F) {
 // BenchmarkMillionPieces has the pieces of one host in a hub of 20 million bundles.
 func BenchmarkMillionPieces(b *testing.B) {
 	dir := b.TempDir()
-	s := must(Open(dir, 0))
+	s := must.Get(Open(dir, 0))
 	for i := range uint64(1_000_000) {
 		n := Name{Gen: 40 * i, Attempt: 40*i + 1}
 		if n.Gen%(1<<bucketBits) < 40 {
-			must(0, os.MkdirAll(filepath.Dir(s.path(n)), 0o700))
+			must.Do(os.MkdirAll(filepath.Dir(s.path(n)), 0o700))
 		}
-		must(0, os.WriteFile(s.path(n), nil, 0o600))
+		must.Do(os.WriteFile(s.path(n), nil, 0o600))
 	}
 	b.Run("start", func(b *testing.B) {
 		for b.Loop() {
-			s = must(Open(dir, 0))
+			s = must.Get(Open(dir, 0))
 		}
 	})
 	b.Run("page", func(b *testing.B) {
 		for b.Loop() {
-			must(s.List(Range{FromGen: 20_000_000, ToGen: math.MaxUint64}))
+			must.Get(s.List(Range{FromGen: 20_000_000, ToGen: math.MaxUint64}))
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"granary/internal/cluster/clustertest"
 	"granary/internal/files"
 	"granary/internal/fleet"
+	"granary/internal/must"
 	"granary/internal/origin"
 	"granary/internal/rpc"
 	"granary/internal/staging"
@@ -32,32 +33,26 @@ type Rig struct {
 	admin   catalog.UserID
 }
 
-// Must panics on an error, which fails the test with its position.
-func Must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // Do runs a command that must succeed.
 func Do[R any](r *Rig, cmd catalog.Command[R]) R {
-	return Must(cluster.Do(r.T.Context(), r.Cluster, cmd))
+	return must.Get(cluster.Do(r.T.Context(), r.Cluster, cmd))
 }
 
 // Get runs a query that must succeed.
-func Get[R any](r *Rig, q catalog.Query[R]) R { return Must(cluster.Read(r.T.Context(), r.Cluster, q)) }
+func Get[R any](r *Rig, q catalog.Query[R]) R {
+	return must.Get(cluster.Read(r.T.Context(), r.Cluster, q))
+}
 
 // New starts a rig that ends with the test.
 func New(t testing.TB) *Rig {
 	control := clustertest.New(t)
 	c := control.Client(t, "operator")
 	for i := range 5 {
-		s, mux := Must(store.Open(t.TempDir(), 0)), http.NewServeMux()
+		s, mux := must.Get(store.Open(t.TempDir(), 0)), http.NewServeMux()
 		s.Register(mux)
 		peer := control.Serve(t, fmt.Sprint("stager-", i), mux)
-		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: Must(s.Health()).Boot}
-		Must(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))
+		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: must.Get(s.Health()).Boot}
+		must.Get(cluster.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))
 	}
 	r := (&Rig{T: t, Control: control}).Gateway("gateway-0")
 	Do(r, catalog.Found{Token: catalog.HashToken("admin")})
@@ -77,17 +72,17 @@ func (r *Rig) Gateway(name string) *Rig {
 		}
 		mux.ServeHTTP(w, req)
 	}))
-	Must(0, c.Join(t.Context(), catalog.Node{Name: name, Role: catalog.Gateway, URL: peer.URL, Boot: 1}))
+	must.Do(c.Join(t.Context(), catalog.Node{Name: name, Role: catalog.Gateway, URL: peer.URL, Boot: 1}))
 	g.Store = files.New(files.Config{
 		Cluster: c, Staging: staging.New(c, 0), Secret: r.Control.Secret, CacheSize: cacheSize,
-		Cache: Must(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: origin.New(c, fleet.New(c))})),
+		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: origin.New(c, fleet.New(c))})),
 	})
 	g.Register(mux)
 	g.Cache.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return rpc.Health{}, nil })
 	stopped := make(chan error)
 	go func() { stopped <- g.Cache.Run(t.Context()) }()
-	t.Cleanup(func() { Must(0, <-stopped) })
+	t.Cleanup(func() { must.Do(<-stopped) })
 	return g
 }
 
@@ -111,14 +106,14 @@ func (r *Rig) Commit(to files.Target, sums ...catalog.SHA256) error {
 
 // Push stores and commits one file.
 func (r *Rig) Push(to files.Target, data []byte) catalog.Located {
-	sum := Must(r.PutBytes(r.T.Context(), to, data))[0].SHA256
-	Must(0, r.Commit(to, sum))
+	sum := must.Get(r.PutBytes(r.T.Context(), to, data))[0].SHA256
+	must.Do(r.Commit(to, sum))
 	return Get(r, catalog.GetFile{Repo: to.Repo, SHA256: sum})
 }
 
 // Noise returns n bytes that depend only on seed.
 func Noise(seed byte, n int) []byte {
 	b := make([]byte, n)
-	Must(rand.NewChaCha8([32]byte{seed}).Read(b))
+	must.Get(rand.NewChaCha8([32]byte{seed}).Read(b))
 	return b
 }

@@ -20,6 +20,7 @@ import (
 	"granary/internal/files"
 	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
+	"granary/internal/must"
 	"granary/internal/origin"
 	"granary/internal/xet"
 )
@@ -61,16 +62,16 @@ type answer struct {
 }
 
 func (r *pullRig) get(url, ranges string) answer {
-	req := filestest.Must(http.NewRequestWithContext(r.T.Context(), http.MethodGet, url, nil))
+	req := must.Get(http.NewRequestWithContext(r.T.Context(), http.MethodGet, url, nil))
 	if ranges != "" {
 		req.Header.Set("Range", "bytes="+ranges)
 	}
 	if !strings.Contains(url, dataPath) {
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}
-	resp := filestest.Must(http.DefaultClient.Do(req))
+	resp := must.Get(http.DefaultClient.Do(req))
 	defer resp.Body.Close()
-	return answer{resp.StatusCode, resp.Header, filestest.Must(io.ReadAll(resp.Body))}
+	return answer{resp.StatusCode, resp.Header, must.Get(io.ReadAll(resp.Body))}
 }
 
 func (r *pullRig) reconstruct(version int, ranges string) answer {
@@ -88,7 +89,7 @@ func (r *pullRig) plan(version int, ranges string) plan {
 		} `json:"fetch_info"`
 	}
 	p.Bundles = map[string][]planFetch{}
-	filestest.Must(0, json.Unmarshal(r.reconstruct(version, ranges).body, &p))
+	must.Do(json.Unmarshal(r.reconstruct(version, ranges).body, &p))
 	for name, fetches := range p.Info {
 		for _, f := range fetches {
 			p.Bundles[name] = append(p.Bundles[name], planFetch{f.URL, []planRange{{f.Chunks, f.Bytes}}})
@@ -107,8 +108,8 @@ func (r *pullRig) assemble(p plan) (out [][]byte) {
 			for _, part := range f.Ranges {
 				frames := r.get(f.URL, part.Bytes.text()).body
 				for i := part.Chunks.Start; i < part.Chunks.End; i++ {
-					n := filestest.Must(xet.ParseFrameHeader(frames)).Len
-					chunks[fmt.Sprint(name, i)], frames = filestest.Must(new(xet.Decoder).Append(nil, frames[:n])), frames[n:]
+					n := must.Get(xet.ParseFrameHeader(frames)).Len
+					chunks[fmt.Sprint(name, i)], frames = must.Get(new(xet.Decoder).Append(nil, frames[:n])), frames[n:]
 				}
 				if len(frames) > 0 {
 					r.T.Fatalf("%d bytes after the last chunk", len(frames))
@@ -171,8 +172,8 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 	_, params, _ := mime.ParseMediaType(both.header.Get("Content-Type"))
 	parts := multipart.NewReader(bytes.NewReader(both.body), params["boundary"])
 	for _, want := range []interval{first, second} {
-		part, alone := filestest.Must(parts.NextPart()), r.get(f.URL, want.text())
-		if !bytes.Equal(filestest.Must(io.ReadAll(part)), alone.body) || part.Header.Get("Content-Range") != alone.header.Get("Content-Range") {
+		part, alone := must.Get(parts.NextPart()), r.get(f.URL, want.text())
+		if !bytes.Equal(must.Get(io.ReadAll(part)), alone.body) || part.Header.Get("Content-Range") != alone.header.Get("Content-Range") {
 			t.Fatalf("part %s differs from the same range alone", want.text())
 		}
 	}
@@ -228,7 +229,7 @@ func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {
 		return out.Finish(errors.Join(err, origin.ErrUnreadable))
 	}))
 	defer listener.Close()
-	resp, err := http.DefaultClient.Do(filestest.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, listener.URL, nil)))
+	resp, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, listener.URL, nil)))
 	if err == nil {
 		defer resp.Body.Close()
 		_, err = io.ReadAll(resp.Body)

@@ -15,6 +15,7 @@ import (
 	"granary/internal/files"
 	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
+	"granary/internal/must"
 	"granary/internal/xet"
 )
 
@@ -36,7 +37,7 @@ func newUploadRig(t *testing.T) *uploadRig {
 	} {
 		mux.Handle("/"+scope+"/{repo...}", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
 			req, caller, _ := auth.Authenticate(req)
-			return issue(w, req, caller, filestest.Must(auth.Repo(req, caller, catalog.Model, req.PathValue("repo"), catalog.Read)), "main")
+			return issue(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, req.PathValue("repo"), catalog.Read)), "main")
 		}))
 	}
 	server := httptest.NewServer(mux)
@@ -46,16 +47,16 @@ func newUploadRig(t *testing.T) *uploadRig {
 }
 
 func (r *uploadRig) call(method, url, bearer string, body []byte) (int, string) {
-	req := filestest.Must(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))
+	req := must.Get(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+bearer)
-	resp := filestest.Must(http.DefaultClient.Do(req))
+	resp := must.Get(http.DefaultClient.Do(req))
 	defer resp.Body.Close()
-	return resp.StatusCode, string(filestest.Must(io.ReadAll(resp.Body)))
+	return resp.StatusCode, string(must.Get(io.ReadAll(resp.Body)))
 }
 
 func (r *uploadRig) token(scope, user string) (t token) {
 	_, body := r.call(http.MethodGet, r.url+"/"+scope+"/"+user+"/model", user, nil)
-	filestest.Must(0, json.Unmarshal([]byte(body), &t))
+	must.Do(json.Unmarshal([]byte(body), &t))
 	return t
 }
 
@@ -68,9 +69,9 @@ func (r *uploadRig) post(t token, path string, body []byte, status int, text str
 
 // captured returns what the stock client sent for one upload.
 func captured(name string) (bundlePath string, body, manifest []byte, file xet.File) {
-	body = filestest.Must(os.ReadFile("../../xet/testdata/" + name + "/xorb.bin"))
-	manifest = filestest.Must(os.ReadFile("../../xet/testdata/" + name + "/shard.bin"))
-	file = filestest.Must(xet.ReadManifest(bytes.NewReader(manifest)))[0]
+	body = must.Get(os.ReadFile("../../xet/testdata/" + name + "/xorb.bin"))
+	manifest = must.Get(os.ReadFile("../../xet/testdata/" + name + "/shard.bin"))
+	file = must.Get(xet.ReadManifest(bytes.NewReader(manifest)))[0]
 	for _, t := range file.Terms {
 		if t.Listed {
 			bundlePath = "/v1/xorbs/default/" + t.Bundle.String()
@@ -87,7 +88,7 @@ func TestCapturedUploads(t *testing.T) {
 		r.post(tok, path, body, http.StatusOK, `"was_inserted":true`)
 		r.post(tok, "/v2/shards", manifest, http.StatusOK, `"type":"result"`)
 		r.post(tok, "/v1/shards", manifest, http.StatusOK, `"result":1`)
-		filestest.Must(0, r.Commit(r.ann, file.SHA256))
+		must.Do(r.Commit(r.ann, file.SHA256))
 	}
 }
 

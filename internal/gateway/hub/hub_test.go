@@ -18,6 +18,7 @@ import (
 	"granary/internal/files"
 	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -118,7 +119,7 @@ func TestCutOffGatewayDropsTheConnection(t *testing.T) {
 func TestBadCommitsChangeNothing(t *testing.T) {
 	r := newRig(t)
 	weights := filestest.Noise(1, 1000)
-	sum := filestest.Must(r.PutBytes(t.Context(), r.ann, weights))[0].SHA256.String()
+	sum := must.Get(r.PutBytes(t.Context(), r.ann, weights))[0].SHA256.String()
 	secret := r.Push(r.User("bob"), filestest.Noise(2, 1000)).SHA256.String()
 	before, good := r.commit(file("dir/f", nil)), header+file("new", []byte("x"))
 	for body, status := range map[string]int{

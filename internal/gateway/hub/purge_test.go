@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/files/filestest"
+	"granary/internal/must"
 )
 
 func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
@@ -32,6 +33,6 @@ func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
 
 	f.Hash[0]++ // as another chunker would have it
 	filestest.Do(r.Rig, catalog.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []catalog.File{f.File}})
-	filestest.Must(0, r.Commit(r.ann, f.SHA256))
+	must.Do(r.Commit(r.ann, f.SHA256))
 	check()
 }

@@ -13,6 +13,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cas"
 	"granary/internal/gateway/lfs"
+	"granary/internal/must"
 )
 
 const model = "/api/models/ann/model"
@@ -50,7 +51,7 @@ type answer struct {
 // send makes a request such as "GET /path", with headers as name and value in turn.
 func (r *rig) send(token, request, body string, headers ...string) (answer, error) {
 	method, path, _ := strings.Cut(request, " ")
-	req := filestest.Must(http.NewRequest(method, r.url+path, strings.NewReader(body)))
+	req := must.Get(http.NewRequest(method, r.url+path, strings.NewReader(body)))
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -78,7 +79,7 @@ func (r *rig) want(status int, token, request, body string, headers ...string) a
 }
 
 func line(key string, value object) string {
-	return string(filestest.Must(json.Marshal(object{"key": key, "value": value}))) + "\n"
+	return string(must.Get(json.Marshal(object{"key": key, "value": value}))) + "\n"
 }
 
 var header = line("header", object{"summary": "test"})
@@ -97,7 +98,7 @@ func (r *rig) head() string {
 }
 
 func decode[T any](a answer) (out T) {
-	filestest.Must(0, json.Unmarshal([]byte(a.body), &out))
+	must.Do(json.Unmarshal([]byte(a.body), &out))
 	return out
 }
 

@@ -16,6 +16,7 @@ import (
 	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cas"
+	"granary/internal/must"
 )
 
 type rig struct {
@@ -33,7 +34,7 @@ func newRig(t *testing.T) *rig {
 	mux.Handle("/batch", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
 		req.SetBasicAuth("", "ann")
 		req, caller, _ := auth.Authenticate(req)
-		return r.server.Batch(w, req, caller, filestest.Must(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)), "")
+		return r.server.Batch(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)), "")
 	}))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -43,9 +44,9 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) send(method, url string, body []byte, status int) (reply []byte, etag string) {
 	r.T.Helper()
-	resp := filestest.Must(http.DefaultClient.Do(filestest.Must(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))))
+	resp := must.Get(http.DefaultClient.Do(must.Get(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))))
 	defer resp.Body.Close()
-	if reply = filestest.Must(io.ReadAll(resp.Body)); resp.StatusCode != status {
+	if reply = must.Get(io.ReadAll(resp.Body)); resp.StatusCode != status {
 		r.T.Fatalf("%s: %d %s, want %d", method, resp.StatusCode, reply, status)
 	}
 	return reply, resp.Header.Get("ETag")
@@ -58,7 +59,7 @@ func (r *rig) batch(transfer string, sum catalog.SHA256, size int) object {
 		Transfer string
 		Objects  []object
 	}
-	if filestest.Must(0, json.Unmarshal(reply, &out)); out.Transfer != transfer || bytes.Contains(reply, []byte("null")) {
+	if must.Do(json.Unmarshal(reply, &out)); out.Transfer != transfer || bytes.Contains(reply, []byte("null")) {
 		r.T.Fatalf("%s", reply)
 	}
 	return out.Objects[0]
@@ -80,7 +81,7 @@ func TestBasicUpload(t *testing.T) {
 	if o := r.batch("basic", sum, 5); o.Error == nil {
 		t.Errorf("a stored object with the wrong size: %+v", o)
 	}
-	filestest.Must(0, r.Commit(r.ann, sum))
+	must.Do(r.Commit(r.ann, sum))
 	filestest.Do(r.Rig, catalog.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
 	r.send(http.MethodPut, href, data, http.StatusNotFound)
 }
@@ -110,7 +111,7 @@ func TestPartsInAnyOrder(t *testing.T) {
 	}
 	complete(http.StatusOK, parts...)
 	complete(http.StatusOK, parts...)
-	filestest.Must(0, r.Commit(r.ann, sum))
+	must.Do(r.Commit(r.ann, sum))
 }
 
 func TestClientsThatOfferXetGetAToken(t *testing.T) {
