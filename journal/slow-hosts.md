@@ -12,8 +12,8 @@ Staging hides that from a push, but only while it drains.
 
 `bench place` on 600 host processes, 9 bundles a second for 15 s (120 to 158 bundles), with bundles and bandwidth both at
 a quarter of full size, so a healthy bundle still takes 0.55 s. Every case starts with no knowledge of who is slow, and
-slow hosts change during it. I ran four clusters at once on 32 cores, which was a mistake: the first two runs were short
-of CPU, and their tails show it. Each cell has the third run, then the worst of the three.
+slow hosts change during it. I ran four clusters at once on 32 cores, which was a mistake: all three runs were short
+of CPU, the first two badly, and their tails show it. Each cell has the third run, then the worst of the three.
 
 | Placing with 5% slow | p50, s | p99, s | Bytes |
 |---|---|---|---|
