@@ -140,8 +140,7 @@ const ScoresReport = "host-scores"
 // Scores is what one process has seen of the hosts lately. To keep heartbeats
 // small it names only the hosts that it avoids.
 type Scores struct {
-	Usual HostScore   // has no Name
-	Slow  []HostScore // the worst first, and at most 128
+	Slow []HostScore // the worst first, and at most 128
 }
 
 // HostScore is how a host performs, in its worse direction.
@@ -155,14 +154,12 @@ type HostScore struct {
 
 // Scores returns the current scores.
 func (f *Fleet) Scores() Scores {
-	usual, slow := f.puts.report(time.Now())
-	getUsual, getSlow := f.gets.report(time.Now())
-	slow = append(slow, getSlow...)
+	slow := append(f.puts.report(time.Now()), f.gets.report(time.Now())...)
 	slices.SortFunc(slow, func(a, b HostScore) int { return cmp.Compare(b.Slowness, a.Slowness) })
 	named := map[string]bool{}
 	slow = slices.DeleteFunc(slow, func(h HostScore) bool {
 		defer func() { named[h.Name] = true }()
 		return named[h.Name] || len(named) >= 128
 	})
-	return Scores{cmp.Or(usual, getUsual), slow}
+	return Scores{slow}
 }

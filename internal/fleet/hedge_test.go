@@ -106,7 +106,7 @@ func TestSlowHostIsAvoidedAndLaterTriedAgain(t *testing.T) {
 	ratio := func(host string, after time.Duration) float64 {
 		return s.expect(host, fullShard, now.Add(after)) / s.expect("good", fullShard, now.Add(after))
 	}
-	if _, slow := s.report(now); len(slow) != 1 || slow[0].Name != "slow" {
+	if slow := s.report(now); len(slow) != 1 || slow[0].Name != "slow" {
 		t.Errorf("reported %+v", slow)
 	}
 	s.begin("busy", now)

@@ -144,8 +144,8 @@ func learn(host, usual, seen *float64, sample float64) {
 	*usual = min(max(sample, *usual/step), *usual*step)
 }
 
-// report returns the usual speed, which is zero before any transfer, and the hosts that are far from it.
-func (s *scores) report(now time.Time) (usual HostScore, slow []HostScore) {
+// report returns the hosts that are far slower than the usual.
+func (s *scores) report(now time.Time) (slow []HostScore) {
 	const fullShard, notable = 64 << 20 / 10, 3
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -159,8 +159,5 @@ func (s *scores) report(now time.Time) (usual HostScore, slow []HostScore) {
 			slow = append(slow, d)
 		}
 	}
-	if s.seen.latency > 0 {
-		usual = describe("", s.usual, 0)
-	}
-	return usual, slow
+	return slow
 }

@@ -120,13 +120,18 @@ func (c *Client) link(peer Peer) *link {
 // Method ties a path to its request and reply types, for both ends.
 type Method[Req, Resp any] string
 
-// Call makes one try.
-func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, in Req) (out Resp, err error) {
+// Request encodes a call, for a caller that reads the reply itself.
+func (m Method[Req, Resp]) Request(ctx context.Context, peer Peer, in Req) (*http.Request, error) {
 	body, err := cbor.Marshal(in)
 	if err != nil {
-		return out, err
+		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+string(m), bytes.NewReader(body))
+	return http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+string(m), bytes.NewReader(body))
+}
+
+// Call makes one try.
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, in Req) (out Resp, err error) {
+	req, err := m.Request(ctx, peer, in)
 	if err != nil {
 		return out, err
 	}

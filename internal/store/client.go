@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -91,11 +90,7 @@ func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 
 // call is Method.Call with a tight bound on the reply.
 func call[Req, Resp any](ctx context.Context, c Client, peer rpc.Peer, m rpc.Method[Req, Resp], in Req, limit int64) (out Resp, err error) {
-	body, err := cbor.Marshal(in)
-	if err != nil {
-		return out, err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, peer.URL+string(m), bytes.NewReader(body))
+	req, err := m.Request(ctx, peer, in)
 	if err != nil {
 		return out, err
 	}
