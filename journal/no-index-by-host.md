@@ -18,16 +18,8 @@ There is no index. Two walks over the generations, which are stored in order, an
 The first plan was a single survey that did both. It was split before it was written: one stalled host
 would have held up the repair queue and `status`, which need no host at all.
 
-The index was not built, so the two were not measured against each other. The walks were, by
-`go test ./internal/keeper -run xxx -bench Walks` with 50,000 bundles on 2,000 hosts, the catalog in memory,
-one run on a shared machine (commit 354601b):
-
-| Walk | For each bundle | Projected to 27 million |
-|---|---|---|
-| Census, healthy | 2.4 µs | 64 s |
-| Census, a tenth of the hosts lost | 6.3 µs | 170 s |
-| Catalog side of one host's inventory | 2.2 µs | 60 s |
-| The same for all hosts | 7.8 µs | 210 s |
+The index was not built, so the two were not measured against each other. The walks
+[were](../docs/performance/repair.md#the-leaders-walks), at commit 354601b: one to four minutes when projected to 27 million bundles.
 
 Beside an hour's wait before a host is lost, and a day to rebuild one, a census of minutes costs nothing.
 What does cost is that a restarted host's shards do not count for that minute, so a commit that builds on
