@@ -38,7 +38,13 @@ func printData(t *table, st admin.Status) {
 	line := func(label, format string, args ...any) { t.row(label, fmt.Sprintf(format, args...)) }
 	line("Data", "%s of files, stored as %s before coding%s", size(st.LogicalBytes), size(st.UniqueBytes),
 		share(st.LogicalBytes-st.UniqueBytes, st.LogicalBytes, " (%.0f%% saved)"))
-	line("Bundles", "%d placed, %d staged, %d degraded, %d lost", st.Bundles.Placed, st.Bundles.Staged, st.Bundles.Degraded, st.Bundles.Lost)
+	damage := fmt.Sprintf("%d degraded, %d lost", st.Bundles.Degraded, st.Bundles.Lost)
+	if st.Pending.Census {
+		damage = "degraded and lost not yet counted"
+	} else if st.Pending != (keeper.Pending{}) {
+		damage += " so far"
+	}
+	line("Bundles", "%d placed, %d staged, %s", st.Bundles.Placed, st.Bundles.Staged, damage)
 	if st.Bundles.Degraded > 0 {
 		var groups []string
 		for shards, bundles := range st.ShardsLeft {
@@ -83,13 +89,15 @@ func printNodes(t *table, st admin.Status) {
 		role  catalog.Role
 		label string
 	}{{catalog.Gateway, "Gateways"}, {catalog.Stager, "Stagers"}, {catalog.Host, "Hosts"}} {
-		var all, up int
+		var all, up, unknown int
 		var used, capacity int64
 		for _, n := range st.Nodes {
 			if n.Role != r.role {
 				continue
 			}
-			if all++; n.State != keeper.Down && n.State != keeper.Lost {
+			if all++; n.State == keeper.Unknown {
+				unknown++
+			} else if n.State != keeper.Down && n.State != keeper.Lost {
 				up, used, capacity = up+1, used+n.Used, capacity+n.Capacity
 			}
 			if note := st.Note(n); note != "" {
@@ -97,6 +105,9 @@ func printNodes(t *table, st admin.Status) {
 			}
 		}
 		text := fmt.Sprintf("%d of %d answer", up, all)
+		if unknown > 0 {
+			text += fmt.Sprintf(", %d not known yet", unknown)
+		}
 		if r.role == catalog.Host {
 			text += fmt.Sprintf("; %s of %s used", size(used), size(capacity))
 		}

@@ -31,6 +31,7 @@ const LoadReport = "load"
 type Status struct {
 	Leader       string        `json:"leader"`
 	Bundles      BundleCounts  `json:"bundles"`
+	Pending      Pending       `json:"pending"`
 	Staging      StagingStatus `json:"staging"`
 	LogicalBytes int64         `json:"logical_bytes"`
 	UniqueBytes  int64         `json:"unique_bytes"`
@@ -54,6 +55,14 @@ type BundleCounts struct {
 	Degraded int64 `json:"degraded"` // placed, and now miss a shard, if only because its host is down
 	Exposed  int64 `json:"exposed"`  // staged, with fewer than 3 copies within reach
 	Lost     int64 `json:"lost"`     // committed, and cannot be rebuilt unless lost nodes or pieces return
+}
+
+// Pending is what the counts do not cover yet. Unless it is zero, Degraded, Exposed and Lost may be too low.
+type Pending struct {
+	Census bool `json:"census"` // this leader has not finished its first count
+	// Nodes whose pieces were counted, but which are Unknown or have since gone out of reach.
+	Hosts   int `json:"hosts"`
+	Stagers int `json:"stagers"`
 }
 
 // StagingStatus sums the stagers that are not lost.
@@ -83,6 +92,7 @@ type NodeState string
 // The states of a node.
 const (
 	Up        NodeState = "up"
+	Unknown   NodeState = "unknown"   // it has yet to answer this leader, or its answer is late
 	Verifying NodeState = "verifying" // it restarted, and its pieces count again after an inventory
 	Sick      NodeState = "sick"      // it answers, but has lately returned bad pieces
 	Down      NodeState = "down"      // it is silent, but its pieces still count

@@ -11,11 +11,11 @@ import (
 
 // census is one walk over every generation, judged by one picture.
 type census struct {
-	step    uint64
-	version int
-	marks   int64
-	began   time.Time
-	took    time.Duration
+	step  uint64
+	by    *picture
+	marks int64
+	began time.Time
+	took  time.Duration
 
 	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
 	spoilt         int64                 // lost, but no committed file uses them
@@ -41,7 +41,7 @@ type survey struct {
 }
 
 func newSurvey(p *picture) *survey {
-	c := &census{version: p.version, draining: map[catalog.NodeID]int64{}}
+	c := &census{by: p, draining: map[catalog.NodeID]int64{}}
 	for _, n := range p.nodes {
 		if n.Draining {
 			c.draining[n.ID] = 0
@@ -138,7 +138,7 @@ func (s *spell) recount(ctx context.Context) (*census, error) {
 	}
 	if old := s.census.Load(); old != nil {
 		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
-		if old.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
+		if old.by.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
 			current := *old
 			current.began = time.Now()
 			s.census.Store(&current)

@@ -1,8 +1,8 @@
 // Package keeper is the leader's background work. It probes nodes, hands jobs
 // to stagers, compares what nodes hold with the catalog, and runs cleanup.
 //
-// It keeps nothing from one spell as leader to the next, and safety rests on
-// none of it: only the catalog accepts or condemns a piece. So a deposed leader
+// One spell as leader hands the next only how long hosts have been silent. Safety rests on
+// none of its state: only the catalog accepts or condemns a piece. So a deposed leader
 // that wakes with old plans can waste work, but not data.
 //
 // The decisions are in liveness.go, plan.go and queue.go, which do no I/O.

@@ -23,17 +23,18 @@ const (
 // vitals is what this leader has seen of one node.
 type vitals struct {
 	catalog.Node
-	health   rpc.Health
-	healthIn uint32 // the Life in which the probe that brought health began
-	probed   bool   // it has answered or failed at least once
-	probing  bool
-	probeAt  time.Time // when the next probe is due
-	heard    time.Time // when the last good probe began, or else when the node was first seen
-	excused  time.Time // silence before this does not count towards being lost
-	doubted  time.Time // the value of heard when its pieces last stopped counting
-	took     time.Duration
-	failures int
-	err      string
+	health    rpc.Health
+	healthIn  uint32 // the Life in which the probe that brought health began
+	probed    bool   // it has answered or failed at least once
+	probing   bool
+	probeAt   time.Time // when the next probe is due
+	heard     time.Time // when the last good probe began, or else when the node was first seen
+	excused   time.Time // silence before this does not count towards being lost
+	doubted   time.Time // the value of heard when its pieces last stopped counting
+	took      time.Duration
+	failures  int
+	inherited bool // it has been silent since before this leader
+	err       string
 
 	reports map[string]cbor.RawMessage
 	load    uint64
@@ -51,6 +52,11 @@ type vitals struct {
 }
 
 func (n *vitals) up() bool { return n.failures < probeTries && (n.probed || !n.Lost) }
+
+// unconfirmed reports whether the node is up only for want of proof that it is not.
+func (n *vitals) unconfirmed(now time.Time) bool {
+	return n.up() && (!n.probed || n.failures > 0 || now.Sub(n.probeAt) > hubPatient)
+}
 
 func (n *vitals) patience() time.Duration {
 	if n.Role == catalog.Host {
@@ -71,6 +77,8 @@ type liveness struct {
 	nodes    map[catalog.NodeID]*vitals
 	cutOff   bool
 	synced   time.Time
+	settled  bool      // every host has answered this leader, or been found down by it
+	notedAt  time.Time // when the catalog was last told of silences
 }
 
 func newLiveness(s Settings) *liveness {
@@ -86,21 +94,21 @@ func (l *liveness) delay(n *vitals) time.Duration {
 
 // sync takes the catalog's list of nodes. A node is up until a probe says otherwise.
 func (l *liveness) sync(records []catalog.Node, now time.Time) {
-	old, stalled := l.nodes, now.Sub(l.synced) > hubPatient // the silence may be the leader's own
+	old, gap := l.nodes, now.Sub(l.synced)
 	l.synced = now
 	l.nodes = make(map[catalog.NodeID]*vitals, len(records))
 	for _, r := range records {
 		n := old[r.ID]
 		if n == nil {
-			n = &vitals{heard: now}
+			n = &vitals{heard: now, excused: now}
 		} else if r.Life != n.Life || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
 			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() {
 				n.unlistable = now // it may claim a new incarnation at every probe
 			}
 		}
-		if stalled {
-			n.excused = now
+		if gap > hubPatient { // the leader stalled, so that much of the silence may be its own
+			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
 		}
 		if r.Verified || !n.up() {
 			n.unlistable = time.Time{}
@@ -118,7 +126,7 @@ func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint
 	n.probed, n.took = true, now.Sub(began)
 	n.probeAt = now.Add(l.probeEvery(n))
 	if err == nil {
-		n.owesList = n.owesList || !n.up()
+		n.owesList, n.inherited = n.owesList || !n.up(), false
 		n.health, n.healthIn, n.heard, n.failures, n.err = h, life, began, 0, ""
 		return
 	}
@@ -164,7 +172,7 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 		if shunned && now.Sub(n.unlistable) > 5*delay {
 			shunned, n.unlistable = false, time.Time{}
 		}
-		silent := !n.up() && now.Sub(l.synced) <= hubPatient && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
+		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= hubPatient && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
 		switch {
 		case silent || shunned:
 			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {
@@ -190,16 +198,17 @@ func (l *liveness) doubts(now time.Time) map[catalog.NodeID]time.Time {
 }
 
 func (l *liveness) overdue(n *vitals, now time.Time) bool {
-	return !n.up() && now.Sub(n.heard) > l.delay(n)
+	return !n.up() && !l.unseen(n) && now.Sub(n.heard) > l.delay(n)
 }
 
 // look judges every node.
 func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time) *picture {
 	l.sync(records, now)
-	hosts, silent, well := 0, 0, 0
+	hosts, silent, well, settled := 0, 0, 0, true
 	for _, n := range l.nodes {
 		if n.Role == catalog.Host && !n.Lost && n.Boot != 0 {
 			hosts++
+			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
 				silent++
 			} else if !n.Draining && !l.sick(n, now) {
@@ -207,7 +216,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 			}
 		}
 	}
-	l.cutOff = 3*silent > 2*hosts
+	l.cutOff, l.settled = 3*silent > 2*hosts, l.settled || settled
 
 	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
 	for _, r := range records {

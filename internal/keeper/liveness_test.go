@@ -18,6 +18,8 @@ type watch struct {
 	cap     int
 	now     time.Time
 	silent  map[catalog.NodeID]bool
+	noted   map[catalog.NodeID]catalog.Silence
+	notes   int
 }
 
 // newWatch has hosts 1 to n, dealt into domains if there are any, and then five stagers.
@@ -58,6 +60,9 @@ func (w *watch) pass(seconds int) (lost []catalog.NodeID) {
 			w.observe(r.ID, rpc.Health{Boot: 1, Capacity: 1 << 30}, err, r.Life, w.now, w.now)
 		}
 		w.picture()
+		if hosts, due := w.silences(w.noted, w.now); due {
+			w.noted, w.notes = hosts, w.notes+1
+		}
 		booted, gone := w.changes(w.now)
 		for id := range booted {
 			w.records[id-1].Lost = false
@@ -73,6 +78,54 @@ func (w *watch) pass(seconds int) (lost []catalog.NodeID) {
 		}
 	}
 	return lost
+}
+
+// elect starts a new leader, after a time with none.
+func (w *watch) elect(after time.Duration) {
+	w.liveness, w.now = newLiveness(w.settings), w.now.Add(after)
+	w.sync(w.records, w.now)
+	w.inherit(w.noted, w.now)
+}
+
+func TestSilenceAddsUpOverLeadersButNotWhileThereIsNone(t *testing.T) {
+	w := newWatch(40, 0)
+	w.silence(1, 10, true)
+	for leader := range 4 {
+		w.elect(24 * time.Hour)
+		if leader > 0 && w.picture().node(1).state() != Down {
+			t.Fatal("a new leader takes a silent host to be up")
+		}
+		w.silent[10] = leader != 1 // its clock starts again
+		if lost, want := w.pass(18), leader/3*9; len(lost) != want {
+			t.Fatalf("leader %d lost %v, want %d hosts", leader, lost, want)
+		}
+	}
+	if w.notes > 20 {
+		t.Fatalf("that took %d catalog steps", w.notes)
+	}
+}
+
+func TestInheritedSilenceWaitsForTheFirstProbes(t *testing.T) {
+	w := newWatch(40, 0)
+	w.noted = map[catalog.NodeID]catalog.Silence{1: {Total: time.Hour, Counted: time.Hour}}
+	w.elect(0)
+	w.observe(1, rpc.Health{}, errors.New("refused"), 1, w.now, w.now)
+	w.picture()
+	if _, lost := w.changes(w.now); len(lost) > 0 {
+		t.Fatalf("lost %v before knowing whether the hub is cut off", lost)
+	}
+	w.silence(1, 40, true)
+	for range 10 {
+		w.pass(35)
+		w.elect(0)
+	}
+	if w.pass(1); len(w.doubts(w.now)) != 40 {
+		t.Fatal("the shards of hosts that have long been silent still count")
+	}
+	w.silence(11, 40, false)
+	if early, late := w.pass(55), w.pass(10); len(early) != 0 || len(late) != 10 {
+		t.Fatalf("after being cut off the hub lost %v, and then %v", early, late)
+	}
 }
 
 func TestNewLeaderTakesNodesToBeUp(t *testing.T) {

@@ -55,7 +55,7 @@ func (s *spell) publishMetrics() error {
 	}
 	nodes := map[[2]string]float64{}
 	for _, n := range st.Nodes {
-		for _, state := range []NodeState{Up, Verifying, Sick, Down, Lost} {
+		for _, state := range []NodeState{Up, Unknown, Verifying, Sick, Down, Lost} {
 			nodes[[2]string{string(n.Role), string(state)}] += 0
 		}
 		nodes[[2]string{string(n.Role), string(n.State)}]++

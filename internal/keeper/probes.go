@@ -18,15 +18,24 @@ func (s *spell) refresh() error {
 	defer s.refreshing.Unlock()
 	var records []catalog.Node
 	var meta catalog.Meta
+	var noted map[catalog.NodeID]catalog.Silence
+	first := s.picture.Load() == nil
 	if err := s.View(func(v *catalog.View) (err error) {
-		meta = *v.Meta()
+		if meta = *v.Meta(); first {
+			noted = v.Silences()
+		}
 		records, err = catalog.ListNodes{}.Run(v)
 		return err
 	}); err != nil {
 		return err
 	}
 	s.mu.Lock()
-	p := s.live.look(records, meta, time.Now())
+	now := time.Now()
+	if first {
+		s.live.sync(records, now)
+		s.live.inherit(noted, now)
+	}
+	p := s.live.look(records, meta, now)
 	s.mu.Unlock()
 	if old := s.picture.Load(); old != nil {
 		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
@@ -92,8 +101,11 @@ func (s *spell) probeNow(ctx context.Context, wait time.Duration, choose func(*v
 	return s.refresh()
 }
 
-// recordNodes tells the catalog which nodes have restarted, returned or been lost.
+// recordNodes tells the catalog which nodes have restarted, returned, stayed silent or been lost.
 func (s *spell) recordNodes() error {
+	if err := s.noteSilences(); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	booted, lost := s.live.changes(time.Now())
 	doubted := s.live.doubts(time.Now())
@@ -127,6 +139,18 @@ func (s *spell) recordNodes() error {
 		}
 	}
 	return s.refresh()
+}
+
+func (s *spell) noteSilences() error {
+	var noted map[catalog.NodeID]catalog.Silence
+	err := s.read(func(v *catalog.View) { noted = v.Silences() })
+	s.mu.Lock()
+	hosts, due := s.live.silences(noted, time.Now())
+	s.mu.Unlock()
+	if err == nil && due {
+		_, err = cluster.Do(s.ctx, s.Cluster, catalog.NoteSilences{Hosts: hosts})
+	}
+	return err
 }
 
 func (s *spell) heartbeat(_ context.Context, beat cluster.Heartbeat) (cluster.Roster, error) {

@@ -14,8 +14,9 @@ const (
 	pollHold   = time.Second
 	// A stager that has not polled for this long loses its jobs.
 	pollLapse = pollHold + 1500*time.Millisecond
-	// A repair with this few losses to spare does not yield to pushes and pulls.
-	urgentRank = 5
+	// A repair with this few losses to spare does not yield to pushes and pulls. Half the
+	// margin is gone, so whatever took it could take the rest.
+	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
 )
 
 // task is a job that waits or runs.

@@ -46,8 +46,7 @@ func (s *spell) describe() (Status, error) {
 	out := Status{Leader: s.Name, Warnings: []string{}}
 	now, p, c := time.Now(), s.picture.Load(), s.census.Load()
 	if c == nil {
-		c = &census{began: s.began}
-		out.Warnings = append(out.Warnings, "The new leader is still counting the degraded and lost bundles.")
+		c, out.Pending.Census = &census{by: p, began: s.began}, true
 	}
 	if err := s.read(func(v *catalog.View) {
 		m := v.Meta()
@@ -83,7 +82,20 @@ func (s *spell) describe() (Status, error) {
 		}
 		node := NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
 			Used: n.health.Used, Capacity: n.health.Capacity, ProbeSeconds: n.took.Seconds(), BadPieces: n.bad, Error: n.err, Reports: n.reports}
-		if !st.up {
+		// A node can be found down between one picture and the next.
+		if st.up && node.State != Down && node.State != Lost && (n.unconfirmed(now) || !n.up()) {
+			node.State = Unknown
+		}
+		then := c.by.node(st.ID).state()
+		if node.State == Unknown || (then == Up || then == Sick) && node.State != Up && node.State != Sick {
+			switch st.Role {
+			case catalog.Host:
+				out.Pending.Hosts++
+			case catalog.Stager:
+				out.Pending.Stagers++
+			}
+		}
+		if !st.up || node.State == Unknown {
 			node.SilentSeconds = now.Sub(n.heard).Seconds()
 		}
 		if left, counted := c.draining[st.ID]; counted {

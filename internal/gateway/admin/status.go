@@ -115,6 +115,14 @@ func (st Status) Safety() (safe bool, why string) {
 			fewest, catalog.ShardsNeeded)
 	case st.Bundles.Exposed > 0:
 		return false, fmt.Sprintf("At risk: %d staged bundles have fewer than %d copies within reach.", st.Bundles.Exposed, catalog.Copies)
+	case st.Pending.Census:
+		return false, "Not known yet: the new leader is still counting the degraded and lost bundles."
+	case st.Pending.Stagers > 0 && st.Bundles.Staged > 0, fewest-st.Pending.Hosts < catalog.ShardsNeeded:
+		return false, fmt.Sprintf("Not known yet: %d hosts and %d stagers have not been heard from, and the counts still include them. Ask again shortly.",
+			st.Pending.Hosts, st.Pending.Stagers)
+	case st.Pending.Hosts > 0:
+		why = fmt.Sprintf("Safe, even without the hosts not heard from (%d): the weakest bundle can lose at least %d more.",
+			st.Pending.Hosts, fewest-st.Pending.Hosts-catalog.ShardsNeeded)
 	case st.Bundles.Degraded > 0:
 		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-catalog.ShardsNeeded)
 	case st.Bundles.Staged > 0:
@@ -135,6 +143,8 @@ func (st Status) Note(n keeper.NodeStatus) string {
 	silent := n.State == keeper.Down || n.State == keeper.Lost
 	if silent {
 		add("silent for %v (%.80s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
+	} else if n.State == keeper.Unknown {
+		add("no answer yet, after %v", time.Duration(n.SilentSeconds)*time.Second)
 	} else if n.State == keeper.Verifying {
 		add("restarted; its pieces count after an inventory")
 	}

@@ -52,3 +52,17 @@ func TestReportsOfLiveNodesAreCombined(t *testing.T) {
 		t.Errorf("served %d, slow hosts %+v, note %q", st.Cache.Served, st.SlowHosts, note)
 	}
 }
+
+func TestSafetyRestsOnNoAssumption(t *testing.T) {
+	for pending, says := range map[keeper.Pending]string{
+		{Census: true}: "Not known yet",
+		{Hosts: 21}:    "Not known yet",
+		{Stagers: 1}:   "Not known yet",
+		{Hosts: 2}:     "at least 18 more",
+	} {
+		st := Status{Status: keeper.Status{Pending: pending, Bundles: keeper.BundleCounts{Staged: 1}}}
+		if safe, why := st.Safety(); safe != (pending.Hosts == 2) || !strings.Contains(why, says) {
+			t.Errorf("with %+v pending, safe is %v: %s", pending, safe, why)
+		}
+	}
+}

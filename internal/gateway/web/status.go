@@ -55,7 +55,7 @@ func (p *page) status() error {
 	class := "good"
 	if !safe {
 		class = "bad"
-	} else if st.Bundles.Degraded > 0 || len(st.Warnings) > 0 {
+	} else if st.Bundles.Degraded+int64(st.Pending.Hosts) > 0 || len(st.Warnings) > 0 {
 		class = "warn"
 	}
 	p.Tab = "status"
