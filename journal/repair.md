@@ -21,6 +21,33 @@ shards to spare the wait is cheap. A staged bundle has only 2 copies to spare an
 The hub counts as cut off when more than two thirds of the hosts are silent. Half was the first thought, but
 the promise is about losing 20 of 30, and between a half and two thirds repair still has something to work with.
 
+## What a new leader knows
+
+A run on separate machines destroyed 160 of 600 hosts, so that their packets vanished, and changed leader in between.
+It showed three faults. On one machine a killed host refuses at once, which had hidden the first.
+
+**Status spoke from assumptions.** For 5 to 10 s after an election it said "0 degraded" and "600 of 600 answer", with
+6,000 bundles short of shards. It said the same 5 to 16 s after hosts vanished. The suspicion was that silent hosts held
+up a round of probes, but there are no rounds: each probe runs alone. A host simply stayed `up` for the 10 s that its
+probe may take, and a new leader began those 10 s again.
+
+| Option | Verdict |
+|---|---|
+| Wait for the first probes | Status would hang for 10 s just when it is wanted. |
+| Call a host down after 2 s | A slow host would lose its place as a target, and its bundles would show as degraded. |
+| Show it as `unknown` after 2 s, and judge safety as if every such host were gone | Chosen. It changes no decision, and a few slow hosts do not take away the verdict. |
+
+**Each election restarted the hour** after which a host is lost, so leaders that changed more often would never repair.
+Storing "silent since" as a date was the obvious cure. But a hub that was off for a day would then give up every such
+host that was slow to start, and a wrong clock would do the same. The catalog holds lengths of watched silence instead,
+in one row. Being cut off still resets them. A leader that stalls now takes off only the stall; it used to start again.
+
+**Repair yielded to users** with 16 to 18 shards left, since only 15 or fewer counted as urgent. One more failure domain
+of 8 would leave those bundles with nothing to spare, or lost. The line is now 20, half the margin. That is a judgement,
+and its cost to users was not measured.
+
+These changes have tests on a simulated clock and a real catalog. The run on separate machines was not repeated for them.
+
 ## What changed along the way
 
 - **Failure domains.** The cap loosens when a domain is lost, or repair could not finish. Nothing tightened the
