@@ -166,14 +166,23 @@ func TestAuditsFindRottingAndLyingHosts(t *testing.T) {
 	c := start(t)
 	cp, hosts := placed(t, c)
 	rotting, lying := hosts[:5], hosts[25:]
+	_, before, err := c.Stats()
+	must(t, err)
 	for _, name := range rotting {
 		_, err := c.Corrupt(name, 100, rand.New(rand.NewPCG(1, 1)))
 		must(t, err)
 	}
 	must(t, c.Sim(append([]string{"set", "--corrupt", "1"}, lying...)...))
 	granary(t, c, "fsck", "--deep")
-	if now := whereabouts(t, c, cp)[0].Hosts; len(now) == 30 && slices.Equal(now[25:], lying) {
-		t.Fatalf("the lying hosts keep their places in %v", now)
+	// Each of the ten has lost its place, unless repair has already sent it a new shard.
+	now := whereabouts(t, c, cp)[0].Hosts
+	_, after, err := c.Stats()
+	must(t, err)
+	for i, h := range after {
+		bad := slices.Contains(rotting, h.Name) || slices.Contains(lying, h.Name)
+		if bad && slices.Contains(now, h.Name) && h.Puts == before[i].Puts {
+			t.Fatalf("%s keeps its place in %v", h.Name, now)
+		}
 	}
 	stopLying(t, c)
 	sound(t, c)
