@@ -58,7 +58,7 @@ bench: build clients
 
 # Four clusters side by side. ARGS may hold -faults (for each), -clusters and -seed.
 soak:
-	go test -timeout 0 -count 1 -v -run Soak ./test/faults -faults 264 $(ARGS)
+	go test -timeout 0 -count 1 -v -run Soak ./test/faults -faults 300 $(ARGS)
 
 # Shows that the fault tests can fail: each of these bugs must be caught.
 planted:

@@ -28,6 +28,9 @@ func TestSoak(t *testing.T) {
 			t.Parallel()
 			plan := []Plan{{Heavy: true}, {}, {Domains: 5}, {}}[(first+i)%4]
 			plan.Seed, plan.Faults = first+i, *soakFaults
+			if plan.Heavy {
+				plan.Faults /= 3 // it needs far more time and space for each
+			}
 			survive(t, plan)
 		})
 	}
