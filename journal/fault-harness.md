@@ -1,0 +1,101 @@
+# The fault harness
+
+The five promises had to be shown on separate processes, under faults as harsh as the promises allow, by a checker
+that can itself be seen to fail. [docs/guarantees.md](../docs/guarantees.md) says what it does. This is why, and what
+it found.
+
+## Choices
+
+**Promise 1 is checked on the disks.** Reading files back only finds loss, and a hub that keeps 29 shards loses nothing
+until exactly the wrong 20 hosts go. So the harness lists the nodes' folders several times a second, and takes from
+the catalog only which generations a file is made of. A piece that a fault took is excused until repair has been
+seen to finish; any other shortfall is the hub's doing. The one violation below could not have been seen by a client.
+
+**Storms, then a wait for repair.** A steady stream of faults either stays far below the promised losses or passes
+them without anyone knowing. Each storm may harm 2 control nodes, 2 stagers and 20 hosts, and the next starts only
+when the disks show 30 intact shards again. The load never stops.
+
+**One marker file stands for a commit.** Every push rewrites all its paths and a small file that is never the same
+twice. A ref is then a plain register for Porcupine, and a half-applied commit is a tree that nobody sent.
+
+**Commits with no answer.** Left open for ever, each doubles Porcupine's search. One that nobody saw is dropped, and one
+that was seen ends at its first sighting. The price is that a 412 is not judged.
+
+**Planted bugs are build overlays,** so the product has no switch for them and the checkout is never edited.
+
+## Planted bugs
+
+All with seed 1. Each ran once, on the harness as it was before squashes and long absences were added; since then
+they have only been checked to build. The count is of faults until the run stopped, at the end of a storm of 12.
+
+| Promise | Bug | Faults |
+|---|---|---|
+| 1 | Staging is freed at 29 shards | 12 |
+| 1 | A commit rests on two copies | 12 |
+| 2 | A shard that fails its check is used | 12 |
+| 2 | Cache files are not checked | 48 |
+| 3 | A gateway reuses a confirmation for 20 ms | 24 |
+| 3 | A leader answers without confirming that it leads | 108 |
+| 4 | A commit is applied in two steps | 12 |
+| 5 | A reference does not save a retired bundle | 0: cleanup alone shows it |
+
+So the two storms in `make test` are a smoke test. Two of these eight need more than its 24 faults.
+
+## What the first version missed
+
+It passed at once, which showed little.
+
+- **Clients took a random gateway for each call.** One gateway that was cut off soon held them all, so nobody made the
+  commits that it could have missed. In 24 faults only one commit ended without an answer. Now clients have a home
+  gateway and hang up on the others.
+- **Freeing at 29 shards took 216 faults to catch,** because placement nearly always finds a spare host. With a fault that
+  leaves exactly 30 hosts, one of them failing, it takes 12.
+- **A stale leader was not caught in almost 7 minutes.** One that is merely cut off steps down about when the next is
+  elected. The fault now freezes it through the election. The planted bug was changed at the same time, from
+  answering after a failed confirmation to skipping it, so the two results do not compare.
+- **The data nearly fitted in the caches.** Every other storm now drops them three times a second.
+- **No node stayed away long enough to be declared lost.** Adding that found the violation below in its first two runs.
+- **A route that always fails looks like a retryable error.** On one build every plain GET panicked, and 264 faults passed
+  before the final read-back stuck. Each recovery now includes both kinds of pull.
+
+## What it found
+
+**Repair could trade two shards for one (promise 1).** Twenty hosts were paused until they counted as lost, while the
+other twenty returned wrong bytes, so their shards were marked missing. Repair gave such a host the index of a paused
+one. The catalog emptied the host's own slot, and condemned the paused host's shard, which was good. When all came
+back, the bundle had 29 shards by the hub's own hand. That many failures are beyond the promise, and nothing was
+lost, but one absent host and one bad shard are enough for the same trade. A host whose shard is missing may now
+refill only that slot, so a placed bundle always lists 30 hosts (`f4c9789`). That rule in turn made a restore skip
+shards, which [the review](review.md) caught.
+
+**Staging room leaked when a disk lost a staged copy.** The stager went on counting it, so staging never drained. The
+seeded run in `make test` showed it once. The soaks never did, probably because a long run restarts every stager,
+and a restart counts again (`f18d2ed`).
+
+**A wiped control node replayed the whole log.** With a catalog of a few minutes' work it went 15 to 30 s without a vote, at
+the lowest priority on a busy machine, and no soak had ever sent a snapshot. A small catalog now keeps a short log
+(`9140e7a`), and the last soak below sent at least 33.
+
+The review found wrong answers that hundreds of faults had not. The storms use one honest client, one user, one branch
+and no operator's commands, so they say nothing about the rest.
+
+## Runs
+
+On a shared 32-core machine with a load average of 55 to 230, and all folders on tmpfs. Harness and product both
+changed between runs.
+
+| Product | Seeds | Faults | Result |
+|---|---|---|---|
+| `4a85adf` | 988833 to 988835 | 360 | Passed |
+| `04e0edc` | 481391 | 264 | Stuck in the read-back, on the plain GET panic |
+| `fb52f92` | 400, heavy | 120 | Passed. The fullest stager held 93 of 128 MiB |
+| `405e016` | 1001, 1002 | 480 | Passed |
+| `c6ce3de` | 2002, with domains | 216 | Passed |
+| `c6ce3de`, built with the race detector | 2003 | 72 | **29 shards**, as above |
+| `f4c9789` | 2003 | 264 | Passed |
+| `f4c9789` | 2004, heavy | 252 | No violation, but stopped before the final checks because it took 11 GB |
+| `b9d332b` | 3001, and 3002 with domains | 480 | Passed |
+
+That is 1,920 faults in runs that passed, 744 of them after the fix to repair. One more run was given up because the
+harness's own one-second deadline could not be met at a load average of 366; it has none there now. `make soak` as a
+whole, with four clusters at once, was not run.
