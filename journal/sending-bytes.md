@@ -40,5 +40,9 @@ pushes of a 5%-changed 256 MB checkpoint.
 
 That had a turn for each of the six cores. It now leaves one free.
 
-`TCP_NOTSENT_LOWAT` of 256 KiB would bound what a slow client holds in the kernel. In a small test on the shared machine it took
-`sendfile` from 0.34 to 0.52 s a GB, so it is not set.
+## The kernel's memory
+
+I first left `TCP_NOTSENT_LOWAT` unset, because 256 KiB took `sendfile` from 0.34 to 0.52 s a GB in a small test on the shared machine.
+Then I found that machine had run short of memory for TCP 112 times, dropping packets, with crowds of 2,500 among its work. The
+limit now falls from 4 MiB as the number of senders grows. The next crowd caused no such episode. That is one run, and the
+tables above were measured without it.

@@ -22,13 +22,16 @@ their owners again and again. In the simulation in [cache-policy.md](cache-polic
 ## How much one owner gets
 
 At first a whole bundle had one owner, as above. With 2,500 pullers, 4 gateways and caches at 100/140 of 241 MB, the hosts sent
-1.26 and 1.36 times the checkpoint in two runs, and 1.01 and 1.04 in two with fewer pullers. Part of the first was hedged reads
-on a starved machine. But that checkpoint was 6 bundles, and a gateway that draws three full ones cannot hold them.
-I did not catch a bad run with the counters on, so this cause is inferred.
+1.26 and 1.36 times the checkpoint. That checkpoint was 6 bundles, and a gateway that draws three full ones cannot hold them, so I
+gave each 10 MiB its own owner.
 
-Each 10 MiB now has its own owner, which also spreads the load of serving a hot bundle to the other gateways. The next run with
-2,500 gave 1.01. It costs more and smaller requests to the hosts: four cold pullers of 512 MB took 1.80 and 1.76 s
-against 1.48 and 1.70, with host bytes of 1.02 to 1.03 against 1.01. A lone gateway still fetches whole runs.
+The diagnosis was wrong. Later runs gave 1.01, 1.64, 1.01, 1.27 and 1.39, and in the last two I read the counters: the caches had
+asked for 1.00, and on the saturated machine one host had been declared lost. The excess fits repair reading one or two bundles.
+
+Shares stay on their merits: they even out what each gateway must hold, and the work of serving a hot bundle to the others.
+With 2 gateways and 40 pullers, whole bundles gave 1.07 in one run of four and shares 1.00 in all. They cost more and smaller
+requests to the hosts: four cold pullers of 512 MB took 1.80 and 1.76 s against 1.48 and 1.70, with host bytes of 1.02 to 1.03
+against 1.01. A lone gateway still fetches whole runs.
 
 ## A slow owner and a dead one
 

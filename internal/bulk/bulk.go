@@ -12,9 +12,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math/bits"
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +47,8 @@ func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
 		_, err := w.Write(p)
 		return err
 	}
+	c.limitUnsent(senders.Add(1))
+	defer senders.Add(-1)
 	if !c.secure {
 		c.sending, c.extent = p, in
 		_, err := w.Write(p)
@@ -98,6 +102,7 @@ type conn struct {
 	*net.TCPConn
 	raw    syscall.RawConn
 	secure bool
+	unsent int // the socket's limit, or 0 before the first Send
 
 	// Without TLS, the bytes that Send is passing through net/http.
 	sending []byte
@@ -105,6 +110,24 @@ type conn struct {
 
 	mu    sync.Mutex // TLS also writes from the goroutine that reads
 	batch []byte     // not nil while Send collects records
+}
+
+// senders counts the calls of Send under way, which is about the number of full sockets.
+var senders atomic.Int64
+
+// limitUnsent shares a budget among the sockets. Left alone, each holds 4 MiB,
+// and a few thousand exhaust the kernel's memory for TCP, which then drops the
+// packets of every connection. A low limit costs CPU, so it falls only as needed.
+func (c *conn) limitUnsent(senders int64) {
+	const budget, least, most = 1 << 30, 256 << 10, 4 << 20
+	limit := min(max(int(budget)>>bits.Len64(uint64(senders)), least), most)
+	if limit != c.unsent {
+		c.unsent = limit
+		// If this fails the socket is closed, and the write will say so.
+		_ = c.raw.Control(func(socket uintptr) {
+			_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
+		})
+	}
 }
 
 func (c *conn) Write(p []byte) (int, error) {

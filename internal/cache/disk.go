@@ -140,8 +140,10 @@ func (c *Cache) loadFile(p *page, f file) {
 	c.policy.remove(f.key)
 	c.mu.Unlock()
 	if wanted {
-		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
 		c.disk.remove(f)
+	}
+	if wanted && !errors.Is(err, fs.ErrNotExist) { // a late removal can take a page that has come back
+		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
 	}
 	c.failed(p, errRetry)
 }
