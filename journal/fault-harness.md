@@ -95,7 +95,8 @@ changed between runs.
 | `f4c9789` | 2003 | 264 | Passed |
 | `f4c9789` | 2004, heavy | 252 | No violation, but stopped before the final checks because it took 11 GB |
 | `b9d332b` | 3001, and 3002 with domains | 480 | Passed |
+| `a9cfbe7` | 4001 | 132 | Passed |
 
-That is 1,920 faults in runs that passed, 744 of them after the fix to repair. One more run was given up because the
+That is 2,052 faults in runs that passed, 876 of them after the fix to repair. One more run was given up because the
 harness's own one-second deadline could not be met at a load average of 366; it has none there now. `make soak` as a
 whole, with four clusters at once, was not run.
