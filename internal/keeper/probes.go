@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/rpc"
 )
 
 // refresh publishes a new picture.
@@ -74,13 +75,38 @@ func (s *spell) startProbes() error {
 // probe says nothing about the node if ctx ends first.
 func (s *spell) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
 	began := time.Now()
-	try, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	h, err := s.stores.Probe(try, n.Peer())
+	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return s.stores.Probe(ctx, n.Peer()) })
 	if ctx.Err() == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.live.observe(n.ID, h, err, n.Life, began, time.Now())
+	}
+}
+
+// keepAsking returns the first outcome, and asks again several times while there
+// is none. A host that hangs on half its requests is slow, not lost.
+func keepAsking(ctx context.Context, patience time.Duration, ask func(context.Context) (rpc.Health, error)) (rpc.Health, error) {
+	const asks = 8
+	type outcome struct {
+		rpc.Health
+		err error
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	outcomes := make(chan outcome, 1)
+	for {
+		go func() {
+			h, err := ask(ctx)
+			select {
+			case outcomes <- outcome{h, err}:
+			default:
+			}
+		}()
+		select {
+		case o := <-outcomes:
+			return o.Health, o.err
+		case <-time.After(patience / asks):
+		}
 	}
 }
 
