@@ -32,6 +32,13 @@ During the bad day `granary status` twice said that all 600 hosts answered and n
 for 5 to 10 s after an election, with up to 160 hosts gone. Each election also restarted the wait before
 repair, and repair yielded to users even for bundles with 15 shards left. See [repair](repair.md).
 
+## A host that hangs was taken for lost
+
+A few hosts were always "down", and hundreds of bundles degraded, although only slow hosts had been
+asked for. On one machine the same thing set repair going in the middle of a release. We first blamed
+overload. In fact the leader had one probe under way for each host, and waited 10 s for it, so a host that
+hangs on half its requests often went 20 s unheard. The probe is now sent again eight times in that wait (`4602687`).
+
 ## Mistakes in the runs
 
 - We upgraded the gateways before the control nodes, against our own manual. Dedup queries used a call
