@@ -25,8 +25,7 @@ that was seen ends at its first sighting. The price is that a 412 is not judged.
 
 ## Planted bugs
 
-All with seed 1. Each ran once, on the harness as it was before squashes and long absences were added; since then
-they have only been checked to build. The count is of faults until the run stopped, at the end of a storm of 12.
+All with seed 1. The table is of one run each, on the harness as it was before squashes and long absences were added. The count is of faults until the run stopped, at the end of a storm of 12.
 
 | Promise | Bug | Faults |
 |---|---|---|
@@ -40,6 +39,9 @@ they have only been checked to build. The count is of faults until the run stopp
 | 5 | A reference does not save a retired bundle | 0: cleanup alone shows it |
 
 So the two storms in `make test` are a smoke test. Two of these eight need more than its 24 faults.
+
+`make planted` was run again on the code of `94fe4a6`, and stopped after five and a half minutes. Six were caught, in 12 to
+36 faults, at least one for each promise. The unchecked cache files and the unconfirmed leader had not been caught by then.
 
 ## What the first version missed
 
@@ -98,5 +100,4 @@ changed between runs.
 | `a9cfbe7` | 4001 | 132 | Passed |
 
 That is 2,052 faults in runs that passed, 876 of them after the fix to repair. One more run was given up because the
-harness's own one-second deadline could not be met at a load average of 366; it has none there now. `make soak` as a
-whole, with four clusters at once, was not run.
+harness's own one-second deadline could not be met at a load average of 366; it has none there now. [The independent check](independent-check.md) ran `make soak` whole.

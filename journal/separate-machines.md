@@ -38,6 +38,8 @@ A few hosts were always "down", and hundreds of bundles degraded, although only 
 asked for. On one machine the same thing set repair going in the middle of a release. We first blamed
 overload. In fact the leader had one probe under way for each host, and waited 10 s for it, so a host that
 hangs on half its requests often went 20 s unheard. The probe is now sent again eight times in that wait (`4602687`).
+Before that, five releases to 2,500 pullers on one busy machine cost the hosts 1.01, 1.64, 1.01, 1.27 and 1.39 times the
+checkpoint; after it, three on a calmer one cost 1.00 each.
 
 ## Mistakes in the runs
 
