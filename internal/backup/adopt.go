@@ -21,7 +21,7 @@ const window = 8192
 
 // Apply runs a command on a catalog that no node is serving yet.
 func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: catalog.NewView(db).Meta().Step, Time: time.Now().UTC()}
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().Step, Time: time.Now().UTC()}
 	rand.Read(entry.ID[:])
 	b := db.NewIndexedBatch()
 	defer b.Close()

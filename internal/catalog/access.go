@@ -90,7 +90,7 @@ func (v *View) canRead(user UserID, repo RepoID) bool {
 	return err == nil
 }
 
-func init() { registerQuery(GetAccess{}) }
+func init() { registerQuery(V1, "GetAccess", GetAccess{}) }
 
 // GetAccess is User's role in Repo: NoAccess if it is gone. It may be cached by Versions.Names.
 type GetAccess struct {

@@ -41,11 +41,11 @@ var (
 )
 
 func init() {
-	registerCommand(Found{})
-	registerCommand(AddAccount{})
-	registerCommand(SetMember{})
-	registerQuery(GetAccount{})
-	registerQuery(ListAccounts{})
+	registerCommand(V1, "Found", Found{})
+	registerCommand(V1, "AddAccount", AddAccount{})
+	registerCommand(V1, "SetMember", SetMember{})
+	registerQuery(V1, "GetAccount", GetAccount{})
+	registerQuery(V1, "ListAccounts", ListAccounts{})
 }
 
 func idKey[ID ~uint64](id ID) key { return key{}.u64(uint64(id)) }

@@ -35,11 +35,11 @@ const AttemptClosed Code = "AttemptClosed"
 var attempts = newTable[Attempt](0x17) // id; open ones only
 
 func init() {
-	registerCommand(OpenAttempts{})
-	registerCommand(CloseAttempts{})
-	registerCommand(RecordPieces{})
-	registerCommand(MarkPieces{})
-	registerQuery(FilterCondemned{})
+	registerCommand(V1, "OpenAttempts", OpenAttempts{})
+	registerCommand(V1, "CloseAttempts", CloseAttempts{})
+	registerCommand(V1, "RecordPieces", RecordPieces{})
+	registerCommand(V1, "MarkPieces", MarkPieces{})
+	registerQuery(V1, "FilterCondemned", FilterCondemned{})
 }
 
 // Attempts yields the open attempts, oldest first.

@@ -30,12 +30,12 @@ const keptBackups = 3
 var backups = newTable[Backups](0x3f)
 
 func init() {
-	registerCommand(BeginBackup{})
-	registerCommand(FinishBackup{})
-	registerCommand(MarkRestored{})
-	registerCommand(AdoptPieces{})
-	registerCommand(SkipIDs{})
-	registerQuery(GetBackups{})
+	registerCommand(V1, "BeginBackup", BeginBackup{})
+	registerCommand(V1, "FinishBackup", FinishBackup{})
+	registerCommand(V1, "MarkRestored", MarkRestored{})
+	registerCommand(V1, "AdoptPieces", AdoptPieces{})
+	registerCommand(V1, "SkipIDs", SkipIDs{})
+	registerQuery(V1, "GetBackups", GetBackups{})
 }
 
 // GetBackups reads the list of backups.

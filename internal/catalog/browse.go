@@ -14,13 +14,13 @@ const (
 )
 
 func init() {
-	registerQuery(Stat{})
-	registerQuery(GetPaths{})
-	registerQuery(ListTree{})
-	registerQuery(GetBlob{})
-	registerQuery(HeadFiles{})
-	registerQuery(History{})
-	registerQuery(LastCommits{})
+	registerQuery(V1, "Stat", Stat{})
+	registerQuery(V1, "GetPaths", GetPaths{})
+	registerQuery(V1, "ListTree", ListTree{})
+	registerQuery(V1, "GetBlob", GetBlob{})
+	registerQuery(V1, "HeadFiles", HeadFiles{})
+	registerQuery(V1, "History", History{})
+	registerQuery(V1, "LastCommits", LastCommits{})
 }
 
 // tree opens a root that a caller has named, which may have been released since.

@@ -27,11 +27,11 @@ var (
 )
 
 func init() {
-	registerCommand(OpenUpload{})
-	registerCommand(RecordUpload{})
-	registerCommand(ForgetBundles{})
-	registerQuery(GetBundles{})
-	registerQuery(MayUseSingles{})
+	registerCommand(V1, "OpenUpload", OpenUpload{})
+	registerCommand(V1, "RecordUpload", RecordUpload{})
+	registerCommand(V1, "ForgetBundles", ForgetBundles{})
+	registerQuery(V1, "GetBundles", GetBundles{})
+	registerQuery(V1, "MayUseSingles", MayUseSingles{})
 }
 
 // current is the generation that a hash stands for, or the zero Generation.

@@ -3,70 +3,22 @@
 // clock; the leader stamps the time on each entry.
 //
 // An operation is a struct with an Apply method (a Command) or a Run method (a
-// Query), registered in the file that defines it. Its type name and field names
-// are its wire form. A command does bounded work, and changes nothing if it
+// Query), registered under a fixed name in the file that defines it. Read Version
+// before changing one. A command does bounded work, and changes nothing if it
 // returns an error.
 package catalog
 
 import (
 	"errors"
-	"fmt"
-	"reflect"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Format is the version of log entries and of the rows they write.
-const Format = 1
-
-// Command is one step of the state machine, with result R.
-type Command[R any] interface{ Apply(*Tx) (R, error) }
-
-// Query reads one consistent state, with result R.
-type Query[R any] interface{ Run(*View) (R, error) }
-
-var (
-	commands = map[string]func(*Tx, []byte) (any, error){}
-	queries  = map[string]func(*View, []byte) (any, error){}
-)
-
-func registerCommand[C Command[R], R any](zero C) {
-	commands[opName(zero)] = func(tx *Tx, args []byte) (any, error) {
-		var c C
-		if err := Unmarshal(args, &c); err != nil {
-			return nil, refuse(Invalid, "%v", err)
-		}
-		return c.Apply(tx)
-	}
-}
-
-func registerQuery[Q Query[R], R any](zero Q) {
-	queries[opName(zero)] = func(v *View, args []byte) (any, error) {
-		var q Q
-		if err := Unmarshal(args, &q); err != nil {
-			return nil, refuse(Invalid, "%v", err)
-		}
-		return q.Run(v)
-	}
-}
-
-func opName(op any) string { return reflect.TypeOf(op).Name() }
-
-// Request is an encoded command or query.
-type Request struct {
-	Op   string
-	Args cbor.RawMessage
-}
-
-// NewRequest encodes a command or query.
-func NewRequest(op any) Request { return Request{opName(op), Marshal(op)} }
-
 // Entry is a command as it stands in the log.
 type Entry struct {
 	Request
-	Format int
 	// ID makes a resent entry return its first result instead of running twice.
 	ID [16]byte
 	// After is a step that had been applied before the entry was first sent. It
@@ -89,6 +41,8 @@ type Reply struct {
 	Versions Versions
 	// Era is the control node's, on answers to queries. Versions of different eras cannot be compared.
 	Era uint64 `cbor:",omitempty"`
+	// Version is the cluster's, or zero for V1.
+	Version Version `cbor:",omitzero" since:"2"`
 }
 
 // Result decodes a reply.
@@ -100,25 +54,29 @@ func Result[R any](r Reply) (out R, err error) {
 	return out, err
 }
 
-func newReply(value any, err error, versions Versions) Reply {
+// Reply wraps the outcome of a request that met this state.
+func (v *View) Reply(value any, err error) Reply {
+	reply := Reply{Versions: v.Meta().Versions, Version: v.Meta().Version}
 	if err == nil {
-		return Reply{Value: Marshal(value), Versions: versions}
+		reply.Value = Marshal(value)
+	} else if e, ok := errors.AsType[*Error](err); ok {
+		reply.Err = e
+	} else {
+		reply.Err = &Error{Code: Invalid, Message: err.Error()}
 	}
-	e, ok := errors.AsType[*Error](err)
-	if !ok {
-		e = &Error{Code: Invalid, Message: err.Error()}
-	}
-	return Reply{Err: e, Versions: versions}
+	return reply
 }
 
 // Answer runs an encoded query.
 func Answer(v *View, req Request) Reply {
-	run, ok := queries[req.Op]
-	if !ok {
-		return newReply(nil, refuse(Invalid, "unknown query %q", req.Op), v.Meta().Versions)
+	op, args, err := req.decode()
+	if err == nil && op.run == nil {
+		err = refuse(Invalid, "%s is not a query", req.Op)
 	}
-	value, err := run(v, req.Args)
-	return newReply(value, err, v.Meta().Versions)
+	if err != nil {
+		return v.Reply(nil, err)
+	}
+	return v.Reply(op.run(v, args))
 }
 
 // remembered is how many steps a result is kept for resent entries.
@@ -137,9 +95,9 @@ type Machine struct{}
 func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	var e Entry
 	check(Unmarshal(raw, &e))
-	run, ok := commands[e.Op]
-	if !ok || e.Format != Format {
-		panic(fmt.Sprintf("catalog: command %q of format %d needs a newer release", e.Op, e.Format))
+	op, args, err := e.decode()
+	if errors.Is(err, ErrUnknown) {
+		check(err)
 	}
 	tx := &Tx{View: NewView(b), batch: b, Now: e.Time}
 	tx.rows = map[string][]byte{}
@@ -148,16 +106,20 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 		return Marshal(first)
 	}
 	if meta.Step >= e.After+remembered {
-		return Marshal(newReply(nil, refuse(Expired, "the request is too old to tell whether it already ran"), meta.Versions))
+		return Marshal(tx.Reply(nil, refuse(Expired, "the request is too old to tell whether it already ran")))
 	}
 	meta.Step++
 	before := *meta
-	value, err := run(tx, e.Args)
+	var value any
+	if err == nil {
+		value, err = op.apply(tx, args)
+	}
 	if err != nil {
 		tx.rollBack()
-		*meta = before
+		*meta, value = before, nil
 	}
-	reply := newReply(value, err, meta.Versions)
+	tx.checkVersion(V1, value)
+	reply := tx.Reply(value, err)
 
 	slot := key{}.u64(meta.Step % remembered)
 	if old, ok := resultRing.get(tx.View, slot); ok {
@@ -169,5 +131,5 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	return Marshal(reply)
 }
 
-// Known reports whether this release can apply the command.
-func Known(op string) bool { return commands[op] != nil }
+// Version is the version of the state that r reads.
+func (Machine) Version(r pebble.Reader) int { return int(NewView(r).Version()) }

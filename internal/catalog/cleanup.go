@@ -17,8 +17,8 @@ type idle struct {
 func (i idle) retired() bool { return i.Pass != 0 }
 
 func init() {
-	registerCommand(Release{})
-	registerCommand(Sweep{})
+	registerCommand(V1, "Release", Release{})
+	registerCommand(V1, "Sweep", Sweep{})
 }
 
 // Release is one bounded step of dropping the references of deleted

@@ -47,8 +47,8 @@ var (
 )
 
 func init() {
-	registerCommand(MakeCommit{})
-	registerCommand(Squash{})
+	registerCommand(V1, "MakeCommit", MakeCommit{})
+	registerCommand(V1, "Squash", Squash{})
 }
 
 func (v *View) commit(repo RepoID, id Oid) (Commit, bool) {

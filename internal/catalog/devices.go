@@ -27,10 +27,10 @@ const maxApprovals = 2000 // outstanding at once
 var approvals = newNamesTable[approval](0x46) // user code
 
 func init() {
-	registerCommand(ApproveDevice{})
-	registerCommand(ClaimDevice{})
-	registerCommand(RevokeSecrets{})
-	registerQuery(DeviceAnswered{})
+	registerCommand(V1, "ApproveDevice", ApproveDevice{})
+	registerCommand(V1, "ClaimDevice", ClaimDevice{})
+	registerCommand(V1, "RevokeSecrets", RevokeSecrets{})
+	registerQuery(V1, "DeviceAnswered", DeviceAnswered{})
 }
 
 // UserCode is what a person confirms for the device with this secret.

@@ -68,11 +68,11 @@ var (
 )
 
 func init() {
-	registerCommand(OpenDiscussion{})
-	registerCommand(Discuss{})
-	registerCommand(EditComment{})
-	registerQuery(ListDiscussions{})
-	registerQuery(GetDiscussion{})
+	registerCommand(V1, "OpenDiscussion", OpenDiscussion{})
+	registerCommand(V1, "Discuss", Discuss{})
+	registerCommand(V1, "EditComment", EditComment{})
+	registerQuery(V1, "ListDiscussions", ListDiscussions{})
+	registerQuery(V1, "GetDiscussion", GetDiscussion{})
 }
 
 // PullRef is the ref of a pull request's commits.

@@ -25,8 +25,8 @@ var (
 )
 
 func init() {
-	registerCommand(BeginDuplicate{})
-	registerCommand(ContinueDuplicate{})
+	registerCommand(V1, "BeginDuplicate", BeginDuplicate{})
+	registerCommand(V1, "ContinueDuplicate", ContinueDuplicate{})
 }
 
 // BeginDuplicate starts copying a repository's branches and tags with their history.

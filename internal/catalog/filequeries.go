@@ -9,13 +9,13 @@ import (
 )
 
 func init() {
-	registerQuery(GetFile{})
-	registerQuery(FindFiles{})
-	registerQuery(FindChunk{})
-	registerQuery(KnownFiles{})
-	registerQuery(WeakBundles{})
-	registerQuery(LostFiles{})
-	registerQuery(NewHashes{})
+	registerQuery(V1, "GetFile", GetFile{})
+	registerQuery(V1, "FindFiles", FindFiles{})
+	registerQuery(V1, "FindChunk", FindChunk{})
+	registerQuery(V1, "KnownFiles", KnownFiles{})
+	registerQuery(V1, "WeakBundles", WeakBundles{})
+	registerQuery(V1, "LostFiles", LostFiles{})
+	registerQuery(V1, "NewHashes", NewHashes{})
 }
 
 // Located is a file with the current generation of each of its bundles.

@@ -79,7 +79,7 @@ var (
 	samples     = newTable[SHA256](0x22)   // sample, repository: its newest file with that chunk
 )
 
-func init() { registerCommand(RecordFiles{}) }
+func init() { registerCommand(V1, "RecordFiles", RecordFiles{}) }
 
 func fileKey(repo RepoID, sum SHA256) key { return key{}.u64(uint64(repo)).bytes(sum[:]) }
 

@@ -145,7 +145,7 @@ var (
 	staged      = newTable[time.Time](0x16)     // generation that has copies: since when
 )
 
-func init() { registerQuery(GetGenerations{}) }
+func init() { registerQuery(V1, "GetGenerations", GetGenerations{}) }
 
 // Generation reads one generation. Once it is gone it never returns.
 func (v *View) Generation(gen uint64) (Generation, bool) {

@@ -25,6 +25,7 @@ func newHubRig(t testing.TB) *hubRig {
 	check(err)
 	t.Cleanup(func() { db.Close() })
 	r := &hubRig{t: t, db: db, now: time.Unix(1_800_000_000, 0)}
+	hubDo(r, RaiseVersion{Latest})
 	hubDo(r, Found{HashToken("admin")})
 	r.admin = hubAsk(r, GetAccount{"admin"}).ID
 	return r
@@ -34,7 +35,7 @@ func (r *hubRig) view() *View { return NewView(r.db) }
 
 func hubTry[R any](r *hubRig, cmd Command[R]) (R, error) {
 	r.sent++
-	e := Entry{Request: NewRequest(cmd), Format: Format, After: r.view().Meta().Step, Time: r.now}
+	e := Entry{Request: NewRequest(cmd), After: r.view().Meta().Step, Time: r.now}
 	binary.BigEndian.PutUint64(e.ID[:], r.sent)
 	b := r.db.NewIndexedBatch()
 	defer b.Close()

@@ -14,8 +14,8 @@ var largeFiles = newTable[largeFile](0x55) // repository, SHA-256
 const MaxLargeFiles = 1000
 
 func init() {
-	registerQuery(ListLargeFiles{})
-	registerCommand(Purge{})
+	registerQuery(V1, "ListLargeFiles", ListLargeFiles{})
+	registerCommand(V1, "Purge", Purge{})
 }
 
 // LargeFile is a large file in any of a repository's revisions.

@@ -14,8 +14,8 @@ type Difference struct {
 }
 
 func init() {
-	registerCommand(Merge{})
-	registerQuery(Diff{})
+	registerCommand(V1, "Merge", Merge{})
+	registerQuery(V1, "Diff", Diff{})
 }
 
 // diff appends the files that differ between two folders, until there are more

@@ -3,6 +3,8 @@ package catalog
 // Meta is the catalog's one row of counters.
 type Meta struct {
 	Versions
+	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
+
 	LastID    uint64 // of generations, attempts and whatever else needs a number that is never reused
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
@@ -22,8 +24,8 @@ type Meta struct {
 var metas = newTable[Meta](0x10)
 
 func init() {
-	registerQuery(GetMeta{})
-	registerQuery(GetEpoch{})
+	registerQuery(V1, "GetMeta", GetMeta{})
+	registerQuery(V1, "GetEpoch", GetEpoch{})
 }
 
 // Meta returns the counters. Only a command may change them.

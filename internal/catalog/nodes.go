@@ -63,14 +63,14 @@ var (
 )
 
 func init() {
-	registerCommand(AddNodes{})
-	registerCommand(NodesBooted{})
-	registerCommand(NodesLost{})
-	registerCommand(NodesDoubted{})
-	registerCommand(NodesVerified{})
-	registerCommand(DrainNode{})
-	registerCommand(RemoveNode{})
-	registerQuery(ListNodes{})
+	registerCommand(V1, "AddNodes", AddNodes{})
+	registerCommand(V1, "NodesBooted", NodesBooted{})
+	registerCommand(V1, "NodesLost", NodesLost{})
+	registerCommand(V1, "NodesDoubted", NodesDoubted{})
+	registerCommand(V1, "NodesVerified", NodesVerified{})
+	registerCommand(V1, "DrainNode", DrainNode{})
+	registerCommand(V1, "RemoveNode", RemoveNode{})
+	registerQuery(V1, "ListNodes", ListNodes{})
 }
 
 // Node returns the zero Node if there is none with that id.

@@ -26,7 +26,7 @@ const PromiseLife = 10 * time.Minute
 // A promise outlives its file's record, since the file may be removed and pushed again.
 var promises = newTable[Promise](0x23) // repository, SHA-256
 
-func init() { registerCommand(PromiseTerms{}) }
+func init() { registerCommand(V1, "PromiseTerms", PromiseTerms{}) }
 
 // Digest tells one list of terms from another.
 func (r Recipe) Digest() uint64 {

@@ -29,11 +29,11 @@ const RevisionNotFound Code = "RevisionNotFound"
 var refs = newNamesTable[Ref](0x4a) // repository, name
 
 func init() {
-	registerCommand(CreateRef{})
-	registerCommand(DeleteRef{})
-	registerQuery(ListRefs{})
-	registerQuery(Resolve{})
-	registerQuery(MayCommit{})
+	registerCommand(V1, "CreateRef", CreateRef{})
+	registerCommand(V1, "DeleteRef", DeleteRef{})
+	registerQuery(V1, "ListRefs", ListRefs{})
+	registerQuery(V1, "Resolve", Resolve{})
+	registerQuery(V1, "MayCommit", MayCommit{})
 }
 
 func noRevision(rev string) error {

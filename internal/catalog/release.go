@@ -6,7 +6,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-func init() { registerCommand(Reclaim{}) }
+func init() { registerCommand(V1, "Reclaim", Reclaim{}) }
 
 // releaseSome drops references held by deleted repositories and unreachable
 // commits until tx.spent, and reports whether any are left.

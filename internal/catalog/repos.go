@@ -53,12 +53,12 @@ var (
 )
 
 func init() {
-	registerCommand(CreateRepo{})
-	registerCommand(DeleteRepo{})
-	registerCommand(MoveRepo{})
-	registerCommand(SetPrivate{})
-	registerQuery(GetRepo{})
-	registerQuery(ListRepos{})
+	registerCommand(V1, "CreateRepo", CreateRepo{})
+	registerCommand(V1, "DeleteRepo", DeleteRepo{})
+	registerCommand(V1, "MoveRepo", MoveRepo{})
+	registerCommand(V1, "SetPrivate", SetPrivate{})
+	registerQuery(V1, "GetRepo", GetRepo{})
+	registerQuery(V1, "ListRepos", ListRepos{})
 }
 
 func repoNameKey(t RepoType, name string) key { return key(string(t) + "/" + strings.ToLower(name)) }

@@ -11,7 +11,7 @@ type Silence struct {
 
 var silences = newTable[map[NodeID]Silence](0x31)
 
-func init() { registerCommand(NoteSilences{}) }
+func init() { registerCommand(V1, "NoteSilences", NoteSilences{}) }
 
 // NoteSilences replaces what the next leader will be told of silent hosts.
 type NoteSilences struct{ Hosts map[NodeID]Silence }

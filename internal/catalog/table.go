@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"reflect"
 	"slices"
 	"time"
 
@@ -14,8 +15,15 @@ import (
 
 var (
 	encMode, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
-	decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	decMode    = newDecMode(cbor.ExtraDecErrorNone)
+	strictMode = newDecMode(cbor.ExtraDecErrorUnknownField)
 )
+
+func newDecMode(refused cbor.ExtraDecErrorCond) cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid, ExtraReturnErrors: refused}.DecMode()
+	check(err)
+	return mode
+}
 
 // Marshal encodes a row, request or result.
 func Marshal(v any) []byte {
@@ -112,16 +120,29 @@ func (k key) u64At(i int) uint64 { return binary.BigEndian.Uint64(k[i:]) }
 type table[V any] struct {
 	prefix byte
 	names  bool
+	since  Version
 }
 
-var prefixes [256]bool
+// tableInfo describes a table, for the test of the stored form.
+type tableInfo struct {
+	row   reflect.Type
+	since Version
+}
+
+var tables = map[byte]*tableInfo{}
 
 func newTable[V any](prefix byte) table[V] {
-	if prefixes[prefix] {
+	if tables[prefix] != nil {
 		panic(fmt.Sprintf("catalog: two tables have prefix %#x", prefix))
 	}
-	prefixes[prefix] = true
-	return table[V]{prefix: prefix}
+	tables[prefix] = &tableInfo{reflect.TypeFor[V](), V1}
+	return table[V]{prefix: prefix, since: V1}
+}
+
+// addedIn marks a table that stays empty until the cluster is at the version.
+func (t table[V]) addedIn(version Version) table[V] {
+	t.since, tables[t.prefix].since = version, version
+	return t
 }
 
 // newNamesTable makes a table in which every write advances Versions.Names.
@@ -143,7 +164,10 @@ func (t table[V]) get(v *View, k key) (row V, ok bool) {
 
 func (t table[V]) has(v *View, k key) bool { return v.read(t.full(k)) != nil }
 
-func (t table[V]) put(tx *Tx, k key, row V) { t.write(tx, k, Marshal(row)) }
+func (t table[V]) put(tx *Tx, k key, row V) {
+	tx.checkVersion(t.since, row)
+	t.write(tx, k, Marshal(row))
+}
 
 func (t table[V]) delete(tx *Tx, k key) { t.write(tx, k, nil) }
 

@@ -35,10 +35,10 @@ var (
 )
 
 func init() {
-	registerCommand(CreateToken{})
-	registerCommand(RevokeToken{})
-	registerQuery(ListTokens{})
-	registerQuery(Identify{})
+	registerCommand(V1, "CreateToken", CreateToken{})
+	registerCommand(V1, "RevokeToken", RevokeToken{})
+	registerQuery(V1, "ListTokens", ListTokens{})
+	registerQuery(V1, "Identify", Identify{})
 }
 
 // addToken also drops the user's expired tokens.

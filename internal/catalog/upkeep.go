@@ -11,8 +11,8 @@ import (
 var lastCleanup = newTable[time.Time](0x30)
 
 func init() {
-	registerCommand(RestorePieces{})
-	registerCommand(FinishCleanup{})
+	registerCommand(V1, "RestorePieces", RestorePieces{})
+	registerCommand(V1, "FinishCleanup", FinishCleanup{})
 }
 
 // Piece finds a piece that its generation lists.

@@ -31,6 +31,7 @@ type Client struct {
 
 	leaders *leaders
 	step    atomic.Uint64 // the latest catalog step heard of
+	version atomic.Int64  // the cluster's, as last heard
 	barrier barrier
 	answers *answers
 
@@ -49,8 +50,13 @@ func New(client *rpc.Client, controls []rpc.Peer) *Client {
 // Do runs a command exactly once. If ctx ends first, it may or may not have run.
 // A refusal is a *catalog.Error.
 func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, err error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: c.step.Load()}
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: c.step.Load()}
 	rand.Read(entry.ID[:])
+	if _, raises := any(cmd).(catalog.RaiseVersion); !raises {
+		if err := c.require(ctx, entry.Needs); err != nil {
+			return out, err
+		}
+	}
 	if !c.leaders.heardLately() {
 		versions, err := c.confirm(ctx)
 		if err != nil {
@@ -78,7 +84,11 @@ func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err
 // Peek is Read without the leader's round of confirmation, so the state may be
 // old. Use it only where acting on an old answer costs nothing but efficiency.
 func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
-	reply, err := Call(ctx, c, PeekMethod, catalog.NewRequest(q))
+	req := catalog.NewRequest(q)
+	if err := c.require(ctx, req.Needs); err != nil {
+		return out, err
+	}
+	reply, err := Call(ctx, c, PeekMethod, req)
 	if err != nil {
 		return out, err
 	}
@@ -86,6 +96,9 @@ func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err
 }
 
 func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	if err := c.require(ctx, req.Needs); err != nil {
+		return catalog.Reply{}, err
+	}
 	reply, err := Call(ctx, c, QueryMethod, req)
 	if err == nil {
 		c.saw(reply)
@@ -94,8 +107,23 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 	return reply, err
 }
 
+// Version is the cluster's version as of the leader's last answer. Until it is
+// high enough, leave new fields zero and do without new operations.
+func (c *Client) Version() catalog.Version { return max(catalog.Version(c.version.Load()), catalog.V1) }
+
+// require refuses a request that a leader of an older release would understand only in part.
+func (c *Client) require(ctx context.Context, needed catalog.Version) error {
+	if c.Version() < needed {
+		if _, err := c.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	return c.Version().Allows(needed)
+}
+
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
+	c.version.Store(int64(reply.Version))
 	for old := c.step.Load(); old < reply.Versions.Step && !c.step.CompareAndSwap(old, reply.Versions.Step); {
 		old = c.step.Load()
 	}

@@ -160,7 +160,11 @@ func (c *Client) Run(ctx context.Context) error {
 		if beat%wholeBeats == 0 {
 			have = &Roster{}
 		}
-		if err := c.beat(ctx, have); err != nil && ctx.Err() == nil {
+		err := c.beat(ctx, have)
+		if err == nil && c.Version() < catalog.Latest {
+			_, err = c.confirm(ctx) // so that an idle node learns that the version has risen
+		}
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("heartbeat failed", "error", err)
 		}
 		if clock.Sleep(ctx, heartbeatEvery) != nil {

@@ -232,6 +232,11 @@ func (g *group) apply(e *pb.Entry) error {
 		start := time.Now()
 		result = g.node.cfg.Machine.Apply(b, at.Index, e.GetData()[ticketSize:])
 		applySeconds.Observe(time.Since(start).Seconds())
+		if s.version.Load() < rpc.Supported {
+			if err := s.raiseVersion(g.node.cfg.Machine.Version(b)); err != nil {
+				return err
+			}
+		}
 	}
 	put(b, keyApplied, at)
 	if err := s.commit(b); err != nil {

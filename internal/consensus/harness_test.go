@@ -34,6 +34,8 @@ func TestMain(m *testing.M) {
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
 type registers struct{}
 
+func (registers) Version(pebble.Reader) int { return rpc.Supported }
+
 func (registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	key, value, _ := strings.Cut(string(cmd), "=")
 	old := lookup(b, key)

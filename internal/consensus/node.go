@@ -64,6 +64,9 @@ type Machine interface {
 	// Apply runs one command against an empty indexed batch. It must be
 	// deterministic, and must panic rather than go on after a failed read.
 	Apply(b *pebble.Batch, index uint64, cmd []byte) (result []byte)
+	// Version is the version of the state, from 1 to rpc.Supported. It never falls.
+	// The store and every copy of the state carry it, so an older release refuses them.
+	Version(pebble.Reader) int
 }
 
 // Node is one member of the group.
@@ -221,3 +224,6 @@ func (n *Node) Era() uint64 {
 
 // Applied returns a channel that is closed at the next applied entry.
 func (n *Node) Applied() <-chan struct{} { return n.applied.next() }
+
+// Version is the version of this node's state, even if it has not caught up.
+func (n *Node) Version() int { return int(n.store.Load().version.Load()) }

@@ -158,7 +158,7 @@ func TestFlippedBytesLeaveAPrefix(t *testing.T) {
 			err = errors.Join(err, s.db.Flush())
 		}
 		if i == 29 { // so that the MANIFEST ends with a flush, whose loss Pebble cannot see
-			err = errors.Join(err, s.db.Compact(t.Context(), keyFormat, []byte{0xff}, false))
+			err = errors.Join(err, s.db.Compact(t.Context(), keyVersion, []byte{0xff}, false))
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -193,11 +193,12 @@ func FuzzReadState(f *testing.F) {
 	f.Add([]byte("\x02\x10k\x01v"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var stream bytes.Buffer
-		for _, frame := range [][]byte{{stateFormat}, body, nil} {
+		for _, frame := range [][]byte{{1}, body, nil} {
 			_ = writeFrame(&stream, frame)
 		}
+		rows := 0
 		_ = readState(&stream, func(key, _ []byte) error {
-			if key[0] < keyMachine[0] {
+			if rows++; rows > 1 && key[0] < keyMachine[0] { // the first is the version
 				t.Fatalf("accepted key %x", key)
 			}
 			return nil

@@ -182,6 +182,9 @@ func (g *group) install() error {
 
 // replace swaps in the tables, and an empty log that ends at the given entry, in one atomic step.
 func (s *store) replace(t *tables, at position, roster []rpc.Peer) error {
+	if err := s.raiseVersion(t.version); err != nil {
+		return err
+	}
 	s.readers.Lock()
 	defer s.readers.Unlock()
 	s.writing.Lock()

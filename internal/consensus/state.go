@@ -12,13 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/rpc"
 )
 
 // The machine's state travels as frames: a length, a CRC-32C and a body. The
-// first holds the format's version and the last is empty. The others hold keys
+// first holds the state's version and the last is empty. The others hold keys
 // and values in order, each after its length.
 const (
-	stateFormat = 1
 	frameTarget = 1 << 20
 	maxFrame    = frameTarget + 2*MaxCommand
 	tableSize   = 64 << 20
@@ -61,7 +62,11 @@ func readFrame(r io.Reader, buf []byte) ([]byte, error) {
 
 // WriteState streams the machine's keys from a View.
 func WriteState(w io.Writer, r pebble.Reader) error {
-	if err := writeFrame(w, []byte{stateFormat}); err != nil {
+	var version byte
+	if err := get(r, keyVersion, &version); err != nil {
+		return err
+	}
+	if err := writeFrame(w, []byte{version}); err != nil {
 		return err
 	}
 	var frame []byte
@@ -82,7 +87,8 @@ func WriteState(w io.Writer, r pebble.Reader) error {
 	return writeFrame(w, nil)
 }
 
-// Rows calls visit with each of the machine's keys, in order.
+// Rows calls visit with each of the machine's keys, in order. A copy of the state
+// first gives keyVersion, with the version as one byte.
 type Rows func(visit func(key, value []byte) error) error
 
 // ReadState reads what WriteState wrote.
@@ -95,8 +101,11 @@ func readState(r io.Reader, visit func(key, value []byte) error) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(frame, []byte{stateFormat}) {
+	if len(frame) != 1 || frame[0] == 0 || frame[0] > rpc.Supported {
 		return errFormat
+	}
+	if err := visit(keyVersion, frame); err != nil {
+		return err
 	}
 	for {
 		if frame, err = readFrame(r, frame); err != nil || len(frame) == 0 {
@@ -128,13 +137,22 @@ type tables struct {
 	paths []string
 	w     *sstable.Writer
 	size  int
+
+	version int // of the state
 }
 
 func (t *tables) fill(rows Rows) error {
 	if err := t.opts.FS.MkdirAll(t.dir, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(rows(t.add), t.finish())
+	err := rows(func(key, value []byte) error {
+		if slices.Equal(key, keyVersion) {
+			t.version = int(value[0])
+			return nil
+		}
+		return t.add(key, value)
+	})
+	return errors.Join(err, t.finish())
 }
 
 func (t *tables) add(key, value []byte) error {

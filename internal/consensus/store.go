@@ -18,11 +18,9 @@ import (
 	"granary/internal/rpc"
 )
 
-const storeFormat = 1
-
 // A snapshot replaces every key from keyApplied on.
 var (
-	keyFormat  = []byte{0x00}
+	keyVersion = []byte{0x00} // the machine's
 	keyTerm    = []byte{0x01}
 	keyApplied = []byte{0x02}
 	keyBase    = []byte{0x03} // the entry before the first one in the log
@@ -39,7 +37,7 @@ func numbered(prefix byte, n uint64) []byte { return binary.BigEndian.AppendUint
 
 var (
 	errDamaged = errors.New("the catalog's files are damaged")
-	errFormat  = errors.New("the catalog was written in another format")
+	errFormat  = errors.New("the catalog was written by a newer release")
 )
 
 // position names a log entry.
@@ -67,6 +65,7 @@ type store struct {
 	readers sync.RWMutex // Pebble's snapshots survive neither an excise nor Close
 	closed  bool
 
+	version    atomic.Int64 // the value of keyVersion
 	tableBytes atomic.Int64 // as of the last scrub
 
 	writing sync.Mutex
@@ -148,27 +147,37 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 }
 
 func (s *store) load() error {
-	var format, stamps int
+	var version, stamps int
 	err := scan(s.db, []byte{prefixStamp}, []byte{prefixStamp + 1}, func(key, _ []byte) error {
 		s.stamp = binary.BigEndian.Uint64(key[1:])
 		stamps++
 		return nil
 	})
-	if err = errors.Join(err, get(s.db, keyFormat, &format)); err != nil {
+	if err = errors.Join(err, get(s.db, keyVersion, &version)); err != nil {
 		return err
 	}
+	s.version.Store(int64(version))
 	switch {
-	case format == 0 && stamps == 0:
-		b := s.db.NewBatch()
-		put(b, keyFormat, storeFormat)
-		return errors.Join(s.commit(b), s.sync())
-	case format != 0 && format != storeFormat:
-		return fmt.Errorf("%w: %d, and this version reads %d", errFormat, format, storeFormat)
-	case format == 0 || stamps != 1:
+	case version == 0 && stamps == 0:
+		return s.raiseVersion(1)
+	case version > rpc.Supported:
+		return fmt.Errorf("%w: it is at version %d, and this release supports %d", errFormat, version, rpc.Supported)
+	case version == 0 || stamps != 1:
 		return errors.New("some writes are missing from the middle")
 	}
 	return errors.Join(get(s.db, keyTerm, &s.term), get(s.db, keyApplied, &s.applied),
 		get(s.db, keyBase, &s.base), get(s.db, keyRoster, &s.roster), s.loadLog())
+}
+
+// raiseVersion marks the store before any state of that version is written to it.
+func (s *store) raiseVersion(version int) error {
+	if int64(version) <= s.version.Load() {
+		return nil
+	}
+	b := s.db.NewBatch()
+	put(b, keyVersion, version)
+	s.version.Store(int64(version))
+	return errors.Join(s.commit(b), s.sync())
 }
 
 func (s *store) close() {

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,6 +39,8 @@ type Node struct {
 	Raft    *consensus.Node
 	keeper  *keeper.Keeper
 	backups *backup.Writer
+	client  *cluster.Client
+	callers sync.Map // name to lastCall
 }
 
 // Open opens the node's folder.
@@ -47,8 +50,8 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Raft: raft}
 	client := cluster.New(cfg.Raft.RPC, cfg.Raft.Peers)
+	n := &Node{Raft: raft, client: client}
 	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
@@ -58,13 +61,14 @@ func Open(cfg Config) (*Node, error) {
 
 func skipIDs() []byte {
 	const neverStale = 1 << 62
-	e := catalog.Entry{Request: catalog.NewRequest(catalog.SkipIDs{}), Format: catalog.Format, After: neverStale, Time: time.Now().UTC()}
+	e := catalog.Entry{Request: catalog.NewRequest(catalog.SkipIDs{}), After: neverStale, Time: time.Now().UTC()}
 	rand.Read(e.ID[:])
 	return catalog.Marshal(e)
 }
 
-// Register adds the node's routes to mux.
-func (n *Node) Register(mux *http.ServeMux) {
+// Routes serves the other nodes and the operator's commands.
+func (n *Node) Routes() http.Handler {
+	mux := http.NewServeMux()
 	n.Raft.Register(mux)
 	n.keeper.Register(mux)
 	n.backups.Register(mux)
@@ -72,6 +76,7 @@ func (n *Node) Register(mux *http.ServeMux) {
 	cluster.QueryMethod.Handle(mux, n.query)
 	cluster.PeekMethod.Handle(mux, n.peek)
 	cluster.ClaimMethod.Handle(mux, n.claim)
+	return n.checkCallers(mux)
 }
 
 // Run serves until ctx ends.
@@ -80,6 +85,7 @@ func (n *Node) Run(ctx context.Context) error {
 	g.Go(func() error { return n.Raft.Run(ctx) })
 	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
 	return g.Wait()
 }
 
@@ -97,8 +103,13 @@ func (n *Node) claim(context.Context, struct{}) (cluster.Claim, error) {
 }
 
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	if e.Format != catalog.Format || !catalog.Known(e.Op) {
-		return reply, rpc.Errorf(http.StatusNotImplemented, "the leader does not know command %q: upgrade the control nodes first", e.Op)
+	if err := n.view(func(v *catalog.View) error {
+		if err := e.Admit(v.Version()); err != nil {
+			reply = v.Reply(nil, err)
+		}
+		return nil
+	}); err != nil || reply.Err != nil {
+		return reply, elsewhere(err)
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
 	e.Time = time.Now().UTC().Truncate(time.Millisecond)

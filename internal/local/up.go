@@ -136,7 +136,19 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 		}
 	}
 	start := time.Now()
+	if err := s.await(ctx, func(ctx context.Context) error { return upgraded(ctx, client, time.Since(start)) }); err != nil {
+		return err
+	}
 	return s.await(ctx, func(ctx context.Context) error { return s.membersAnswer(ctx, client, time.Since(start)) })
+}
+
+// upgraded passes once the cluster is at this release's version. It waits only a
+// while, since a node that was added by hand and has stopped holds the version back.
+func upgraded(ctx context.Context, client *cluster.Client, waited time.Duration) error {
+	if _, err := client.Versions(ctx); err != nil || waited > 10*time.Second {
+		return err
+	}
+	return client.Version().Allows(catalog.Latest)
 }
 
 func (s *supervisor) addHosts(ctx context.Context, client *cluster.Client) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,8 +68,6 @@ func (f *Control) build() (service, error) {
 	}
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_control_voting", Help: "1 while this control node has caught up and votes."},
 		func() float64 { return map[bool]float64{true: 1}[n.Raft.Status().Voting] })
-	mux := http.NewServeMux()
-	n.Register(mux)
 	work := func(ctx context.Context) error {
 		if err := os.RemoveAll(marker); err != nil {
 			return err
@@ -83,7 +80,7 @@ func (f *Control) build() (service, error) {
 		}
 		return nil
 	}
-	return service{id: secret.Identity(f.Name), routes: f.simulated(mux, nil), work: work, ready: ready}, nil
+	return service{id: secret.Identity(f.Name), routes: f.simulated(n.Routes(), nil), work: work, ready: ready}, nil
 }
 
 // AdminToken returns a new token of Admin, and makes that account in a new cluster.

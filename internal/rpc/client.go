@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,7 +24,13 @@ import (
 // MaxMessage bounds one CBOR request or reply.
 const MaxMessage = 256 << 20
 
-const callerHeader = "Granary-Caller"
+// Supported is the highest cluster version that this release supports. Every call states it.
+const Supported = 2
+
+const (
+	callerHeader  = "Granary-Caller"
+	versionHeader = "Granary-Version"
+)
 
 // Text need not be UTF-8: an error may quote whatever a host has sent.
 var decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
@@ -82,6 +89,7 @@ func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
 	l := c.link(peer)
 	req.Header.Set("Authorization", l.auth)
 	req.Header.Set(callerHeader, c.self)
+	req.Header.Set(versionHeader, strconv.Itoa(Supported))
 	resp, err := l.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"net/http"
+	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -45,3 +46,9 @@ func (id Identity) Guard(next http.Handler) http.Handler {
 
 // Caller is the name of the node that sent r.
 func Caller(r *http.Request) string { return r.Header.Get(callerHeader) }
+
+// CallerSupports is the highest cluster version that the sender of r supports. The first release states none.
+func CallerSupports(r *http.Request) int {
+	version, _ := strconv.Atoi(r.Header.Get(versionHeader))
+	return max(version, 1)
+}

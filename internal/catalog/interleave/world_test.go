@@ -84,6 +84,7 @@ func newCatalog(t *testing.T) *pebble.DB {
 func newWorld(t *testing.T, db *pebble.DB) *world {
 	w := &world{t: t, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{}}
 	w.view = catalog.NewView(w.batch)
+	must(w, catalog.RaiseVersion{To: catalog.Latest})
 	admin, _ := catalog.GetAccount{Name: "admin"}.Run(w.view)
 	w.user = admin.ID
 	for i := range w.disks {
@@ -113,7 +114,7 @@ func (w *world) expect(ok bool, format string, args ...any) {
 // do applies one command as a log entry.
 func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	step := w.view.Meta().Step
-	e := catalog.Entry{Request: catalog.NewRequest(cmd), Format: catalog.Format, After: step, Time: w.now}
+	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now}
 	binary.BigEndian.PutUint64(e.ID[:], step)
 	w.trace = append(w.trace, cmd)
 	var reply catalog.Reply

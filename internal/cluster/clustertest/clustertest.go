@@ -28,13 +28,21 @@ type Control struct {
 	db *pebble.DB
 }
 
-// New returns an empty catalog that lasts as long as the test.
-func New(t testing.TB) *Control {
+// New returns an empty catalog of the latest version, which lasts as long as the test.
+func New(t testing.TB) *Control { return NewAt(t, catalog.Latest) }
+
+// NewAt is New for a cluster whose upgrade has got no further than the given version.
+func NewAt(t testing.TB, version catalog.Version) *Control {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := &Control{Secret: rpc.NewSecret(), Mux: http.NewServeMux(), db: db}
+	if version > catalog.V1 {
+		if _, err := c.propose(t.Context(), catalog.Entry{Request: catalog.NewRequest(catalog.RaiseVersion{To: version})}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	cluster.ProposeMethod.Handle(c.Mux, c.propose)
 	query := func(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
 		c.View(func(v *catalog.View) { reply = catalog.Answer(v, req) })
@@ -81,6 +89,10 @@ func (c *Control) View(f func(*catalog.View)) {
 func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Reply, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	v := catalog.NewView(c.db)
+	if err := e.Admit(v.Version()); err != nil {
+		return v.Reply(nil, err), nil
+	}
 	e.Time = time.Now()
 	b := c.db.NewIndexedBatch()
 	raw := catalog.Machine{}.Apply(b, 0, catalog.Marshal(e))

@@ -43,6 +43,7 @@ var statuses = map[catalog.Code]int{
 	catalog.Exists:           http.StatusConflict,
 	catalog.Forbidden:        http.StatusForbidden,
 	catalog.Expired:          http.StatusServiceUnavailable,
+	catalog.Upgrading:        http.StatusServiceUnavailable,
 	catalog.NotDurable:       http.StatusServiceUnavailable,
 }
 

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Command is one step of the state machine, with result R.
+type Command[R any] interface{ Apply(*Tx) (R, error) }
+
+// Query reads one consistent state, with result R.
+type Query[R any] interface{ Run(*View) (R, error) }
+
+// operation is a registered command or query. Exactly one of apply and run is set.
+type operation struct {
+	name         string  // on the wire and in the log; it never changes
+	since        Version // the first that has it
+	args, result reflect.Type
+	apply        func(*Tx, any) (any, error)
+	run          func(*View, any) (any, error)
+}
+
+var (
+	operations       = map[string]*operation{}
+	operationsByType = map[reflect.Type]*operation{}
+)
+
+func register(op *operation) {
+	if operations[op.name] != nil || operationsByType[op.args] != nil {
+		panic("catalog: operation " + op.name + " is registered twice")
+	}
+	operations[op.name], operationsByType[op.args] = op, op
+}
+
+func registerCommand[C Command[R], R any](since Version, name string, _ C) {
+	register(&operation{name: name, since: since, args: reflect.TypeFor[C](), result: reflect.TypeFor[R](),
+		apply: func(tx *Tx, args any) (any, error) { return args.(C).Apply(tx) }})
+}
+
+func registerQuery[Q Query[R], R any](since Version, name string, _ Q) {
+	register(&operation{name: name, since: since, args: reflect.TypeFor[Q](), result: reflect.TypeFor[R](),
+		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
+}
+
+// Request is an encoded command or query.
+type Request struct {
+	Op   string
+	Args cbor.RawMessage
+	// Needs is the lowest version at which every node understands all of the request.
+	Needs Version `cbor:"Format"`
+}
+
+// NewRequest encodes a command or query.
+func NewRequest(args any) Request {
+	op := operationsByType[reflect.TypeOf(args)]
+	return Request{op.name, Marshal(args), max(op.since, versionNeeded(args))}
+}
+
+// ErrUnknown means that a request names an operation or a field that this release does not have.
+var ErrUnknown = errors.New("the request needs a newer release")
+
+// decode fails with ErrUnknown, or with a refusal if the arguments are malformed.
+func (r Request) decode() (*operation, any, error) {
+	op := operations[r.Op]
+	if op == nil || r.Needs > Latest {
+		return nil, nil, fmt.Errorf("%w: operation %q of version %d", ErrUnknown, r.Op, r.Needs)
+	}
+	args := reflect.New(op.args)
+	err := strictMode.Unmarshal(r.Args, args.Interface())
+	if _, ok := errors.AsType[*cbor.UnknownFieldError](err); ok {
+		return nil, nil, fmt.Errorf("%w: operation %q: %w", ErrUnknown, r.Op, err)
+	} else if err != nil {
+		return op, nil, refuse(Invalid, "%v", err)
+	}
+	return op, args.Elem().Interface(), nil
+}
+
+// Admit says why a command must stay out of the log of a cluster at the given
+// version. Every replica can apply a command that it lets in.
+func (r Request) Admit(cluster Version) error {
+	op, args, err := r.decode()
+	switch {
+	case err != nil:
+		return err
+	case op.apply == nil:
+		return refuse(Invalid, "%s is not a command", r.Op)
+	}
+	if _, raises := args.(RaiseVersion); raises {
+		return nil // its sender has checked that every replica understands it
+	}
+	return cluster.Allows(max(r.Needs, op.since, versionNeeded(args)))
+}

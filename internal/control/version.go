@@ -1,0 +1,84 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/cluster"
+	"granary/internal/rpc"
+)
+
+// lastCall is what a node said about itself when it last called this one.
+type lastCall struct {
+	supports catalog.Version
+	at       time.Time
+}
+
+// A leader hears from every running control node, stager and gateway well within this time.
+const heardWithin = 3 * time.Second
+
+// checkCallers notes which version each caller supports, and refuses one that is
+// behind the cluster. Such a node would misread the catalog, or fork it.
+func (n *Node) checkCallers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		supports := rpc.CallerSupports(r)
+		n.callers.Store(rpc.Caller(r), lastCall{catalog.Version(supports), time.Now()})
+		if version := n.Raft.Version(); supports < version {
+			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// behind lists the control nodes, stagers and gateways that keep the cluster from
+// this release's version: those of an older release, and those that are silent.
+func (n *Node) behind() (names []string, err error) {
+	status := n.Raft.Status()
+	if status.Leader != status.Self {
+		return nil, cluster.ErrNotLeader
+	}
+	check := func(name string) {
+		value, _ := n.callers.Load(name)
+		if call, _ := value.(lastCall); name != status.Self && (call.supports < catalog.Latest || time.Since(call.at) > heardWithin) {
+			names = append(names, name)
+		}
+	}
+	err = n.view(func(v *catalog.View) error {
+		if v.Version() == catalog.Latest {
+			return nil
+		}
+		for _, m := range status.Members {
+			check(m.Name)
+		}
+		nodes, err := catalog.ListNodes{}.Run(v)
+		for _, node := range nodes {
+			if node.Role != catalog.Host {
+				check(node.Name)
+			}
+		}
+		return err
+	})
+	return names, err
+}
+
+// raiseVersion takes the cluster to this release's version as soon as no node is behind.
+func (n *Node) raiseVersion(ctx context.Context) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
+		var version catalog.Version
+		err := n.view(func(v *catalog.View) error { version = v.Version(); return nil })
+		if version == catalog.Latest {
+			return
+		}
+		if names, unknown := n.behind(); err == nil && unknown == nil && len(names) == 0 {
+			if _, err := cluster.Do(ctx, n.client, catalog.RaiseVersion{To: catalog.Latest}); err == nil {
+				slog.Info("every node is upgraded", "version", catalog.Latest)
+			}
+		}
+	}
+}
