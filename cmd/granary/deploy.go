@@ -76,6 +76,8 @@ type controlCmd struct {
 	Replace controlReplace `cmd:"" help:"Declare a control node gone for good, and let an empty one take its seat."`
 	Add     controlAdd     `cmd:"" help:"Give a new, empty control node a seat."`
 	Remove  controlRemove  `cmd:"" help:"Take a control node's seat away, unless commits would then rest on fewer than three disks."`
+	Compare controlCompare `cmd:"" help:"Check that every control node holds the same catalog. The leader also does so, a part at a time."`
+	Skip    controlSkip    `cmd:"" help:"Refuse the change at which every control node has stopped, and go on."`
 	Backup  controlBackup  `cmd:"" help:"Back the catalog up to the hosts now. The leader also does so every hour."`
 	Restore controlRestore `cmd:"" help:"Rebuild a control node's folder from the hosts, after losing all of them."`
 }

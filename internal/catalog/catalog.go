@@ -88,7 +88,7 @@ var (
 )
 
 // Machine applies log entries. It panics if the disk fails or an entry comes
-// from a newer release: a replica that skipped an entry would differ for ever.
+// from a newer release: a replica that passed over an entry would differ for ever.
 type Machine struct{}
 
 // Apply runs one encoded Entry on an indexed batch and returns its encoded Reply.
@@ -99,6 +99,25 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if errors.Is(err, ErrUnknown) {
 		check(err)
 	}
+	return step(b, e, func(tx *Tx) (any, error) {
+		if err != nil {
+			return nil, err
+		}
+		return op.apply(tx, args)
+	})
+}
+
+// Refuse records a refusal as the entry's result, so that it does not run if it is sent again.
+func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
+	var e Entry
+	_ = Unmarshal(raw, &e) // that may be why it failed
+	return step(b, e, func(*Tx) (any, error) {
+		return nil, refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
+	})
+}
+
+// step runs a command once, however often its entry is sent.
+func step(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	tx := &Tx{View: NewView(b), batch: b, Now: e.Time}
 	tx.rows = map[string][]byte{}
 	meta := tx.Meta()
@@ -110,10 +129,7 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	}
 	meta.Step++
 	before := *meta
-	var value any
-	if err == nil {
-		value, err = op.apply(tx, args)
-	}
+	value, err := run(tx)
 	if err != nil {
 		tx.rollBack()
 		*meta, value = before, nil

@@ -107,20 +107,6 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 	return reply, err
 }
 
-// Version is the cluster's version as of the leader's last answer. Until it is
-// high enough, leave new fields zero and do without new operations.
-func (c *Client) Version() catalog.Version { return max(catalog.Version(c.version.Load()), catalog.V1) }
-
-// require refuses a request that a leader of an older release would understand only in part.
-func (c *Client) require(ctx context.Context, needed catalog.Version) error {
-	if c.Version() < needed {
-		if _, err := c.confirm(ctx); err != nil {
-			return err
-		}
-	}
-	return c.Version().Allows(needed)
-}
-
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
 	c.version.Store(int64(reply.Version))

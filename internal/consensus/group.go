@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type group struct {
 	current          atomic.Bool               // a voter that has applied an entry proposed after it started
 	full             atomic.Bool               // the disk is, so leaders should propose nothing that needs this node
 	spent            atomic.Bool               // it cannot even take what was proposed already
+	failure          atomic.Pointer[failure]   // of the command at which applying has stopped
 	writing          atomic.Pointer[time.Time] // when the append under way began
 
 	mu       sync.Mutex
@@ -194,7 +196,11 @@ func (g *group) appendAll(msgs []*pb.Message) error {
 func (g *group) applyAll(msgs []*pb.Message) error {
 	for _, m := range msgs {
 		for _, e := range m.GetEntries() {
-			if err := g.apply(e); err != nil || g.ctx.Err() != nil {
+			err := g.apply(e, false)
+			if f, failed := errors.AsType[*failure](err); failed {
+				err = g.awaitSkip(e, f)
+			}
+			if err != nil || g.ctx.Err() != nil {
 				return err
 			}
 		}
@@ -211,7 +217,8 @@ func (g *group) applyAll(msgs []*pb.Message) error {
 	return g.store.compact(keep)
 }
 
-func (g *group) apply(e *pb.Entry) error {
+// apply applies one entry, or with skip only records that its command was refused.
+func (g *group) apply(e *pb.Entry, skip bool) (err error) {
 	g.applying.Lock()
 	defer g.applying.Unlock()
 	s, at := g.store, position{e.GetTerm(), e.GetIndex()}
@@ -224,13 +231,20 @@ func (g *group) apply(e *pb.Entry) error {
 		next   seats
 		result []byte
 	)
-	if e.GetType() == pb.EntryConfChangeV2 {
+	d, directed := directiveIn(e)
+	switch {
+	case e.GetType() == pb.EntryConfChangeV2:
 		if change, next = decodeChange(e); next != nil {
 			put(b, keyRoster, next.roster())
 		}
-	} else if len(e.GetData()) > 0 {
+	case skip:
+		result = g.node.cfg.Machine.Refuse(b, e.GetData()[ticketSize:])
+		put(b, numbered(prefixSkipped, at.Index), true)
+	case len(e.GetData()) > 0 && !directed:
 		start := time.Now()
-		result = g.node.cfg.Machine.Apply(b, at.Index, e.GetData()[ticketSize:])
+		if result, err = g.run(b, e); err != nil {
+			return errors.Join(err, b.Close())
+		}
 		applySeconds.Observe(time.Since(start).Seconds())
 		if s.version.Load() < rpc.Supported {
 			if err := s.raiseVersion(g.node.cfg.Machine.Version(b)); err != nil {
@@ -256,9 +270,13 @@ func (g *group) apply(e *pb.Entry) error {
 			}
 		}
 		g.noteApplied(at)
-		g.answer(e, result)
+		if !directed {
+			g.answer(e, result)
+		}
 	})
-	g.node.applied.fire()
+	if g.node.applied.fire(); directed {
+		return g.obey(d)
+	}
 	return nil
 }
 

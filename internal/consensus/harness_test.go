@@ -32,14 +32,21 @@ func TestMain(m *testing.M) {
 }
 
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
-type registers struct{}
+type registers struct {
+	broken *atomic.Bool // makes it panic at the key "poison"
+}
+
+func (registers) Refuse(*pebble.Batch, []byte) []byte { return []byte("refused") }
 
 func (registers) Version(pebble.Reader) int { return rpc.Supported }
 
-func (registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
+func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	key, value, _ := strings.Cut(string(cmd), "=")
 	old := lookup(b, key)
 	_ = b.Set([]byte("\x10"+key), []byte(value), nil)
+	if key == "poison" && r.broken.Load() {
+		panic("a bug")
+	}
 	return []byte(old)
 }
 
@@ -56,11 +63,12 @@ func lookup(r pebble.Reader, key string) string {
 
 // testCluster runs nodes in this process, on real sockets and disks that can lose unsynced writes.
 type testCluster struct {
-	t       testing.TB
-	secret  rpc.Secret
-	peers   []rpc.Peer
-	keepLog int64
-	drops   atomic.Int64 // adding to it drops the requests that cut links hold
+	t            testing.TB
+	secret       rpc.Secret
+	peers        []rpc.Peer
+	keepLog      int64
+	compareEvery time.Duration
+	drops        atomic.Int64 // adding to it drops the requests that cut links hold
 
 	mu      sync.Mutex
 	members []*testMember
@@ -76,6 +84,9 @@ type testMember struct {
 	stop func()
 	used atomic.Uint64 // of diskSize
 	hung atomic.Bool
+
+	broken atomic.Bool
+	ended  chan error // if set, it takes Run's error
 }
 
 func newCluster(t testing.TB, size int) *testCluster {
@@ -140,7 +151,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{}, AfterLoss: func() []byte { return []byte("loss=accepted") }, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterLoss: func() []byte { return []byte("loss=accepted") }, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -149,7 +160,9 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if err := n.Run(ctx); err != nil {
+		if err := n.Run(ctx); err != nil && m.ended != nil {
+			m.ended <- err
+		} else if err != nil {
 			c.t.Errorf("%s: %v", m.peer.Name, err)
 		}
 	})

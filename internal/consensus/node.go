@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,8 +56,9 @@ type Config struct {
 	// once the operator has accepted that commits may be lost.
 	AfterLoss func() []byte
 
-	fs      vfs.FS
-	keepLog int64 // the most bytes of applied log kept for nodes that are behind
+	compareEvery time.Duration
+	fs           vfs.FS
+	keepLog      int64 // the most bytes of applied log kept for nodes that are behind
 }
 
 // Machine is the replicated state. It owns every key whose first byte is from 0x10 to 0xfe.
@@ -64,6 +66,8 @@ type Machine interface {
 	// Apply runs one command against an empty indexed batch. It must be
 	// deterministic, and must panic rather than go on after a failed read.
 	Apply(b *pebble.Batch, index uint64, cmd []byte) (result []byte)
+	// Refuse stands in for Apply, for a command that panics on every replica.
+	Refuse(b *pebble.Batch, cmd []byte) (result []byte)
 	// Version is the version of the state, from 1 to rpc.Supported. It never falls.
 	// The store and every copy of the state carry it, so an older release refuses them.
 	Version(pebble.Reader) int
@@ -82,6 +86,9 @@ type Node struct {
 	leaderless atomic.Pointer[Status]
 
 	applied, elected signal
+
+	digest    atomic.Pointer[digest] // the last that this node computed
+	comparing sync.Mutex             // held by the leader for one comparison
 }
 
 // Open opens the node's folder. Run closes it.
@@ -90,6 +97,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("%s is not among the control nodes", cfg.Self)
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
+	cfg.compareEvery = cmp.Or(cfg.compareEvery, compareEvery)
 	lock, err := lockDir(cfg.fs, cfg.Dir)
 	if err != nil {
 		return nil, err
@@ -145,6 +153,10 @@ func (n *Node) Register(mux *http.ServeMux) {
 	ask.Handle(mux, n.report)
 	join.Handle(mux, n.admit)
 	reconfigure.Handle(mux, n.reconfigure)
+	Skip.Handle(mux, n.orderSkip)
+	CompareRange.Handle(mux, n.compareRange)
+	fetchDigest.Handle(mux, n.awaitDigest)
+	discard.Handle(mux, n.discardState)
 	ReadStatus.Handle(mux, func(context.Context, struct{}) (Status, error) { return n.Status(), nil })
 	mux.HandleFunc("POST "+snapshotPath, n.receiveSnapshot)
 }
@@ -153,6 +165,11 @@ func (n *Node) Register(mux *http.ServeMux) {
 // is quickest if the node's routes are served until Run returns.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.lock.Close()
+	var comparer sync.WaitGroup
+	defer comparer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	comparer.Go(func() { n.Lead(ctx, n.keepComparing) })
 	for {
 		s := n.store.Load()
 		err := n.runOn(ctx, s)

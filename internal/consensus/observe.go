@@ -9,13 +9,14 @@ import (
 )
 
 var (
-	leading       = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_leading", Help: "1 while this node leads."})
-	appliedIndex  = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_applied_index", Help: "The last log entry applied."})
-	spells        = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_elections_won_total", Help: "Times this node became leader."})
-	damagedStores = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_damaged_total", Help: "Times this node found its files damaged and started empty."})
-	snapshotBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_snapshot_sent_bytes_total", Help: "Bytes of catalog sent to nodes that were too far behind."})
-	syncSeconds   = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_sync_seconds", Help: "Time to sync the log.", Buckets: latencies})
-	applySeconds  = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_apply_seconds", Help: "Time to run one catalog command.", Buckets: latencies})
+	leading        = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_leading", Help: "1 while this node leads."})
+	appliedIndex   = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_applied_index", Help: "The last log entry applied."})
+	spells         = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_elections_won_total", Help: "Times this node became leader."})
+	damagedStores  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_damaged_total", Help: "Times this node found its files damaged and started empty."})
+	replicasDiffer = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_replicas_differ", Help: "Control nodes whose state differed from the others' when this node last compared them."})
+	snapshotBytes  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_snapshot_sent_bytes_total", Help: "Bytes of catalog sent to nodes that were too far behind."})
+	syncSeconds    = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_sync_seconds", Help: "Time to sync the log.", Buckets: latencies})
+	applySeconds   = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_raft_apply_seconds", Help: "Time to run one catalog command.", Buckets: latencies})
 
 	latencies = prometheus.ExponentialBuckets(0.0001, 4, 9)
 )

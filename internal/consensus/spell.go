@@ -107,6 +107,9 @@ func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 		if g.raft.BasicStatus().LeadTransferee != raft.None {
 			return ErrNotLeader
 		}
+		if g.failure.Load() != nil {
+			return ErrNotLeader
+		}
 		if g.outOfRoom() {
 			return ErrDiskFull
 		}

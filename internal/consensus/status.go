@@ -56,6 +56,9 @@ func (n *Node) Status() Status {
 	st.Self, st.Term, st.Applied = n.cfg.Self, term, applied.Index
 	if g := n.group.Load(); g != nil {
 		g.do(func() { g.describe(&st) })
+		if f := g.failure.Load(); f != nil {
+			st.Waiting = f.advice()
+		}
 	}
 	return st
 }

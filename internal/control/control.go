@@ -76,6 +76,7 @@ func (n *Node) Routes() http.Handler {
 	cluster.QueryMethod.Handle(mux, n.query)
 	cluster.PeekMethod.Handle(mux, n.peek)
 	cluster.ClaimMethod.Handle(mux, n.claim)
+	cluster.UpgradeMethod.Handle(mux, n.upgrade)
 	return n.checkCallers(mux)
 }
 

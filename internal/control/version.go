@@ -36,21 +36,19 @@ func (n *Node) checkCallers(next http.Handler) http.Handler {
 	})
 }
 
-// behind lists the control nodes, stagers and gateways that keep the cluster from
-// this release's version: those of an older release, and those that are silent.
-func (n *Node) behind() (names []string, err error) {
+func (n *Node) upgrade(context.Context, struct{}) (out cluster.Upgrade, err error) {
 	status := n.Raft.Status()
 	if status.Leader != status.Self {
-		return nil, cluster.ErrNotLeader
+		return out, cluster.ErrNotLeader
 	}
 	check := func(name string) {
 		value, _ := n.callers.Load(name)
 		if call, _ := value.(lastCall); name != status.Self && (call.supports < catalog.Latest || time.Since(call.at) > heardWithin) {
-			names = append(names, name)
+			out.Behind = append(out.Behind, name)
 		}
 	}
 	err = n.view(func(v *catalog.View) error {
-		if v.Version() == catalog.Latest {
+		if out.Version = v.Version(); out.Version == catalog.Latest {
 			return nil
 		}
 		for _, m := range status.Members {
@@ -64,18 +62,17 @@ func (n *Node) behind() (names []string, err error) {
 		}
 		return err
 	})
-	return names, err
+	return out, elsewhere(err)
 }
 
 // raiseVersion takes the cluster to this release's version as soon as no node is behind.
 func (n *Node) raiseVersion(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
-		var version catalog.Version
-		err := n.view(func(v *catalog.View) error { version = v.Version(); return nil })
-		if version == catalog.Latest {
+		upgrade, err := n.upgrade(ctx, struct{}{})
+		if upgrade.Version == catalog.Latest {
 			return
 		}
-		if names, unknown := n.behind(); err == nil && unknown == nil && len(names) == 0 {
+		if err == nil && len(upgrade.Behind) == 0 {
 			if _, err := cluster.Do(ctx, n.client, catalog.RaiseVersion{To: catalog.Latest}); err == nil {
 				slog.Info("every node is upgraded", "version", catalog.Latest)
 			}

@@ -30,6 +30,7 @@ const slowAt = 4
 // Status is the keeper's view, with what the other nodes report.
 type Status struct {
 	keeper.Status
+	cluster.Upgrade
 	Controls  []consensus.Member `json:"controls"`
 	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
 	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
@@ -48,6 +49,13 @@ type SlowHost struct {
 func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	if st.Status, err = cluster.Call(ctx, s.cluster, keeper.StatusMethod, struct{}{}); err != nil {
 		return st, err
+	}
+	if st.Upgrade, err = s.cluster.Upgrade(ctx); err != nil {
+		return st, err
+	}
+	if len(st.Behind) > 0 {
+		st.Warnings = append(st.Warnings, fmt.Sprintf("The upgrade waits for %s, which run an older release or are silent. Upgrade or remove them.",
+			strings.Join(st.Behind, ", ")))
 	}
 	group, err := cluster.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
 	st.Controls = group.Members

@@ -1,0 +1,205 @@
+package consensus
+
+// Replicas that applied the same log must hold the same state. A bug, or a flipped
+// bit in memory, can break that without any checksum failing. So the leader
+// regularly logs an order to hash one range of keys. Every replica does that at the
+// same point in the log, and one that differs from a quorum starts again empty.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"granary/internal/clock"
+	"granary/internal/rpc"
+)
+
+const (
+	// CompareRange is served by the leader. It compares the range that starts at the given key, or at the first.
+	CompareRange rpc.Method[[]byte, Comparison] = "/v1/raft/compare"
+
+	fetchDigest rpc.Method[uint64, digest]   = "/v1/raft/digest"
+	discard     rpc.Method[uint64, struct{}] = "/v1/raft/discard"
+
+	digestBytes  = 16 << 20 // of keys and values in one range
+	compareEvery = 10 * time.Second
+	digestWait   = 5 * time.Second
+	// compareSince is the first version at which every replica knows directives.
+	compareSince = 2
+)
+
+var errDiffers = errors.New("its state differs from that of most control nodes")
+
+type digestOrder struct {
+	Round uint64 // random
+	From  []byte
+}
+
+type digest struct {
+	Round uint64
+	Sum   [32]byte
+	Next  []byte // where the next range starts, or nil after the last
+}
+
+// Comparison is the outcome for one range of keys. It lists control nodes by name.
+type Comparison struct {
+	Next []byte // where the next range starts, or nil after the last
+	// Differ have another state than the largest group that agrees. If that group is a
+	// quorum, the first of them has been told to discard its state.
+	Agree, Differ, Silent []string
+}
+
+// startDigest takes a snapshot now, and hashes it in the background.
+func (g *group) startDigest(order digestOrder) {
+	if !g.current.Load() {
+		return // it is replaying old entries, and nobody waits for the answer
+	}
+	taken := make(chan struct{})
+	release := sync.OnceFunc(func() { close(taken) })
+	g.wg.Go(func() {
+		defer release()
+		var d digest
+		if g.store.view(func(r pebble.Reader) (err error) {
+			release()
+			d, err = hashRange(r, order)
+			return err
+		}) == nil {
+			g.node.digest.Store(&d)
+		}
+	})
+	<-taken
+}
+
+func hashRange(r pebble.Reader, order digestOrder) (digest, error) {
+	d, sum, size, full := digest{Round: order.Round}, sha256.New(), 0, errors.New("the range is full")
+	from := slices.MaxFunc([][]byte{order.From, keyMachine}, slices.Compare)
+	err := scan(r, from, nil, func(key, value []byte) error {
+		if size >= digestBytes {
+			d.Next = slices.Clone(key)
+			return full
+		}
+		sum.Write(binary.BigEndian.AppendUint64(nil, uint64(len(key))<<32|uint64(len(value))))
+		sum.Write(key)
+		sum.Write(value)
+		size += len(key) + len(value)
+		return nil
+	})
+	if sum.Write(d.Next); errors.Is(err, full) {
+		err = nil
+	}
+	d.Sum = [32]byte(sum.Sum(nil))
+	return d, err
+}
+
+// awaitDigest returns this node's digest for a round.
+func (n *Node) awaitDigest(ctx context.Context, round uint64) (digest, error) {
+	for {
+		if d := n.digest.Load(); d != nil && d.Round == round {
+			return *d, nil
+		}
+		if err := clock.Sleep(ctx, tick/5); err != nil {
+			return digest{}, err
+		}
+	}
+}
+
+// discardState treats the store as damaged, unless the order is about an earlier round.
+func (n *Node) discardState(_ context.Context, round uint64) (struct{}, error) {
+	if d := n.digest.Load(); d != nil && d.Round == round && n.digest.CompareAndSwap(d, nil) {
+		n.store.Load().damaged(errDiffers)
+	}
+	return struct{}{}, nil
+}
+
+func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error) {
+	n.comparing.Lock()
+	defer n.comparing.Unlock()
+	order := digestOrder{rand.Uint64(), from}
+	var members []rpc.Peer
+	if _, err := n.asLeader(func(g *group, _ *spell) error {
+		switch {
+		case n.Version() < compareSince:
+			return refuse("control nodes can be compared once the upgrade is finished")
+		case g.outOfRoom():
+			return ErrDiskFull
+		}
+		members = g.conf.Seats.roster()
+		return g.direct(directive{Digest: &order})
+	}); err != nil {
+		return Comparison{}, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, digestWait)
+	defer cancel()
+	digests := make([]digest, len(members))
+	var calls sync.WaitGroup
+	for i, p := range members {
+		calls.Go(func() { digests[i], _ = fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round) })
+	}
+	calls.Wait()
+	c := compare(members, digests)
+	if len(c.Agree) == 0 {
+		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")
+	}
+	if replicasDiffer.Set(float64(len(c.Differ))); len(c.Differ) == 0 {
+		return c, nil
+	}
+	slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
+	if len(c.Agree) < quorum(len(members)) {
+		return c, nil
+	}
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+	defer cancel()
+	odd := members[slices.IndexFunc(members, func(p rpc.Peer) bool { return p.Name == c.Differ[0] })]
+	_, err := discard.Call(ctx, n.cfg.RPC, odd, order.Round)
+	return c, err
+}
+
+// compare sorts members by their digests. A member that gave none has the zero digest.
+func compare(members []rpc.Peer, digests []digest) (c Comparison) {
+	var most digest
+	votes := map[[32]byte]int{}
+	for _, d := range digests {
+		if d.Round != 0 {
+			if votes[d.Sum]++; votes[d.Sum] > votes[most.Sum] {
+				most = d
+			}
+		}
+	}
+	for i, p := range members {
+		switch {
+		case digests[i].Round == 0:
+			c.Silent = append(c.Silent, p.Name)
+		case digests[i].Sum == most.Sum:
+			c.Agree = append(c.Agree, p.Name)
+		default:
+			c.Differ = append(c.Differ, p.Name)
+		}
+	}
+	c.Next = most.Next
+	return c
+}
+
+// keepComparing goes round the state, a range at a time, from where the last leader
+// had got to. It stays on a range until the replicas agree on it.
+func (n *Node) keepComparing(ctx context.Context) {
+	defer replicasDiffer.Set(0)
+	var from []byte
+	if d := n.digest.Load(); d != nil {
+		from = d.Next
+	}
+	for clock.Sleep(ctx, n.cfg.compareEvery) == nil {
+		if c, err := n.compareRange(ctx, from); err == nil && len(c.Differ) == 0 {
+			from = c.Next
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+// fork changes a key on one replica behind Raft's back.
+func (c *testCluster) fork(i int, key, value string) {
+	must.Do(c.node(i).store.Load().db.Set([]byte("\x10"+key), []byte(value), pebble.Sync))
+}
+
+func TestReplicaThatDiffersIsReplacedByItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery = 4 * tick
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.set("k", "v")
+	c.settle()
+	leader := c.leader()
+	c.fork(leader, "k", "wrong")
+	c.fork((leader+1)%5, "extra", "wrong")
+	c.settle()
+	c.expect("k", "v")
+	c.expect("extra", "")
+}
+
+func TestNobodyIsDiscardedWithoutAQuorumThatAgrees(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.compareEvery = time.Hour
+	for i := range 5 {
+		c.boot(i, true, c.peers)
+	}
+	c.set("k", "v")
+	c.settle()
+	for i := range 3 {
+		c.fork(i, "k", fmt.Sprint("wrong ", i))
+	}
+	for range 2 {
+		var found Comparison
+		c.onLeader("a comparison", func(ctx context.Context, n *Node) (err error) {
+			if found, err = n.compareRange(ctx, nil); len(found.Silent) > 0 {
+				return errors.New("some are slow")
+			}
+			return err
+		})
+		if !slices.Equal(found.Differ, []string{"control-0", "control-1", "control-2"}) {
+			t.Fatalf("found %+v", found)
+		}
+	}
+}
+
+func TestRangesCoverTheWholeState(t *testing.T) {
+	db := must.Get(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: pebbleLogger{}}))
+	defer db.Close()
+	const rows = 40
+	sums := func() (all [][32]byte) {
+		for d := (digest{}); len(all) == 0 || d.Next != nil; all = append(all, d.Sum) {
+			d = must.Get(hashRange(db, digestOrder{From: d.Next}))
+		}
+		return all
+	}
+	set := func(row, fill byte) { must.Do(db.Set([]byte{0x10, row}, bytes.Repeat([]byte{fill}, 1<<20), nil)) }
+	for row := range byte(rows) {
+		set(row, 0)
+	}
+	before := sums()
+	if len(before) != 3 {
+		t.Fatalf("%d MiB make %d ranges", rows, len(before))
+	}
+	for _, row := range []byte{0, 15, 16, 31, 32, rows - 1} {
+		set(row, 1)
+		after := sums()
+		if slices.Equal(before, after) {
+			t.Errorf("a change to row %d is not seen", row)
+		}
+		before = after
+	}
+}
+
+// poison proposes the command that panics, and does not wait for it.
+func (c *testCluster) poison() {
+	go c.node(c.leader()).Propose(c.t.Context(), []byte("poison=1"))
+}
+
+func (c *testCluster) failedEntry(i int) (index uint64) {
+	c.eventually("a failed entry", func() bool {
+		_, rest, found := strings.Cut(c.node(i).Status().Waiting, "`granary control skip ")
+		fmt.Sscan(strings.Split(rest, "`")[0], &index)
+		return found
+	})
+	return index
+}
+
+func (c *testCluster) skip(index uint64) error {
+	var errs []error
+	for i := range c.members {
+		if n := c.node(i); n != nil {
+			_, err := n.orderSkip(c.t.Context(), index)
+			if errs = append(errs, err); err == nil {
+				return nil
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func TestOperatorSkipsACommandThatFailsEverywhere(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 5)
+			c.set("k", "v")
+			for _, m := range c.members {
+				m.broken.Store(true)
+			}
+			follower := (c.leader() + 1) % 5
+			c.poison()
+			index := c.failedEntry(follower)
+			if err := c.skip(index + 1); err == nil {
+				t.Fatal("an entry that has not failed was skipped")
+			}
+			c.kill(follower)
+			if err := c.skip(index); err == nil || !strings.Contains(err.Error(), c.peers[follower].Name+" does not answer") {
+				t.Fatalf("skipping while a node is away: %v", err)
+			}
+			if restart {
+				c.kill(0, 1, 2, 3, 4)
+				c.start(0, 1, 2, 3, 4)
+			} else {
+				c.start(follower)
+			}
+			c.eventually("the order to be taken", func() bool { return c.skip(index) == nil })
+			c.set("next", "v")
+			c.settle()
+
+			// A new node of a release without the bug must not apply the command after all.
+			c.wipe(follower)
+			c.members[follower].broken.Store(false)
+			c.start(follower)
+			c.settle()
+			c.expect("k", "v")
+			c.expect("poison", "")
+		})
+	}
+}
+
+func TestCommandThatFailsOnOneNodeIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	leader := c.leader()
+	c.members[leader].broken.Store(true)
+	c.members[leader].ended = make(chan error, 1)
+	c.poison()
+	if err := <-c.members[leader].ended; !strings.Contains(err.Error(), "has applied it") {
+		t.Fatal(err)
+	}
+	c.kill(leader)
+	c.expect("poison", "1")
+}
+
+func TestNewerStateIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	s := must.Get(openStore(fs, "/node", 0))
+	must.Do(s.raiseVersion(rpc.Supported + 1))
+	var state bytes.Buffer
+	must.Do(WriteState(&state, s.db))
+	s.close()
+	if _, err := openStore(fs, "/node", 0); !errors.Is(err, errFormat) {
+		t.Errorf("opening the folder: %v", err)
+	}
+	if err := readState(&state, nil); !errors.Is(err, errFormat) {
+		t.Errorf("reading a copy: %v", err)
+	}
+}
