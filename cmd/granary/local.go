@@ -18,8 +18,8 @@ type simCmd struct {
 	Dir string `required:"" help:"The folder given to 'up'."`
 
 	Start      simStart      `cmd:"" help:"Start killed nodes on their folders as they now are."`
-	Set        simSet        `cmd:"" help:"Make hosts slow or faulty, requests in flight too."`
-	Reset      simReset      `cmd:"" help:"Return hosts to the settings given to 'up'."`
+	Set        simSet        `cmd:"" help:"Make nodes slow or faulty, requests in flight too."`
+	Reset      simReset      `cmd:"" help:"Return nodes to the settings given to 'up'."`
 	Partition  simPartition  `cmd:"" help:"Cut nodes off from others. Cuts add up, and outlive restarts of nodes."`
 	Heal       simHeal       `cmd:"" help:"End every partition."`
 	DropCaches simDropCaches `cmd:"" help:"Make every gateway forget its cached data."`
@@ -43,11 +43,14 @@ type simSet struct {
 	Stall     *float64       `placeholder:"P" help:"Share of requests, 0 to 1, that hang part-way."`
 	Error     *float64       `placeholder:"P" help:"Share of requests that fail."`
 	Corrupt   *float64       `placeholder:"P" help:"Share of reads that return flipped bytes."`
+
+	DropWrites *float64 `placeholder:"P" help:"Share of shards that a host acknowledges and does not keep."`
+	FlipMemory *float64 `placeholder:"P" help:"Share of a stager's jobs, or of a gateway's reads of shards, that get a bit flipped in memory."`
 }
 
 func (c *simSet) Run(ctx context.Context, s *local.Sim) error {
 	return s.Set(ctx, c.Nodes, sim.Change{Latency: c.Latency, Bandwidth: (*int64)(c.Bandwidth),
-		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt})
+		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt, DropWrites: c.DropWrites, FlipMemory: c.FlipMemory})
 }
 
 type simReset struct{ simNodes }

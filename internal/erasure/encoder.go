@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"granary/internal/must"
+	"granary/internal/sim/flip"
 )
 
 // sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
@@ -27,6 +28,7 @@ type Encoder struct {
 	stored  []byte
 	wanted  [Shards]bool
 	stripes []parity // nil if every shard is coded alone
+	fate    *flip.Fate
 }
 
 type parity struct {
@@ -42,7 +44,8 @@ func (c *Coder) NewEncoder(stored []byte, indexes []int) (*Encoder, error) {
 	if int64(len(stored)) != c.body+c.table {
 		return nil, fmt.Errorf("the stored bundle has %d bytes, not %d", len(stored), c.body+c.table)
 	}
-	e := &Encoder{coder: c, stored: stored}
+	e := &Encoder{coder: c, stored: stored, fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed)}
+	e.fate.At(flip.Checked, stored)
 	parities := 0
 	for _, i := range indexes {
 		if i < 0 || i >= Shards || e.wanted[i] {
@@ -71,6 +74,7 @@ func (e *Encoder) WriteShard(w io.Writer, index int) error {
 		for end := min(s+blocksPerWrite, n); s < end; s++ {
 			out = e.appendBlock(out, index, s)
 		}
+		e.fate.At(flip.Sealed, out)
 		if _, err := w.Write(out); err != nil {
 			return err
 		}
@@ -89,6 +93,7 @@ func (e *Encoder) appendBlock(out []byte, index, s int) []byte {
 		e.encode(rowCodes()[index-Data], st, b)
 	}
 	defer b.Free()
+	e.fate.At(flip.Coded, b.plain(st))
 	return e.coder.seal(out, index, s, b.plain(st))
 }
 

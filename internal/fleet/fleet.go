@@ -18,6 +18,7 @@ import (
 	"granary/internal/cluster"
 	"granary/internal/erasure"
 	"granary/internal/rpc"
+	"granary/internal/sim/flip"
 	"granary/internal/store"
 )
 
@@ -96,6 +97,7 @@ func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, 
 	if err := f.fetch(ctx, g, index, shard); err != nil {
 		return Placement{}, err
 	}
+	flip.Draw(flip.Sealed).At(flip.Sealed, shard.Bytes())
 	return f.place(ctx, g, attempt, []int{index}, func(w io.Writer, _ int) error {
 		_, err := w.Write(shard.Bytes())
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/erasure"
+	"granary/internal/sim/flip"
 )
 
 // ErrUnreadable means that fewer than 10 hosts would give their shards.
@@ -42,6 +43,7 @@ func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, 
 		return nil, nil
 	}
 	r := &reading{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), off: off, length: n, dst: dst, ready: ready, events: make(chan event, erasure.Shards)}
+	r.fate = flip.Draw(flip.Decoded)
 	r.first = r.coder.StripeAt(off)
 	r.next, r.end = r.first, r.coder.StripeAt(off+n-1)+1
 	r.stripes = make([]stripe, r.end-r.first)
@@ -78,6 +80,7 @@ type reading struct {
 	length int64
 	dst    [][]byte
 	ready  func(int)
+	fate   *flip.Fate
 
 	first, next, end int // stripes: those before next are decoded
 	stripes          []stripe
@@ -199,6 +202,7 @@ func (r *reading) take(s *stream, block *erasure.Block) error {
 			if err := r.coder.Decode(part, off, number, &st.blocks); err != nil {
 				return err
 			}
+			r.fate.At(flip.Decoded, part[max(span.Off-off, 0):min(span.Off+int64(span.Len), end)-off])
 		}
 		off += int64(len(part))
 	}

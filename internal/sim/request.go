@@ -52,7 +52,11 @@ func (n *Node) serve(next http.Handler, w http.ResponseWriter, r *http.Request) 
 		body.stallAt = int64(q.where * float64(length))
 		inner := *r // the server keeps looking at the original's body
 		inner.Body = body
-		next.ServeHTTP(reply, &inner)
+		var w http.ResponseWriter = reply
+		if q.piece && r.Method == http.MethodPut && rand.Float64() < n.current.Load().DropWrites {
+			w = dropping(w, r, next)
+		}
+		next.ServeHTTP(w, &inner)
 		_ = reply.pass(true)
 	}
 	if q.broken.Load() {

@@ -1,5 +1,5 @@
 // Package sim injects faults in front of a node's routes, for clusters started
-// by `granary up`. The roles know nothing of it.
+// by `granary up`. The roles know nothing of it, apart from the calls to package flip.
 package sim
 
 import (
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/rpc"
+	"granary/internal/sim/flip"
 )
 
 // Faults is how a node misbehaves. The zero value is a healthy node.
@@ -22,13 +23,17 @@ type Faults struct {
 	Stall     float64       `json:"stall"`     // share of requests that hang part-way
 	Error     float64       `json:"error"`     // share of requests that fail
 	Corrupt   float64       `json:"corrupt"`   // share of piece reads that return a flipped byte
+
+	DropWrites float64 `json:"drop_writes"` // share of shards that get a receipt and are not kept
+	FlipMemory float64 `json:"flip_memory"` // share of jobs and reads of shards that get a bit flipped in memory
 }
 
 // Change sets those of a node's Faults that are not nil.
 type Change struct {
-	Latency               *time.Duration
-	Bandwidth             *int64
-	Stall, Error, Corrupt *float64
+	Latency                *time.Duration
+	Bandwidth              *int64
+	Stall, Error, Corrupt  *float64
+	DropWrites, FlipMemory *float64
 }
 
 // Cut names the callers that a node is cut off from. To lose all that A sends to
@@ -108,7 +113,7 @@ func (n *Node) Wrap(next http.Handler) http.Handler {
 
 // Validate reports a value that is out of range.
 func (c Change) Validate() error {
-	for _, p := range []*float64{c.Stall, c.Error, c.Corrupt} {
+	for _, p := range []*float64{c.Stall, c.Error, c.Corrupt, c.DropWrites, c.FlipMemory} {
 		if p != nil && !(*p >= 0 && *p <= 1) {
 			return errors.New("a share of requests must be from 0 to 1")
 		}
@@ -130,6 +135,8 @@ func (n *Node) Set(c Change) error {
 		assign(&now.Stall, c.Stall)
 		assign(&now.Error, c.Error)
 		assign(&now.Corrupt, c.Corrupt)
+		assign(&now.DropWrites, c.DropWrites)
+		assign(&now.FlipMemory, c.FlipMemory)
 	})
 	return nil
 }
@@ -161,6 +168,7 @@ func (n *Node) change(edit func(*conditions)) {
 	next := &conditions{old.Faults, old.cut, make(chan struct{})}
 	edit(next)
 	n.current.Store(next)
+	flip.SetShare(next.FlipMemory)
 	close(old.replaced)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/bits"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"granary/internal/must"
 	"granary/internal/rpc"
+	"granary/internal/sim/flip"
 	"granary/internal/store"
 )
 
@@ -116,6 +118,36 @@ func TestCountsCorruptionAndErrors(t *testing.T) {
 	}
 	if _, err := Set.Call(ctx, f.client.RPC, f.peer, Change{Stall: new(1.5)}); rpc.Status(err) != http.StatusBadRequest {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestDroppedWritesGetAReceipt(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.Set(Change{DropWrites: new(1.0)})
+	if err := f.put(ctx, 2); err != nil || f.holds(2) || !f.holds(1) {
+		t.Fatalf("got %v; holds the new piece: %v; the old one: %v", err, f.holds(2), f.holds(1))
+	}
+	f.Reset()
+	if err := f.put(ctx, 3); err != nil || !f.holds(3) {
+		t.Fatalf("a write after a reset was not kept: %v", err)
+	}
+}
+
+func TestMemoryFlipsOnlyWhileSet(t *testing.T) {
+	flipped := func() int {
+		b, fate := make([]byte, 1), flip.Draw(flip.Coded)
+		fate.At(flip.Sealed, b)
+		fate.At(flip.Coded, b)
+		fate.At(flip.Coded, b)
+		return bits.OnesCount8(b[0])
+	}
+	n := New("stager-0", Faults{}, nil)
+	before := flipped()
+	n.Set(Change{FlipMemory: new(1.0)})
+	during := flipped()
+	n.Reset()
+	if after := flipped(); before != 0 || during != 1 || after != 0 {
+		t.Fatalf("flipped %d bits before, %d during and %d after", before, during, after)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"granary/internal/cluster"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
+	"granary/internal/sim/flip"
 	"granary/internal/store"
 )
 
@@ -86,6 +87,7 @@ func (s *Stager) write(ctx context.Context, job keeper.Job, g catalog.Generation
 	if job.Kind != keeper.Copy {
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)
 	}
+	flip.Draw(flip.Checked).At(flip.Checked, stored)
 	name := store.Name{Gen: g.Ref.Gen, Attempt: attempt, Index: store.Copy}
 	receipt, err := s.store.Put(store.Put{Name: name, Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
 	if err != nil {
