@@ -23,12 +23,13 @@ type lastCall struct {
 const heardWithin = 3 * time.Second
 
 // checkCallers notes which version each caller supports, and refuses one that is
-// behind the cluster. Such a node would misread the catalog, or fork it.
+// behind the cluster. Such a node would misread the catalog, or fork it. It may
+// still ask who leads, since only the leader's refusal makes it stop and say why.
 func (n *Node) checkCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		supports := rpc.CallerSupports(r)
 		n.callers.Store(rpc.Caller(r), lastCall{catalog.Version(supports), time.Now()})
-		if version := n.Raft.Version(); supports < version {
+		if version := n.Raft.Version(); supports < version && r.URL.Path != string(cluster.ClaimMethod) {
 			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
 			return
 		}

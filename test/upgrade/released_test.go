@@ -1,0 +1,174 @@
+// Package upgrade checks that this release opens, and takes over from, the last released one.
+package upgrade
+
+import (
+	_ "embed"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"granary/test/cluster"
+)
+
+// releasedCommit wrote version 1 of every format.
+const releasedCommit = "7bc04b9"
+
+//go:embed testdata/tour.py
+var tour string
+
+var must = cluster.Must
+
+// released builds the released binary from the checkout's history, once.
+var released = sync.OnceValues(func() (string, error) {
+	root, err := cluster.Root()
+	if err != nil {
+		return "", err
+	}
+	source, err := os.MkdirTemp("", "granary-released-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(source)
+	binary := filepath.Join(root, "bin", "test", "granary-"+releasedCommit)
+	build := exec.Command("sh", "-ec", `git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary`, "sh", root, releasedCommit, binary)
+	build.Dir = source
+	if out, err := build.CombinedOutput(); err != nil {
+		return "", errors.New("building the released commit, which needs the git history: " + string(out))
+	}
+	return binary, nil
+})
+
+// installation is a cluster whose nodes start from one path, at which the test installs either release.
+type installation struct {
+	*cluster.Cluster
+	t    *testing.T
+	path string
+}
+
+func startReleased(t *testing.T, args ...string) installation {
+	t.Parallel()
+	in := installation{t: t, path: filepath.Join(t.TempDir(), "granary")}
+	in.install(released)
+	in.Cluster = cluster.New(t, cluster.Options{Binary: in.path, Args: args})
+	return in
+}
+
+// install replaces the file as a package manager does. Running nodes keep their release.
+func (in installation) install(release func() (string, error)) {
+	source, err := release()
+	must(in.t, err)
+	out, err := exec.Command("install", source, in.path+".new").CombinedOutput()
+	if err != nil {
+		in.t.Fatalf("%v: %s", err, out)
+	}
+	must(in.t, os.Rename(in.path+".new", in.path))
+}
+
+func (in installation) granary(args ...string) string {
+	in.t.Helper()
+	out, err := in.Granary(args...)
+	must(in.t, err)
+	return out
+}
+
+func (in installation) key() string { return "--key=" + filepath.Join(in.Dir, "cluster.key") }
+
+func (in installation) await(ok func(cluster.Status) bool) {
+	in.t.Helper()
+	_, err := in.Await(ok)
+	must(in.t, err)
+}
+
+// tour runs testdata/tour.py as the holder of a token, with empty caches. It makes one round at most.
+func (in installation) tour(token, verb, record string) {
+	in.t.Helper()
+	client := in.Client(cluster.Current)
+	client.Token = token
+	_, err := client.Python(tour, verb, record)
+	must(in.t, err)
+}
+
+// expectSound checks what must hold once every node is upgraded.
+func (in installation) expectSound() {
+	in.t.Helper()
+	in.await(cluster.Whole)
+	in.granary("gc")
+	in.granary("fsck", "--deep")
+	in.granary("control", "compare", in.key())
+	for _, name := range in.Names("control") {
+		log, err := os.ReadFile(in.Log(name))
+		must(in.t, err)
+		for _, sign := range []string{"hold different states", "a command failed"} {
+			if strings.Contains(string(log), sign) {
+				in.t.Errorf("the log of %s says %q", name, sign)
+			}
+		}
+	}
+	must(in.t, in.Sim("drop-caches"))
+}
+
+// leaveData fills a released cluster: placed and staged bundles, users, tokens and a backup of it all.
+func leaveData(t *testing.T) (in installation, record, reader, revoked string) {
+	in, record = startReleased(t), filepath.Join(t.TempDir(), "record")
+	in.granary("user", "add", "ada")
+	writer := in.granary("token", "create", "ada")
+	reader = in.granary("token", "create", "ada", "--read-only")
+	revoked = in.granary("token", "create", "ada")
+	in.revoke(revoked)
+	in.tour(writer, "make", record)
+	in.await(cluster.Drained)
+	must(t, in.Partition(in.Names("stager"), in.Names("host"), false))
+	in.tour(writer, "make", record)
+	in.await(func(s cluster.Status) bool { return s.Bundles.Staged > 0 && s.Bundles.Placed > 0 })
+	in.granary("control", "backup", in.key())
+	return in, record, reader, revoked
+}
+
+func (in installation) revoke(token string) {
+	client := in.Client(cluster.Current)
+	_, err := client.Python(`
+import sys
+from huggingface_hub import constants, get_session
+get_session().post(constants.ENDPOINT + "/api/credentials/revoke", json={"credentials": sys.argv[1:]}).raise_for_status()`, token)
+	must(in.t, err)
+}
+
+func (in installation) expectTokens(reader, revoked string) {
+	client := in.Client(cluster.Current)
+	for token, args := range map[string][]string{reader: {"repos", "create", "ada/more"}, revoked: {"auth", "whoami"}} {
+		client.Token = token
+		if _, err := client.HF(args...); err == nil {
+			in.t.Errorf("hf %v was allowed", args)
+		}
+	}
+}
+
+func TestOpensAReleasedCluster(t *testing.T) {
+	in, record, reader, revoked := leaveData(t)
+	in.Crash()
+	in.install(cluster.Binary)
+	must(t, in.Restart())
+	in.expectSound()
+	in.tour(reader, "check", record)
+	in.expectTokens(reader, revoked)
+	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
+}
+
+func TestRestoresAReleasedBackup(t *testing.T) {
+	in, record, reader, revoked := leaveData(t)
+	must(t, in.Wipe(in.Names("control")...))
+	must(t, in.Kill(in.Names("")...))
+	must(t, in.Heal())
+	in.install(cluster.Binary)
+	must(t, in.Revive(append(in.Names("host"), in.Names("stager")...)...))
+	seed := in.Nodes("host")[0]
+	in.granary("control", "restore", in.key(), "--dir", in.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
+	must(t, in.Restart())
+	in.expectSound()
+	in.tour(reader, "check", record)
+	in.expectTokens(reader, revoked)
+}

@@ -1,0 +1,178 @@
+package upgrade
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"granary/test/cluster"
+)
+
+// balancer sends each request to the next gateway that is in service, so one
+// upload or download meets both releases.
+type balancer struct {
+	gateways []cluster.Node
+	inUse    []sync.RWMutex // read-locked by requests, and locked while the gateway restarts
+	turn     atomic.Uint64
+}
+
+func (b *balancer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	i := 0
+	for ok := false; !ok; ok = b.inUse[i].TryRLock() {
+		i = int(b.turn.Add(1)) % len(b.gateways)
+	}
+	defer b.inUse[i].RUnlock()
+	target, _ := url.Parse(b.gateways[i].URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+	proxy.ServeHTTP(w, r)
+}
+
+// without runs f while the named node, if it is a gateway, gets no requests.
+func (b *balancer) without(name string, f func()) {
+	if i := slices.IndexFunc(b.gateways, func(n cluster.Node) bool { return n.Name == name }); i >= 0 {
+		b.inUse[i].Lock()
+		defer b.inUse[i].Unlock()
+	}
+	f()
+}
+
+// tourist is a stock client that goes round the tour until it is stopped. It ends at its first failed call.
+type tourist struct {
+	record string
+	stop   io.Closer
+	ended  chan struct{}
+}
+
+func (in installation) startTourist(endpoint string, env ...string) *tourist {
+	client := in.Client(cluster.Current)
+	client.Endpoint, client.Env = endpoint, append(env, "HF_HUB_DISABLE_PROGRESS_BARS=1")
+	tr := &tourist{record: filepath.Join(in.t.TempDir(), "record"), ended: make(chan struct{})}
+	cmd := client.Command(in.t.Context(), "python", "-c", tour, "make", tr.record)
+	var output bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &output, &output
+	var err error
+	tr.stop, err = cmd.StdinPipe()
+	must(in.t, err)
+	must(in.t, cmd.Start())
+	go func() {
+		defer close(tr.ended)
+		if err := cmd.Wait(); err != nil && in.t.Context().Err() == nil {
+			in.t.Errorf("a client failed: %v\n%s", err, &output)
+		}
+	}()
+	in.t.Cleanup(func() { <-tr.ended })
+	return tr
+}
+
+func (tr *tourist) rounds() int {
+	record, _ := os.ReadFile(tr.record)
+	return bytes.Count(record, []byte("\n"))
+}
+
+func (in installation) eventually(what string, ok func() bool) {
+	in.t.Helper()
+	for deadline := time.Now().Add(cluster.Patience); !ok(); time.Sleep(50 * time.Millisecond) {
+		if in.t.Failed() || time.Now().After(deadline) {
+			in.t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+// restart does what docs/operations.md says: stop, start, and wait for /readyz.
+func (in installation) restart(nodes ...cluster.Node) {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	must(in.t, in.Terminate(names...))
+	must(in.t, in.Revive(names...))
+	for _, n := range nodes {
+		in.eventually(n.Name+" to be ready", func() bool {
+			resp, err := http.Get(n.Ops + "/readyz")
+			return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
+		})
+	}
+}
+
+func (in installation) version() int {
+	var status struct{ Version int }
+	must(in.t, in.JSON(&status, "status", "--json"))
+	return max(status.Version, 1) // a released gateway does not say
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
+		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, roles) })
+	}
+}
+
+func upgradeInOrder(t *testing.T, roles []string) {
+	in := startReleased(t, "--gc-grace=30s")
+	front := &balancer{gateways: in.Nodes("gateway"), inUse: make([]sync.RWMutex, len(in.Gateways()))}
+	server := httptest.NewServer(front)
+	t.Cleanup(server.Close)
+	tourists := []*tourist{in.startTourist(server.URL), in.startTourist(server.URL, "HF_HUB_DISABLE_XET=1")}
+	// Each mix of releases meets every operation, and a cleanup pass.
+	dwell := func() {
+		before := tourists[0].rounds()
+		in.granary("gc")
+		in.eventually("a whole round", func() bool { return tourists[0].rounds() >= before+2 })
+	}
+	dwell()
+
+	in.install(cluster.Binary)
+	left := len(in.Names("")) - len(in.Names("host"))
+	for _, role := range roles {
+		if role == "host" { // ten stay as they were, as hosts may
+			for batch := range slices.Chunk(in.Nodes(role)[10:], 10) {
+				in.restart(batch...)
+			}
+			dwell()
+			continue
+		}
+		for _, n := range in.Nodes(role) {
+			if version := in.version(); version != 1 {
+				t.Fatalf("the version is %d while %d nodes are still to be upgraded", version, left)
+			}
+			front.without(n.Name, func() { in.restart(n) })
+			left--
+			dwell()
+		}
+	}
+	in.eventually("the version to rise", func() bool { return in.version() == 2 })
+	dwell()
+	for _, tr := range tourists {
+		tr.stop.Close()
+		<-tr.ended
+	}
+	in.expectSound()
+	for _, tr := range tourists {
+		in.tour(in.Token, "check", tr.record)
+	}
+	in.expectNoWayBack()
+}
+
+// expectNoWayBack starts a node of each role from the released binary again.
+func (in installation) expectNoWayBack() {
+	in.install(released)
+	for name, why := range map[string]string{"control-0": "another format", "stager-0": "install a newer one", "gateway-1": "install a newer one"} {
+		must(in.t, in.Kill(name))
+		_ = in.Revive(name) // it may listen for a moment first
+		in.eventually(name+" to be refused", func() bool {
+			log, _ := os.ReadFile(in.Log(name))
+			return !in.Alive(name) && strings.Contains(string(log), why)
+		})
+	}
+}
