@@ -66,3 +66,35 @@ and for 1% of the time.
 
 `--accept-loss` first left the id counter where the surviving log had it, so the names of pieces written
 by lost commits would have been issued again. Each leader of such an era now skips 2^28 ids before anything else.
+
+## A model of the protocol
+
+The tests above run in real time, so they try a few thousand faults and cannot replay one. `model_test.go` runs the real
+Raft library, `census.decide` and the membership changes in one goroutine, with modelled disks, network and loops. Each
+report of a survey, each append and each apply is a step of its own, so a seed picks one interleaving and replays it.
+It checks that no index is ever applied with two contents, that a node answers only once it holds what was committed
+before it started, and that all five vote again when the faults stop.
+
+| Option | Verdict |
+|---|---|
+| A model checker such as Spin | Not built. Raft with joint changes would have to be written again, and the proof would be of that copy. |
+| The real nodes under `testing/synctest` | Not built. It removes the waiting, but the scheduler and Raft's own random timeouts still differ between runs. |
+| **A seeded model around the real decisions** | Built. About 100 histories a second on one core. |
+
+**It found a bug in about one history of 2,500.** A node starts in an era that nobody else joins, and the next census gives the
+same id a seat. The node saw that the leader had a seat for its id, so it kept the id, although it could not hear that era.
+It stayed without a vote until it was restarted. It now leaves whenever the leader's era is another.
+
+After that, 60,000 histories (4.3 million entries, 13.5 million ids, 2 million starts after a census) had no violation.
+
+| Weaker protocol | Caught in history |
+|---|---|
+| No floor | 1 |
+| A restarted node takes its old seat back, as in plain Raft | 1 |
+| Elect after hearing from four | 114 |
+| A restarted node gets its vote without being a learner first | Not in 5,000 |
+| A census asks everyone once, not twice | Not in 5,000 |
+
+We expected the last two to lose commits. The first cannot, because leaving the joint configuration already needs a majority of
+the new voters to hold the log: the learner stage buys availability. We have no proof for the second, so the second survey stays.
+The model leaves out `replace`, `add`, `remove`, `--accept-loss` and full disks.

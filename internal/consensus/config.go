@@ -73,6 +73,12 @@ func (c config) state() *pb.ConfState {
 	return &pb.ConfState{Voters: voters, Learners: learners, VotersOutgoing: c.Outgoing, AutoLeave: new(len(c.Outgoing) > 0)}
 }
 
+// shutsOut reports whether a group that has a leader has no use for an id that runs under its own config.
+// Two censuses may both give the id a seat, but it cannot hear the era in which it did not start.
+func (c config) shutsOut(id uint64, own config) bool {
+	return c.Era != own.Era || c.Seats.holding(id) < 0 && c.Index >= own.Index
+}
+
 // changeTo is the Raft change that turns ss into next. Raft passes through a
 // joint configuration whenever it has more than one part.
 func (ss seats) changeTo(next seats) *pb.ConfChangeV2 {

@@ -177,7 +177,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 		switch {
 		case led != nil:
 			allHeard = time.Now()
-			if led.Conf.Seats.holding(g.id) < 0 && (led.Conf.Era != conf.Era || led.Conf.Index >= conf.Index) {
+			if led.Conf.shutsOut(g.id, conf) {
 				return
 			}
 			n.explain(c, "Cannot hear the leader, "+led.Leader.Name+", although other control nodes can.")
