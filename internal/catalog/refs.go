@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/hex"
 	"regexp"
 	"strings"
@@ -31,6 +32,7 @@ var refs = newNamesTable[Ref](0x4a) // repository, name
 func init() {
 	registerCommand(V1, "CreateRef", CreateRef{})
 	registerCommand(V1, "DeleteRef", DeleteRef{})
+	registerCommand(V2, "SetBranch", SetBranch{})
 	registerQuery(V1, "ListRefs", ListRefs{})
 	registerQuery(V1, "Resolve", Resolve{})
 	registerQuery(V1, "MayCommit", MayCommit{})
@@ -146,6 +148,8 @@ type CreateRef struct {
 	Tag           bool
 	Name          string
 	From, Message string
+	// Purges is Repo.Purges as it was when the caller found no purged file in a tag's revision.
+	Purges int `cbor:",omitzero" since:"2"`
 }
 
 // Apply implements Command.
@@ -164,11 +168,56 @@ func (c CreateRef) Apply(tx *Tx) (Oid, error) {
 		err = refuse(Exists, "%s already exists", own)
 	case refs.has(tx.View, idKey(c.Repo).str(twin)):
 		err = refuse(Invalid, "%s exists, and a branch and a tag cannot share a name", twin)
-	case err == nil:
+	case err != nil:
+	case c.Tag && c.Purges != repo.Purges && tx.Version() >= V2:
+		err = errStaleCheck
+	default:
+		if tx.Version() >= V2 {
+			repo.RefsStep = tx.meta.Step
+		}
 		err = tx.addRef(&repo, Ref{own, from.ID, c.Message})
 		repos.put(tx, idKey(c.Repo), repo)
 	}
 	return from.ID, err
+}
+
+// SetBranch is CreateRef for a branch that starts with no files and no history, or
+// that may exist already. With neither From nor Empty, one that exists stays as it is.
+type SetBranch struct {
+	User             UserID
+	Repo             RepoID
+	Name, From       string
+	Empty, Overwrite bool
+}
+
+// Apply returns the branch's head.
+func (c SetBranch) Apply(tx *Tx) (Oid, error) {
+	if c.Empty && c.From != "" {
+		return Oid{}, refuse(Invalid, "an empty branch cannot have a starting point")
+	}
+	ref := BranchPrefix + c.Name
+	if !c.Overwrite || !refs.has(tx.View, idKey(c.Repo).str(ref)) {
+		if id, err := (CreateRef{User: c.User, Repo: c.Repo, Name: c.Name, From: c.From}).Apply(tx); err != nil || !c.Empty {
+			return id, err
+		}
+	}
+	repo, err := tx.open(c.User, c.Repo, Write)
+	if err != nil {
+		return Oid{}, err
+	}
+	if c.Empty {
+		return tx.addCommit(&repo, c.User, ref, emptyCommit()).ID, nil
+	}
+	head, err := tx.resolve(c.Repo, cmp.Or(c.From, ref))
+	if err != nil || c.From == "" {
+		return head.ID, err
+	}
+	tx.setRef(c.Repo, Ref{Name: ref, Commit: head.ID})
+	if repo.Modified, repo.RefsStep = tx.Now, tx.meta.Step; ref == MainRef {
+		repo.Head, repo.Card = head.ID, head.Card
+	}
+	repos.put(tx, idKey(c.Repo), repo)
+	return head.ID, nil
 }
 
 // DeleteRef removes a branch or a tag. Commits that only it held go at the next cleanup pass.

@@ -32,6 +32,8 @@ type Repo struct {
 	Commits           uint64 // the last Commit.Seq
 	Refs, Discussions int
 	Purges            int // how often files were purged from under its commits
+	// RefsStep is the last step that made a branch or a tag, or moved a branch without a commit.
+	RefsStep uint64 `cbor:",omitzero" since:"2"`
 }
 
 // Path starts the URLs of the repository's pages and files.
@@ -109,10 +111,12 @@ func (c CreateRepo) Apply(tx *Tx) (Repo, error) {
 	if err := tx.place(c.User, &repo, c.Name); err != nil {
 		return repo, err
 	}
-	tx.addCommit(&repo, c.User, MainRef, Commit{Tree: gitHash("tree", nil), Summary: "initial commit"})
+	tx.addCommit(&repo, c.User, MainRef, emptyCommit())
 	tx.publish(repo)
 	return repo, nil
 }
+
+func emptyCommit() Commit { return Commit{Tree: gitHash("tree", nil), Summary: "initial commit"} }
 
 // DeleteRepo removes a repository at once. Cleanup releases what it held.
 type DeleteRepo struct {

@@ -224,7 +224,8 @@ func (w *treeWorld) step() {
 		for from.parent != nil && w.rng.IntN(2) == 0 {
 			from = from.parent
 		}
-		cmd.From = from.id.String()[:11]
+		repo, _ := w.view().Repo(p.id)
+		cmd.From, cmd.Purges = from.id.String()[:11], repo.Purges
 		hubDo(w.hubRig, cmd)
 		name, _ := refName(cmd.Name, cmd.Tag)
 		p.refs[name] = from
@@ -243,7 +244,7 @@ func (w *treeWorld) step() {
 	case n < 86:
 		if large := hubAsk(w.hubRig, ListLargeFiles{Repo: p.id}).Files; len(large) > 0 {
 			f := pickOne(w.rng, large)
-			if got := hubDo(w.hubRig, Purge{w.admin, p.id, []SHA256{f.SHA256}}); got.Bytes != f.Size {
+			if got := hubDo(w.hubRig, PurgeChecked{Purge{w.admin, p.id, []SHA256{f.SHA256}}, w.view().Meta().Step}); got.Bytes != f.Size {
 				w.t.Fatalf("purging %d bytes freed %d", f.Size, got.Bytes)
 			}
 			p.purged[f.SHA256] = true

@@ -3,6 +3,7 @@ package hub
 import (
 	"cmp"
 	"html"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,9 +34,17 @@ func (c *call) refs() error {
 }
 
 func (c *call) createBranch() error {
-	var req struct{ StartingPoint string }
+	var req struct {
+		StartingPoint          string
+		EmptyBranch, Overwrite bool
+	}
 	if err := c.body(&req); err != nil {
 		return err
+	}
+	if req.EmptyBranch || req.Overwrite {
+		return finish(c, catalog.SetBranch{
+			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
+		})
 	}
 	return finish(c, catalog.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
@@ -45,7 +54,45 @@ func (c *call) createTag() error {
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	return finish(c, catalog.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message})
+	repo := c.repo
+	err := untilCurrent(func() (err error) {
+		cmd := catalog.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
+		if repo.Purges > 0 && c.Cluster.Version() >= catalog.V2 {
+			cmd.Purges = repo.Purges
+			cmd.From, err = c.wholeRevision()
+		}
+		if err == nil {
+			_, err = api.Do(c.Lookup, cmd)
+		}
+		if catalog.CodeOf(err) != catalog.StaleCheck {
+			return err
+		}
+		now, failure := api.Read(c.Lookup, catalog.GetRepo{Type: repo.Type, Name: repo.Name})
+		if failure == nil && now.ID == repo.ID {
+			repo = now
+		}
+		return cmp.Or(failure, err)
+	})
+	if err != nil {
+		return err
+	}
+	return c.ok()
+}
+
+// wholeRevision returns the id of the commit that the URL names, and refuses one with a purged file.
+func (c *call) wholeRevision() (string, error) {
+	at, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	if err != nil {
+		return "", err
+	}
+	return at.ID.String(), c.walkPages([]catalog.PageID{at.Root}, true, func(_ catalog.PageID, purged catalog.PageContents) error {
+		if len(purged.Files) == 0 {
+			return nil
+		}
+		// Not 409, which create_tag(exist_ok=True) takes for success.
+		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
+			c.rev(), purged.Files[0])
+	})
 }
 
 func (c *call) deleteBranch() error {

@@ -24,17 +24,47 @@ func (c *call) largeFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	var found survey
+	if c.Cluster.Version() >= catalog.V2 {
+		read := api.Fresh[catalog.Heads]
+		if err := untilCurrent(func() (err error) {
+			found, err = c.findHolders(read, page.Files)
+			read = api.Read // if a revision has gone since the request arrived
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	out := make([]object, len(page.Files))
 	for i, f := range page.Files {
 		out[i] = object{
 			"fileOid": f.SHA256.String(), "oid": catalog.BlobOid(catalog.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
-			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": strings.TrimPrefix(f.Ref, catalog.BranchPrefix),
+			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": shortRef(f.Ref),
+		}
+		if found.holders == nil {
+			continue
+		}
+		// Scripts choose by ref, so it names what protects a file before where it was pushed.
+		h := found.holders[i]
+		out[i]["refs"], out[i]["protected"] = append([]string{}, h.refs...), h.protector != ""
+		if h.protector != "" {
+			out[i]["ref"] = shortRef(h.protector)
+		} else if !found.refs[f.Ref] {
+			delete(out[i], "ref")
 		}
 	}
 	if page.Next != (catalog.SHA256{}) {
 		c.linkNext(c.repo.APIPath()+"/lfs-files", page.Next.String())
 	}
 	return c.reply(out)
+}
+
+// A purging is a request to purge, and how far it has come.
+type purging struct {
+	*call
+	left    []catalog.SHA256
+	rewrite bool
+	freed   catalog.Freed
 }
 
 // purge never changes an existing commit's id. Instead of rewriting history it
@@ -52,39 +82,95 @@ func (c *call) purge() error {
 	if len(req.Deletions.SHA) > catalog.MaxLargeFiles {
 		return invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
 	}
-	cmd, doomed := catalog.Purge{User: c.caller.ID, Repo: c.repo.ID}, map[catalog.SHA256]bool{}
+	p := purging{call: c, rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
+	seen := map[catalog.SHA256]bool{}
 	for _, s := range req.Deletions.SHA {
 		sum, err := parseSHA256(s)
 		if err != nil {
 			return err
 		}
-		cmd.SHA256s, doomed[sum] = append(cmd.SHA256s, sum), true
+		if !seen[sum] {
+			p.left, seen[sum] = append(p.left, sum), true
+		}
 	}
-	if rewrite := req.Deletions.RewriteHistory; rewrite == nil || *rewrite {
-		refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
-		for _, ref := range refs {
-			if err == nil && strings.HasPrefix(ref.Name, catalog.BranchPrefix) {
-				err = c.removeFrom(ref.Name, doomed)
+	if err := untilCurrent(p.try); err != nil {
+		return err
+	}
+	return c.reportFreed(p.freed, object{})
+}
+
+// try changes nothing unless every file that is left can be purged.
+func (p *purging) try() error {
+	plan := p.check
+	if p.Cluster.Version() < catalog.V2 {
+		plan = p.everyBranch
+	}
+	branches, checked, err := plan()
+	if err != nil {
+		return err
+	}
+	for _, branch := range branches {
+		if p.rewrite {
+			if err := p.removeFrom(branch, p.left); err != nil {
+				return err
 			}
 		}
+	}
+	for len(p.left) > 0 {
+		purge := catalog.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
+		var cmd catalog.Command[catalog.Purged] = purge
+		if checked != 0 {
+			cmd = catalog.PurgeChecked{Purge: purge, Checked: checked}
+		}
+		step, err := api.Do(p.Lookup, cmd)
 		if err != nil {
 			return err
 		}
+		p.freed.Add(step.Freed)
+		p.left = p.left[step.Done:]
 	}
-	var freed catalog.Freed
-	for len(cmd.SHA256s) > 0 {
-		step, err := api.Do(c.Lookup, cmd)
-		if err != nil {
-			return err
+	return nil
+}
+
+// check refuses protected files and forgets those that are gone already. It
+// returns the branches that have the others, and the step that it checked.
+func (p *purging) check() (branches []string, step uint64, _ error) {
+	files, err := api.Read(p.Lookup, catalog.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
+	if err != nil {
+		return nil, 0, err
+	}
+	found, err := p.findHolders(api.Read, files)
+	if err != nil {
+		return nil, 0, err
+	}
+	p.left = nil
+	for i, h := range found.holders {
+		if h.protector != "" {
+			return nil, 0, refusePurge(files[i], h.protector)
 		}
-		freed.Add(step.Freed)
-		cmd.SHA256s = cmd.SHA256s[step.Done:]
+		p.left, branches = append(p.left, files[i].SHA256), append(branches, h.refs...)
 	}
-	return c.reportFreed(freed, object{})
+	slices.Sort(branches)
+	return slices.Compact(branches), found.step, nil
+}
+
+// everyBranch stands in for check until the cluster is at version 2.
+func (p *purging) everyBranch() (branches []string, _ uint64, _ error) {
+	refs, err := api.Fresh(p.Lookup, catalog.ListRefs{Repo: p.repo.ID})
+	for _, ref := range refs {
+		if strings.HasPrefix(ref.Name, catalog.BranchPrefix) {
+			branches = append(branches, ref.Name)
+		}
+	}
+	return branches, 0, err
 }
 
 // removeFrom deletes the files from a branch, starting again if someone else commits meanwhile.
-func (c *call) removeFrom(branch string, doomed map[catalog.SHA256]bool) error {
+func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
+	doomed := map[catalog.SHA256]bool{}
+	for _, sum := range sums {
+		doomed[sum] = true
+	}
 	for try := 1; ; try++ {
 		head, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: branch})
 		if err != nil {

@@ -1,0 +1,180 @@
+package hub
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"net/http"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// A ref holds a file if its newest commit has it. History does not count, since to
+// take files out of history is what a purge is for. An open pull request holds only
+// the files that it adds: merging it does not need the others, and any reader can
+// open one. internal/catalog/heads.go says how the catalog confirms what is read here.
+
+// holders is the refs that hold one large file.
+type holders struct {
+	refs []string // tags, then branches, then pull requests; at most maxHoldersNamed
+	// protector is the first of them that is not the branch to which the file was
+	// pushed. A file that has one cannot be purged.
+	protector string
+}
+
+const maxHoldersNamed = 100
+
+// survey is who held some files when the catalog was at a step, or later.
+type survey struct {
+	step    uint64
+	holders []holders // in the order of the files
+	refs    map[string]bool
+}
+
+// A headReader is api.Read, or api.Fresh where the state at the request's arrival will do.
+type headReader func(api.Lookup, catalog.Query[catalog.Heads]) (catalog.Heads, error)
+
+// findHolders reads each page once, however many refs share it.
+func (c *call) findHolders(read headReader, files []catalog.LargeFile) (survey, error) {
+	heads, step, err := c.heads(read)
+	if err != nil {
+		return survey{}, err
+	}
+	out := survey{step, make([]holders, len(files)), map[string]bool{}}
+	var roots []catalog.PageID
+	for _, head := range heads {
+		roots, out.refs[head.Ref] = append(roots, head.Root, head.Base), true
+	}
+	below, err := c.filesBelow(roots, files)
+	if err != nil {
+		return survey{}, err
+	}
+	for _, head := range heads {
+		held := new(big.Int).AndNot(below(head.Root), below(head.Base))
+		for i := range held.BitLen() {
+			if held.Bit(i) == 0 {
+				continue
+			}
+			h := &out.holders[i]
+			if len(h.refs) < maxHoldersNamed {
+				h.refs = append(h.refs, head.Ref)
+			}
+			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, catalog.BranchPrefix) {
+				h.protector = cmp.Or(h.protector, head.Ref)
+			}
+		}
+	}
+	return out, nil
+}
+
+// heads lists tags, then branches, then open pull requests, with the step at which it began.
+func (c *call) heads(read headReader) (all []catalog.Head, step uint64, _ error) {
+	for q, more := (catalog.ListHeads{Repo: c.repo.ID}), true; more; {
+		page, err := read(c.Lookup, q)
+		if err != nil {
+			return nil, 0, err
+		}
+		all, step = append(all, page.Heads...), cmp.Or(step, page.Step)
+		q.From, more = page.Next, page.Next != ""
+	}
+	// By name, the tags come last.
+	if i := slices.IndexFunc(all, func(h catalog.Head) bool { return strings.HasPrefix(h.Ref, catalog.TagPrefix) }); i >= 0 {
+		all = slices.Concat(all[i:], all[:i])
+	}
+	return all, step, nil
+}
+
+// filesBelow returns a function that gives, for any of the roots, one bit for each of the files: whether that tree has it.
+func (c *call) filesBelow(roots []catalog.PageID, files []catalog.LargeFile) (func(catalog.PageID) *big.Int, error) {
+	type page struct {
+		files    big.Int
+		children []catalog.PageID // those that are not yet counted in files
+	}
+	bits, pages := map[catalog.SHA256]int{}, map[catalog.PageID]*page{}
+	for i, f := range files {
+		bits[f.SHA256] = i
+	}
+	err := c.walkPages(roots, false, func(id catalog.PageID, contents catalog.PageContents) error {
+		p := &page{children: contents.Pages}
+		for _, sum := range contents.Files {
+			if bit, wanted := bits[sum]; wanted {
+				p.files.SetBit(&p.files, bit, 1)
+			}
+		}
+		pages[id] = p
+		return nil
+	})
+	var below func(catalog.PageID) *big.Int
+	below = func(id catalog.PageID) *big.Int {
+		p := pages[id]
+		for _, child := range p.children {
+			p.files.Or(&p.files, below(child))
+		}
+		p.children = nil
+		return &p.files
+	}
+	return below, err
+}
+
+// walkPages visits every page of some trees once.
+func (c *call) walkPages(roots []catalog.PageID, onlyPurged bool, visit func(catalog.PageID, catalog.PageContents) error) error {
+	read := api.Forever[[]catalog.PageContents]
+	if onlyPurged {
+		read = api.Read
+	}
+	var queue []catalog.PageID
+	seen := map[catalog.PageID]bool{}
+	add := func(ids []catalog.PageID) {
+		for _, id := range ids {
+			if !seen[id] {
+				queue, seen[id] = append(queue, id), true
+			}
+		}
+	}
+	for add(roots); len(queue) > 0; {
+		batch := queue[:min(len(queue), catalog.MaxPageBatch)]
+		queue = queue[len(batch):]
+		found, err := read(c.Lookup, catalog.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
+		if catalog.CodeOf(err) == catalog.RevisionNotFound {
+			return &catalog.Error{Code: catalog.StaleCheck, Message: "a revision was removed while it was being read"}
+		} else if err != nil {
+			return err
+		}
+		for i, contents := range found {
+			if err := visit(batch[i], contents); err != nil {
+				return err
+			}
+			add(contents.Pages)
+		}
+	}
+	return nil
+}
+
+// untilCurrent runs a check and its command again while the catalog finds the check out of date.
+func untilCurrent(checkAndDo func() error) error {
+	const tries = 10
+	for try := 1; ; try++ {
+		if err := checkAndDo(); catalog.CodeOf(err) != catalog.StaleCheck {
+			return err
+		} else if try == tries {
+			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		}
+	}
+}
+
+// refusePurge says what protects a file, and what the user can do about it.
+func refusePurge(f catalog.LargeFile, protector string) error {
+	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
+	if tag, ok := strings.CutPrefix(protector, catalog.TagPrefix); ok {
+		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
+	} else if branch, ok := strings.CutPrefix(protector, catalog.BranchPrefix); ok {
+		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", shortRef(f.Ref), branch)
+	}
+	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)
+}
+
+// shortRef gives a branch by its name alone, and other refs in full.
+func shortRef(ref string) string { return strings.TrimPrefix(ref, catalog.BranchPrefix) }
