@@ -143,7 +143,7 @@ func (v *View) replayed(repo RepoID, c Commit, request SHA256) (Oid, bool) {
 // repository's row. If the changes change nothing, it returns head instead.
 func (tx *Tx) commitChanges(repo *Repo, user UserID, ref string, head, next Commit, changes []Change, cardData []byte) (Commit, error) {
 	before, f := tx.meta.LogicalBytes, tx.forest(repo.ID)
-	root, err := (&editor{forest: f, tx: tx, user: user, seq: repo.Commits + 1, ref: ref}).apply(head.Root, changes)
+	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref}).apply(head.Root, changes)
 	if err != nil {
 		return next, err
 	}

@@ -71,6 +71,7 @@ func newDraft(base PageID) *draft { return &draft{base, map[string]*Change{}, ma
 type editor struct {
 	*forest
 	tx      *Tx
+	base    PageID // the root before the commit
 	user    UserID
 	seq     uint64
 	ref     string
@@ -199,9 +200,7 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 			return TreeEntry{}, refuse(Invalid, "%s has %d bytes, not %d: the file changed during upload", c.Path, info.Size, c.Size)
 		}
 		entry.Oid = BlobOid(Pointer(info.SHA256, info.Size))
-		if k := fileKey(e.repo, info.SHA256); !largeFiles.has(e.v, k) {
-			largeFiles.put(e.tx, k, largeFile{c.Path, e.ref, e.tx.Now})
-		}
 	}
+	e.noteCommitted(c)
 	return entry, nil
 }
