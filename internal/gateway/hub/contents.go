@@ -50,9 +50,13 @@ func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
 	return b.String(), err
 }
 
+func (c Contents) stat(at catalog.Commit, path string) (catalog.TreeEntry, error) {
+	return api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
+}
+
 // Named is Start for a path, and reads nothing if the revision has no such file.
 func (c Contents) Named(at catalog.Commit, path string, limit int64) (string, error) {
-	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
+	e, err := c.stat(at, path)
 	if err != nil || !e.IsFile() {
 		return "", err
 	}

@@ -47,11 +47,12 @@ type Server struct {
 	// Cards have a budget of their own, because anyone may send them.
 	commitBodies, cardBodies budget
 	listings                 *rendered
+	digests                  *digests
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newBudget(4, 4), newBudget(2, 64), newRendered()}
+	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newBudget(4, 4), newBudget(2, 64), newRendered(renderedBytes), newDigests()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     (*call).whoami,
 		"GET /api/users/{account}/overview":                      (*call).overview,
@@ -126,6 +127,7 @@ func (s *Server) routeRepos(t catalog.RepoType, pages *http.ServeMux, prefix str
 	}
 	prefix += "/{owner}/{name}"
 	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).resolve))))
+	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).raw))))
 	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, changing((*call).lfsBatch))))
 	pages.Handle(prefix+"/info/refs", api.Handler(noGit))
 	pages.Handle("/", api.Handler(s.notAPI))
@@ -150,6 +152,7 @@ type call struct {
 	caller api.Caller
 	kind   catalog.RepoType
 	repo   catalog.Repo // set by inRepo
+	asText bool         // set by raw
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {

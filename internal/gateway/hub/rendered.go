@@ -19,10 +19,11 @@ type rendered struct {
 	mu      sync.Mutex
 	byKey   *simplelru.LRU[string, []byte]
 	bytes   int
+	most    int // bytes
 }
 
-func newRendered() *rendered {
-	r := &rendered{}
+func newRendered(most int) *rendered {
+	r := &rendered{most: most}
 	r.byKey, _ = simplelru.NewLRU(1<<14, func(key string, body []byte) { r.bytes -= len(key) + len(body) })
 	return r
 }
@@ -30,25 +31,32 @@ func newRendered() *rendered {
 // get returns the JSON of what build makes, which must depend on nothing but the key.
 func (r *rendered) get(key string, build func() any) ([]byte, error) {
 	shared, err, _ := r.flights.Do(key, func() (any, error) {
-		r.mu.Lock()
-		body, ok := r.byKey.Get(key)
-		r.mu.Unlock()
-		if ok {
+		if body, ok := r.lookUp(key); ok {
 			return body, nil
 		}
 		body, err := json.Marshal(build())
-		if err != nil {
-			return body, err
+		if err == nil {
+			r.keep(key, body)
 		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.byKey.Add(key, body)
-		for r.bytes += len(key) + len(body); r.bytes > renderedBytes; {
-			r.byKey.RemoveOldest()
-		}
-		return body, nil
+		return body, err
 	})
 	return shared.([]byte), err
+}
+
+func (r *rendered) lookUp(key string) ([]byte, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byKey.Get(key)
+}
+
+func (r *rendered) keep(key string, body []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byKey.Remove(key)
+	r.byKey.Add(key, body)
+	for r.bytes += len(key) + len(body); r.bytes > r.most; {
+		r.byKey.RemoveOldest()
+	}
 }
 
 // replyParts sends JSON that is already encoded.

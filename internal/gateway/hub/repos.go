@@ -1,7 +1,9 @@
 package hub
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"net/http"
 	"strings"
 
@@ -39,7 +41,9 @@ func (v visibility) private(otherwise bool) (bool, error) {
 
 type repoRequest struct {
 	Name, Organization, Type string
-	ResourceGroupID          string
+	ResourceGroupID, Region  string
+	License, Template        string
+	Files                    []firstFile
 	visibility
 }
 
@@ -72,10 +76,19 @@ func (c *call) createRepo() error {
 	if err != nil {
 		return err
 	}
-	if req.ResourceGroupID != "" {
+	switch {
+	case req.ResourceGroupID != "":
 		return notImplemented("resource groups")
+	case req.Region != "":
+		return notImplemented("storage regions")
+	case req.Template != "":
+		return notImplemented("templates: duplicate a repository instead")
 	}
 	private, err := req.private(false)
+	if err != nil {
+		return err
+	}
+	first, err := firstCommit(t, req.Files, req.License)
 	if err != nil {
 		return err
 	}
@@ -86,6 +99,8 @@ func (c *call) createRepo() error {
 	repo, err := api.Do(c.Lookup, catalog.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
 	if err != nil {
 		repo = catalog.Repo{Type: t, Name: name}
+	} else if first != nil {
+		err = c.commitFirst(repo, first)
 	}
 	return c.created(repo, err)
 }
@@ -128,12 +143,23 @@ func (c *call) moveRepo() error {
 }
 
 func (c *call) settings() error {
+	var body json.RawMessage
+	if err := c.body(&body); err != nil {
+		return err
+	}
 	var req struct {
-		Gated any
+		Gated      any
+		XetEnabled *bool
 		visibility
 	}
-	if err := c.body(&req); err != nil {
-		return err
+	// Every member is a change that the caller wants, so an unknown one cannot be passed over.
+	strict := json.NewDecoder(bytes.NewReader(body))
+	strict.DisallowUnknownFields()
+	if err := strict.Decode(&req); err != nil {
+		return invalid("only a repository's visibility can be set: %.200v", err)
+	}
+	if req.XetEnabled != nil && !*req.XetEnabled {
+		return notImplemented("turning Xet off for a repository: set HF_HUB_DISABLE_XET=1 on the client")
 	}
 	if req.Gated != nil && req.Gated != false {
 		return notImplemented("gated access: make the repository private instead")

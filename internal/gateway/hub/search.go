@@ -19,6 +19,7 @@ type Filter struct {
 	Author string
 	Words  string   // each must be in the name
 	Tags   []string // each must be in the card's tags
+	Task   string   // the card's pipeline_tag
 }
 
 // Search returns the matching repositories that the caller can read, oldest
@@ -53,13 +54,20 @@ func (f Filter) matches(repo *catalog.Repo, words []string) bool {
 	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, owner) {
 		return false
 	}
+	if f.Task != "" && f.Task != repo.Card.Pipeline {
+		return false
+	}
 	return !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(strings.ToLower(repo.Name), w) }) &&
 		!slices.ContainsFunc(f.Tags, func(t string) bool { return !slices.Contains(repo.Card.Tags, t) })
 }
 
 const searchPage = 1000
 
-// repoPage orders what a search found, newest first, and cuts out the requested
+// sortOrders is the values of `sort`. Downloads and likes are not counted, so by
+// those all repositories tie, and the newest come first.
+var sortOrders = []string{"", "createdAt", "lastModified", "id", "downloads", "likes", "likes7d", "likes30d", "trendingScore"}
+
+// repoPage orders what a search found, newest first unless it is asked otherwise, and cuts out the requested
 // page. The cursor is a position in that order, so changes meanwhile shift nothing.
 func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
 	ctx, cancel := api.Hold(c.Request)
@@ -69,29 +77,42 @@ func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
 		return nil, err
 	}
 	query := c.Request.URL.Query()
-	sign, byChange := int64(-1), query.Get("sort") == "lastModified"
-	if query.Get("direction") == "1" {
+	sign, by := int64(-1), query.Get("sort")
+	if !slices.Contains(sortOrders, by) {
+		return nil, notImplemented("sorting by " + by[:min(len(by), 40)])
+	}
+	if query.Has("direction") && query.Get("direction") != "-1" || !query.Has("direction") && by == "id" {
 		sign = 1
 	}
-	position := func(r *catalog.Repo) [2]int64 {
-		if byChange {
-			return [2]int64{sign * r.Modified.UnixNano(), sign * int64(r.ID)}
-		}
-		return [2]int64{0, sign * int64(r.ID)}
+	type place struct {
+		name         string
+		modified, id int64
 	}
-	compare := func(a, b [2]int64) int { return slices.Compare(a[:], b[:]) }
+	position := func(r *catalog.Repo) place {
+		switch by {
+		case "lastModified":
+			return place{modified: sign * r.Modified.UnixNano(), id: sign * int64(r.ID)}
+		case "id":
+			return place{name: strings.ToLower(r.Name), id: sign * int64(r.ID)}
+		}
+		return place{id: sign * int64(r.ID)}
+	}
+	compare := func(a, b place) int {
+		return cmp.Or(int(sign)*strings.Compare(a.name, b.name), cmp.Compare(a.modified, b.modified), cmp.Compare(a.id, b.id))
+	}
 	if cursor := query.Get("cursor"); cursor != "" {
-		var last [2]int64
-		if _, err := fmt.Sscanf(cursor, "%d,%d", &last[0], &last[1]); err != nil {
+		var last place
+		if _, err := fmt.Sscanf(cursor, "%d,%d", &last.modified, &last.id); err != nil {
 			return nil, invalid("malformed cursor")
 		}
+		_, last.name, _ = strings.Cut(cursor, " ")
 		found = slices.DeleteFunc(found, func(r *catalog.Repo) bool { return compare(position(r), last) <= 0 })
 	}
 	slices.SortFunc(found, func(a, b *catalog.Repo) int { return compare(position(a), position(b)) })
 	if len(found) > limit {
 		found = found[:limit]
 		last := position(found[limit-1])
-		c.linkNext(c.Request.URL.EscapedPath(), fmt.Sprintf("%d,%d", last[0], last[1]))
+		c.linkNext(c.Request.URL.EscapedPath(), strings.TrimSpace(fmt.Sprintf("%d,%d %s", last.modified, last.id, last.name)))
 	}
 	return found, nil
 }
@@ -117,13 +138,21 @@ func (c *call) search() error {
 			return notImplemented("searching by " + name)
 		}
 	}
+	if slices.ContainsFunc(query["filter"], func(tag string) bool { return strings.HasPrefix(tag, "language_creators:") }) {
+		return notImplemented("searching by language_creators")
+	}
+	if err := c.checkExpand(); err != nil {
+		return err
+	}
 	if c.flag("gated") {
 		return c.reply([]object{})
 	}
-	f := Filter{Type: c.kind, Author: query.Get("author"), Words: query.Get("search"), Tags: append(query["filter"], query["pipeline_tag"]...)}
+	f := Filter{Type: c.kind, Author: query.Get("author"), Words: strings.Join(query["search"], " "), Tags: query["filter"], Task: query.Get("pipeline_tag")}
 	files, card, limit := c.flag("full") || c.expanded("siblings"), c.flag("cardData") || c.expanded("cardData"), searchPage
 	card = card || c.flag("full") && c.kind == catalog.Dataset
-	if files || card {
+	if c.wantsConfig() || c.expanded("safetensors") {
+		limit /= 50
+	} else if files || card || slices.ContainsFunc(cardFields, c.expanded) || c.expanded("mainSize") {
 		limit /= 10
 	}
 	found, err := c.repoPage(f, c.limit(limit))
@@ -133,14 +162,18 @@ func (c *call) search() error {
 	out := make([]repoJSON, len(found))
 	for i, repo := range found {
 		head := catalog.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
-		if files {
+		if files || c.wantsConfig() || c.expanded("safetensors") {
 			head, err = api.Fresh(c.Lookup, catalog.Resolve{Repo: repo.ID})
 		}
 		if out[i] = describe(*repo, head); err == nil {
 			// A listing leaves out the files of a huge repository rather than some of them.
 			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= catalog.MaxTreePage)
 		}
-		if err != nil && catalog.CodeOf(err) == "" {
+		if err == nil {
+			err = c.expand(&out[i].expansions, repo.ID, head)
+		}
+		// One repository's malformed file must not spoil everyone's listing.
+		if err != nil && catalog.CodeOf(err) == "" && !unusable(err) {
 			return err
 		}
 		err = nil // deleted since the search: what was true then will do

@@ -45,7 +45,7 @@ func noGit(http.ResponseWriter, *http.Request) error {
 func (s *Server) notAPI(w http.ResponseWriter, r *http.Request) error {
 	parts := strings.Split(strings.TrimPrefix(r.URL.Path, "/datasets"), "/")
 	switch {
-	case len(parts) > 4 && parts[2] == "resolve" && !strings.Contains(r.Header.Get("Accept"), "text/html"):
+	case len(parts) > 4 && (parts[2] == "resolve" || parts[2] == "raw") && !strings.Contains(r.Header.Get("Accept"), "text/html"):
 		return catalog.ErrNoRepo
 	case len(parts) > 2 && (parts[1] == "spaces" || parts[1] == "kernels"):
 		return notImplemented(features[parts[1]])

@@ -1,0 +1,88 @@
+package hub
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// expansions is the fields of a description that are there only if the caller asks for them.
+type expansions struct {
+	Safetensors json.RawMessage `json:"safetensors,omitempty"`
+	Config      json.RawMessage `json:"config,omitempty"`
+	ModelIndex  json.RawMessage `json:"model-index,omitempty"`
+	WidgetData  json.RawMessage `json:"widgetData,omitempty"`
+	PaperID     json.RawMessage `json:"paperswithcode_id,omitempty"`
+	MainSize    *int64          `json:"mainSize,omitempty"`
+	Spaces      []string        `json:"spaces,omitzero"`
+	Providers   []string        `json:"inferenceProviderMapping,omitzero"`
+}
+
+// expandable is every field that the hub gives truly. No repository here has
+// Spaces, inference or a resource group, so for those "none" is the answer.
+var expandable = strings.Fields(`author cardData config createdAt disabled downloads gated inference inferenceProviderMapping
+	lastModified library_name likes mainSize model-index paperswithcode_id pipeline_tag private resourceGroup safetensors
+	sha siblings spaces tags usedStorage widgetData xetEnabled`)
+
+// cardFields is those that come from the card.
+var cardFields = []string{"model-index", "widgetData", "paperswithcode_id"}
+
+// checkExpand refuses to leave out, without a word, something that the caller asked for.
+func (c *call) checkExpand() error {
+	if c.flag("securityStatus") {
+		return notImplemented("securityStatus: files are not scanned")
+	}
+	query := c.Request.URL.Query()
+	for _, field := range slices.Concat(query["expand"], query["expand[]"]) {
+		if !slices.Contains(expandable, field) {
+			return notImplemented("expand=" + field[:min(len(field), 40)])
+		}
+	}
+	return nil
+}
+
+func (c *call) wantsConfig() bool { return c.flag("config") || c.expanded("config") }
+
+// expand fills in the fields that the caller asked for. One that the revision lacks stays empty.
+func (c *call) expand(out *expansions, repo catalog.RepoID, at catalog.Commit) (err error) {
+	if err := c.checkExpand(); err != nil {
+		return err
+	}
+	contents := Contents{c.Lookup, c.Files, repo}
+	if c.expanded("spaces") {
+		out.Spaces = []string{}
+	}
+	if c.expanded("inferenceProviderMapping") {
+		out.Providers = []string{}
+	}
+	if c.expanded("mainSize") {
+		main, err := api.Fresh(c.Lookup, catalog.Resolve{Repo: repo})
+		if err != nil {
+			return err
+		}
+		out.MainSize = &main.Size
+	}
+	if at.Card.Data != (catalog.SHA256{}) && slices.ContainsFunc(cardFields, c.expanded) {
+		var card map[string]json.RawMessage
+		data, err := api.Forever(c.Lookup, catalog.GetBlob{Repo: repo, SHA256: at.Card.Data})
+		if err = cmp.Or(err, json.Unmarshal(data, &card)); err != nil {
+			return err
+		}
+		out.ModelIndex, out.WidgetData, out.PaperID = card["model-index"], card["widget"], card["paperswithcode_id"]
+	}
+	var badConfig error
+	if c.wantsConfig() {
+		out.Config, badConfig = c.digests.config(contents, at)
+	}
+	if c.expanded("safetensors") {
+		out.Safetensors, err = c.digests.safetensors(contents, at)
+	}
+	if err != nil && !unusable(err) {
+		return err
+	}
+	return cmp.Or(badConfig, err)
+}

@@ -1,0 +1,63 @@
+package hub
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"granary/internal/catalog"
+)
+
+// configFiles lists what the field `config` takes from each file, and under which name, as on the public Hub.
+var configFiles = []struct {
+	path, under string
+	members     []string
+}{
+	{"config.json", "", []string{"architectures", "model_type", "auto_map", "quantization_config"}},
+	{"tokenizer_config.json", "tokenizer_config", []string{
+		"bos_token", "cls_token", "eos_token", "mask_token", "pad_token", "sep_token", "unk_token", "chat_template", "use_default_system_prompt",
+	}},
+	{"adapter_config.json", "peft", []string{"base_model_name_or_path", "task_type"}},
+	{"model_index.json", "diffusers", []string{"_class_name"}},
+}
+
+const maxConfig = 256 << 10 // bytes taken from one file
+
+// pythonNumbers matches what Python writes for numbers that JSON lacks, where a value can stand.
+var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
+
+func (d *digests) config(c Contents, at catalog.Commit) (json.RawMessage, error) {
+	out := object{}
+	for _, f := range configFiles {
+		e, err := c.stat(at, f.path)
+		if err != nil {
+			return nil, err
+		} else if !e.IsFile() {
+			continue
+		}
+		members, err := digest(d, c, e, f.path, wholeFile, func(text []byte) (map[string]json.RawMessage, error) {
+			members, size := map[string]json.RawMessage{}, 0
+			return members, eachMember(pythonNumbers.ReplaceAll(text, []byte("${1}null$2")), func(name string, value []byte) error {
+				if !slices.Contains(f.members, name) {
+					return nil
+				} else if size += len(value); size > maxConfig {
+					return fmt.Errorf("its settings are longer than %d bytes", maxConfig)
+				}
+				members[name] = slices.Clone(value)
+				return nil
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		if f.under != "" {
+			out[f.under] = members
+			continue
+		}
+		for name, value := range members {
+			out[name] = value
+		}
+	}
+	return json.Marshal(out)
+}

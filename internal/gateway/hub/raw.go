@@ -1,0 +1,56 @@
+package hub
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+// raw serves a file as git holds it: a regular file's bytes, or a large file's pointer.
+func (c *call) raw() error {
+	at, err := c.revision()
+	if err != nil {
+		return err
+	}
+	name := c.Request.PathValue("path")
+	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
+	if err != nil {
+		return err
+	}
+	h := c.w.Header()
+	h.Set("X-Repo-Commit", at.ID.String())
+	h.Set("Cache-Control", "private, no-cache")
+	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
+		// The JavaScript client asks for the size and then for the bytes, at the URL
+		// that it ended up at. Both have to be of one commit.
+		to := c.repo.Path() + "/raw/" + at.ID.String() + "/" + strings.ReplaceAll(url.PathEscape(name), "%2F", "/")
+		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
+		return nil
+	}
+	if e.Kind != catalog.Large {
+		c.asText = true
+		c.Request.SetPathValue("rev", at.ID.String())
+		return c.resolve()
+	}
+	h.Set("ETag", `"`+e.Oid.String()+`"`)
+	h.Set("Content-Type", plainText)
+	http.ServeContent(c.w, c.Request, "", time.Time{}, bytes.NewReader(catalog.Pointer(e.SHA256, e.Size)))
+	return nil
+}
+
+const plainText = "text/plain; charset=utf-8"
+
+// allowViewing lets a browser show a file instead of saving it, if the request asks for that.
+func (c *call) allowViewing(h http.Header) {
+	if c.asText {
+		h.Set("Content-Type", plainText)
+	}
+	if c.asText || c.flag("noContentDisposition") {
+		h.Del("Content-Disposition")
+	}
+}
