@@ -23,6 +23,7 @@ type repoJSON struct {
 	Pipeline     string   `json:"pipeline_tag,omitempty"`
 	Library      string   `json:"library_name,omitempty"`
 	*fullJSON
+	expansions
 	CardData json.RawMessage `json:"cardData,omitempty"`
 	Siblings json.RawMessage `json:"siblings,omitempty"`
 }
@@ -119,6 +120,9 @@ func (c *call) info() error {
 	query := c.Request.URL.Query()
 	all, out := !query.Has("expand") && !query.Has("expand[]"), describe(c.repo, at)
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
+		return err
+	}
+	if err := c.expand(&out.expansions, c.repo.ID, at); err != nil {
 		return err
 	}
 	siblings := out.Siblings

@@ -99,5 +99,6 @@ func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
 		h.Set("X-Xet-Hash", e.Xet.String())
 		h.Set("Link", "<"+c.url(c.repo.APIPath())+"/xet-read-token/"+at.ID.String()+`>; rel="xet-auth"`)
 	}
+	c.allowViewing(h)
 	return h
 }
