@@ -128,6 +128,7 @@ type BundleInfo struct {
 	Size       int64    `json:"size"`
 	Stagers    []string `json:"stagers"`
 	Hosts      []string `json:"hosts"`
+	Reach      *Reach   `json:"within_reach,omitempty"` // nil from a leader of the first release
 }
 
 // GCReport is what one cleanup pass did.

@@ -123,7 +123,8 @@ func warnings(p *picture, c *census) (all []string) {
 	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
 	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
-	warn(p.hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", p.hosts, catalog.Shards)
+	hosts := p.answeringTargets()
+	warn(hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, catalog.Shards)
 	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
 	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
 	return all
@@ -137,7 +138,7 @@ func (s *spell) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, e
 	return out, s.read(func(v *catalog.View) {
 		for i, hash := range hashes {
 			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
-			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}}
+			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}, new(Reach(health(&g, p.reaches)))}
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):
