@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 
 	"granary/internal/catalog"
@@ -59,7 +61,7 @@ func printData(t *table, st admin.Status) {
 		backlog = fmt.Sprintf("%s to place, the oldest for %v", size(st.Staging.BacklogBytes), seconds(st.Staging.BacklogAgeSeconds))
 	}
 	line("Staging", "%s of %s used; %s", size(st.Staging.Used), size(st.Staging.Capacity), backlog)
-	repair := "idle"
+	repair := cmp.Or(st.RepairPause(), "idle")
 	if r := st.Repair; r.Waiting > 0 || r.Running > 0 {
 		repair = fmt.Sprintf("%s (%s) to go, %d under way, at up to %s/s", count(r.Waiting, "bundle"), size(r.WaitingBytes), r.Running, size(r.BytesPerSecond))
 	}
@@ -69,12 +71,23 @@ func printData(t *table, st admin.Status) {
 	line("Upkeep", "last cleanup: %s; last catalog backup: %s", when(st.LastCleanup), when(st.LastBackup))
 }
 
-// share formats part as a percentage of whole, or is empty if either is nothing.
+// withinReach counts the pieces of a bundle that could be read now.
+func withinReach(b keeper.BundleInfo) string {
+	switch {
+	case b.Reach == nil:
+		return "-"
+	case b.Reach.Copies > 0:
+		return fmt.Sprintf("%d of %d copies", b.Reach.Copies, catalog.Copies)
+	}
+	return count(int64(b.Reach.Shards), "shard")
+}
+
+// share formats part as a percentage of whole, rounded down, or is empty if either is nothing.
 func share(part, whole int64, format string) string {
 	if part <= 0 || whole <= 0 {
 		return ""
 	}
-	return fmt.Sprintf(format, 100*float64(part)/float64(whole))
+	return fmt.Sprintf(format, math.Floor(100*float64(part)/float64(whole)))
 }
 
 func printNodes(t *table, st admin.Status) {

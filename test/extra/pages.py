@@ -60,6 +60,9 @@ with sync_playwright() as playwright:
     see("commit", '+  "heads": 16')
     follow("Branches and tags")
     see("refs", "v1.0")
+    follow("v1.0")
+    follow("Card")
+    see("tagged", "hf download --revision v1.0 admin/larkspur-7b")
     page.goto(hub + "/admin/larkspur-7b/discussions/1")
     see("discussion", "Looks good to me.")
     for url in printed:
@@ -73,11 +76,18 @@ with sync_playwright() as playwright:
     expect(page.locator("main")).not_to_contain_text("conversations")
     follow("Status")
     see("status", dead_host)
+    expect(page.locator(".overdue")).to_be_hidden()
+    page.route("**/status", lambda route: route.fulfill(status=204))  # the browser keeps the page that it has
+    expect(page.locator(".overdue")).to_be_visible()
+    expect(page.locator(".verdict")).to_be_hidden()
+    see("overdue", "out of date")
 
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")
-    press("Create")
+    page.get_by_role("button", name="Create").dblclick()
     see("tokens", "Here is your new token")
+    page.reload()
+    expect(page.get_by_role("cell", name="laptop")).to_have_count(1)
     press("Revoke")
     expect(page.locator("main")).not_to_contain_text("laptop")
 
@@ -86,10 +96,18 @@ with sync_playwright() as playwright:
             break
         page.wait_for_timeout(100)
     assert found, login_log.read_text()
+    page.goto(hub + "/login/device?user_code=AAAA-BBBB-CCCC")
+    press("Approve")
+    see("mistyped", "No device has collected")
     page.goto(found[0])
     see("device", "Approve only if")
     press("Approve")
     expect(page.locator("main")).to_contain_text("Approved")
+    assert not complaints, complaints
+    page.goto(found[0])
+    press("Refuse")
+    see("used", "still signed in")
+    complaints.clear()  # that page's status is 409
 
     page.emulate_media(color_scheme="dark")
     page.set_viewport_size({"width": 390, "height": 700})

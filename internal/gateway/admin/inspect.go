@@ -26,10 +26,12 @@ type Inspection struct {
 
 // File says where a file's bytes lie. A tiny file has no bundles: it is in the catalog.
 type File struct {
-	SHA256   string              `json:"sha256"`
-	Size     int64               `json:"size"`
-	NewBytes int64               `json:"new_bytes"` // of Size, how much its first upload had to send
-	Bundles  []keeper.BundleInfo `json:"bundles"`
+	SHA256   string `json:"sha256"`
+	Size     int64  `json:"size"`
+	NewBytes int64  `json:"new_bytes"` // of Size, how much its first upload had to send
+	// CopyOf is the path under which the repository first had these bytes, if that is another. A copy stores nothing.
+	CopyOf  string              `json:"copy_of,omitempty"`
+	Bundles []keeper.BundleInfo `json:"bundles"`
 }
 
 func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, error) {
@@ -65,6 +67,15 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.Tre
 		return out, err
 	}
 	out.NewBytes = file.NewBytes
+	if s.cluster.Version() >= catalog.V2 {
+		first, err := cluster.Read(ctx, s.cluster, catalog.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+		if err != nil {
+			return out, err
+		}
+		if len(first) > 0 && first[0].Path != e.Name {
+			out.CopyOf, out.NewBytes = first[0].Path, 0
+		}
+	}
 	for hashes := range slices.Chunk(file.Bundles, 1000) {
 		bundles, err := cluster.Call(ctx, s.cluster, keeper.InspectMethod, hashes)
 		if err != nil {

@@ -38,12 +38,20 @@ func New(auth *api.Auth) *Server {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
 func (s *Server) authenticate(r *http.Request) (*http.Request, api.Caller, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
-	defer cancel()
-	if _, err := s.cluster.Versions(ctx); err != nil {
-		return r, api.Caller{}, s.explain(r.Context(), err)
+	if err := s.AwaitLeader(r.Context(), leaderWait); err != nil {
+		return r, api.Caller{}, err
 	}
 	return s.auth.Authenticate(r)
+}
+
+// AwaitLeader returns once the catalog answers, or after the wait says why it does not.
+func (s *Server) AwaitLeader(ctx context.Context, wait time.Duration) error {
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if _, err := s.cluster.Versions(waiting); err != nil {
+		return s.explain(ctx, err)
+	}
+	return nil
 }
 
 // explain says why there is no leader, if that is the error. No token can be

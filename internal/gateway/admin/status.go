@@ -105,14 +105,31 @@ func (st Status) FewestShards() int {
 	return catalog.Shards
 }
 
-// Safety answers "is my data safe?" in a sentence or two.
-func (st Status) Safety() (safe bool, why string) {
-	voters := 0
+// Voters is how many control nodes take part in decisions.
+func (st Status) Voters() (n int) {
 	for _, m := range st.Controls {
 		if m.State == consensus.StateLeader || m.State == consensus.StateVoter {
-			voters++
+			n++
 		}
 	}
+	return n
+}
+
+// RepairPause says why nothing is being repaired although something may need it, or is empty.
+func (st Status) RepairPause() string {
+	switch {
+	case st.Repair.Waiting > 0 || st.Repair.Running > 0:
+		return ""
+	case st.Pending.Census:
+		return "waiting for the new leader's count"
+	case st.Bundles.Degraded > 0 || st.Bundles.Exposed > 0 || st.Bundles.Lost > 0:
+		return "waiting for nodes to return, to join or to be given up"
+	}
+	return ""
+}
+
+// Safety answers "is my data safe?" in a sentence or two.
+func (st Status) Safety() (safe bool, why string) {
 	fewest := st.FewestShards()
 	switch {
 	case st.Bundles.Lost > 0:
@@ -138,7 +155,7 @@ func (st Status) Safety() (safe bool, why string) {
 	default:
 		why = "Safe: every bundle is on 30 hosts, and can lose any 20."
 	}
-	if voters < len(st.Controls) {
+	if voters := st.Voters(); voters < len(st.Controls) {
 		why += fmt.Sprintf(" Only %d of %d control nodes vote.", voters, len(st.Controls))
 	}
 	return true, why

@@ -35,6 +35,22 @@ func TestSafetyTellsTheWorstFirst(t *testing.T) {
 	}
 }
 
+func TestRepairIsIdleOnlyIfNothingNeedsIt(t *testing.T) {
+	for i, c := range []struct {
+		st     keeper.Status
+		paused bool
+	}{
+		{keeper.Status{}, false},
+		{keeper.Status{Pending: keeper.Pending{Census: true}}, true},
+		{keeper.Status{Bundles: keeper.BundleCounts{Degraded: 1}}, true},
+		{keeper.Status{Bundles: keeper.BundleCounts{Degraded: 1}, Repair: keeper.RepairStatus{Running: 1}}, false},
+	} {
+		if why := (Status{Status: c.st}).RepairPause(); (why != "") != c.paused {
+			t.Errorf("case %d: %q", i, why)
+		}
+	}
+}
+
 func TestReportsOfLiveNodesAreCombined(t *testing.T) {
 	gateway := func(state keeper.NodeState, slow ...fleet.HostScore) keeper.NodeStatus {
 		return keeper.NodeStatus{State: state, Reports: map[string]cbor.RawMessage{

@@ -12,9 +12,12 @@ import (
 )
 
 // setSession signs the browser in with a token, or out with none. Revoking the token ends the session.
-func (p *page) setSession(token string) {
+func (p *page) setSession(token string) { p.setCookie(api.SessionCookie, token, "/", 30*24*time.Hour) }
+
+// setCookie removes the cookie if the token is empty.
+func (p *page) setCookie(name, token, path string, life time.Duration) {
 	cookie := &http.Cookie{
-		Name: api.SessionCookie, Value: token, Path: "/", MaxAge: 30 * 24 * 3600,
+		Name: name, Value: token, Path: path, MaxAge: int(life.Seconds()),
 		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(p.Endpoint(), "https:"),
 	}
 	if token == "" {
@@ -52,17 +55,36 @@ func (p *page) logout() error {
 	return p.redirect("/")
 }
 
-func (p *page) tokens() error { return p.showTokens("") }
+const tokensPage = "/settings/tokens"
 
-func (p *page) showTokens(secret string) error {
-	if err := p.Caller.SignedIn(); err != nil {
-		return err
-	}
-	list, err := api.Read(p.Lookup, catalog.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
+// newTokenCookie carries a token from the request that made it to the page that
+// shows it once. Were that page the answer to the form, reloading it would make another.
+const newTokenCookie = "granary_new_token"
+
+func (p *page) tokens() error {
+	list, err := p.ownTokens()
 	if err != nil {
 		return err
 	}
-	return p.show("tokens", "Access tokens", fields{"Tokens": list, "Secret": secret})
+	data := fields{"Tokens": list, "Now": time.Now()}
+	if cookie, err := p.Request.Cookie(newTokenCookie); err == nil {
+		// It may have been revoked since, or be that of whoever was signed in before.
+		made, err := api.Read(p.Lookup, catalog.Identify{Hash: catalog.HashToken(cookie.Value)})
+		if err != nil && catalog.CodeOf(err) != catalog.NotFound {
+			return err
+		} else if made.ID == p.Caller.ID {
+			data["Secret"] = cookie.Value
+		}
+		p.setCookie(newTokenCookie, "", tokensPage, 0)
+	}
+	return p.show("tokens", "Access tokens", data)
+}
+
+func (p *page) ownTokens() ([]catalog.Token, error) {
+	if err := p.Caller.SignedIn(); err != nil {
+		return nil, err
+	}
+	return api.Read(p.Lookup, catalog.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 }
 
 func (p *page) createToken() error {
@@ -80,7 +102,8 @@ func (p *page) createToken() error {
 	}); err != nil {
 		return err
 	}
-	return p.showTokens(secret)
+	p.setCookie(newTokenCookie, secret, tokensPage, 2*time.Minute)
+	return p.redirect(tokensPage)
 }
 
 func (p *page) revokeToken() error {
@@ -91,26 +114,5 @@ func (p *page) revokeToken() error {
 	if _, err := api.Do(p.Lookup, catalog.RevokeToken{By: p.Caller.ID, User: p.Caller.Name, ID: id}); err != nil {
 		return err
 	}
-	return p.redirect("/settings/tokens")
-}
-
-func (p *page) deviceForm() error {
-	if err := p.Caller.SignedIn(); err != nil {
-		return err
-	}
-	return p.show("device", "Sign in a device", fields{"Code": p.Request.FormValue("user_code")})
-}
-
-func (p *page) answerDevice() error {
-	if err := p.Caller.MayChange(); err != nil {
-		return err
-	}
-	cmd := catalog.ApproveDevice{
-		User: p.Caller.ID, Code: p.Request.PostFormValue("user_code"), Lifetime: p.Caller.Lifetime(0),
-		ReadOnly: p.Request.PostFormValue("access") != "write", Deny: p.Request.PostFormValue("answer") != "approve",
-	}
-	if _, err := api.Do(p.Lookup, cmd); err != nil {
-		return err
-	}
-	return p.show("device", "Sign in a device", fields{"Done": true, "Denied": cmd.Deny})
+	return p.redirect(tokensPage)
 }

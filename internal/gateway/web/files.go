@@ -53,11 +53,32 @@ func (p *page) tree() error {
 	if err != nil {
 		return err
 	}
+	purged, err := p.purged(list.Entries)
+	if err != nil {
+		return err
+	}
 	entries := slices.Clone(list.Entries)
 	slices.SortStableFunc(entries, func(a, b catalog.TreeEntry) int {
 		return cmp.Compare(b.Kind/catalog.Folder, a.Kind/catalog.Folder) // folders first
 	})
-	return p.show("folder", cmp.Or(p.path(), "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next})
+	return p.show("folder", cmp.Or(p.path(), "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next, "Purged": purged})
+}
+
+// purged names the entries whose bytes were permanently deleted.
+func (p *page) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
+	out := map[string]bool{}
+	if p.Repo.Purges == 0 {
+		return out, nil
+	}
+	q := catalog.GetPaths{Repo: p.Repo.ID, Rev: p.At.ID.String()}
+	for _, e := range entries {
+		q.Paths = append(q.Paths, e.Name)
+	}
+	infos, err := api.Fresh(p.Lookup, q)
+	for _, info := range infos {
+		out[info.Entry.Name] = info.Purged
+	}
+	return out, err
 }
 
 func (p *page) file(e catalog.TreeEntry) error {
@@ -75,12 +96,9 @@ func (p *page) file(e catalog.TreeEntry) error {
 	} else if err != nil {
 		return err
 	}
-	states := map[string]int{}
-	for _, b := range stored.Bundles {
-		states[b.State]++
-	}
-	data["Shared"], data["Bundles"], data["States"] = stored.Size-stored.NewBytes, len(stored.Bundles), states
-	if e.Kind != catalog.Large && states["lost"] == 0 {
+	lines, readable := describeStorage(stored.Bundles)
+	data["Shared"], data["CopyOf"], data["Storage"] = stored.Size-stored.NewBytes, stored.CopyOf, lines
+	if e.Kind != catalog.Large && readable {
 		text, err := p.contents().Start(e, maxPreview)
 		if err != nil {
 			return err

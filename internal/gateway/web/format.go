@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"html/template"
+	"math"
 	"net/url"
 	"path"
 	"regexp"
@@ -28,8 +29,9 @@ var helpers = template.FuncMap{
 	"markdown": func(text string) template.HTML { return render(text, nil) },
 }
 
+// percent rounds down, so that 100% means all.
 func percent(part, whole int64) string {
-	return fmt.Sprintf("%.0f%%", 100*float64(max(part, 0))/float64(max(whole, 1)))
+	return fmt.Sprintf("%.0f%%", math.Floor(100*float64(max(part, 0))/float64(max(whole, 1))))
 }
 
 // escapePath keeps a path's slashes.

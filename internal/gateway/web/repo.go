@@ -19,7 +19,7 @@ func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
 		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), catalog.Read); err != nil {
 			return err
 		}
-		rev := cmp.Or(r.PathValue("rev"), "main")
+		rev := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main")
 		if p.At, err = api.Fresh(p.Lookup, catalog.Resolve{Repo: p.Repo.ID, Rev: rev}); err != nil {
 			p.Rev = "main"
 			return err
@@ -39,6 +39,14 @@ func (p *page) Link(view, path string) string { return p.LinkAt(view, p.Rev, pat
 // LinkAt is Link for another revision.
 func (p *page) LinkAt(view, rev, path string) string {
 	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+escapePath(path), "/")
+}
+
+// Keep is the URL of a page whose path names no revision, such as the card, that stays on this one.
+func (p *page) Keep(path string) string {
+	if p.Rev == "main" {
+		return p.Repo.Path() + path
+	}
+	return p.Repo.Path() + path + "?revision=" + url.QueryEscape(p.Rev)
 }
 
 // Owner and Name are the halves of the repository's name.
@@ -70,7 +78,7 @@ func (p *page) card() error {
 		return err
 	}
 	_, text := hub.SplitCard(readme)
-	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown})
+	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown, "Exists": readme != ""})
 }
 
 func (p *page) refs() error {

@@ -1,8 +1,11 @@
 package web
 
 import (
+	"context"
 	"maps"
+	"net/http"
 	"slices"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
@@ -19,6 +22,30 @@ type nodeView struct {
 type nodeGroup struct {
 	Name  string
 	Nodes []nodeView
+}
+
+// The status page loads itself again every few seconds, and a browser shows the
+// old page until the new one comes. So the page waits only briefly for the control
+// nodes, and style.css covers one that has not been replaced in time.
+const (
+	statusRefresh = "5" // seconds
+	leaderWait    = 3 * time.Second
+	statusWait    = 15 * time.Second
+)
+
+// live answers that the hub is down, instead of holding the request as other pages do.
+func (s *site) live(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Refresh", statusRefresh)
+		if err := s.operators.AwaitLeader(r.Context(), leaderWait); err != nil {
+			p := &page{site: s, Lookup: api.Lookup{Request: r}, w: w, Title: "Status", Data: fields{"Why": err.Error(), "Now": time.Now()}}
+			p.write(http.StatusServiceUnavailable, "down")
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), statusWait)
+		defer cancel()
+		next.ServeHTTP(w, r.WithContext(ctx))
+	}
 }
 
 func (p *page) status() error {
@@ -52,13 +79,12 @@ func (p *page) status() error {
 		groups = append(groups, nodeGroup{name, byGroup[name]})
 	}
 	safe, verdict := st.Safety()
-	class := "good"
+	class, silent := "good", slices.ContainsFunc(sick, func(n nodeView) bool { return n.State == keeper.Down })
 	if !safe {
 		class = "bad"
-	} else if st.Bundles.Degraded+int64(st.Pending.Hosts) > 0 || len(st.Warnings) > 0 {
+	} else if st.Bundles.Degraded+int64(st.Pending.Hosts) > 0 || len(st.Warnings) > 0 || st.Voters() < len(st.Controls) || silent {
 		class = "warn"
 	}
 	p.Tab = "status"
-	p.w.Header().Set("Refresh", "10")
-	return p.show("status", "Status", fields{"S": st, "Verdict": verdict, "Class": class, "Groups": groups, "Sick": sick})
+	return p.show("status", "Status", fields{"S": st, "Verdict": verdict, "Class": class, "Groups": groups, "Sick": sick, "Now": time.Now()})
 }

@@ -61,10 +61,11 @@ func New(auth *api.Auth, files hub.Files, operators *admin.Server) http.Handler 
 		"GET /settings/tokens":         (*page).tokens,
 		"POST /settings/tokens":        (*page).createToken,
 		"POST /settings/tokens/revoke": (*page).revokeToken,
-		"GET /status":                  (*page).status,
+		"GET " + deviceResultPage:      (*page).deviceResult,
 	} {
 		fixed.Handle(pattern, s.route(show))
 	}
+	fixed.Handle("GET /status", s.live(s.route((*page).status)))
 	for pattern, show := range map[string]func(*page) error{
 		"":                      (*page).card,
 		"/{$}":                  (*page).card,
@@ -103,11 +104,6 @@ const maxForm = 16 << 10
 
 func (s *site) route(show func(*page) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "same-origin")
-		h.Set("Cache-Control", "no-store")
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		r, caller, err := s.auth.Authenticate(r)
 		p := &page{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
@@ -126,6 +122,9 @@ func (s *site) route(show func(*page) error) http.HandlerFunc {
 
 func (p *page) fail(err error) {
 	e := api.Explain(err)
+	if e.Status < http.StatusInternalServerError {
+		p.w.Header().Del("Refresh") // asking again would not help
+	}
 	if e.Status == http.StatusUnauthorized {
 		next := "/"
 		if p.Request.Method == http.MethodGet {
@@ -157,12 +156,18 @@ func (p *page) write(status int, template string) {
 		http.Error(p.w, "The page failed to render.", http.StatusInternalServerError)
 		return
 	}
-	p.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	h := p.w.Header()
+	h.Set("Content-Security-Policy", policy)
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Referrer-Policy", "same-origin")
+	h.Set("Cache-Control", "no-store")
+	h.Set("Content-Type", "text/html; charset=utf-8")
 	p.w.WriteHeader(status)
 	p.w.Write(body.Bytes())
 }
 
 func (p *page) redirect(to string) error {
+	p.w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(p.w, p.Request, to, http.StatusSeeOther)
 	return nil
 }

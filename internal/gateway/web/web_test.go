@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/files/filestest"
+	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 )
 
@@ -23,7 +24,8 @@ type browser struct {
 
 func newBrowser(t *testing.T) browser {
 	r := filestest.New(t)
-	return browser{r, New(&api.Auth{Cluster: r.Cluster}, r.Store, nil)}
+	auth := &api.Auth{Cluster: r.Cluster}
+	return browser{r, New(auth, r.Store, admin.New(auth))}
 }
 
 // visit sends a form, if there is one, with the token as the session's cookie.
@@ -102,7 +104,7 @@ func TestSessionsAndTokens(t *testing.T) {
 	b.visit(403, "ann", "/login/device", "answer=approve", "Origin", "http://elsewhere.test")
 
 	create := func(by, form string) (string, catalog.Token) {
-		secret := regexp.MustCompile(`hf_\w{20,}`).FindString(b.visit(200, by, "/settings/tokens", form).Body.String())
+		secret := secretPattern.FindString(b.follow(by, b.visit(303, by, "/settings/tokens", form)).Body.String())
 		return secret, filestest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
 	}
 	brief, _ := create("ann", "name=brief&access=write&days=1")

@@ -1,0 +1,99 @@
+package web
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+)
+
+// The hub stores nothing when a device starts to log in, so it cannot tell a
+// mistyped code from a real one until a device collects the answer. The page that
+// follows an answer therefore reports what has happened, and not what was asked.
+const deviceResultPage = hub.DevicePage + "/result"
+
+func (p *page) deviceForm() error {
+	if err := p.Caller.SignedIn(); err != nil {
+		return err
+	}
+	return p.show("device", "Sign in a device", fields{"Code": p.Request.FormValue("user_code")})
+}
+
+var codePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?([A-Z2-7]{4})$`)
+
+// deviceCode is the request's code in the form that devices show.
+func (p *page) deviceCode() (string, error) {
+	parts := codePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(p.Request.FormValue("user_code"))))
+	if parts == nil {
+		return "", api.Errorf(http.StatusBadRequest, "A code looks like ABCD-EFGH-2345.")
+	}
+	return strings.Join(parts[1:], "-"), nil
+}
+
+// deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
+func (p *page) deviceToken(code string) (catalog.Token, error) {
+	list, err := p.ownTokens()
+	i := slices.IndexFunc(list, func(t catalog.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
+	if i < 0 {
+		return catalog.Token{}, err
+	}
+	return list[i], nil
+}
+
+func (p *page) answerDevice() error {
+	if err := p.Caller.MayChange(); err != nil {
+		return err
+	}
+	code, err := p.deviceCode()
+	if err != nil {
+		return err
+	}
+	if token, err := p.deviceToken(code); err != nil {
+		return err
+	} else if token.ID != 0 {
+		p.Title, p.Data = "Sign in a device", fields{"Code": code, "Result": "used", "Token": token}
+		p.write(http.StatusConflict, "device")
+		return nil
+	}
+	if _, err := api.Do(p.Lookup, catalog.ApproveDevice{
+		User: p.Caller.ID, Code: code, Lifetime: p.Caller.Lifetime(0),
+		ReadOnly: p.Request.PostFormValue("access") != "write", Deny: p.Request.PostFormValue("answer") != "approve",
+	}); err != nil {
+		return err
+	}
+	return p.redirect(deviceResultPage + "?" + url.Values{"user_code": {code}, "answer": {p.Request.PostFormValue("answer")}}.Encode())
+}
+
+func (p *page) deviceResult() error {
+	code, err := p.deviceCode()
+	if err = cmp.Or(p.Caller.SignedIn(), err); err != nil {
+		return err
+	}
+	// In this order, an answer that is collected between the two reads is not missed.
+	waiting, err := api.Read(p.Lookup, catalog.DeviceAnswered{Code: code})
+	if err != nil {
+		return err
+	}
+	token, err := p.deviceToken(code)
+	if err != nil {
+		return err
+	}
+	result := "out"
+	switch {
+	case token.ID != 0 && p.Request.FormValue("answer") == "approve":
+		result = "in"
+	case token.ID != 0:
+		result = "used"
+	case waiting:
+		result = "waiting"
+		p.w.Header().Set("Refresh", "2")
+	}
+	return p.show("device", "Sign in a device", fields{"Code": code, "Result": result, "Token": token})
+}

@@ -1,0 +1,72 @@
+package web
+
+import (
+	"fmt"
+
+	"granary/internal/catalog"
+	"granary/internal/keeper"
+)
+
+// storageLine describes those of a file's bundles that are in one condition.
+type storageLine struct{ Badge, Class, Text string }
+
+// The conditions of a bundle, the worst first.
+const (
+	lost = iota
+	unreadable
+	exposed
+	degraded
+	uncounted
+	staged
+	placed
+	conditions
+)
+
+func conditionOf(b keeper.BundleInfo) int {
+	switch {
+	case b.State == "lost":
+		return lost
+	case b.State == "placed":
+		return placed
+	case b.Reach == nil && b.State == "degraded":
+		return uncounted
+	case b.Reach == nil:
+		return staged
+	case !catalog.Health(*b.Reach).Readable():
+		return unreadable
+	case b.State == "degraded":
+		return degraded
+	case !catalog.Health(*b.Reach).Durable():
+		return exposed
+	}
+	return staged
+}
+
+// describeStorage says how a file's bundles are, the worst first, and whether all can be read now.
+func describeStorage(bundles []keeper.BundleInfo) (lines []storageLine, readable bool) {
+	var counts [conditions]int
+	fewest := catalog.Shards // of a degraded bundle
+	for _, b := range bundles {
+		condition := conditionOf(b)
+		if counts[condition]++; condition == degraded {
+			fewest = min(fewest, b.Reach.Shards)
+		}
+	}
+	for condition, line := range [conditions]storageLine{
+		lost: {"lost", "bad", "which cannot be rebuilt unless hosts return"},
+		unreadable: {"unreadable", "bad", fmt.Sprintf("which cannot be read until nodes return: no staged copy and fewer than %d shards are within reach",
+			catalog.ShardsNeeded)},
+		exposed: {"exposed", "bad", fmt.Sprintf("in staging with fewer than %d copies within reach", catalog.Copies)},
+		degraded: {"degraded", "warn", fmt.Sprintf("of which the weakest has %d of its %d shards within reach, and can lose %d more",
+			fewest, catalog.Shards, fewest-catalog.ShardsNeeded)},
+		uncounted: {"degraded", "warn", "short of one or more shards"},
+		staged:    {"staged", "", "in staging on their way to the hosts"},
+		placed:    {"placed", "good", fmt.Sprintf("each on %d hosts", catalog.Shards)},
+	} {
+		if counts[condition] > 0 {
+			line.Text = fmt.Sprintf("%d of %d bundles, %s", counts[condition], len(bundles), line.Text)
+			lines = append(lines, line)
+		}
+	}
+	return lines, counts[lost]+counts[unreadable] == 0
+}
