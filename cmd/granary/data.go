@@ -48,9 +48,9 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 			t.row("It is small enough to be kept in the catalog.")
 			return
 		}
-		t.row("BUNDLE", "SIZE", "STATE", "STAGERS", "HOSTS")
+		t.row("BUNDLE", "SIZE", "STATE", "WITHIN REACH", "STAGERS", "HOSTS")
 		for _, b := range f.Bundles {
-			t.row(b.Hash[:16], size(b.Size), b.State, cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
+			t.row(b.Hash[:16], size(b.Size), b.State, withinReach(b), cmp.Or(some(b.Stagers), "-"), cmp.Or(some(b.Hosts), "-"))
 		}
 	})
 }
