@@ -5,6 +5,7 @@ PYTHON  ?= python3
 export GRANARY_VENVS ?= $(CURDIR)/.venv
 
 CLIENTS := $(patsubst test/clients/%.txt,$(GRANARY_VENVS)/%/bin/hf,$(wildcard test/clients/*.txt))
+JS_CLIENT = $(GRANARY_VENVS)/js/node_modules/.package-lock.json
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER  ?= .tools/golangci-lint
 SCRIPTS  = $(shell find bench test -name '*.py')
@@ -19,7 +20,12 @@ build:
 up: build
 	exec bin/granary up --dir .cluster $(ARGS)
 
-clients: $(CLIENTS)
+clients: $(CLIENTS) $(JS_CLIENT)
+
+$(JS_CLIENT): test/clients/package-lock.json
+	mkdir -p $(GRANARY_VENVS)/js
+	cp test/clients/package*.json $(GRANARY_VENVS)/js
+	cd $(GRANARY_VENVS)/js && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error
 
 $(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
