@@ -137,8 +137,9 @@ func (p *placer) under(t *target, condition string, job func() error) (err error
 }
 
 // ref's generation is one that the catalog will never reach, so the hub leaves its shards alone.
+// ref describes random bytes, which have no chunk table.
 func (p *placer) ref() bundle.Ref {
-	return bundle.Ref{Gen: 1<<62 + p.rng.Uint64N(1<<16), BodyLen: uint32(p.Bundle), TableLen: uint32(p.Bundle/1500 + 48)}
+	return bundle.Ref{Gen: 1<<62 + p.rng.Uint64N(1<<16), BodyLen: uint32(p.Bundle)}
 }
 
 func (p *placer) offer(ctx context.Context, hosts store.Client, d time.Duration, s *samples) error {
