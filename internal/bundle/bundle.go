@@ -104,17 +104,13 @@ func (t Table) DecodedOffset(i int) int { return t.end(i, 36) }
 
 // Check verifies that frames holds exactly the frames of chunks [from, to).
 func (t Table) Check(from, to int, frames []byte) error {
-	base := t.Offset(from)
-	if len(frames) != t.Offset(to)-base {
+	if len(frames) != t.Offset(to)-t.Offset(from) {
 		return fmt.Errorf("chunks %d to %d have the wrong length: %w", from, to, ErrCorrupt)
 	}
-	for i := from; i < to; i++ {
-		if crc32.Checksum(frames[t.Offset(i)-base:t.Offset(i+1)-base], castagnoli) != le.Uint32(t.entry(i)[40:]) {
-			return fmt.Errorf("chunk %d: %w", i, ErrCorrupt)
-		}
-	}
-	return nil
+	return t.CheckRun(t.Offset(from), frames, Edges{})
 }
+
+func (t Table) frameSum(i int) uint32 { return le.Uint32(t.entry(i)[40:]) }
 
 func (t Table) entry(i int) []byte { return t[headerLen+i*entryLen:][:entryLen] }
 
