@@ -28,10 +28,16 @@ type Piece struct {
 	// stays listed, and so safe from deletion, until another takes its place:
 	// a host that lied or lost a mount may yet produce it.
 	Missing bool
+	// Wrong means that it is not known to hold the right bytes, though it may
+	// authenticate. Such a piece is always Missing too. See JudgeShards.
+	Wrong bool `cbor:",omitzero" since:"2"`
 }
 
 // Pieces is stored as varints, because shard lists are most of the catalog.
 type Pieces []Piece
+
+// wrongFlag lies above the bit for Missing and the 32 of Life.
+const wrongFlag = 1 << 33
 
 // MarshalBinary writes each attempt as its difference from the one before.
 func (ps Pieces) MarshalBinary() ([]byte, error) {
@@ -40,6 +46,9 @@ func (ps Pieces) MarshalBinary() ([]byte, error) {
 		flags := uint64(p.Life) << 1
 		if p.Missing {
 			flags |= 1
+		}
+		if p.Wrong {
+			flags |= wrongFlag
 		}
 		b = binary.AppendUvarint(b, uint64(p.Node))
 		b = binary.AppendUvarint(b, p.Attempt-last)
@@ -65,7 +74,7 @@ func (ps *Pieces) UnmarshalBinary(b []byte) error {
 			b = b[n:]
 		}
 		last += f[1]
-		*ps = append(*ps, Piece{NodeID(f[0]), last, uint32(f[2] >> 1), f[2]&1 != 0})
+		*ps = append(*ps, Piece{NodeID(f[0]), last, uint32(f[2] >> 1), f[2]&1 != 0, f[2]&wrongFlag != 0})
 	}
 	return nil
 }
@@ -179,6 +188,9 @@ func (v *View) Staged(from uint64) iter.Seq2[uint64, time.Time] {
 // be the zero Generation. It keeps the counters and the staged index in step,
 // and returns the pieces that the change condemns.
 func (tx *Tx) changeGeneration(old, now Generation) (condemned []Location) {
+	for _, p := range now.Pieces() {
+		p.Missing = p.Missing || p.Wrong
+	}
 	tx.tally(old, -1)
 	tx.tally(now, +1)
 	k := key{}.u64(max(old.Ref.Gen, now.Ref.Gen))

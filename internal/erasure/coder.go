@@ -1,9 +1,7 @@
 package erasure
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
+	"bytes"
 	"fmt"
 	"io"
 	"sync"
@@ -47,54 +45,54 @@ var code = sync.OnceValue(func() reedsolomon.Encoder {
 // Coder seals, checks and decodes the shards of one generation. It is safe for concurrent use.
 type Coder struct {
 	Layout
-	aead    cipher.AEAD
-	context []byte // authenticated with every block
+	ref     bundle.Ref
+	key     [32]byte
+	sealers sync.Map // by attempt
 }
 
 // NewCoder returns the coder of ref, whose key is used for no other generation.
 func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
-	context := binary.BigEndian.AppendUint64([]byte{version, codecNone}, ref.Gen)
-	return &Coder{LayoutOf(ref), must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:])))), append(context, ref.TableSum[:]...)}
+	return &Coder{Layout: LayoutOf(ref), ref: ref, key: key}
 }
 
-func nonce(index, stripe int) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(index)), uint64(stripe))
-}
-
-// seal appends the sealed form of plain to dst.
-func (c *Coder) seal(dst []byte, index, stripe int, plain []byte) []byte {
-	return c.aead.Seal(append(dst, version, codecNone), nonce(index, stripe), plain, c.context)
-}
-
-// ReadBlock reads from r the block that shard index has for stripe, and checks
+// ReadBlock reads from r the block that the shard has for stripe, and checks
 // and decrypts it. A wrong block gives a *BadShardError.
-func (c *Coder) ReadBlock(r io.Reader, index, stripe int) (*Block, error) {
+func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) {
 	b := NewBlock()
 	sealed := b[:c.Stripe(stripe).SealedLen()]
 	if _, err := io.ReadFull(r, sealed); err != nil {
 		b.Free()
 		return nil, err
 	}
-	_, err := c.aead.Open(sealed[headerLen:headerLen], nonce(index, stripe), sealed[headerLen:], c.context)
-	if err != nil || sealed[0] != version || sealed[1] != codecNone {
+	s := c.openerOf(shard, sealed)
+	_, err := s.aead.Open(sealed[headerLen:headerLen], nonce(shard.Index, stripe), sealed[headerLen:], s.context)
+	if err != nil || sealed[0] != s.version || sealed[1] != codecNone {
 		b.Free()
-		return nil, &BadShardError{index, stripe}
+		return nil, &BadShardError{shard.Index, stripe}
 	}
 	return b, nil
 }
 
-// CopyShard checks the whole shard in r, and writes each block that passes to w, still sealed.
-func (c *Coder) CopyShard(w io.Writer, r io.Reader, index int) error {
+// CopyShard checks the whole shard in r, and writes each block that passes to w,
+// sealed for the given attempt or with GenerationKey.
+func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) error {
+	source, again, out := NewBlock(), NewBlock(), NewBlock()
+	defer source.Free()
+	defer again.Free()
+	defer out.Free()
 	for s := range c.Stripes() {
-		b, err := c.ReadBlock(r, index, s)
+		st, received := c.Stripe(s), bytes.NewBuffer(source[:0])
+		b, err := c.ReadBlock(io.TeeReader(r, received), from, s)
 		if err != nil {
 			return err
 		}
-		if w != io.Discard {
-			_, err = w.Write(c.seal(b[:0], index, s, b.plain(c.Stripe(s))))
+		sealed := c.sealerOf(attempt).seal(out[:0], from.Index, s, b.plain(st))
+		// What was just sealed is what was received only if it still gives the same bytes under the old key.
+		same := bytes.Equal(c.openerOf(from, received.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), received.Bytes())
+		if b.Free(); !same {
+			return ErrMemory
 		}
-		b.Free()
-		if err != nil {
+		if _, err := w.Write(sealed); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,9 @@ const sharedFrom = 6
 // a second time is coded alone.
 type Encoder struct {
 	coder   *Coder
+	sealer  *sealer
 	stored  []byte
+	want    [Shards]Fingerprints
 	wanted  [Shards]bool
 	stripes []parity // nil if every shard is coded alone
 	fate    *flip.Fate
@@ -37,14 +39,14 @@ type parity struct {
 	blocks [Shards]*Block
 }
 
-// NewEncoder prepares to write the shards at indexes. stored is the body and then
-// the table. It must have been checked against its Ref: nonces follow from
-// positions, so sealing other bytes under this key would let a host forge blocks.
-func (c *Coder) NewEncoder(stored []byte, indexes []int) (*Encoder, error) {
-	if int64(len(stored)) != c.body+c.table {
-		return nil, fmt.Errorf("the stored bundle has %d bytes, not %d", len(stored), c.body+c.table)
+// NewEncoder prepares to write the shards at indexes, sealed for the given attempt or
+// with GenerationKey. stored is the body and then the table. See Expect for the errors.
+func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encoder, error) {
+	want, err := c.Expect(stored)
+	if err != nil {
+		return nil, err
 	}
-	e := &Encoder{coder: c, stored: stored, fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed)}
+	e := &Encoder{coder: c, sealer: c.sealerOf(attempt), stored: stored, want: want, fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed)}
 	e.fate.At(flip.Checked, stored)
 	parities := 0
 	for _, i := range indexes {
@@ -66,35 +68,52 @@ const blocksPerWrite = 4
 var writeBuffers = sync.Pool{New: func() any { return new([blocksPerWrite * MaxSealedLen]byte) }}
 
 // WriteShard writes a whole shard to w. Calls may run at once, and may repeat an index.
-func (e *Encoder) WriteShard(w io.Writer, index int) error {
+//
+// It fails with ErrMemory before it writes a block that was sealed from wrong bytes. It
+// also does so if a sealed block changes while it waits for w, which must then keep nothing.
+func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 	buf := writeBuffers.Get().(*[blocksPerWrite * MaxSealedLen]byte)
 	defer writeBuffers.Put(buf)
 	for s, n := 0, e.coder.Stripes(); s < n; {
 		out := buf[:0]
 		for end := min(s+blocksPerWrite, n); s < end; s++ {
-			out = e.appendBlock(out, index, s)
+			if out, err = e.appendBlock(out, index, s); err != nil {
+				return err
+			}
 		}
+		sealed := fingerprint(out)
 		e.fate.At(flip.Sealed, out)
 		if _, err := w.Write(out); err != nil {
 			return err
+		}
+		if fingerprint(out) != sealed {
+			return ErrMemory
 		}
 	}
 	return nil
 }
 
-func (e *Encoder) appendBlock(out []byte, index, s int) []byte {
+func (e *Encoder) appendBlock(out []byte, index, s int) ([]byte, error) {
 	st := e.coder.Stripe(s)
+	var plain []byte
 	if index < Data {
-		return e.coder.seal(out, index, s, e.dataBlock(st, index))
+		plain = e.dataBlock(st, index)
+	} else {
+		b := e.takeShared(index, s)
+		if b == nil {
+			b = NewBlock()
+			e.encode(rowCodes()[index-Data], st, b)
+		}
+		defer b.Free()
+		plain = b.plain(st)
+		e.fate.At(flip.Coded, plain)
 	}
-	b := e.takeShared(index, s)
-	if b == nil {
-		b = NewBlock()
-		e.encode(rowCodes()[index-Data], st, b)
+	out = e.sealer.seal(out, index, s, plain)
+	// The check comes last, so that it sees any flip that the sealing saw.
+	if fingerprint(plain) != e.want[index][s] {
+		return nil, ErrMemory
 	}
-	defer b.Free()
-	e.fate.At(flip.Coded, b.plain(st))
-	return e.coder.seal(out, index, s, b.plain(st))
+	return out, nil
 }
 
 func (e *Encoder) takeShared(index, s int) *Block {
@@ -137,8 +156,7 @@ func (e *Encoder) encode(code reedsolomon.Encoder, st Stripe, out ...*Block) {
 
 // dataBlock is block i of the stripe, padded with zeros where the stripe ends inside it.
 func (e *Encoder) dataBlock(st Stripe, i int) []byte {
-	n := st.BlockLen()
-	block := e.stored[st.Off:][min(i*n, st.Len):min((i+1)*n, st.Len)]
+	n, block := st.BlockLen(), st.block(e.stored, i)
 	if len(block) < n {
 		padded := make([]byte, n)
 		copy(padded, block)

@@ -6,13 +6,13 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
 	"granary/internal/bundle"
+	"granary/internal/erasure/erasuretest"
 	"granary/internal/must"
 )
 
@@ -34,10 +34,10 @@ func allIndexes() (all []int) {
 
 func encode(t testing.TB, body, table int) *sample {
 	t.Helper()
-	s := &sample{ref: bundle.Ref{Gen: 7, BodyLen: uint32(body), TableLen: uint32(table), TableSum: [16]byte{9}}, stored: make([]byte, body+table)}
-	rand.NewChaCha8([32]byte{byte(body)}).Read(s.stored)
+	s := new(sample)
+	s.ref, s.stored = erasuretest.Bundle(7, body, table)
 	s.Coder = NewCoder(s.ref, testKey)
-	e, err := s.NewEncoder(s.stored, allIndexes())
+	e, err := s.NewEncoder(s.stored, allIndexes(), GenerationKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func (s *sample) read(off, n int64, choose func(stripe int) []int) ([]byte, erro
 	for stripe := s.StripeAt(off); stripe <= s.StripeAt(off+n-1); stripe++ {
 		var have [Shards]*Block
 		for _, i := range choose(stripe) {
-			b, err := s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), i, stripe)
+			b, err := s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), Shard{Index: i}, stripe)
 			if err != nil {
 				return nil, err
 			}
@@ -76,7 +76,7 @@ func (s *sample) read(off, n int64, choose func(stripe int) []int) ([]byte, erro
 func TestAnyRangeFromAnyTenOrItsHolders(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, body := range []int{1, 9, 10, 11, 91, StripeLen - 1, StripeLen, StripeLen + 1, 2*StripeLen + 12345} {
-		for _, table := range []int{48, bundle.MaxTableLen, StripeLen + 3} {
+		for _, table := range []int{56, bundle.MaxTableLen, StripeLen + 3} {
 			s := encode(t, body, table)
 			if got := int64(len(s.shards[29])); got != ShardLen(s.ref) {
 				t.Fatalf("%d+%d: a shard has %d bytes, and ShardLen says %d", body, table, got, ShardLen(s.ref))
@@ -102,7 +102,7 @@ func TestAnyRangeFromAnyTenOrItsHolders(t *testing.T) {
 }
 
 func TestNineShardsAreAnError(t *testing.T) {
-	s := encode(t, 1000, 48)
+	s := encode(t, 1000, 56)
 	if _, err := s.read(0, 1000, func(int) []int { return allIndexes()[21:] }); err == nil {
 		t.Fatal("decoded from nine shards")
 	}
@@ -111,10 +111,10 @@ func TestNineShardsAreAnError(t *testing.T) {
 func TestSameBytesWhoeverCodes(t *testing.T) {
 	s := encode(t, StripeLen+777, 92)
 	for _, indexes := range [][]int{{3}, {17}, {29, 10}, allIndexes()[8:20]} {
-		e, _ := s.NewEncoder(s.stored, indexes)
+		e, _ := s.NewEncoder(s.stored, indexes, GenerationKey)
 		for _, i := range slices.Concat(indexes, indexes) {
 			var copied bytes.Buffer
-			if err := s.CopyShard(&copied, bytes.NewReader(shard(e, i)), i); err != nil || !bytes.Equal(copied.Bytes(), s.shards[i]) {
+			if err := s.CopyShard(&copied, bytes.NewReader(shard(e, i)), Shard{Index: i}, GenerationKey); err != nil || !bytes.Equal(copied.Bytes(), s.shards[i]) {
 				t.Fatalf("shard %d of %v differs: %v", i, indexes, err)
 			}
 		}
@@ -122,10 +122,10 @@ func TestSameBytesWhoeverCodes(t *testing.T) {
 }
 
 func TestEveryWrongBlockIsNamed(t *testing.T) {
-	s := encode(t, 300, 48)
+	s := encode(t, 300, 56)
 	check := func(c *Coder, shard []byte, index int) {
 		t.Helper()
-		err := c.CopyShard(io.Discard, bytes.NewReader(shard), index)
+		_, err := c.CheckShard(bytes.NewReader(shard), Shard{index, 5})
 		if bad, ok := errors.AsType[*BadShardError](err); !ok || bad.Index != index || !errors.Is(err, bundle.ErrCorrupt) {
 			t.Fatalf("got %v for a bad shard %d", err, index)
 		}
@@ -140,7 +140,7 @@ func TestEveryWrongBlockIsNamed(t *testing.T) {
 	other := s.ref
 	other.Gen++
 	check(NewCoder(other, testKey), s.shards[12], 12)
-	two := encode(t, 2*StripeLen, 48)
+	two := encode(t, 2*StripeLen, 56)
 	check(two.Coder, slices.Concat(two.shards[0][MaxSealedLen:], two.shards[0]), 0)
 }
 
@@ -181,10 +181,10 @@ func TestFormatIsAsDocumented(t *testing.T) {
 }
 
 func FuzzReadBlock(f *testing.F) {
-	s := encode(f, 100, 48)
+	s := encode(f, 100, 56)
 	f.Add(s.shards[4])
 	f.Fuzz(func(t *testing.T, shard []byte) {
-		if s.CopyShard(io.Discard, bytes.NewReader(shard), 4) == nil && !bytes.HasPrefix(shard, s.shards[4]) {
+		if _, err := s.CheckShard(bytes.NewReader(shard), Shard{4, 5}); err == nil && !bytes.HasPrefix(shard, s.shards[4]) {
 			t.Fatal("accepted a forged shard")
 		}
 	})
@@ -196,11 +196,11 @@ func BenchmarkEncode(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(s.ref.Len())
 			for b.Loop() {
-				e, _ := s.NewEncoder(s.stored, shared)
+				e, _ := s.NewEncoder(s.stored, shared, GenerationKey)
 				var out []byte
 				for stripe := range s.Stripes() { // as writers that keep pace with each other do
 					for i := range Shards {
-						out = e.appendBlock(out[:0], i, stripe)
+						out, _ = e.appendBlock(out[:0], i, stripe)
 					}
 				}
 			}
@@ -218,7 +218,7 @@ func BenchmarkDecode(b *testing.B) {
 				for stripe := range s.Stripes() {
 					var have [Shards]*Block
 					for i := first; i < first+Data; i++ {
-						have[i] = must.Get(s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), i, stripe))
+						have[i] = must.Get(s.ReadBlock(bytes.NewReader(s.shards[i][s.ShardOffset(stripe):]), Shard{Index: i}, stripe))
 					}
 					must.Do(s.Decode(dst, 0, stripe, &have))
 					for _, block := range have[first : first+Data] {

@@ -10,7 +10,6 @@ const (
 	// Shards is the number of shards of a bundle. The first Data hold its bytes as they are.
 	Shards = 30
 
-	version   = 1
 	codecNone = 0 // the bundle is coded as it was uploaded
 
 	blockLen  = 64 << 10 // a shard's share of a full stripe
@@ -45,6 +44,12 @@ type Stripe struct {
 
 // BlockLen is the length of each of the stripe's blocks before sealing.
 func (s Stripe) BlockLen() int { return (s.Len + Data - 1) / Data }
+
+// block is data block i of the stripe, without the zeros that pad it where the stripe ends inside it.
+func (s Stripe) block(stored []byte, i int) []byte {
+	n := s.BlockLen()
+	return stored[s.Off:][min(i*n, s.Len):min((i+1)*n, s.Len)]
+}
 
 // SealedLen is the length of each of the stripe's blocks in a shard.
 func (s Stripe) SealedLen() int { return s.BlockLen() + overhead }

@@ -3,12 +3,9 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +15,6 @@ import (
 	"granary/internal/cluster"
 	"granary/internal/erasure"
 	"granary/internal/rpc"
-	"granary/internal/sim/flip"
 	"granary/internal/store"
 )
 
@@ -29,6 +25,7 @@ type Fleet struct {
 
 	client     store.Client
 	roster     func() *cluster.Roster
+	version    func() catalog.Version
 	puts, gets *direction
 }
 
@@ -62,13 +59,15 @@ func (d *direction) spend() bool {
 func New(c *cluster.Client) *Fleet {
 	f := NewWithRoster(c.RPC, c.Roster)
 	f.Self = func() catalog.NodeID { return c.Self().ID }
+	f.version = c.Version
 	c.Report(ScoresReport, func() any { return f.Scores() })
 	return f
 }
 
-// NewWithRoster returns a fleet that needs no control node.
+// NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
 func NewWithRoster(client *rpc.Client, roster func() *cluster.Roster) *Fleet {
-	return &Fleet{nil, store.Client{RPC: client}, roster, &direction{op: "put", scores: newScores()}, &direction{op: "get", scores: newScores()}}
+	return &Fleet{client: store.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
+		puts: &direction{op: "put", scores: newScores()}, gets: &direction{op: "get", scores: newScores()}}
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong
@@ -85,44 +84,12 @@ func quote(last error) string {
 	return fmt.Sprintf(" (last error: %v)", last)
 }
 
-// Check reads one whole shard from its host and verifies it. See Damaged.
-func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) error {
-	return f.fetch(ctx, g, index, io.Discard)
-}
-
-// Copy verifies one shard and places it on another host, at a tenth of the
-// reading that rebuilding it takes. If the error is Damaged, the source is.
-func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, index int) (Placement, error) {
-	shard := bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
-	if err := f.fetch(ctx, g, index, shard); err != nil {
-		return Placement{}, err
+// keyOf says which key seals the shards of an attempt. Nodes of the first release can read only one kind.
+func (f *Fleet) keyOf(attempt uint64) uint64 {
+	if f.version() < catalog.V2 {
+		return erasure.GenerationKey
 	}
-	flip.Draw(flip.Sealed).At(flip.Sealed, shard.Bytes())
-	return f.place(ctx, g, attempt, []int{index}, func(w io.Writer, _ int) error {
-		_, err := w.Write(shard.Bytes())
-		return err
-	})
-}
-
-func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, w io.Writer) error {
-	host, ok := holder(f.roster(), g, index)
-	if !ok {
-		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
-	}
-	const slowest = 100 << 10 // bytes a second
-	size := erasure.ShardLen(g.Ref)
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second+time.Duration(size/slowest)*time.Second)
-	defer cancel()
-	body, err := f.client.Get(ctx, host.Peer(), shardName(g, index), 0, size)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if err := erasure.NewCoder(g.Ref, g.Key).CopyShard(w, body, index); err != nil {
-		return fmt.Errorf("%s: %w", host.Name, err)
-	}
-	bytesTotal.WithLabelValues("check").Add(float64(size))
-	return nil
+	return attempt
 }
 
 func holder(roster *cluster.Roster, g catalog.Generation, index int) (cluster.Member, bool) {
@@ -134,6 +101,10 @@ func holder(roster *cluster.Roster, g catalog.Generation, index int) (cluster.Me
 
 func shardName(g catalog.Generation, index int) store.Name {
 	return store.Name{Gen: g.Ref.Gen, Attempt: g.Shards[index].Attempt, Index: uint8(index)}
+}
+
+func shardOf(name store.Name) erasure.Shard {
+	return erasure.Shard{Index: int(name.Index), Attempt: name.Attempt}
 }
 
 // ScoresReport is the name under which heartbeats carry Scores.

@@ -17,6 +17,8 @@ type progress struct {
 	done     int64
 	total    int64
 	finished bool
+
+	readingBack bool // it is a put that has its receipt, and waits for one more round trip
 }
 
 // pace is the seconds that a byte has taken, or +Inf if none has moved.
@@ -87,13 +89,16 @@ func (p pack) capped(usual speed) pack {
 func (p pack) late(t progress, redo int64) bool {
 	whole := p.time(t.total)
 	evidence := jitter + whole/8
+	farAway := t.silence > evidence+2*max(p.latency, p.silence)
 	switch {
 	case t.finished:
 		return false
+	case t.readingBack:
+		return farAway
 	case t.answered && t.silence > jitter+whole/16+2*p.silence:
 		return true // stalled
-	case t.silence > evidence+2*max(p.latency, p.silence):
-		return true // far away
+	case farAway:
+		return true
 	case t.age > (gain+2)*whole+4*jitter+2*p.silence:
 		return true // it keeps claiming progress, and never ends
 	case t.answered && t.age-t.latency > evidence+p.silence:

@@ -33,19 +33,22 @@ type Placement struct {
 	// Strays may have been kept by hosts that lost a race. They are condemned
 	// once the attempt is closed, and must not be deleted before.
 	Strays []catalog.Location
+	// Unkept are the strays whose hosts gave a receipt, and then could not produce them.
+	Unkept []catalog.Location
 }
 
 // Place codes the shards of g at indexes, or all 30 if there are none, and puts
 // them on different hosts within the failure-domain cap. A late shard is sent to
-// a spare host too. stored is the body and then the table, and must have been
-// checked against g.Ref. The Placement is worth recording even with an error.
+// a spare host too. stored is the body and then the table. A receipt counts only
+// once the end of its shard has been read back from the host. The Placement is
+// worth recording even with an error.
 func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
 	if len(indexes) == 0 {
 		for i := range erasure.Shards {
 			indexes = append(indexes, i)
 		}
 	}
-	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes)
+	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, f.keyOf(attempt))
 	if err != nil {
 		return Placement{}, err
 	}
@@ -56,6 +59,7 @@ func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64,
 type placing struct {
 	*Fleet
 	gen       catalog.Generation
+	coder     *erasure.Coder // for reading back; the writer has its own, so a key that changes in memory is noticed
 	attempt   uint64
 	size      int64
 	write     func(w io.Writer, index int) error
@@ -77,12 +81,13 @@ type put struct {
 	dropped  bool // by us, so its error is not the host's
 	hopeless bool
 	sent     bool // whole, so the host may have kept it
+	spoilt   bool // by this process's memory
 	err      error
 }
 
 func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
 	roster := f.roster()
-	p := &placing{Fleet: f, gen: g, attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
+	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
 		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put)}
 	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
 	f.puts.earn(len(indexes))
@@ -112,7 +117,9 @@ func (p *placing) run(ctx context.Context) error {
 			if ctx.Err() != nil {
 				s.drop()
 			}
-			p.settle(s)
+			if p.settle(s); s.spoilt {
+				return erasure.ErrMemory
+			}
 		case <-ticker.C:
 			if punctual(&lastTick) {
 				p.judge()
@@ -179,11 +186,15 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	go func() {
 		receipt, err := p.client.Put(ctx, host.Peer(), piece, func(w io.Writer) error {
 			err := p.write(w, index)
-			s.sent = err == nil
+			s.sent, s.spoilt = err == nil, errors.Is(err, erasure.ErrMemory)
 			return err
 		}, t.reach)
 		if err == nil && receipt.Boot != host.Boot {
 			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot) // the catalog would refuse the receipt
+		}
+		if err == nil {
+			t.acknowledge()
+			err = p.readLastBlock(ctx, p.coder, host.Peer(), piece.Name)
 		}
 		if s.err = err; err == nil {
 			t.complete()
@@ -231,7 +242,7 @@ func (p *placing) judge() {
 // settle takes in a send that has ended.
 func (p *placing) settle(s *put) {
 	p.running--
-	failed := s.err != nil && !s.dropped
+	failed := s.err != nil && !s.dropped && !s.spoilt
 	s.score(p.puts, failed)
 	if at := slices.Index(p.open, s.index); s.err == nil && at >= 0 {
 		p.open = slices.Delete(p.open, at, at+1)
@@ -250,13 +261,16 @@ func (p *placing) settle(s *put) {
 	if s.sent {
 		p.Strays = append(p.Strays, p.location(s))
 	}
+	if s.sent && Damaged(s.err) {
+		p.Unkept = append(p.Unkept, p.location(s))
+	}
 	if failed {
 		p.lastErr = s.err
 	}
 	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
 	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
 	p.price(s.to, p.size, time.Now())
-	if errors.Is(s.err, store.ErrFull) || errors.Is(s.err, errOtherBoot) {
+	if errors.Is(s.err, store.ErrFull) || errors.Is(s.err, errOtherBoot) || Damaged(s.err) {
 		s.to.tries = maxHostTries
 	}
 }

@@ -118,7 +118,7 @@ func TestStagersShareTheHostsEvenly(t *testing.T) {
 func TestCheckAndCopy(t *testing.T) {
 	r := newRig(t, 31)
 	g, stored := r.placeNew(testBody)
-	must.Do(r.Check(r.ctx, g, 17))
+	must.Get(r.Check(r.ctx, g, 17))
 	r.lastID++
 	moved := r.record(g, must.Get(r.Copy(r.ctx, g, r.lastID, 17)))
 	if moved.Shards[17].Node == g.Shards[17].Node {
@@ -131,7 +131,8 @@ func TestCheckAndCopy(t *testing.T) {
 	faults["failing"](r.holder(g, 3))
 	for index, damaged := range map[int]bool{1: true, 2: true, 3: false} {
 		_, copyErr := r.Copy(r.ctx, g, 99, index)
-		for _, err := range []error{r.Check(r.ctx, g, index), copyErr} {
+		_, checkErr := r.Check(r.ctx, g, index)
+		for _, err := range []error{checkErr, copyErr} {
 			if err == nil || Damaged(err) != damaged {
 				t.Errorf("shard %d: got %v", index, err)
 			}

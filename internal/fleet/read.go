@@ -16,7 +16,8 @@ import (
 var ErrUnreadable = errors.New("too few shards can be read")
 
 // Read fills dst with the stored bytes of g from off. The body starts at 0 and
-// the table at g.Ref.BodyLen. Every byte is authenticated.
+// the table at g.Ref.BodyLen. Every byte is authenticated, which shows
+// only that a stager sealed it. The caller checks it against the table.
 //
 // It streams from the hosts that promise to be fastest: 10 for each half of a
 // long range, and fewer than 10 for a small one. Spares take over wherever a
@@ -170,7 +171,7 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 		t.reach(0)
 		metered := &meter{r: body, t: t}
 		for stripe := at; stripe < end; stripe++ {
-			block, err := r.coder.ReadBlock(metered, index, stripe)
+			block, err := r.coder.ReadBlock(metered, shardOf(shardName(r.gen, index)), stripe)
 			if err != nil {
 				return fmt.Errorf("%s: %w", peer.Name, err)
 			}

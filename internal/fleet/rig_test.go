@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/erasure"
+	"granary/internal/erasure/erasuretest"
 	"granary/internal/must"
 	"granary/internal/rpc"
 	"granary/internal/sim"
@@ -72,6 +71,7 @@ func refusingURL(t *testing.T) string {
 // forget makes the fleet one that has seen nothing yet.
 func (r *rig) forget() {
 	r.Fleet = NewWithRoster(rpc.NewClient(rpc.NewSecret(), "test"), func() *cluster.Roster { return cluster.NewRoster(r.members, r.domainCap) })
+	r.version = func() catalog.Version { return catalog.Latest }
 }
 
 // faults are the ways in which a host fails without its roster entry saying so.
@@ -85,10 +85,8 @@ var faults = map[string]func(*rigHost){
 
 func (r *rig) newBundle(bodyLen int) (catalog.Generation, []byte) {
 	r.lastID++
-	g := catalog.Generation{Ref: bundle.Ref{Gen: r.lastID, BodyLen: uint32(bodyLen), TableLen: 4444}, Key: [32]byte{byte(r.lastID)}}
-	stored := make([]byte, g.Ref.Len())
-	rand.NewChaCha8(g.Key).Read(stored)
-	return g, stored
+	ref, stored := erasuretest.Bundle(r.lastID, bodyLen, 4444)
+	return catalog.Generation{Ref: ref, Key: [32]byte{byte(r.lastID)}}, stored
 }
 
 func (r *rig) placeNew(bodyLen int) (catalog.Generation, []byte) {
@@ -112,7 +110,7 @@ func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
 		}
 		seen[piece.Node] = true
 		f := must.Get(r.hosts[piece.Node].store.Open(shardName(g, i)))
-		must.Do(erasure.NewCoder(g.Ref, g.Key).CopyShard(new(bytes.Buffer), f, i))
+		must.Get(erasure.NewCoder(g.Ref, g.Key).CheckShard(f, shardOf(shardName(g, i))))
 		f.Close()
 		if slices.Contains(p.Strays, catalog.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: uint8(i)}) {
 			r.t.Fatalf("shard %d is called a stray", i)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,6 +48,7 @@ type transfer struct {
 	mu                 sync.Mutex
 	start, first, last time.Time
 	finish             time.Time
+	receipt            time.Time // when a put was acknowledged
 	done               int64
 }
 
@@ -69,18 +71,27 @@ func (t *transfer) reach(done int64) {
 	}
 }
 
-// complete notes that the transfer has succeeded.
+// acknowledge notes that a put has its receipt, and is now being read back.
+func (t *transfer) acknowledge() {
+	t.reach(t.total)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.receipt = time.Now()
+	t.last = t.receipt
+}
+
+// complete notes that the transfer has succeeded. Reading a put back is not part of its time.
 func (t *transfer) complete() {
 	t.reach(t.total)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.finish = time.Now()
+	t.finish = cmp.Or(t.receipt, time.Now())
 }
 
 func (t *transfer) progress(now time.Time) progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := progress{answered: !t.first.IsZero(), finished: !t.finish.IsZero(), done: t.done, total: t.total}
+	p := progress{answered: !t.first.IsZero(), finished: !t.finish.IsZero(), readingBack: !t.receipt.IsZero(), done: t.done, total: t.total}
 	if p.finished {
 		now = t.finish
 	} else {

@@ -31,13 +31,16 @@ func (s *spell) suspect(_ context.Context, pieces []catalog.Location) (none stru
 		return none, rpc.Errorf(http.StatusBadRequest, "a report names at most %d pieces", maxSuspects)
 	}
 	var tasks []*task
-	p := s.picture.Load()
+	p, doubted := s.picture.Load(), map[uint64][]catalog.Location{}
 	err = s.read(func(v *catalog.View) {
 		for _, at := range pieces {
 			if piece, ok := v.Piece(at); ok && p.reaches(piece) {
-				g, _ := v.Generation(at.Gen)
-				tasks = append(tasks, p.check(&g, Recheck, []catalog.Location{at}, false))
+				doubted[at.Gen] = append(doubted[at.Gen], at)
 			}
+		}
+		for gen, pieces := range doubted {
+			g, _ := v.Generation(gen)
+			tasks = append(tasks, p.check(&g, Recheck, pieces, rebuilt))
 		}
 	})
 	s.offer(tasks...)
@@ -45,9 +48,9 @@ func (s *spell) suspect(_ context.Context, pieces []catalog.Location) (none stru
 }
 
 // check makes a task that reads the given pieces.
-func (p *picture) check(g *catalog.Generation, kind Kind, pieces []catalog.Location, rebuild bool) *task {
-	t := p.task(Job{Ticket: Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Check: pieces, Rebuild: rebuild})
-	t.check, t.rebuild = pieces, rebuild
+func (p *picture) check(g *catalog.Generation, kind Kind, pieces []catalog.Location, d depth) *task {
+	t := p.task(Job{Ticket: Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Check: pieces, Rebuild: d == rebuilt})
+	t.check, t.depth = pieces, d
 	return t
 }
 
@@ -64,6 +67,11 @@ func (p *picture) readable(g *catalog.Generation, only catalog.NodeID) (pieces [
 // recordFindings puts what a job learnt about pieces into the catalog. The
 // lives are those that the nodes were in before the job began.
 func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.NodeID]uint32) error {
+	s.queue.writes.add(r.Written, time.Now())
+	s.distrust(r.Unkept)
+	if err := s.recordVerdicts(ctx, r); err != nil {
+		return err
+	}
 	bad := r.Bad
 	// A host that answers probes and withholds a shard is lying too. That most
 	// other hosts did answer shows that the fault is not the stager's.
@@ -89,7 +97,7 @@ func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.
 			slog.Warn("piece is absent or corrupt", "on", s.picture.Load().node(at.Node).Name, "piece", PieceName(at).String(), "lately", run)
 		}
 	}
-	found, err := s.listed(r.Good, true)
+	found, err := s.matching(r.Good, func(p catalog.Piece) bool { return p.Missing && !p.Wrong })
 	if err == nil && len(found) > 0 {
 		_, err = cluster.Do(ctx, s.Cluster, catalog.RestorePieces{Pieces: found, Lives: lives})
 		s.marks.Add(1)
@@ -97,8 +105,59 @@ func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.
 	return err
 }
 
-// auditor returns a step that reads every shard once in AuditEvery. It goes
-// round the generations from a random start, since no leader may last a round.
+// recordVerdicts puts the outcome of comparing shards with their bundle into the
+// catalog. No host is blamed: it cannot make a wrong shard that authenticates.
+func (s *spell) recordVerdicts(ctx context.Context, r Result) error {
+	wrong, err := s.matching(r.Wrong, func(p catalog.Piece) bool { return !p.Wrong })
+	if err != nil {
+		return err
+	}
+	right, err := s.matching(r.Right, func(p catalog.Piece) bool { return p.Wrong })
+	if err != nil || len(wrong)+len(right) == 0 {
+		return err
+	}
+	if len(wrong) > 0 {
+		slog.Error("shards authenticate, but do not match their bundle", "generation", wrong[0].Gen, "shards", len(wrong), "lost", r.Broken)
+	}
+	// Until an upgrade is finished, the catalog can only mark them missing.
+	if _, err := s.markMissing(ctx, wrong); err != nil || s.Cluster.Version() < catalog.V2 {
+		return err
+	}
+	defer s.marks.Add(1)
+	_, err = cluster.Do(ctx, s.Cluster, catalog.JudgeShards{Wrong: wrong, Right: right})
+	return err
+}
+
+// matching keeps the pieces that the catalog lists and that pass the test.
+func (s *spell) matching(pieces []catalog.Location, test func(catalog.Piece) bool) (kept []catalog.Location, err error) {
+	if len(pieces) == 0 {
+		return nil, nil
+	}
+	err = s.read(func(v *catalog.View) {
+		for _, at := range pieces {
+			if p, ok := v.Piece(at); ok && test(p) {
+				kept = append(kept, at)
+			}
+		}
+	})
+	return kept, err
+}
+
+// distrust makes hosts sick at once for shards that they acknowledged and did not keep.
+// Stagers avoid such a host from then on, so it might never get the usual three strikes.
+func (s *spell) distrust(unkept []catalog.Location) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, at := range unkept {
+		if run := s.live.strike(at, time.Now()); run > 0 && run <= sickAt {
+			s.live.nodes[at.Node].strikes = sickAt
+			slog.Warn("host acknowledged a shard and did not keep it", "on", s.live.nodes[at.Node].Name, "piece", PieceName(at).String())
+		}
+	}
+}
+
+// auditor returns a step that compares every shard with its bundle once in AuditEvery. It
+// goes round the generations from a random start, since no leader may last a round.
 // A pace above the default is kept only while no user is being served.
 func (s *spell) auditor() func() error {
 	var next uint64
@@ -126,7 +185,7 @@ func (s *spell) auditor() func() error {
 		p, due := s.picture.Load(), int(owed)
 		next, err = s.walk(next, due, func(_ *catalog.View, g *catalog.Generation) {
 			if pieces := p.readable(g, 0); len(pieces) > 0 && !p.cutOff {
-				tasks = append(tasks, p.check(g, Audit, pieces, false))
+				tasks = append(tasks, p.check(g, Audit, pieces, rebuilt))
 			}
 		})
 		owed, next = owed-float64(due), max(next, 1)
@@ -163,8 +222,12 @@ func (s *spell) auditAll(ctx context.Context, tasks []*task, rank int, each func
 	}
 }
 
-// auditSuspects looks for more bad shards on each host that has had one, since rot seldom comes alone.
+// auditSuspects starts the spot checks that are due, and looks for more bad
+// shards on each host that has had one, since rot seldom comes alone.
 func (s *spell) auditSuspects() error {
+	if err := s.spotCheck(time.Now()); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, n := range s.live.nodes {
@@ -192,7 +255,7 @@ func (s *spell) searchHost(id catalog.NodeID, start uint64) (err error) {
 		if from, err = s.walk(from, walkGens, func(_ *catalog.View, g *catalog.Generation) {
 			sound := slices.ContainsFunc(g.Shards, func(piece catalog.Piece) bool { return piece.Node == id && p.reaches(piece) })
 			if sound && (!wrapped || g.Ref.Gen < start) {
-				tasks = append(tasks, p.check(g, Audit, p.readable(g, id), false))
+				tasks = append(tasks, p.check(g, Audit, p.readable(g, id), wholePiece))
 			}
 		}); err != nil {
 			return err

@@ -170,7 +170,7 @@ func (s *spell) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool
 			if t.failures%2 == 1 { // a draining host may not give up its shards
 				job.Write, job.Move = append(job.Write, job.Move...), nil
 			}
-			job.Ticket, job.Rebuild = t.Ticket, t.rebuild
+			job.Ticket, job.Rebuild, job.Spot = t.Ticket, t.depth == rebuilt || t.Kind == Recheck, t.depth == lastBlock
 			jobs = append(jobs, job)
 		}
 	})

@@ -3,9 +3,11 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/rpc"
 )
 
 const (
@@ -33,7 +35,7 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 		var tasks []*task
 		p := s.picture.Load()
 		if from, err = s.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
-			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), true))
+			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), rebuilt))
 		}); err != nil {
 			return r, err
 		}
@@ -42,8 +44,8 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 				c.unreached[n.ID] = true
 			}
 		}
-		if s.auditAll(ctx, tasks, forOperator, c.note); ctx.Err() != nil {
-			return r, ctx.Err()
+		if err := s.auditDeeply(ctx, tasks, c); err != nil {
+			return r, err
 		}
 	}
 	if err := s.confirm(ctx); err != nil {
@@ -52,6 +54,25 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 	p := s.picture.Load()
 	r = FsckReport{Bundles: p.bundles, BadPieces: s.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
 	return r, s.judgeFiles(ctx, c, &r)
+}
+
+// auditDeeply runs the tasks, and again those whose stager could read enough shards and still gave no verdict.
+func (s *spell) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
+	const tries = 4
+	var failure string
+	for range tries {
+		var again []*task
+		s.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
+			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
+				t.failedOn = append(t.failedOn, r.Stager)
+				again, failure = append(again, t), r.Error
+			}
+		})
+		if tasks = again; len(tasks) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return rpc.Errorf(http.StatusConflict, "%d bundles could not be checked: %s", len(tasks), failure)
 }
 
 func (c checkup) note(t *task, r Result) {

@@ -33,6 +33,15 @@ func (k Kind) String() string { return [...]string{"copy", "place", "repair", "r
 // Writes reports whether the job needs an attempt.
 func (k Kind) Writes() bool { return k <= Repair }
 
+// depth is how thoroughly a task checks its pieces.
+type depth uint8
+
+const (
+	wholePiece depth = iota // each is read and authenticated
+	lastBlock               // only the end of each is
+	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
+)
+
 // Ticket identifies a job.
 type Ticket struct {
 	ID     uint64
@@ -48,7 +57,8 @@ type Job struct {
 	Write      []uint8            // shards to code and place
 	Move       []uint8            // shards to copy to other hosts
 	Check      []catalog.Location // pieces to read in full
-	Rebuild    bool               // also put the bundle together, and check it
+	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
+	Spot       bool               // read only the last block of each, and report only the Bad
 }
 
 // Poll asks for jobs, and shows that the stager is alive.
@@ -69,8 +79,14 @@ type Result struct {
 	Good   []catalog.Location
 	Bad    []catalog.Location // absent or corrupt on every try
 	Silent []catalog.Location // their nodes gave no answer
-	// Broken means that the pieces could be read, but do not make the bundle.
+
+	// The outcome of a Rebuild. Right are among the Good, and Wrong are not.
+	Right, Wrong []catalog.Location
+	// Broken means that enough shards could be read, but do not make the bundle. All are then Wrong.
 	Broken bool
+
+	Written []catalog.Location // the shards among the Stored
+	Unkept  []catalog.Location // shards that were acknowledged and could not be read back, and so were not recorded
 }
 
 // PieceName is what a piece is called on its node.

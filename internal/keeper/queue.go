@@ -27,9 +27,9 @@ type task struct {
 	holders []catalog.NodeID // stagers with a copy
 
 	// Only for checks of given pieces. Other jobs are planned afresh when they are handed out.
-	check   []catalog.Location
-	rebuild bool
-	report  func(Result)
+	check  []catalog.Location
+	depth  depth
+	report func(Result)
 
 	notBefore time.Time
 	failures  int
@@ -77,6 +77,8 @@ type queue struct {
 	maxBackoff time.Duration
 	credit     float64 // bytes; a job may start if it is not negative
 	creditAt   time.Time
+
+	writes recentWrites // that wait to become spot checks
 }
 
 func newQueue(maxBackoff time.Duration) *queue {

@@ -3,17 +3,14 @@ package stager
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/bits"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/clock"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
 	"granary/internal/store"
@@ -74,79 +71,4 @@ func verify(ref bundle.Ref, stored []byte) error {
 
 func damaged(err error) bool {
 	return fleet.Damaged(err) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrShort)
-}
-
-// check reads the job's pieces in full.
-func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Result) error {
-	g := job.Generation
-	var mu sync.Mutex
-	var reads sync.WaitGroup
-	for _, at := range job.Check {
-		read := func() {
-			err := s.judge(ctx, job, at)
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case err == nil:
-				result.Good = append(result.Good, at)
-			case damaged(err):
-				result.Bad = append(result.Bad, at)
-			default:
-				result.Silent = append(result.Silent, at)
-			}
-		}
-		if at.Index == catalog.CopyIndex {
-			read() // the job has memory for one at a time
-		} else {
-			reads.Go(read)
-		}
-	}
-	reads.Wait()
-	if !job.Rebuild || len(result.Good) < catalog.ShardsNeeded+len(g.Copies) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience(job))
-	defer cancel()
-	stored, release := borrow(g.Ref.Len())
-	defer release()
-	if _, err := s.fleet.Read(ctx, g, 0, stored, nil); err != nil {
-		return err
-	}
-	err := verify(g.Ref, stored)
-	result.Broken = err != nil
-	return err
-}
-
-// judge reads a piece until it is good, has been bad twice, or has had four
-// tries. So a byte flipped on the way condemns nothing.
-func (s *Stager) judge(ctx context.Context, job keeper.Job, at catalog.Location) (err error) {
-	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
-		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
-		if err = s.readPiece(ctx, job, at); damaged(err) {
-			bad++
-		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
-			break
-		}
-	}
-	return err
-}
-
-func (s *Stager) readPiece(ctx context.Context, job keeper.Job, at catalog.Location) error {
-	g := job.Generation
-	if at.Index != catalog.CopyIndex {
-		return s.fleet.Check(ctx, g, int(at.Index))
-	}
-	m, ok := s.Cluster.Roster().Member(at.Node)
-	if !ok {
-		return fmt.Errorf("node %d is unknown", at.Node)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience(job))
-	defer cancel()
-	body, err := s.stores.Get(ctx, m.Peer(), keeper.PieceName(at), 0, g.Ref.Len())
-	if err != nil {
-		return err
-	}
-	stored, release := borrow(g.Ref.Len())
-	defer release()
-	return readCopy(body, g.Ref, stored)
 }

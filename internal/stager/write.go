@@ -7,13 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/erasure"
 	"granary/internal/fleet"
 	"granary/internal/keeper"
 	"granary/internal/sim/flip"
 	"granary/internal/store"
 )
+
+var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_stager_memory_faults_total",
+	Help: "Jobs given up because checked bytes had changed in this stager's memory."})
 
 const deleteTime = 10 * time.Second // the leader's inventories find what is left after that
 
@@ -42,15 +49,24 @@ func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result)
 	writing, cancel := context.WithTimeout(ctx, patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
 	cancel()
+	// The two records came from the leader apart, so a bit cannot have flipped in both. With a wrong key, all 30 shards would be lost.
+	if g.Key != job.Generation.Key || g.Ref != job.Generation.Ref {
+		wrote, failure = fleet.Placement{}, erasure.ErrMemory
+	}
+	if errors.Is(failure, erasure.ErrMemory) {
+		memoryFaults.Inc()
+	}
+	result.Unkept = wrote.Unkept
 
 	recorded, err := cluster.Do(ctx, s.Cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
 	if err != nil {
 		return err
 	}
-	result.Stored = len(wrote.Receipts)
-	for _, at := range recorded[0].Condemned {
-		if at.Attempt == attempt {
-			result.Stored--
+	for _, r := range wrote.Receipts {
+		if at := (catalog.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded[0].Condemned, at) {
+			if result.Stored++; at.Index != catalog.CopyIndex {
+				result.Written = append(result.Written, at)
+			}
 		}
 	}
 	s.delete(ctx, recorded[0].Condemned)
@@ -93,6 +109,9 @@ func (s *Stager) write(ctx context.Context, job keeper.Job, g catalog.Generation
 	if err != nil {
 		return fleet.Placement{}, err
 	}
+	if verify(g.Ref, stored) != nil { // it changed on its way to the disk
+		return fleet.Placement{}, erasure.ErrMemory
+	}
 	return fleet.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil
 }
 
@@ -112,6 +131,7 @@ func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64,
 			result.Bad = append(result.Bad, catalog.Location{Node: from.Node, Gen: g.Ref.Gen, Attempt: from.Attempt, Index: i})
 		}
 		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
+		all.Unkept = append(all.Unkept, wrote.Unkept...)
 		for _, r := range wrote.Receipts {
 			to, _ := s.Cluster.Roster().Member(r.Node)
 			g.Shards[i] = catalog.Piece{Node: r.Node, Attempt: attempt, Life: to.Life}

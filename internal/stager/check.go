@@ -1,0 +1,126 @@
+package stager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/erasure"
+	"granary/internal/fleet"
+	"granary/internal/keeper"
+)
+
+// check reads the job's pieces, and if it is asked to, compares the shards with the bundle.
+func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Result) error {
+	var mu sync.Mutex
+	var reads sync.WaitGroup
+	shards := map[catalog.Location]erasure.Fingerprints{} // those that authenticate
+	for _, at := range job.Check {
+		read := func() {
+			got, err := s.judge(ctx, job, at)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case damaged(err):
+				result.Bad = append(result.Bad, at)
+			case job.Spot: // a good end says nothing of the rest
+			case err != nil:
+				result.Silent = append(result.Silent, at)
+			default:
+				if result.Good = append(result.Good, at); at.Index != catalog.CopyIndex {
+					shards[at] = got
+				}
+			}
+		}
+		if at.Index == catalog.CopyIndex {
+			read() // the job has memory for one at a time
+		} else {
+			reads.Go(read)
+		}
+	}
+	reads.Wait()
+	if !job.Rebuild || len(shards) == 0 {
+		return nil
+	}
+	err := s.compare(ctx, job, shards, result)
+	result.Good = slices.DeleteFunc(result.Good, func(at catalog.Location) bool { return slices.Contains(result.Wrong, at) })
+	return err
+}
+
+// compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
+func (s *Stager) compare(ctx context.Context, job keeper.Job, shards map[catalog.Location]erasure.Fingerprints, result *keeper.Result) error {
+	g := job.Generation
+	ctx, cancel := context.WithTimeout(ctx, patience(job))
+	defer cancel()
+	stored, release := borrow(g.Ref.Len())
+	defer release()
+	err := s.origin.Stored(ctx, g.Ref, stored)
+	if result.Broken = errors.Is(err, fleet.ErrWrongBytes); result.Broken {
+		for at := range g.Pieces() {
+			if at.Index != catalog.CopyIndex {
+				result.Wrong = append(result.Wrong, at)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	want, err := erasure.NewCoder(g.Ref, g.Key).Expect(stored)
+	if err != nil {
+		return err
+	}
+	for at, got := range shards {
+		if slices.Equal(got, want[at.Index]) {
+			result.Right = append(result.Right, at)
+		} else {
+			result.Wrong = append(result.Wrong, at)
+		}
+	}
+	return nil
+}
+
+// judge reads a piece until it is good, has been bad twice, or has had four
+// tries. So a byte flipped on the way condemns nothing.
+func (s *Stager) judge(ctx context.Context, job keeper.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
+	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
+		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
+		if got, err = s.readPiece(ctx, job, at); damaged(err) {
+			bad++
+		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	return got, err
+}
+
+func (s *Stager) readPiece(ctx context.Context, job keeper.Job, at catalog.Location) (erasure.Fingerprints, error) {
+	switch {
+	case at.Index == catalog.CopyIndex:
+		return nil, s.checkCopy(ctx, job, at)
+	case job.Spot:
+		return nil, s.fleet.SpotCheck(ctx, job.Generation, int(at.Index))
+	}
+	return s.fleet.Check(ctx, job.Generation, int(at.Index))
+}
+
+func (s *Stager) checkCopy(ctx context.Context, job keeper.Job, at catalog.Location) error {
+	g := job.Generation
+	m, ok := s.Cluster.Roster().Member(at.Node)
+	if !ok {
+		return fmt.Errorf("node %d is unknown", at.Node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience(job))
+	defer cancel()
+	body, err := s.stores.Get(ctx, m.Peer(), keeper.PieceName(at), 0, g.Ref.Len())
+	if err != nil {
+		return err
+	}
+	stored, release := borrow(g.Ref.Len())
+	defer release()
+	return readCopy(body, g.Ref, stored)
+}
