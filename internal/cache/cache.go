@@ -6,8 +6,8 @@ package cache
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +30,7 @@ const MinSize = 32 << 20
 // Origin is what the cache needs of an origin.Reader.
 type Origin interface {
 	Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
-	Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte, progress func(int64)) error
+	Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error
 	Drop()
 }
 
@@ -55,7 +55,8 @@ type Cache struct {
 
 	// Loads queue in order of arrival. Each source has its own queue, so that
 	// gateways waiting for each other cannot use up the turns of those they wait for.
-	diskTurns, peerTurns, originTurns *semaphore.Weighted
+	// A body's pages wait for its table, so tables from peers have their own queue too.
+	diskTurns, peerTurns, tableTurns, originTurns *semaphore.Weighted
 
 	unsaved   chan *page
 	handovers chan bundle.Ref
@@ -87,7 +88,8 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	}
 	c := &Cache{
 		origin: cfg.Origin, peers: newPeers(client, members),
-		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
+		diskTurns: semaphore.NewWeighted(32), peerTurns: semaphore.NewWeighted(128),
+		tableTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
 		unsaved: make(chan *page, m.most/PageLen+1024), handovers: make(chan bundle.Ref, 1024),
 		memory: m, policy: newPolicy(cfg.Size - m.least),
 	}
@@ -104,6 +106,7 @@ func (c *Cache) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.stop)()
 	var workers sync.WaitGroup
 	workers.Go(c.scrapLoop)
+	workers.Go(c.disk.removeUnchecked)
 	for range 8 {
 		workers.Go(c.saveLoop)
 		workers.Go(c.handoverLoop)
@@ -132,14 +135,28 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 		for c.diskIsBehind() && time.Now().Before(impatient) {
 			time.Sleep(time.Millisecond)
 		}
-		if c.allocate(p); p.index == tableIndex {
-			copy(p.data, table)
+		c.allocate(p)
+		if edges, err := copyPushed(p, ref, table, body); err == nil {
+			c.loaded(p, edges, fromPush)
 		} else {
-			copy(p.data, body[p.index*PageLen:])
+			c.failed(p, errRetry)
 		}
-		c.loaded(p, checksum(p.data), fromPush)
 		c.release(p)
 	}
+}
+
+// copyPushed fills p from a bundle in memory, and checks the copy.
+func copyPushed(p *page, ref bundle.Ref, table bundle.Table, body []byte) (edges bundle.Edges, _ error) {
+	var startErr, endErr error
+	if p.index == tableIndex {
+		copy(p.data, table)
+	} else {
+		off := p.index * PageLen
+		copy(p.data, body[off:])
+		edges.Start, startErr = table.EdgeAt(body, off)
+		edges.End, endErr = table.EdgeAt(body, off+p.len)
+	}
+	return edges, errors.Join(startErr, endErr, pageCheck{ref, table}.run(p, edges))
 }
 
 // Drop forgets everything.
@@ -180,7 +197,3 @@ func pageLen(ref bundle.Ref, index int) int {
 	}
 	return min(int(ref.BodyLen)-index*PageLen, PageLen)
 }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/bulk"
+	"granary/internal/bundle"
 	"granary/internal/must"
 	"granary/internal/origin"
 )
@@ -123,7 +124,7 @@ func TestRestartKeepsGoodFilesAndServesNoBadOnes(t *testing.T) {
 	r := newRig(t)
 	n, s := r.join(64*mib), r.store(10*PageLen)
 	n.pullSlowly(s)
-	files := n.files()
+	files := n.files()[1:] // the first is the table
 	flipped := must.Get(os.ReadFile(files[0]))
 	flipped[len(flipped)-1] ^= 1
 	must.Do(errors.Join(
@@ -134,7 +135,7 @@ func TestRestartKeepsGoodFilesAndServesNoBadOnes(t *testing.T) {
 	n = r.restart(n, 64*mib)
 	must.Do(os.Remove(files[3]))
 	r.sent.Store(0)
-	if n.pullSlowly(s); r.sent.Load() != 4*PageLen || len(n.files()) != 10 {
+	if n.pullSlowly(s); r.sent.Load() != 4*PageLen || len(n.files()) != 11 {
 		t.Fatalf("the origin sent %d bytes for 4 bad pages, and there are %d files", r.sent.Load(), len(n.files()))
 	}
 }
@@ -277,7 +278,7 @@ func TestChurn(t *testing.T) {
 }
 
 func FuzzParseName(f *testing.F) {
-	f.Add(file{key: key{1, 2, tableIndex}, sum: 3}.name())
+	f.Add(file{key: key{1, 2, tableIndex}, edges: bundle.Edges{Start: 3, End: 4}}.name())
 	f.Fuzz(func(t *testing.T, name string) {
 		if f, ok := parseName(name); ok && f.name() != name {
 			t.Fatalf("%q parsed as %+v", name, f)

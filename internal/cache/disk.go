@@ -17,19 +17,24 @@ import (
 )
 
 // disk is a folder with one file for each page. A file's name holds its key and
-// its checksum, so there is no index and nothing to sync: whatever a crash or a
-// bad disk does to a file is found when it is read.
+// its edges, so there is no index and nothing to sync: whatever a crash or a
+// bad disk does to a file is found when it is read and meets the chunk table.
 type disk string
 
 const (
-	diskFolder = "pages-v1"
-	nameFormat = "%016x_%016x_%d_%08x"
+	diskFolder = "pages-v2"
+	nameFormat = "%016x_%016x_%d_%08x_%08x"
+
+	// uncheckedFolder is the first release's. Its pages never met the chunk table, and have no edges to do so with.
+	uncheckedFolder = "pages-v1"
 )
 
-func (f file) name() string { return fmt.Sprintf(nameFormat, f.gen, f.digest, f.index, f.sum) }
+func (f file) name() string {
+	return fmt.Sprintf(nameFormat, f.gen, f.digest, f.index, f.edges.Start, f.edges.End)
+}
 
 func parseName(name string) (f file, ok bool) {
-	_, err := fmt.Sscanf(name, nameFormat, &f.gen, &f.digest, &f.index, &f.sum)
+	_, err := fmt.Sscanf(name, nameFormat, &f.gen, &f.digest, &f.index, &f.edges.Start, &f.edges.End)
 	return f, err == nil && f.name() == name
 }
 
@@ -41,13 +46,14 @@ func (d disk) read(f file, dst []byte) error {
 		return err
 	}
 	defer in.Close()
-	if _, err := io.ReadFull(in, dst); err != nil {
-		return err
+	_, err = io.ReadFull(in, dst)
+	return err
+}
+
+func (d disk) removeUnchecked() {
+	if err := os.RemoveAll(filepath.Join(filepath.Dir(string(d)), uncheckedFolder)); err != nil {
+		diskFailed(err)
 	}
-	if checksum(dst) != f.sum {
-		return bundle.ErrCorrupt
-	}
-	return nil
 }
 
 // write saves f in the place of the evicted files. It overwrites one of the
@@ -123,16 +129,22 @@ func (c *Cache) openDisk(dir string) error {
 var errRetry = errors.New("look for the page again")
 
 // loadFile loads p, whose file is f, for everyone who waits for it.
-func (c *Cache) loadFile(p *page, f file) {
-	if err := c.diskTurns.Acquire(c.ctx, 1); err != nil {
+func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
+	check, err := c.checkFor(c.ctx, ref, p.index)
+	if err == nil {
+		err = c.diskTurns.Acquire(c.ctx, 1)
+	}
+	if err != nil {
 		c.failed(p, err)
 		return
 	}
 	defer c.diskTurns.Release(1)
 	c.allocate(p)
-	err := c.disk.read(f, p.data)
+	if err = c.disk.read(f, p.data); err == nil {
+		err = check.run(p, f.edges)
+	}
 	if err == nil {
-		c.loaded(p, f.sum, fromDisk)
+		c.loaded(p, f.edges, fromDisk)
 		return
 	}
 	c.mu.Lock()
@@ -213,7 +225,7 @@ func (c *Cache) save(p *page) {
 		unsavedBytes.Add(float64(p.len))
 		return
 	}
-	f := file{p.key, p.len, p.sum}
+	f := file{p.key, p.len, p.edges}
 	evicted, admitted := c.policy.admit(f, p.owned, time.Now())
 	m.yieldTo(c.policy.bytes())
 

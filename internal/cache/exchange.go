@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"sync"
@@ -20,12 +21,23 @@ import (
 )
 
 // A gateway answers a pagesRequest with a stream of records. Each starts with
-// two little-endian words: the length of the bytes that follow, and the checksum
+// three little-endian words: the length of the bytes that follow, and the two edges
 // of the page they belong to. With a length of zero, the second word is a signal.
+//
+// Gateways of the first release ask at another path, and get the page's checksum in
+// place of its edges. They are never asked, since their pages cannot be checked.
 const (
-	pagesPath = "/v1/cache/pages"
-	recordLen = 8
+	pagesPath = "/v2/cache/pages"
+	recordLen = 12
+
+	summedPagesPath = "/v1/cache/pages"
+	summedRecordLen = 8
 )
+
+// pingMethod is answered by a gateway that serves pagesPath.
+const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 const (
 	signalWaiting = iota // tells a slow origin from a stalled gateway
@@ -66,6 +78,8 @@ type pagesRequest struct {
 // Register adds the routes that other gateways call.
 func (c *Cache) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+pagesPath, c.servePages)
+	mux.HandleFunc("POST "+summedPagesPath, c.servePages)
+	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	loadMethod.Handle(mux, c.serveLoad)
 }
 
@@ -76,21 +90,22 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	out := newRecordWriter(w)
-	defer out.close()
 	s := req.Span
 	reader := c.newReader(s.Ref, s.First, s.End)
+	reader.summing = r.URL.Path == summedPagesPath
+	out := newRecordWriter(w, reader.summing)
+	defer out.close()
 	if req.HeldOnly {
 		reader.end, reader.heldOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
-		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), func(p part) error { return out.write(p.data, p.sum) }); err == nil {
+		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), out.writePart); err == nil {
 			c.count(toPeer, pageLen(s.Ref, i))
 		}
 	}
 	for signal, meaning := range signals {
 		if errors.Is(err, meaning) {
-			_ = out.write(nil, signal) // the caller takes a cut stream for a failure too
+			_ = out.write(nil, signal, 0) // the caller takes a cut stream for a failure too
 		}
 	}
 }
@@ -99,30 +114,40 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 type recordWriter struct {
 	mu     sync.Mutex
 	w      http.ResponseWriter
+	summed bool
 	timer  *time.Timer
 	closed bool
 }
 
-func newRecordWriter(w http.ResponseWriter) *recordWriter {
-	out := &recordWriter{w: w}
+func newRecordWriter(w http.ResponseWriter, summed bool) *recordWriter {
+	out := &recordWriter{w: w, summed: summed}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting) }) // the next page's write fails too
+	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, 0) }) // the next page's write fails too
 	return out
 }
 
-func (o *recordWriter) write(data []byte, word uint32) error {
+func (o *recordWriter) writePart(p part) error {
+	if o.summed {
+		return o.write(p.data, p.sum, 0)
+	}
+	return o.write(p.data, p.edges.Start, p.edges.End)
+}
+
+func (o *recordWriter) write(data []byte, second, third uint32) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed {
 		return io.ErrClosedPipe
 	}
-	var head [recordLen]byte
-	binary.LittleEndian.PutUint32(head[:], uint32(len(data)))
-	binary.LittleEndian.PutUint32(head[4:], word)
+	le := binary.LittleEndian
+	head := le.AppendUint32(le.AppendUint32(le.AppendUint32(nil, uint32(len(data))), second), third)
+	if o.summed {
+		head = head[:summedRecordLen]
+	}
 	control := http.NewResponseController(o.w)
 	deadlineErr := control.SetWriteDeadline(time.Now().Add(giveUpAfter))
-	_, headErr := o.w.Write(head[:])
+	_, headErr := o.w.Write(head)
 	_, dataErr := o.w.Write(data)
 	defer o.timer.Reset(waitingEvery)
 	return errors.Join(deadlineErr, headErr, dataErr, control.Flush())
@@ -135,8 +160,8 @@ func (o *recordWriter) close() {
 	o.timer.Stop()
 }
 
-// read fills pages from another gateway, and calls done with the checksum of each.
-func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages []*page, done func(uint32)) (err error) {
+// read fills pages from another gateway, checks each, and calls done with its edges.
+func (p *peers) read(ctx context.Context, from peerSource, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // since this fill began to queue
 		return errNotHeld
 	}
@@ -150,7 +175,7 @@ func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly})
 	if err != nil {
 		return err
 	}
@@ -165,12 +190,15 @@ func (p *peers) read(ctx context.Context, from peerSource, ref bundle.Ref, pages
 	defer resp.Body.Close()
 	in := &watched{resp.Body, func() { silence.Reset(p.silence) }}
 	for _, page := range pages {
-		sum, err := readPage(in, page.data)
+		edges, err := readPage(in, page.data)
+		if err == nil {
+			err = check.run(page, edges)
+		}
 		if err != nil {
 			_, _ = in.Read(make([]byte, 1)) // after a signal, meeting the end keeps the connection
-			return fmt.Errorf("%s: generation %d: %w", from.Name, ref.Gen, err)
+			return fmt.Errorf("%s: generation %d: %w", from.Name, check.ref.Gen, err)
 		}
-		done(sum)
+		done(edges)
 	}
 	_, _ = io.CopyN(io.Discard, in, 64) // likewise
 	return nil
@@ -187,28 +215,25 @@ func (w *watched) Read(b []byte) (int, error) {
 	return w.Reader.Read(b)
 }
 
-func readPage(in io.Reader, dst []byte) (sum uint32, err error) {
+func readPage(in io.Reader, dst []byte) (edges bundle.Edges, err error) {
 	var head [recordLen]byte
 	for rest := dst; len(rest) > 0; {
 		if _, err := io.ReadFull(in, head[:]); err != nil {
-			return 0, err
+			return edges, err
 		}
 		n, word := int64(binary.LittleEndian.Uint32(head[:])), binary.LittleEndian.Uint32(head[4:])
 		switch {
 		case n == 0 && word == signalWaiting:
 			continue
 		case n == 0 && signals[word] != nil:
-			return 0, signals[word]
+			return edges, signals[word]
 		case n == 0 || n > int64(len(rest)):
-			return 0, bundle.ErrCorrupt
+			return edges, bundle.ErrCorrupt
 		}
 		if _, err := io.ReadFull(in, rest[:n]); err != nil {
-			return 0, err
+			return edges, err
 		}
-		rest, sum = rest[n:], word
+		rest, edges = rest[n:], bundle.Edges{Start: word, End: binary.LittleEndian.Uint32(head[8:])}
 	}
-	if checksum(dst) != sum {
-		return 0, bundle.ErrCorrupt
-	}
-	return sum, nil
+	return edges, nil
 }

@@ -18,6 +18,7 @@ import (
 type fill struct {
 	*Cache
 	ref   bundle.Ref
+	check pageCheck
 	from  []peerSource // to try before the origin
 	pages []*page      // still to load; the fill has a pin on each
 }
@@ -45,10 +46,17 @@ func (f *fill) run() {
 	})
 }
 
-func (f *fill) fetch() error {
+func (f *fill) fetch() (err error) {
+	if f.check, err = f.checkFor(f.ctx, f.ref, f.pages[0].index); err != nil {
+		return err
+	}
+	turns := f.peerTurns
+	if f.pages[0].index == tableIndex {
+		turns = f.tableTurns
+	}
 	for _, s := range f.from {
-		err := f.try(f.peerTurns, func(ctx context.Context, done func(uint32)) error {
-			return f.peers.read(ctx, s, f.ref, f.pages, done)
+		err := f.try(turns, func(ctx context.Context, done func(bundle.Edges)) error {
+			return f.peers.read(ctx, s, f.check, f.pages, done)
 		}, fromPeer)
 		if err == nil || errors.Is(err, origin.ErrGone) {
 			return err
@@ -60,8 +68,8 @@ func (f *fill) fetch() error {
 	return f.try(f.originTurns, f.readOrigin, fromOrigin)
 }
 
-// try runs one source, which calls done with the checksum of each page in turn.
-func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(uint32)) error, from source) error {
+// try runs one source, which calls done with the edges of each page in turn, once it has checked the page.
+func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from source) error {
 	if err := turns.Acquire(f.ctx, 1); err != nil {
 		return fmt.Errorf("%w: the gateway is stopping", origin.ErrUnreadable)
 	}
@@ -73,11 +81,11 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	defer cancel()
 	stalled := time.AfterFunc(giveUpAfter, cancel)
 	defer stalled.Stop()
-	err := read(ctx, func(sum uint32) {
+	err := read(ctx, func(edges bundle.Edges) {
 		stalled.Reset(giveUpAfter)
 		p := f.pages[0]
 		f.pages = f.pages[1:]
-		f.loaded(p, sum, from)
+		f.loaded(p, edges, from)
 		f.release(p)
 	})
 	switch {
@@ -89,35 +97,33 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	return err
 }
 
-func (f *fill) readOrigin(ctx context.Context, done func(uint32)) error {
+func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
 	first := f.pages[0]
 	if first.index == tableIndex {
 		table, err := f.origin.Table(ctx, f.ref)
-		if err == nil {
-			copy(first.data, table)
-			done(checksum(table))
+		if err != nil {
+			return err
 		}
-		return err
+		copy(first.data, table)
+		if err := f.check.run(first, bundle.Edges{}); err != nil {
+			return fmt.Errorf("%w: %w", origin.ErrUnreadable, err)
+		}
+		done(bundle.Edges{})
+		return nil
 	}
 	dst := make([][]byte, len(f.pages))
 	for i, p := range f.pages {
 		dst[i] = p.data
 	}
-	var released int64
-	return f.origin.Read(ctx, f.ref, int64(first.index)*PageLen, dst, func(final int64) {
-		for len(f.pages) > 0 && released+int64(f.pages[0].len) <= final {
-			released += int64(f.pages[0].len)
-			done(checksum(f.pages[0].data))
-		}
-	})
+	return f.origin.Read(ctx, f.ref, f.check.table, first.index*PageLen, dst, done)
 }
 
 // loaded releases a page to its readers.
-func (c *Cache) loaded(p *page, sum uint32, from source) {
+func (c *Cache) loaded(p *page, edges bundle.Edges, from source) {
 	c.count(from, p.len)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.sum, p.filling = sum, false
+	p.edges, p.filling, p.checked = edges, false, time.Now()
 	close(p.ready)
 	c.note(p)
 }

@@ -12,7 +12,7 @@ import (
 	"granary/internal/bundle"
 )
 
-// page is a piece of a bundle in memory. Its loader writes data, sum and err
+// page is a piece of a bundle in memory. Its loader writes data, edges and err
 // and then closes ready; after that they never change while it is pinned. The
 // rest is guarded by Cache.mu.
 type page struct {
@@ -21,7 +21,7 @@ type page struct {
 	ready chan struct{}
 	data  []byte
 	slot  slot // which holds data, unless the heap does
-	sum   uint32
+	edges bundle.Edges
 	err   error
 
 	owned   bool
@@ -32,6 +32,7 @@ type page struct {
 	unread  bool          // one pin waits for the first reader
 	unsaved bool          // one pin waits for the disk
 	queued  bool          // it is in Cache.unsaved
+	checked time.Time     // when it was last known to be right
 	noted   time.Time     // when the policy last heard of it
 	idle    *list.Element // its place in line for eviction, if it has no pins
 }

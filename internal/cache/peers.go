@@ -138,7 +138,7 @@ func (p *peers) sources(s share, holder rpc.Peer) (list []peerSource) {
 	return list
 }
 
-// shun passes over a gateway until it answers a probe or the roster drops it.
+// shun passes over a gateway until it answers a ping or the roster drops it. One of the first release answers none.
 // The leader would notice a dead one too, but later, and not one that only we cannot reach.
 func (p *peers) shun(peer rpc.Peer, cause error) {
 	if _, already := p.shunned.LoadOrStore(peer.Name, true); already {
@@ -151,9 +151,9 @@ func (p *peers) shun(peer rpc.Peer, cause error) {
 		for slices.ContainsFunc(p.current().others, func(g gateway) bool { return g.Peer == peer }) {
 			time.Sleep(time.Second)
 			ctx, cancel := context.WithTimeout(context.Background(), p.silence)
-			_, err := rpc.Probe.Call(ctx, p.rpc, peer, struct{}{})
+			_, err := pingMethod.Call(ctx, p.rpc, peer, struct{}{})
 			cancel()
-			if err == nil || rpc.Status(err) != 0 {
+			if err == nil {
 				return
 			}
 		}

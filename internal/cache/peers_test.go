@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/bundle"
 	"granary/internal/must"
 	"granary/internal/origin"
 )
@@ -201,11 +202,14 @@ func TestGoneCrossesGateways(t *testing.T) {
 }
 
 func FuzzReadPage(f *testing.F) {
-	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x00\x04\x00\x00\x00\xc7\x4b\x67\x48\x00\x00\x00\x00"))
+	frame := []byte("page")
+	table := bundle.Table(nil).Append([32]byte{}, frame, frame)
+	f.Add(append([]byte{12: 4, 23: 0}, frame...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		dst := make([]byte, 4)
-		if sum, err := readPage(bytes.NewReader(stream), dst); err == nil && sum != checksum(dst) {
-			t.Fatal("a page with the wrong checksum was accepted")
+		p := &page{data: make([]byte, len(frame))}
+		edges, err := readPage(bytes.NewReader(stream), p.data)
+		if err == nil && edges.Start == 0 && (pageCheck{table: table}).run(p, edges) == nil && !bytes.Equal(p.data, frame) {
+			t.Fatal("a wrong page was accepted")
 		}
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"time"
 
+	"granary/internal/bundle"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
@@ -35,8 +37,8 @@ const staleAfter = 15 * time.Minute
 // file is a page on disk.
 type file struct {
 	key
-	len int
-	sum uint32
+	len   int
+	edges bundle.Edges
 }
 
 // cost counts whole blocks, and something for the name and the entry.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"sync"
+	"time"
 
 	"granary/internal/bulk"
 	"granary/internal/bundle"
@@ -150,6 +152,7 @@ type reader struct {
 	first, end int
 	ahead      int      // the pages before it have been looked for
 	exposing   bool     // its parts have extents
+	summing    bool     // its parts have checksums
 	heldOnly   bool     // it neither starts a fill nor waits for one
 	holder     rpc.Peer // a gateway that is known to have the pages, if any
 }
@@ -188,7 +191,8 @@ func (r *reader) load(ctx context.Context) error {
 type part struct {
 	data   []byte
 	extent bulk.Extent
-	sum    uint32 // of the whole page
+	edges  bundle.Edges // of the whole page
+	sum    uint32       // of the whole page, if the reader is summing
 }
 
 // visit passes fn bytes [from, to) of page i.
@@ -210,7 +214,10 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 // pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
 // their share of memory, it gives a copy of only the first few.
 func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
-	out := part{data: p.data[from:to], sum: p.sum}
+	out := part{data: p.data[from:to], edges: p.edges}
+	if r.summing {
+		out.sum = crc32.Checksum(p.data, castagnoli)
+	}
 	r.mu.Lock()
 	lent := r.memory.lend(p)
 	if lent && r.exposing {
@@ -260,26 +267,23 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		}
 		p.owned = owned
 		r.readAhead(i)
-		select {
-		case <-p.ready:
+		loaded, trusted := !p.checked.IsZero(), time.Since(p.checked) < trustedFor
+		if loaded {
 			r.note(p)
-			r.mu.Unlock()
-			return p, nil
-		default:
-			r.mu.Unlock()
 		}
+		r.mu.Unlock()
 
-		if fromFile {
-			r.loadFile(p, f)
-		}
 		var err error
-		select {
-		case <-p.ready:
-			if err = p.err; err == nil {
-				return p, nil
-			}
-		case <-ctx.Done():
-			err = ctx.Err()
+		if fromFile {
+			r.loadFile(r.ref, p, f)
+		}
+		if !loaded {
+			err = p.await(ctx)
+		} else if !trusted {
+			err = r.recheck(ctx, p)
+		}
+		if err == nil {
+			return p, nil
 		}
 		r.release(p)
 		// The fill may have begun before this read, and before a pushed bundle was recorded.
@@ -288,6 +292,16 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		} else if !errors.Is(err, errRetry) {
 			return nil, err
 		}
+	}
+}
+
+// await returns once the page's load has ended.
+func (p *page) await(ctx context.Context) error {
+	select {
+	case <-p.ready:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -74,21 +74,21 @@ func (r *rig) Table(_ context.Context, ref bundle.Ref) (bundle.Table, error) {
 	return s.table, err
 }
 
-func (r *rig) Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte, progress func(int64)) error {
+func (r *rig) Read(ctx context.Context, ref bundle.Ref, _ bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
 	s, err := r.find(ref)
 	if err != nil {
 		return err
 	}
-	var n int64
 	for _, b := range dst {
 		if f := r.before.Load(); f != nil {
-			if err := (*f)(ctx, off+n); err != nil {
+			if err := (*f)(ctx, int64(off)); err != nil {
 				return err
 			}
 		}
-		n += int64(copy(b, s.body[off+n:]))
+		start := off
+		off += copy(b, s.body[off:])
 		r.sent.Add(int64(len(b)))
-		progress(n)
+		done(bundle.Edges{Start: must.Get(s.table.EdgeAt(s.body, start)), End: must.Get(s.table.EdgeAt(s.body, off))})
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
 // Package origin reads a generation from where it is stored: a staged copy or
-// any ten shards. Every byte that it hands over has been checked.
+// any ten shards. Every byte that it hands over has been checked against the chunk table.
 package origin
 
 import (
@@ -24,6 +24,7 @@ var (
 	// ErrGone means that cleanup has deleted the generation or an upload has replaced it. It never returns.
 	ErrGone = errors.New("this version of the bundle is gone")
 	// ErrUnreadable means that too few of the generation's pieces can be read now.
+	// It comes with fleet.ErrWrongBytes if there are enough shards, and they are wrong.
 	ErrUnreadable = errors.New("the bundle cannot be read now")
 )
 
@@ -65,44 +66,38 @@ func (r *Reader) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error
 	if t, ok := r.tables.Get(ref); ok {
 		return t, nil
 	}
-	raw := make([]byte, ref.TableLen)
-	if err := r.read(ctx, ref, &target{off: int64(ref.BodyLen), dst: [][]byte{raw}}); err != nil {
+	t := make(bundle.Table, ref.TableLen)
+	if err := r.read(ctx, ref, tableTarget(ref, t)); err != nil {
 		return nil, err
 	}
-	t, err := bundle.ParseTable(ref, raw)
-	if err == nil {
-		r.tables.Add(ref, t)
-	}
-	return t, err
+	r.tables.Add(ref, t)
+	return t, nil
 }
 
-// Read fills the buffers of dst, in order, with the body's bytes from off. If
-// progress is not nil it is told how many bytes are final, by one goroutine at a
-// time. Those are never written again, and none are after Read returns.
-func (r *Reader) Read(ctx context.Context, ref bundle.Ref, off int64, dst [][]byte, progress func(int64)) error {
-	t := &target{off: off, dst: slices.Clone(dst), progress: progress}
-	if off < 0 || t.end() > int64(ref.BodyLen) {
-		return fmt.Errorf("generation %d has no bytes %d to %d", ref.Gen, off, t.end())
+// Read fills the buffers of dst, none of them empty, with the body's bytes from off, and checks
+// them against its table. If done is not nil it is called as each buffer in turn becomes final,
+// by one goroutine at a time. A final buffer is never written again, and none is after Read returns.
+func (r *Reader) Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
+	end := off
+	for _, b := range dst {
+		end += len(b)
 	}
-	return r.read(ctx, ref, t)
+	if off < 0 || end > int(ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", ref.Gen, off, end)
+	}
+	if off == end {
+		return nil
+	}
+	return r.read(ctx, ref, bodyTarget(ref, table, off, end, dst, done))
 }
 
-// Stored fills dst, of ref.Len() bytes, with the body and then the table, and checks one against the other.
+// Stored fills dst, of ref.Len() bytes, with the checked body and then the table.
 func (r *Reader) Stored(ctx context.Context, ref bundle.Ref, dst []byte) error {
-	var table bundle.Table
-	var tableErr error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		table, tableErr = r.Table(ctx, ref)
-	}()
-	err := r.Read(ctx, ref, 0, [][]byte{dst[:ref.BodyLen]}, nil)
-	<-done
-	if err := errors.Join(err, tableErr); err != nil {
+	table := dst[ref.BodyLen:]
+	if err := r.read(ctx, ref, tableTarget(ref, table)); err != nil {
 		return err
 	}
-	copy(dst[ref.BodyLen:], table)
-	return table.Check(0, table.Chunks(), dst[:ref.BodyLen])
+	return r.Read(ctx, ref, table, 0, [][]byte{dst[:ref.BodyLen]}, nil)
 }
 
 // read tries the generation's pieces, and again whenever a failure turns out
@@ -132,6 +127,9 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		tried = g
 	}
 	slog.Warn("cannot read a bundle", "generation", ref.Gen, "error", failure)
+	if errors.Is(failure, fleet.ErrWrongBytes) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, failure)
+	}
 	return fmt.Errorf("generation %d: %w: %v", ref.Gen, ErrUnreadable, failure.Error())
 }
 
@@ -157,7 +155,7 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (catalog.Generation
 
 // try reads from staging first, which is nearer and costs the hosts nothing.
 func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error {
-	if t.end() == t.off {
+	if t.end() == t.checked {
 		return nil
 	}
 	hasShards := g.Placed || len(g.Shards) > 0
@@ -170,12 +168,7 @@ func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error
 	if !hasShards {
 		return err
 	}
-	start := t.off
-	bad, err := r.fleet.ReadParts(ctx, g, start, slices.Clone(t.dst), func(n int) { t.advance(start + int64(n) - t.off) })
-	if len(bad) > 0 {
-		r.report(bad)
-	}
-	return err
+	return r.fromShards(ctx, g, t)
 }
 
 // report tells the leader of pieces that are absent or corrupt. A report that
@@ -194,51 +187,4 @@ func (r *Reader) report(bad []catalog.Location) {
 			slog.Warn("cannot report damaged pieces", "generation", bad[0].Gen, "error", err)
 		}
 	}()
-}
-
-// target is the part of a read that is still to do.
-type target struct {
-	off      int64 // of dst[0], in the stored bundle
-	dst      [][]byte
-	done     int64
-	progress func(int64)
-}
-
-func (t *target) end() int64 {
-	end := t.off
-	for _, b := range t.dst {
-		end += int64(len(b))
-	}
-	return end
-}
-
-// advance makes the next n bytes final.
-func (t *target) advance(n int64) {
-	if n <= 0 {
-		return
-	}
-	t.off, t.done = t.off+n, t.done+n
-	for n > 0 {
-		step := min(n, int64(len(t.dst[0])))
-		if t.dst[0], n = t.dst[0][step:], n-step; len(t.dst[0]) == 0 {
-			t.dst = t.dst[1:]
-		}
-	}
-	if t.progress != nil {
-		t.progress(t.done)
-	}
-}
-
-// put takes what it lacks of the checked bytes b, which lie at off, and reports whether it took any.
-func (t *target) put(off int64, b []byte) bool {
-	if t.off-off >= int64(len(b)) {
-		return false
-	}
-	b = b[t.off-off:]
-	n := 0
-	for i := 0; i < len(t.dst) && n < len(b); i++ {
-		n += copy(t.dst[i], b[n:])
-	}
-	t.advance(int64(n))
-	return n > 0
 }

@@ -115,14 +115,19 @@ func (r *rig) flip(at catalog.Location, off int) {
 
 // read reads a range into uneven buffers, and checks each prefix as it is declared final.
 func (r *rig) read(off, n int) error {
-	dst, final := make([]byte, n), int64(0)
-	err := r.Read(r.ctx, r.ref, int64(off), slices.Collect(slices.Chunk(dst, 100_003)), func(now int64) {
-		if now <= final || !bytes.Equal(dst[final:now], r.body[off:][final:now]) {
-			r.t.Errorf("bytes %d to %d of the read at %d are wrong", final, now, off)
+	table, err := r.Table(r.ctx, r.ref)
+	if err != nil {
+		return err
+	}
+	dst, final := slices.Collect(slices.Chunk(make([]byte, n), 100_003)), 0
+	err = r.Read(r.ctx, r.ref, table, off, dst, func(edges bundle.Edges) {
+		b, at := dst[final/100_003], off+final
+		if !bytes.HasPrefix(r.body[at:], b) || table.CheckRun(at, b, edges) != nil {
+			r.t.Errorf("the %d bytes at %d, or their edges, are wrong", len(b), at)
 		}
-		final = now
+		final += len(b)
 	})
-	if err == nil && final != int64(n) {
+	if err == nil && final != n {
 		r.t.Errorf("%d bytes of %d were declared final", final, n)
 	}
 	return err

@@ -49,13 +49,8 @@ type stagedCopy struct {
 	doubted bool
 }
 
-func (r *Reader) fromCopies(ctx context.Context, g catalog.Generation, t *target) (err error) {
-	race := &race{store: r.store, ref: g.Ref, end: t.end(), target: t}
-	if t.off < int64(g.Ref.BodyLen) {
-		if race.table, err = r.Table(ctx, g.Ref); err != nil {
-			return err
-		}
-	}
+func (r *Reader) fromCopies(ctx context.Context, g catalog.Generation, t *target) error {
+	race := &race{store: r.store, ref: g.Ref, table: t.table, end: t.end(), target: t}
 	stall := stallAlone
 	if g.Placed {
 		stall = stallWithShards
@@ -132,13 +127,13 @@ func (c *race) run(ctx context.Context, copies []stagedCopy, stall time.Duration
 func (c *race) position() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.target.off
+	return c.target.checked
 }
 
-func (c *race) put(off int64, checked []byte) {
+func (c *race) put(off int64, checked []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.target.put(off, checked)
+	return c.target.put(off, checked)
 }
 
 // readCopy returns nil once the target is complete.
@@ -150,8 +145,7 @@ func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 	off, n := int64(c.ref.BodyLen), int64(c.ref.TableLen)
 	var first, last int
 	if t != nil {
-		first = sort.Search(t.Chunks(), func(i int) bool { return int64(t.Offset(i+1)) > position })
-		last = sort.Search(t.Chunks(), func(i int) bool { return int64(t.Offset(i)) >= c.end })
+		first, last = t.ChunkAt(int(position)), t.ChunkAt(int(c.end))
 		off, n = int64(t.Offset(first)), int64(t.Offset(last)-t.Offset(first))
 	}
 	body, err := c.store.Get(ctx, from.peer, store.Name{Gen: from.at.Gen, Attempt: from.at.Attempt, Index: store.Copy}, off, n)
@@ -170,8 +164,7 @@ func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", from.peer.Name, err)
 		}
-		c.put(int64(off), buf[:n])
-		return nil
+		return c.put(int64(off), buf[:n])
 	}
 	if t == nil {
 		return take(int(off), int(n), func(b []byte) error {
