@@ -102,8 +102,11 @@ func (w *Writer) race(ctx context.Context, put store.Put, src *source, reserved 
 	}
 	reserved()
 	close(r.send)
-	err := r.finish(ctx)
-	return r.receipts, err
+	if err := r.finish(ctx); err != nil {
+		return r.receipts, err
+	}
+	// A bit that flipped in the buffer since its check would be in all three copies.
+	return r.receipts, src.table.Check(0, src.table.Chunks(), src.body())
 }
 
 func (r *race) reserve(ctx context.Context) error {
