@@ -23,6 +23,7 @@ type census struct {
 	waiting, bytes int64                    // for repair, whether or not it can start
 	stuck          int64                    // of those, how many have no host to go to
 	draining       map[catalog.NodeID]int64 // pieces left
+	unmovable      map[catalog.NodeID]int64 // of those, how many no job can move now
 }
 
 func (c *census) degraded() (n int64) {
@@ -41,7 +42,7 @@ type survey struct {
 }
 
 func newSurvey(p *picture) *survey {
-	c := &census{by: p, draining: map[catalog.NodeID]int64{}}
+	c := &census{by: p, draining: map[catalog.NodeID]int64{}, unmovable: map[catalog.NodeID]int64{}}
 	for _, n := range p.nodes {
 		if n.Draining {
 			c.draining[n.ID] = 0
@@ -53,13 +54,8 @@ func newSurvey(p *picture) *survey {
 func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 	p := c.p
 	_, moving := p.crowded(g)
-	if len(c.draining) > 0 {
-		for at, piece := range g.Pieces() {
-			if !piece.Missing && p.node(at.Node).Draining {
-				c.draining[at.Node]++
-				moving = true
-			}
-		}
+	if len(c.draining) > 0 && c.countDraining(g) {
+		moving = true
 	}
 	near := health(g, p.reaches)
 	if near.Shards == catalog.Shards && !moving {
@@ -80,6 +76,9 @@ func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 		if job, ok := p.plan(g, Recheck); ok && len(c.rechecks) < maxWaiting/2 {
 			c.rechecks = append(c.rechecks, p.task(job))
 		}
+		if job, ok := p.plan(g, Repair); ok {
+			c.addRepair(job)
+		}
 		return
 	}
 	if len(g.Copies) > 0 || health(g, p.holds).Shards == catalog.Shards && !moving {
@@ -88,11 +87,34 @@ func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 	c.waiting++
 	c.bytes += g.Ref.Len()
 	if job, ok := p.plan(g, Repair); ok {
-		if c.repairs = append(c.repairs, p.task(job)); len(c.repairs) == 2*maxWaiting {
-			c.trim()
-		}
+		c.addRepair(job)
 	} else if p.room(g) == 0 {
 		c.stuck++
+	}
+}
+
+// countDraining counts g's pieces on draining nodes, and reports whether there are any.
+func (c *survey) countDraining(g *catalog.Generation) (found bool) {
+	p := c.p
+	for at, piece := range g.Pieces() {
+		// The wrong shards of a lost bundle still give all its chunks but a few.
+		if !p.node(at.Node).Draining || piece.Missing && (!piece.Wrong || health(g, p.holds).Readable()) {
+			continue
+		}
+		found = true
+		c.draining[at.Node]++
+		_, placing := p.plan(g, Place)
+		_, repairing := p.plan(g, Repair)
+		if !placing && !repairing {
+			c.unmovable[at.Node]++
+		}
+	}
+	return found
+}
+
+func (c *survey) addRepair(job Job) {
+	if c.repairs = append(c.repairs, c.p.task(job)); len(c.repairs) == 2*maxWaiting {
+		c.trim()
 	}
 }
 

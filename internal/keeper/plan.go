@@ -137,6 +137,8 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 	case kind == Place && staged, kind == Repair && !staged && !p.cutOff:
 		if near.Readable() {
 			job.Write, job.Move = p.shortfall(g)
+		} else {
+			job.Move = p.rescues(g)
 		}
 		ok = len(job.Write)+len(job.Move) > 0
 	case kind == Recheck && !held.Readable():
@@ -146,7 +148,7 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 				job.Check = append(job.Check, at)
 			}
 		}
-		ok = len(job.Check) > 0
+		job.Rebuild, ok = true, len(job.Check) > 0
 	}
 	return job, ok
 }
@@ -197,6 +199,20 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 	room := p.room(g)
 	write = write[:min(len(write), room)]
 	return write, move[:min(len(move), room-len(write))]
+}
+
+// rescues lists the shards that can be copied off draining hosts although their bundle
+// cannot be rebuilt now. Any of them may be needed once other hosts return.
+func (p *picture) rescues(g *catalog.Generation) (move []uint8) {
+	for i, piece := range g.Shards {
+		if p.reaches(piece) && p.node(piece.Node).Draining {
+			move = append(move, uint8(i))
+		}
+	}
+	if len(move) == 0 {
+		return nil
+	}
+	return move[:min(len(move), p.room(g))]
 }
 
 // suits reports whether the catalog would accept a stager's work on a kind of job.
