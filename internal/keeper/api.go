@@ -109,7 +109,9 @@ type NodeStatus struct {
 	Draining bool         `json:"draining"`
 	// PiecesLeft is how many pieces a draining node still holds, or -1 until they
 	// have been counted. At zero it can be removed.
-	PiecesLeft    int64   `json:"pieces_left"`
+	PiecesLeft int64 `json:"pieces_left"`
+	// PiecesStuck is how many of those cannot move: their bundle cannot be read, or no host may take them.
+	PiecesStuck   int64   `json:"pieces_stuck,omitempty"`
 	Used          int64   `json:"used_bytes"`
 	Capacity      int64   `json:"capacity_bytes"`
 	ProbeSeconds  float64 `json:"probe_seconds"`

@@ -99,7 +99,7 @@ func (s *spell) describe() (Status, error) {
 			node.SilentSeconds = now.Sub(n.heard).Seconds()
 		}
 		if left, counted := c.draining[st.ID]; counted {
-			node.PiecesLeft = left
+			node.PiecesLeft, node.PiecesStuck = left, c.unmovable[st.ID]
 		} else if st.Draining {
 			node.PiecesLeft = -1
 		}

@@ -173,6 +173,9 @@ func (st Status) Note(n keeper.NodeStatus) string {
 	} else if n.State == keeper.Verifying {
 		add("restarted; its pieces count after an inventory")
 	}
+	if n.State == keeper.Sick {
+		add("sick: it loses or damages shards, and gets none while 30 other hosts can take them")
+	}
 	if n.BadPieces > 0 {
 		add("%d bad pieces", n.BadPieces)
 	}
@@ -189,6 +192,8 @@ func (st Status) Note(n keeper.NodeStatus) string {
 	switch {
 	case n.Draining && n.PiecesLeft == 0:
 		add("drained, and ready to remove")
+	case n.Draining && n.PiecesStuck > 0:
+		add("draining, %d pieces left, of which %d cannot move", n.PiecesLeft, n.PiecesStuck)
 	case n.Draining && n.PiecesLeft > 0:
 		add("draining, %d pieces left", n.PiecesLeft)
 	case n.Draining:
