@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,15 @@ func (c *drainCmd) Run(ctx context.Context) error {
 	return confirm(err, "Empty, and ready for 'granary remove': %s", some(c.Names))
 }
 
+const (
+	// stuckFor lets a host restart without ending the wait.
+	stuckFor    = 10 * time.Second
+	remindEvery = 2 * time.Minute
+)
+
+// await returns once the nodes are empty, or all that they still hold is stuck.
 func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
-	for ; ; time.Sleep(time.Second) {
+	for progress := time.Now(); ; time.Sleep(time.Second) {
 		st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
 		if err != nil {
 			return fmt.Errorf("the drain goes on, but this command lost track of it: %w", err)
@@ -47,13 +55,24 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 		if len(busy) == 0 {
 			return nil
 		}
-		var sum int64
+		var sum, stuck int64
 		for _, n := range busy {
 			if !n.Draining {
 				return errors.New("someone cancelled the drain of " + n.Name)
 			}
-			sum += max(n.PiecesLeft, 0)
+			sum, stuck = sum+max(n.PiecesLeft, 0), stuck+n.PiecesStuck
 		}
-		left.Store(sum)
+		if left.Swap(sum) != sum {
+			progress = time.Now()
+		}
+		switch still := time.Since(progress); {
+		case sum > 0 && stuck == sum && still > stuckFor:
+			return fmt.Errorf("%s cannot move, because their bundles are lost or no other host may take them; the drain goes on if that changes. "+
+				"Bring hosts back or add some, or upload again the files that 'granary fsck' names. "+
+				"'granary remove --force' gives the pieces up", count(stuck, "piece"))
+		case still > remindEvery:
+			progress = time.Now()
+			fmt.Fprintf(os.Stderr, "Still %s left after another %v. 'granary status' says what is slow or failing.\n", count(sum, "piece"), remindEvery)
+		}
 	}
 }
