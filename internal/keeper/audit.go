@@ -119,8 +119,10 @@ func (s *spell) recordVerdicts(ctx context.Context, r Result) error {
 	if len(wrong) > 0 {
 		slog.Error("shards authenticate, but do not match their bundle", "generation", wrong[0].Gen, "shards", len(wrong), "lost", r.Broken)
 	}
-	// Until an upgrade is finished, the catalog can only mark them missing.
-	if _, err := s.markMissing(ctx, wrong); err != nil || s.Cluster.Version() < catalog.V2 {
+	if s.Cluster.Version() < catalog.V2 {
+		return nil // a repair now would seal the right bytes with the key and nonces of the wrong ones
+	}
+	if _, err := s.markMissing(ctx, wrong); err != nil {
 		return err
 	}
 	defer s.marks.Add(1)
