@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -16,11 +17,18 @@ import (
 // Size is a count of bytes, written like 512MiB or 4GB.
 type Size int64
 
-// UnmarshalText parses a size.
+var (
+	// sizeForm has no commas, which are decimal points to some and separate thousands to others.
+	sizeForm = regexp.MustCompile(`^(?i:\d+ ?b?|\d+(\.\d+)? ?[kmgtpe]i?b?)$`)
+	// misleadingSize is a unit of bits, or a point that some would read as separating thousands.
+	misleadingSize = regexp.MustCompile(`[KMGTPE]i?b$|^[1-9]\d{0,2}\.\d{3}\D`)
+)
+
+// UnmarshalText parses a size, and refuses one that could be read in two ways.
 func (s *Size) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size such as 512MiB or 4GB", text)
+	if err != nil || n > math.MaxInt64 || !sizeForm.Match(text) || misleadingSize.Match(text) {
+		return fmt.Errorf("%q is not a plain size in bytes, such as 512MiB, 4GB or 1.5TB", text)
 	}
 	*s = Size(n)
 	return nil
