@@ -12,9 +12,9 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-	"github.com/dustin/go-humanize"
 
 	"granary/bench/checkpoint"
+	"granary/internal/node"
 )
 
 var cli struct {
@@ -51,11 +51,7 @@ func main() {
 // size is a number of bytes, written with a unit.
 type size int64
 
-func (s *size) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	*s = size(n)
-	return err
-}
+func (s *size) UnmarshalText(text []byte) error { return (*node.Size)(s).UnmarshalText(text) }
 
 // dataFlags describe a checkpoint.
 type dataFlags struct {
