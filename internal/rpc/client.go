@@ -39,6 +39,7 @@ var decMode, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24
 type Peer struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
+	Key  uint64 `json:"-"` // the serial of the earliest key that it may have
 }
 
 // Error is a refusal by the callee. A handler returns one to choose its status.
@@ -73,6 +74,7 @@ type Client struct {
 type link struct {
 	transport *http.Transport
 	auth      string
+	serial    uint64 // of the key that the peer is taken to have
 }
 
 // NewClient returns a client that calls in the name of node self.
@@ -86,18 +88,34 @@ func NewClient(secret Secret, self string) *Client {
 // Do sends a request whose URL is on peer. It follows no redirect, and turns a
 // status of 300 or more into an Error. Only the request's context bounds it.
 func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
+	return c.do(peer, req, true)
+}
+
+// do sends the request once more, if it may, on learning that the peer has a later key.
+func (c *Client) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Response, error) {
 	l := c.link(peer)
 	req.Header.Set("Authorization", l.auth)
 	req.Header.Set(callerHeader, c.self)
 	req.Header.Set(versionHeader, strconv.Itoa(Supported))
 	resp, err := l.transport.RoundTrip(req)
+	who := peer.Name
+	if name, serial := presented(resp, err); name != "" {
+		if refusal := c.follow(peer, l, name, serial); refusal != nil {
+			who += ": " + refusal.Error()
+		} else if again := rewind(req); again != nil && mayRepeat {
+			if err == nil {
+				resp.Body.Close()
+			}
+			return c.do(peer, again, false)
+		}
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", peer.Name, err)
+		return nil, fmt.Errorf("%s: %w", who, err)
 	}
 	if resp.StatusCode >= 300 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
-		return nil, fmt.Errorf("%s: %w", peer.Name, &Error{resp.StatusCode, strings.TrimSpace(string(text))})
+		return nil, fmt.Errorf("%s: %w", who, &Error{resp.StatusCode, strings.TrimSpace(string(text))})
 	}
 	return resp, nil
 }
@@ -112,17 +130,22 @@ func (c *Client) Close() {
 func (c *Client) link(peer Peer) *link {
 	l, ok := c.links.Load(peer)
 	if !ok {
-		l, _ = c.links.LoadOrStore(peer, &link{auth: "Bearer " + c.secret.token(peer.Name), transport: &http.Transport{
-			DialContext:            (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
-			TLSClientConfig:        &tls.Config{RootCAs: c.roots, ServerName: peer.Name, MinVersion: tls.VersionTLS13},
-			TLSHandshakeTimeout:    10 * time.Second,
-			MaxIdleConnsPerHost:    64,
-			IdleConnTimeout:        time.Minute,
-			MaxResponseHeaderBytes: 16 << 10,
-			DisableCompression:     true,
-		}})
+		l, _ = c.links.LoadOrStore(peer, c.newLink(peer.Name, peer.Key))
 	}
 	return l.(*link)
+}
+
+func (c *Client) newLink(name string, serial uint64) *link {
+	full := keyName(name, serial)
+	return &link{serial: serial, auth: "Bearer " + c.secret.token(full), transport: &http.Transport{
+		DialContext:            (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
+		TLSClientConfig:        &tls.Config{RootCAs: c.roots, ServerName: full, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout:    10 * time.Second,
+		MaxIdleConnsPerHost:    64,
+		IdleConnTimeout:        time.Minute,
+		MaxResponseHeaderBytes: 16 << 10,
+		DisableCompression:     true,
+	}}
 }
 
 // Method ties a path to its request and reply types, for both ends.

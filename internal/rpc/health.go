@@ -5,6 +5,9 @@ type Health struct {
 	Boot     uint64 // the incarnation: random, and new at every start of the process
 	Used     int64  // bytes held or reserved
 	Capacity int64  // the most that Used can reach, given the cap and the disk
+
+	Disk       uint64 `cbor:",omitzero"` // the id in the folder's stamp, or zero if it has none
+	WantsStamp bool   `cbor:",omitzero"` // the folder is from the first release, and this node can stamp it
 }
 
 // Probe is served by every host, stager and gateway.

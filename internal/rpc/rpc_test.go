@@ -28,7 +28,7 @@ func serveTLS(t *testing.T, id Identity) string {
 
 func TestCallAndRefusal(t *testing.T) {
 	secret := NewSecret()
-	c, peer := NewClient(secret, "stager-0"), Peer{"host-0", serveTLS(t, secret.Identity("host-0"))}
+	c, peer := NewClient(secret, "stager-0"), Peer{Name: "host-0", URL: serveTLS(t, secret.Identity("host-0"))}
 	if got, err := echo.Call(t.Context(), c, peer, "hello"); got != "hello" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
@@ -41,7 +41,7 @@ func TestNodeCannotPassForAnother(t *testing.T) {
 	secret := NewSecret()
 	c := NewClient(secret, "stager-0")
 	for name, id := range map[string]Identity{"another node": secret.Identity("host-1"), "another cluster": NewSecret().Identity("host-0")} {
-		if _, err := echo.Call(t.Context(), c, Peer{"host-0", serveTLS(t, id)}, "hello"); err == nil || Status(err) != 0 {
+		if _, err := echo.Call(t.Context(), c, Peer{Name: "host-0", URL: serveTLS(t, id)}, "hello"); err == nil || Status(err) != 0 {
 			t.Errorf("%s: the handshake should fail, got %v", name, err)
 		}
 	}

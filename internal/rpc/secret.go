@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
+	"fmt"
 	"math/big"
 	"time"
 )
@@ -36,16 +37,33 @@ type Identity struct {
 	Token string `json:"token"` // callers of this node present it
 	Cert  []byte `json:"cert"`  // DER, signed by the cluster's authority
 	Key   []byte `json:"key"`   // Ed25519 seed
+
+	Serial uint64 `json:"serial,omitempty"` // tells a host's keys apart
 }
 
-// Identity issues the credentials of the named node.
-func (s Secret) Identity(name string) Identity {
+// Identity issues the first credentials of the named node.
+func (s Secret) Identity(name string) Identity { return s.Reissue(name, 0) }
+
+// Reissue issues the credentials that have the given serial.
+func (s Secret) Reissue(name string, serial uint64) Identity {
 	ca, caKey := s.authority()
-	seed := s.Derive("tls key/" + name)
+	full := keyName(name, serial)
+	seed := s.Derive("tls key/" + full)
 	leaf := certTemplate(name)
-	leaf.DNSNames = []string{name}
-	return Identity{Name: name, Token: s.token(name), Key: seed[:],
+	leaf.DNSNames = []string{full}
+	return Identity{Name: name, Serial: serial, Token: s.token(full), Key: seed[:],
 		Cert: sign(leaf, ca, ed25519.NewKeyFromSeed(seed[:]), caKey)}
+}
+
+// Cluster is a public name for the cluster that issued the credentials. It comes
+// from the certificate, so that key files of the first release have it too.
+func (id Identity) Cluster() (string, error) {
+	const length = 8
+	cert, err := x509.ParseCertificate(id.Cert)
+	if err != nil || len(cert.AuthorityKeyId) < length {
+		return "", fmt.Errorf("the certificate of %s is damaged", id.Name)
+	}
+	return hex.EncodeToString(cert.AuthorityKeyId[:length]), nil
 }
 
 // TLS is the configuration with which the node accepts other nodes.
@@ -65,6 +83,9 @@ func (s Secret) authority() (*x509.Certificate, ed25519.PrivateKey) {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	t := certTemplate("granary cluster")
 	t.IsCA, t.BasicConstraintsValid, t.KeyUsage = true, true, x509.KeyUsageCertSign
+	// Folders are stamped with this id, so it must not follow the library's default.
+	sum := sha256.Sum256(key.Public().(ed25519.PublicKey))
+	t.SubjectKeyId = sum[:20]
 	cert, err := x509.ParseCertificate(sign(t, t, key, key))
 	if err != nil {
 		panic(err)

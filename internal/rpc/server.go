@@ -37,6 +37,7 @@ func (id Identity) Guard(next http.Handler) http.Handler {
 	want := []byte("Bearer " + id.Token)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
+			w.Header().Set(keyHeader, keyName(id.Name, id.Serial))
 			http.Error(w, "wrong credentials for "+id.Name, http.StatusUnauthorized)
 			return
 		}
