@@ -119,7 +119,7 @@ type Outcome struct {
 
 // RecordPieces closes attempts and takes from each the pieces that its
 // generation has a use for, so a partial result is progress and a second
-// complete one is harmless. Staged copies are freed when all 30 shards count;
+// complete one is harmless. Staged copies are freed when all 30 shards are proven;
 // an outcome with no receipts does just that.
 type RecordPieces struct{ Outcomes []Outcome }
 
@@ -179,11 +179,11 @@ func (v *View) merge(g Generation, o Outcome) Generation {
 			v.putShard(g.Shards, int(r.Index), p)
 		}
 	}
-	switch h := v.Health(g); {
+	switch h := v.Proven(g); {
 	case h.Shards == Shards:
 		g.Placed, g.Copies = true, nil
 	case h.Copies >= Copies:
-		g.Copies = slices.DeleteFunc(g.Copies, func(p Piece) bool { return !v.counts(p) })
+		g.Copies = slices.DeleteFunc(g.Copies, func(p Piece) bool { return !v.proves(p) })
 	}
 	return g
 }
@@ -202,7 +202,7 @@ func (v *View) putShard(slots Pieces, i int, p Piece) {
 		}
 		return n >= v.Meta().DomainCap
 	}
-	if old := slots[i]; v.counts(old) && !v.Node(old.Node).Draining && !full(old.Node) || full(p.Node) {
+	if old := slots[i]; v.proves(old) && !v.Node(old.Node).Draining && !full(old.Node) || full(p.Node) {
 		return
 	}
 	if j := slices.IndexFunc(slots, func(q Piece) bool { return q.Node == p.Node }); j >= 0 && j != i {
@@ -220,6 +220,9 @@ func (c MarkPieces) Apply(tx *Tx) (struct{}, error) {
 		g, _ := tx.Generation(at.Gen)
 		if p := g.piece(at); p != nil && !p.Missing {
 			p.Missing = true
+			if tx.Version() >= V2 {
+				p.Life = max(p.Life, absentLife+1) // it may have been absent once, and read back since
+			}
 			tx.changeGeneration(g, g)
 		}
 	}

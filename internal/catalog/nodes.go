@@ -30,30 +30,26 @@ type Node struct {
 
 	// Boot is the incarnation from which receipts are accepted.
 	Boot uint64
-	// Life advances at every restart, doubt and return from being lost. Pieces
-	// from earlier lives count only once an inventory has made the node Verified.
+	// Life advances at every restart, doubt and return from being lost. Until an
+	// inventory has made the node Verified, only pieces from this life count, and
+	// those from as many lives before it as are Carried.
 	Life     uint32
 	Verified bool
 	Lost     bool // absent for so long that its pieces do not count; undone if it returns
 	Draining bool // takes no new pieces, and its shards are being moved
+
+	// Disk is the id in the stamp of the node's folder, or zero if it has none.
+	Disk uint64 `cbor:",omitzero" since:"2"`
+	// Carried is how many earlier lives left pieces on this disk that still count.
+	Carried uint32 `cbor:",omitzero" since:"2"`
+	// Unexplained is the highest attempt number that pieces of unknown origin on the node can have. See KeepUnexplained.
+	Unexplained uint64 `cbor:",omitzero" since:"2"`
+	// Key is the serial of the earliest key that a host may have.
+	Key uint64 `cbor:",omitzero" since:"2"`
 }
 
 // Peer is where to call the node.
-func (n Node) Peer() rpc.Peer { return rpc.Peer{Name: n.Name, URL: n.URL} }
-
-// Counts reports whether a piece that the node holds adds to a bundle's durability.
-func (n Node) Counts(p Piece) bool {
-	return n.ID != 0 && !n.Lost && !p.Missing && (n.Verified || p.Life == n.Life)
-}
-
-// booted starts a new life, unless the node is merely saying the same again.
-func (n *Node) booted(boot uint64) {
-	if boot != n.Boot || n.Lost {
-		n.Verified = n.Boot == 0 // one that never ran holds nothing
-		n.Boot, n.Lost = boot, false
-		n.Life++
-	}
-}
+func (n Node) Peer() rpc.Peer { return rpc.Peer{Name: n.Name, URL: n.URL, Key: n.Key} }
 
 var (
 	nodes       = newTable[Node](0x13)   // id
@@ -70,6 +66,7 @@ func init() {
 	registerCommand(V1, "NodesVerified", NodesVerified{})
 	registerCommand(V1, "DrainNode", DrainNode{})
 	registerCommand(V1, "RemoveNode", RemoveNode{})
+	registerCommand(V2, "KeepUnexplained", KeepUnexplained{})
 	registerQuery(V1, "ListNodes", ListNodes{})
 }
 
@@ -120,7 +117,7 @@ func (tx *Tx) updateDomainCap() {
 }
 
 // AddNodes registers nodes by Name, Role, URL and Domain, or updates the last
-// two. A node that adds itself also gives its Boot.
+// two. A node that adds itself also gives its Boot and Disk.
 type AddNodes struct{ Nodes []Node }
 
 // Apply returns the nodes as recorded.
@@ -139,14 +136,14 @@ func (c AddNodes) Apply(tx *Tx) ([]Node, error) {
 		n, err := tx.nodeNamed(in.Name)
 		if err != nil {
 			tx.meta.LastNode++
-			n = Node{ID: tx.meta.LastNode, Name: in.Name, Role: in.Role}
+			n = Node{ID: tx.meta.LastNode, Name: in.Name, Role: in.Role, Key: tx.HostKeys(in.Name).Least}
 			nodesByName.put(tx, key(n.Name), n.ID)
 		} else if n.Role != in.Role {
 			return nil, refuse(Exists, "%s is already a %s", n.Name, n.Role)
 		}
 		n.URL, n.Domain = strings.TrimRight(in.URL, "/"), in.Domain
 		if in.Boot != 0 {
-			n.booted(in.Boot)
+			n.booted(in.Boot, in.Disk)
 		}
 		tx.putNode(n)
 		added = append(added, n)
@@ -156,13 +153,16 @@ func (c AddNodes) Apply(tx *Tx) ([]Node, error) {
 }
 
 // NodesBooted records the incarnations that probes found. It also brings lost nodes back.
-type NodesBooted struct{ Boots map[NodeID]uint64 }
+type NodesBooted struct {
+	Boots map[NodeID]uint64
+	Disks map[NodeID]uint64 `cbor:",omitzero" since:"2"` // of those whose folders have a stamp
+}
 
 // Apply implements Command.
 func (c NodesBooted) Apply(tx *Tx) (struct{}, error) {
 	for id, boot := range c.Boots {
 		if n := tx.Node(id); n.ID != 0 && boot != 0 {
-			n.booted(boot)
+			n.booted(boot, c.Disks[id])
 			tx.putNode(n)
 		}
 	}
@@ -186,14 +186,14 @@ func (c NodesLost) Apply(tx *Tx) (struct{}, error) {
 }
 
 // NodesDoubted stops counting what the nodes hold until their next inventory, as
-// a restart would. Unlike NodesLost it starts no repair, and they can take new pieces.
+// a new disk would. Unlike NodesLost it lets them take new pieces.
 type NodesDoubted struct{ IDs []NodeID }
 
 // Apply implements Command.
 func (c NodesDoubted) Apply(tx *Tx) (struct{}, error) {
 	for _, id := range c.IDs {
 		if n := tx.Node(id); n.ID != 0 {
-			n.Life, n.Verified = n.Life+1, false
+			n.Life, n.Carried, n.Verified = n.Life+1, 0, false
 			tx.putNode(n)
 		}
 	}
@@ -211,6 +211,20 @@ func (c NodesVerified) Apply(tx *Tx) (struct{}, error) {
 			n.Verified = true
 			tx.putNode(n)
 		}
+	}
+	return struct{}{}, nil
+}
+
+// KeepUnexplained notes that a node's folder has no stamp, and holds pieces of no stored bundle
+// and nothing that shows whose it is. They were deleted here, or they are another cluster's.
+// So they are never swept, while the node works on with higher numbers.
+type KeepUnexplained struct{ ID NodeID }
+
+// Apply implements Command.
+func (c KeepUnexplained) Apply(tx *Tx) (struct{}, error) {
+	if n := tx.Node(c.ID); n.ID != 0 {
+		n.Unexplained = tx.meta.LastID
+		tx.putNode(n)
 	}
 	return struct{}{}, nil
 }

@@ -1,6 +1,7 @@
 package interleave
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -8,10 +9,18 @@ import (
 	"granary/internal/catalog"
 )
 
-func script(t *testing.T) *world {
-	w := newWorld(t, newCatalog(t))
+func script(t *testing.T) *world { return scriptAt(t, catalog.Latest) }
+
+func scriptAt(t *testing.T, version catalog.Version) *world {
+	w := newWorld(t, newCatalog(t), version)
 	t.Cleanup(w.check)
 	return w
+}
+
+func atEachVersion(t *testing.T, test func(*testing.T, catalog.Version)) {
+	for version := catalog.V1; version <= catalog.Latest; version++ {
+		t.Run(fmt.Sprint("V", version), func(t *testing.T) { test(t, version) })
+	}
 }
 
 func (w *world) has(letter rune, copies, shards int) {

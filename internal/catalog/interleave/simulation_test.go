@@ -36,7 +36,8 @@ type simulation struct {
 	rng       *rand.Rand
 	running   []activity
 	losses    map[bool]int // by whether the node is a stager
-	snapshots map[nodeID]map[location]bool
+	snapshots map[nodeID]disk
+	removed   map[nodeID]disk // taken out whole, and may be put back
 	seen      map[string]int
 }
 
@@ -48,7 +49,9 @@ type activity struct {
 // died unwinds an activity that is cut short.
 type died struct{}
 
-func TestRandomOrders(t *testing.T) {
+func TestRandomOrders(t *testing.T) { atEachVersion(t, randomOrders) }
+
+func randomOrders(t *testing.T, version catalog.Version) {
 	db, workers := newCatalog(t), runtime.GOMAXPROCS(0)
 	var mu sync.Mutex
 	seen := map[string]int{}
@@ -57,8 +60,8 @@ func TestRandomOrders(t *testing.T) {
 			t.Run(fmt.Sprint(worker), func(t *testing.T) {
 				t.Parallel()
 				for seed := *firstSeed + worker; seed < *firstSeed+*orders; seed += workers {
-					s := &simulation{world: newWorld(t, db), rng: rand.New(rand.NewPCG(uint64(seed), 0)),
-						losses: map[bool]int{}, snapshots: map[nodeID]map[location]bool{}, seen: map[string]int{}}
+					s := &simulation{world: newWorld(t, db, version), rng: rand.New(rand.NewPCG(uint64(seed), 0)),
+						losses: map[bool]int{}, snapshots: map[nodeID]disk{}, removed: map[nodeID]disk{}, seen: map[string]int{}}
 					s.run(seed)
 					mu.Lock()
 					for what, n := range s.seen {
@@ -71,7 +74,7 @@ func TestRandomOrders(t *testing.T) {
 	})
 	t.Logf("%d orders: %v", *orders, seen)
 	for _, what := range []string{"committed", "commit NotDurable", "commit FileMissing", "upload lost a race", "upload AttemptClosed",
-		"placed", "repaired", "result refused", "collected", "stray", "disk lost", "restored"} {
+		"placed", "repaired", "result refused", "collected", "stray", "disk lost", "disk back", "restored"} {
 		if seen[what] == 0 && *orders >= 500 && !t.Failed() {
 			t.Errorf("no order reached %q", what)
 		}
@@ -214,7 +217,7 @@ func (s *simulation) survey(pause func()) {
 			node = n
 		}
 	}
-	probed := catalog.NodesBooted{Boots: map[nodeID]uint64{node: s.disks[node].boot}}
+	probed := s.probed(node)
 	pause()
 	must(s.world, probed)
 	pause()
@@ -229,28 +232,45 @@ func (s *simulation) survey(pause func()) {
 func (s *simulation) fault(func()) {
 	node := s.node()
 	stager := node <= stagers
-	switch kind := s.rng.IntN(6); {
+	switch kind := s.rng.IntN(9); {
 	case kind == 0:
-		s.snapshots[node] = maps.Clone(s.disks[node].pieces)
+		s.snapshots[node] = disk{id: s.disks[node].id, pieces: maps.Clone(s.disks[node].pieces)}
 		s.restart(node, s.disks[node].pieces)
+	case kind == 6: // the leader sees the restart, and may never get to the inventory
+		s.restart(node, s.disks[node].pieces)
+		s.probe(node)
+	case kind == 7:
+		must(s.world, catalog.NodesDoubted{IDs: []nodeID{node}})
+	case kind == 8 && s.removed[node].pieces != nil && s.mayLose(node):
+		s.losses[stager]++ // of what the node has taken since
+		s.note("disk back", true)
+		s.restartOn(node, s.removed[node].id, s.removed[node].pieces)
+		delete(s.removed, node)
 	case kind == 1:
 		must(s.world, catalog.NodesLost{IDs: []nodeID{node}})
 	case kind == 2 && !stager: // many at once
 		for n := node; int(n) < len(s.disks) && s.losses[false] < hostLosses; n++ {
 			s.lose(n)
 		}
-	case stager && s.losses[true] < stagerLosses || !stager && s.losses[false] < hostLosses:
+	case s.mayLose(node):
 		s.lose(node)
 	}
+}
+
+func (s *simulation) mayLose(node nodeID) bool {
+	return node <= stagers && s.losses[true] < stagerLosses || node > stagers && s.losses[false] < hostLosses
 }
 
 // lose empties a node's disk, or rolls it back if there is a snapshot.
 func (s *simulation) lose(node nodeID) {
 	s.losses[node <= stagers]++
 	s.note("disk lost", true)
-	pieces := map[location]bool{}
-	maps.Copy(pieces, s.snapshots[node])
-	s.restart(node, pieces)
+	s.removed[node] = s.disks[node]
+	if old := s.snapshots[node]; len(old.pieces) > 0 {
+		s.restartOn(node, old.id, maps.Clone(old.pieces))
+	} else {
+		s.restart(node, map[location]bool{})
+	}
 }
 
 func (s *simulation) operate(pause func()) {

@@ -75,7 +75,7 @@ func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Rece
 		if len(g.Shards) > 0 {
 			switch n := w.view.Node(g.Shards[i].Node); {
 			case n.Draining:
-			case n.Counts(g.Shards[i]):
+			case n.Counts(g.Shards[i]) && (len(g.Copies) == 0 || n.Proves(g.Shards[i])):
 				continue
 			case g.Shards[i].Missing:
 				to = n.ID
@@ -95,11 +95,34 @@ func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Rece
 func (w *world) record(o catalog.Opened, receipts []catalog.Receipt) []location {
 	gen := o.Generation.Ref.Gen
 	before, _ := w.view.Generation(gen)
+	wasOpen := slices.ContainsFunc(slices.Collect(w.view.Attempts()), func(a catalog.Attempt) bool { return a.ID == o.Attempt })
 	out := must(w, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: o.Attempt, Gen: gen, Receipts: receipts}}})[0]
-	if after, _ := w.view.Generation(gen); len(before.Copies) > 0 && len(after.Copies) == 0 {
-		w.expect(w.view.Health(after).Shards == 30, "generation %d left staging with %+v", gen, w.view.Health(after))
+	after, _ := w.view.Generation(gen)
+	copies, shards := w.countProven(after.Copies), w.countProven(after.Shards)
+	if len(before.Copies) > 0 && len(after.Copies) == 0 {
+		w.expect(shards == 30, "generation %d left staging with %d proven shards", gen, shards)
+	}
+	for _, at := range out.Condemned {
+		if displaced := at.Attempt != o.Attempt; displaced && at.Index == catalog.CopyIndex {
+			renewed := slices.ContainsFunc(after.Copies, func(p catalog.Piece) bool { return p.Node == at.Node && w.proven(p) })
+			w.expect(renewed || copies >= 3 || shards == 30, "%+v was given up for %d proven copies", at, copies)
+		} else if displaced {
+			w.expect(w.proven(after.Shards[at.Index]), "%+v was given up for a shard that is not proven", at)
+		}
+	}
+	// Nor is a fresh shard turned away for one that merely counts.
+	for _, r := range receipts {
+		n := w.view.Node(r.Node)
+		if wasOpen && r.Index != catalog.CopyIndex && r.Boot == n.Boot && !n.Lost && len(after.Shards) > 0 {
+			elsewhere := slices.ContainsFunc(slices.Concat(before.Shards, after.Shards), func(p catalog.Piece) bool { return p.Node == n.ID })
+			w.expect(elsewhere || w.proven(after.Shards[r.Index]), "shard %d on node %d was refused for one that is not proven", r.Index, r.Node)
+		}
 	}
 	return w.condemn(out.Condemned)
+}
+
+func (w *world) countProven(pieces catalog.Pieces) int {
+	return len(slices.DeleteFunc(slices.Clone(pieces), func(p catalog.Piece) bool { return !w.proven(p) }))
 }
 
 // pass runs a cleanup pass, calls between after each of its steps, and returns the orders to delete.
@@ -114,18 +137,32 @@ func (w *world) pass(between func()) (orders []location) {
 	return orders
 }
 
-func (w *world) probe(node nodeID) {
-	must(w, catalog.NodesBooted{Boots: map[nodeID]uint64{node: w.disks[node].boot}})
+func (w *world) probe(node nodeID) { must(w, w.probed(node)) }
+
+// probed is what the leader makes of the nodes' answers to a probe.
+func (w *world) probed(nodes ...nodeID) catalog.NodesBooted {
+	c := catalog.NodesBooted{Boots: map[nodeID]uint64{}}
+	if w.version >= catalog.V2 {
+		c.Disks = map[nodeID]uint64{}
+	}
+	for _, node := range nodes {
+		if c.Boots[node] = w.disks[node].boot; c.Disks != nil {
+			c.Disks[node] = w.disks[node].id
+		}
+	}
+	return c
 }
 
 // inventory is the keeper's: read the catalog, list the node, mark, verify.
 func (w *world) inventory(node nodeID, between func()) {
 	n := w.view.Node(node)
-	var listed []location
+	var listed, away []location
 	for g := range w.view.Generations(0) {
 		for at, p := range g.Pieces() {
 			if at.Node == node && !p.Missing {
 				listed = append(listed, at)
+			} else if at.Node == node && p.OnlyAbsent() {
+				away = append(away, at)
 			}
 		}
 	}
@@ -133,7 +170,15 @@ func (w *world) inventory(node nodeID, between func()) {
 		return
 	}
 	absent := slices.DeleteFunc(listed, func(at location) bool { return w.disks[node].pieces[at] })
-	if between(); len(absent) > 0 {
+	back := slices.DeleteFunc(away, func(at location) bool { return !w.disks[node].pieces[at] })
+	if between(); len(back) > 0 {
+		must(w, catalog.RecordListing{Life: n.Life, Back: back})
+		between()
+	}
+	if len(absent) > 0 && w.version >= catalog.V2 {
+		must(w, catalog.RecordListing{Absent: absent})
+		between()
+	} else if len(absent) > 0 {
 		must(w, catalog.MarkPieces{Missing: absent})
 		between()
 	}

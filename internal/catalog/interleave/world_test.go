@@ -31,6 +31,7 @@ const (
 // disk is what a node really is, which the catalog may not know yet.
 type disk struct {
 	boot   uint64
+	id     uint64 // in its stamp, or zero if the node is of the first release
 	pieces map[location]bool
 }
 
@@ -48,6 +49,10 @@ type world struct {
 	view  *catalog.View
 	now   time.Time
 	trace []any
+
+	version catalog.Version
+	// counted holds the pieces that counted before the last command, each with the disk that the catalog then knew.
+	counted map[location]uint64
 
 	user      catalog.UserID
 	repos     [2]catalog.RepoID
@@ -81,15 +86,18 @@ func newCatalog(t *testing.T) *pebble.DB {
 	return db
 }
 
-func newWorld(t *testing.T, db *pebble.DB) *world {
-	w := &world{t: t, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{}}
+func newWorld(t *testing.T, db *pebble.DB, version catalog.Version) *world {
+	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{}}
 	w.view = catalog.NewView(w.batch)
-	must(w, catalog.RaiseVersion{To: catalog.Latest})
+	if version > catalog.V1 {
+		must(w, catalog.RaiseVersion{To: version})
+	}
 	admin, _ := catalog.GetAccount{Name: "admin"}.Run(w.view)
 	w.user = admin.ID
 	for i := range w.disks {
-		w.disks[i] = disk{1, map[location]bool{}}
+		w.disks[i] = disk{1, uint64(i) * min(uint64(i)%5, 1), map[location]bool{}} // every fifth node cannot stamp
 	}
+	must(w, w.probed(w.nodes()...))
 	for i := range w.repos {
 		w.createRepo(i)
 	}
@@ -121,6 +129,7 @@ func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	err := catalog.Unmarshal(catalog.Machine{}.Apply(w.batch, 0, catalog.Marshal(e)), &reply)
 	w.expect(err == nil, "%v", err)
 	w.view = catalog.NewView(w.batch)
+	w.checkStep(cmd)
 	return catalog.Result[R](reply)
 }
 
@@ -181,10 +190,56 @@ func (w *world) strays(pieces []location) []location {
 	return w.condemn(condemned)
 }
 
-// restart gives a node a new incarnation, with the given pieces on its disk.
+func (w *world) nodes() (ids []nodeID) {
+	for id := range nodeID(stagers + hosts) {
+		ids = append(ids, id+1)
+	}
+	return ids
+}
+
+// restart gives a node a new incarnation, with the given pieces on its disk. With none, the disk is a new one.
 func (w *world) restart(node nodeID, pieces map[location]bool) {
-	w.disks[node] = disk{w.disks[node].boot + 1, pieces}
-	w.trace = append(w.trace, fmt.Sprintf("node %d restarts with %d pieces", node, len(pieces)))
+	id := w.disks[node].id
+	if len(pieces) == 0 && id != 0 {
+		id = uint64(len(w.trace)) << 8
+	}
+	w.restartOn(node, id, pieces)
+}
+
+func (w *world) restartOn(node nodeID, id uint64, pieces map[location]bool) {
+	w.disks[node] = disk{w.disks[node].boot + 1, id, pieces}
+	w.trace = append(w.trace, fmt.Sprintf("node %d restarts on disk %d with %d pieces", node, id, len(pieces)))
+}
+
+// proven is the model's own reading of Node.Proves: the piece counts, and the
+// node's present life has either taken it or been through an inventory.
+func (w *world) proven(p catalog.Piece) bool {
+	n := w.view.Node(p.Node)
+	return n.Counts(p) && (n.Verified || p.Life == n.Life)
+}
+
+// checkStep holds one command to the rules of restarts. A piece that is not proven
+// counts only if it did before, on the same stamped disk. And a restart on that disk costs nothing.
+func (w *world) checkStep(cmd any) {
+	_, probe := cmd.(catalog.NodesBooted)
+	counted := map[location]uint64{}
+	for g := range w.view.Generations(0) {
+		for at, p := range g.Pieces() {
+			n := w.view.Node(at.Node)
+			was, did := w.counted[at]
+			same := did && was != 0 && was == n.Disk
+			_, reread := cmd.(catalog.RestorePieces)
+			switch counts := n.Counts(*p); {
+			case counts && !w.proven(*p) && !same && (!reread || n.Disk == 0):
+				w.failf("%+v counts on an unverified disk, though it is not the one that it counted on", at)
+			case !counts && probe && same:
+				w.failf("%+v stopped counting for a restart on the same disk", at)
+			case counts:
+				counted[at] = n.Disk
+			}
+		}
+	}
+	w.counted = counted
 }
 
 // onDisk counts the pieces that g lists and that are really there.
@@ -252,7 +307,7 @@ func (w *world) checkGeneration(g catalog.Generation) {
 			w.failf("%+v is listed after it was condemned", at)
 		case holds[at.Node]:
 			w.failf("node %d has two pieces of generation %d", at.Node, at.Gen)
-		case n.Counts(*p) && n.Boot == d.boot && !d.pieces[at]:
+		case w.proven(*p) && n.Boot == d.boot && !d.pieces[at]:
 			w.failf("%+v counts, but the incarnation that the catalog knows does not have it", at)
 		}
 		holds[at.Node] = true
