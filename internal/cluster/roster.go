@@ -104,16 +104,6 @@ const (
 	wholeBeats = 10
 )
 
-// Join registers this node by Name, Role, URL and Boot, and fetches the first roster.
-func (c *Client) Join(ctx context.Context, self catalog.Node) error {
-	added, err := Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{self}})
-	if err != nil {
-		return err
-	}
-	c.self.Store(&added[0])
-	return c.Refresh(ctx)
-}
-
 // Self is this node's record as of Join, or zero before it.
 func (c *Client) Self() catalog.Node {
 	if n := c.self.Load(); n != nil {
@@ -150,8 +140,9 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 	return nil
 }
 
-// Run keeps the roster current until ctx ends.
+// Run keeps the roster current, and this node's address in it, until ctx ends.
 func (c *Client) Run(ctx context.Context) error {
+	var claim nameClaim
 	for beat := 1; ; beat++ {
 		if beat%searchBeats == 0 {
 			c.leaders.search()
@@ -161,6 +152,9 @@ func (c *Client) Run(ctx context.Context) error {
 			have = &Roster{}
 		}
 		err := c.beat(ctx, have)
+		if err == nil {
+			err = claim.renew(ctx, c)
+		}
 		if err == nil && c.Version() < catalog.Latest {
 			_, err = c.confirm(ctx) // so that an idle node learns that the version has risen
 		}

@@ -8,8 +8,8 @@ import "granary/internal/store"
 type Host struct{ *store.Store }
 
 // New opens the host's folder. A capacity of 0 means the whole disk.
-func New(dir string, capacity int64) (*Host, error) {
-	s, err := store.Open(dir, capacity)
+func New(folder store.Folder, capacity int64) (*Host, error) {
+	s, err := store.OpenFolder(folder, capacity)
 	if err != nil {
 		return nil, err
 	}

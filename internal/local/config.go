@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
@@ -71,6 +72,8 @@ func (s *supervisor) memoryShare(role string, most node.Size) node.Size {
 	return min(max(share, node.MinGatewayMemory), most)
 }
 
+func (s *supervisor) hostKey(m *member) string { return filepath.Join(s.Dir, "config", m.Name+".key") }
+
 // writeConfig writes the flags of a node, and returns the file's path.
 func (s *supervisor) writeConfig(m *member) (string, error) {
 	size := func(n node.Size) string { return strconv.FormatInt(int64(n), 10) }
@@ -95,10 +98,13 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["anonymous-read"] = s.AnonymousRead
 		flags["stop-notice"] = "0s"
 	case "host":
-		flags["key"] = base + ".key"
+		flags["key"] = s.hostKey(m)
 		flags["sim-latency"] = s.HostLatency.String()
 		flags["sim-bandwidth"] = size(s.HostBandwidth)
-		if err := writeJSON(base+".key", node.HostKey(s.secret, m.Name), 0); err != nil {
+		if _, err := os.Stat(s.hostKey(m)); err == nil {
+			break // the operator may have put a later key there
+		}
+		if err := writeJSON(s.hostKey(m), node.HostKey(s.secret, m.Name), os.O_SYNC); err != nil {
 			return "", err
 		}
 	}

@@ -88,9 +88,14 @@ func (s *supervisor) prepare() (err error) {
 	}
 	key := filepath.Join(s.Dir, keyFile)
 	if s.layout.Token == "" {
+		for _, m := range s.layout.Members { // whose stamps and keys are of the secret that an unfinished start made
+			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.hostKey(m))); err != nil {
+				return err
+			}
+		}
 		for _, m := range s.layout.role("control") {
 			dir := s.nodeDir(m)
-			if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700),
+			if err := errors.Join(os.MkdirAll(dir, 0o700),
 				os.WriteFile(filepath.Join(dir, node.BootstrapFile), nil, 0o600)); err != nil {
 				return err
 			}

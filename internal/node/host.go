@@ -24,7 +24,11 @@ func (f *Host) Run(ctx context.Context) error {
 		if err != nil {
 			return service{}, err
 		}
-		h, err := host.New(f.Dir, int64(f.Capacity))
+		folder, err := f.folder("host", id)
+		if err != nil {
+			return service{}, err
+		}
+		h, err := host.New(folder, int64(f.Capacity))
 		if err != nil {
 			return service{}, err
 		}

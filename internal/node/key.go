@@ -25,9 +25,12 @@ func ClusterKey(secret rpc.Secret, controls Peers) Key {
 	return Key{Version: keyVersion, Secret: secret[:], Controls: controls.String()}
 }
 
-// HostKey is the key for one host.
-func HostKey(secret rpc.Secret, name string) Key {
-	id := secret.Identity(name)
+// HostKey is the first key for one host, which every release can call.
+func HostKey(secret rpc.Secret, name string) Key { return LaterHostKey(secret, name, 0) }
+
+// LaterHostKey is the host's key with the given serial.
+func LaterHostKey(secret rpc.Secret, name string, serial uint64) Key {
+	id := secret.Reissue(name, serial)
 	return Key{Version: keyVersion, Host: &id}
 }
 

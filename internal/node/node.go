@@ -88,6 +88,7 @@ const Refresh rpc.Method[struct{}, struct{}] = "/v1/node/refresh"
 func (m member) service(c Common, register func(*http.ServeMux), work func(context.Context) error) service {
 	mux := http.NewServeMux()
 	register(mux)
+	cluster.RegisterProcess(mux)
 	Refresh.Handle(mux, func(ctx context.Context, none struct{}) (struct{}, error) {
 		if err := m.ready(ctx); err != nil {
 			return none, err
@@ -106,10 +107,13 @@ func (m member) warnUntilJoined(ctx context.Context) {
 	}
 }
 
-// ready succeeds if the node has joined and can reach a leader.
+// ready succeeds if the node has joined, still has its name, and can reach a leader.
 func (m member) ready(ctx context.Context) error {
 	if m.client.Self().ID == 0 {
 		return errors.New("this node has not joined the cluster yet")
+	}
+	if m.client.Displaced() != nil {
+		return errors.New("the cluster does not use this process: its log says why")
 	}
 	if _, err := m.client.Versions(ctx); err != nil {
 		return cluster.ErrUnavailable // without the addresses in err, as clients can ask

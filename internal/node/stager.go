@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"granary/internal/catalog"
 	"granary/internal/stager"
@@ -22,11 +23,17 @@ func (f *Stager) Run(ctx context.Context) error {
 		if err != nil {
 			return service{}, err
 		}
-		s, err := stager.New(stager.Config{Name: f.Name, URL: m.self.URL, Dir: f.Dir,
+		folder, err := f.folder("stager", m.secret.Identity(f.Name))
+		if err != nil {
+			return service{}, err
+		}
+		s, err := stager.New(stager.Config{Name: f.Name, URL: m.self.URL, Folder: folder,
 			Capacity: int64(f.StagingSize), Memory: int64(f.Memory) / 4 * 3, Cluster: m.client})
 		if err != nil {
 			return service{}, err
 		}
-		return m.service(f.Common, s.Register, s.Run), nil
+		served := m.service(f.Common, s.Register, s.Run)
+		served.ready = func(ctx context.Context) error { return errors.Join(s.Ready(), m.ready(ctx)) }
+		return served, nil
 	})
 }

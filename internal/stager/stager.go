@@ -32,7 +32,7 @@ var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granar
 // Config describes one stager.
 type Config struct {
 	Name, URL string
-	Dir       string
+	Folder    store.Folder
 	Capacity  int64 // of staging; 0 means the whole disk
 	Memory    int64 // for jobs; 0 means 2 GiB
 	Cluster   *cluster.Client
@@ -59,7 +59,7 @@ type Stager struct {
 
 // New opens the stager's folder.
 func New(cfg Config) (*Stager, error) {
-	st, err := store.Open(cfg.Dir, cfg.Capacity)
+	st, err := store.OpenFolder(cfg.Folder, cfg.Capacity)
 	if err != nil {
 		return nil, err
 	}
@@ -71,11 +71,20 @@ func New(cfg Config) (*Stager, error) {
 // Register adds the store's routes.
 func (s *Stager) Register(mux *http.ServeMux) { s.store.Register(mux) }
 
+// Ready fails while the stager's folder is unusable, or is another's.
+func (s *Stager) Ready() error {
+	_, err := s.store.Health()
+	return err
+}
+
 // Run joins the cluster, sends heartbeats and runs jobs until ctx ends.
 func (s *Stager) Run(ctx context.Context) error {
 	health, err := s.store.Health()
 	if err == nil {
-		err = s.Cluster.Join(ctx, catalog.Node{Name: s.Name, Role: catalog.Stager, URL: s.URL, Boot: health.Boot})
+		if health.WantsStamp {
+			health.Boot = 0 // the leader takes a node that joins for the first time to hold nothing, so let it probe this one
+		}
+		err = s.Cluster.Join(ctx, catalog.Node{Name: s.Name, Role: catalog.Stager, URL: s.URL, Boot: health.Boot, Disk: health.Disk})
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -88,7 +97,9 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.watchDisk(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
-			if err := s.poll(ctx); err != nil && ctx.Err() == nil {
+			if s.Cluster.Displaced() != nil {
+				clock.Sleep(ctx, time.Second) // the jobs are for the process that has this stager's name now
+			} else if err := s.poll(ctx); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot get jobs", "error", err)
 				clock.Sleep(ctx, time.Second)
 			}

@@ -54,6 +54,12 @@ func (c Client) Delete(ctx context.Context, peer rpc.Peer, names []Name) error {
 	return nil
 }
 
+// Stamp calls Store.Stamp on a node whose health says that it wants one.
+func (c Client) Stamp(ctx context.Context, peer rpc.Peer, boot uint64) error {
+	_, err := call(ctx, c, peer, stampMethod, boot, maxSmallReply)
+	return err
+}
+
 // List returns the first page of r. Its names are in r and in strict order, and
 // a page with More is full, so paging always advances.
 func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (Page, error) {

@@ -18,7 +18,13 @@ import (
 )
 
 // load starts an incarnation: it drops unfinished pieces and counts the others.
-func (s *Store) load() error {
+func (s *Store) load() (err error) {
+	var disk uint64
+	if s.folder != nil {
+		if disk, err = s.folder.Disk(); err != nil {
+			return err
+		}
+	}
 	if err := s.prepare(); err != nil {
 		return err
 	}
@@ -48,11 +54,14 @@ func (s *Store) load() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if disk, err = s.identify(disk, held.Load() == 0); err != nil {
+		return err
+	}
 	boot := rand.Uint64N(math.MaxUint64) + 1
 	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
 		return err
 	}
-	s.boot, s.held, s.buckets = boot, held.Load(), buckets
+	s.boot, s.disk, s.held, s.buckets = boot, disk, held.Load(), buckets
 	return nil
 }
 
@@ -74,7 +83,7 @@ func (s *Store) Recount() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.boot == boot && s.changes == changes {
+	if s.boot == boot && s.changes == changes && !s.lacks(s.tmp(boot)) {
 		s.held = held
 	}
 	return nil
@@ -132,6 +141,9 @@ func (s *Store) List(r Range) (Page, error) {
 			page.Pieces, page.More = page.Pieces[:r.limit()], true
 			break
 		}
+	}
+	if s.lacks(s.tmp(h.Boot)) {
+		return Page{}, errors.New("the folder changed while it was being listed")
 	}
 	return page, nil
 }

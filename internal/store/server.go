@@ -19,6 +19,7 @@ const PiecePath = "/v1/pieces/"
 const (
 	listMethod   rpc.Method[Range, Page]      = "/v1/list"
 	deleteMethod rpc.Method[[]Name, struct{}] = "/v1/delete"
+	stampMethod  rpc.Method[uint64, struct{}] = "/v1/stamp"
 
 	receivedHeader = "Granary-Received"
 	progressEvery  = 35 * time.Millisecond
@@ -32,6 +33,7 @@ func (s *Store) Register(mux *http.ServeMux) {
 	deleteMethod.Handle(mux, func(_ context.Context, names []Name) (struct{}, error) {
 		return struct{}{}, s.Delete(names...)
 	})
+	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return s.Health() })
 }
 

@@ -40,25 +40,35 @@ const (
 // Deletes are not synced, since a piece that comes back is a stray, and is swept.
 //
 // Boot names one unbroken life of the folder. It changes at every start, and
-// when the folder is emptied or swapped under a running store.
+// when the folder is emptied or swapped under a running store. While the folder
+// has another's stamp, the store refuses everything and changes nothing.
 type Store struct {
 	fs       vfs.FS
 	root     string
+	folder   *Folder // nil if the store neither checks nor writes a stamp
 	capacity int64
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
 
 	mu       sync.Mutex // also orders renames and removals, so that held is exact
 	boot     uint64
+	disk     uint64 // from the stamp, or zero
 	held     int64
 	changes  uint64 // to held
 	reserved int64
 	buckets  map[uint64]bool // the folders that exist and are synced
 }
 
-// Open opens or creates the store in dir. A capacity of 0 means the whole disk.
+// OpenFolder opens or creates the store in a node's folder. A capacity of 0 means the whole disk.
+func OpenFolder(f Folder, capacity int64) (*Store, error) { return openAs(f.fs, f.dir, capacity, &f) }
+
+// Open is OpenFolder for a store that knows nothing of stamps, like those of the first release.
 func Open(dir string, capacity int64) (*Store, error) { return open(vfs.Default, dir, capacity) }
 
 func open(fsys vfs.FS, dir string, capacity int64) (*Store, error) {
+	return openAs(fsys, dir, capacity, nil)
+}
+
+func openAs(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -66,8 +76,10 @@ func open(fsys vfs.FS, dir string, capacity int64) (*Store, error) {
 	if capacity <= 0 {
 		capacity = math.MaxInt64
 	}
-	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), capacity: capacity, idle: 30 * time.Second}
-	if err := s.load(); err != nil {
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, capacity: capacity, idle: 30 * time.Second}
+	if err := s.load(); errors.Is(err, ErrForeign) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("opening the piece store in %s: %w", dir, err)
 	}
 	return s, nil
@@ -81,16 +93,32 @@ func (s *Store) Health() (rpc.Health, error) {
 }
 
 func (s *Store) health() (rpc.Health, error) {
-	if _, err := s.fs.Stat(s.tmp(s.boot)); errors.Is(err, fs.ErrNotExist) {
-		if err := s.load(); err != nil {
-			return rpc.Health{}, err
-		}
+	if err := s.follow(); err != nil {
+		return rpc.Health{}, err
 	}
 	disk, err := s.fs.GetDiskUsage(s.root)
 	if err != nil {
 		return rpc.Health{}, err
 	}
-	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+int64(disk.AvailBytes))}, nil
+	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+int64(disk.AvailBytes)),
+		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0}, nil
+}
+
+// follow starts a new incarnation if the folder has been emptied or swapped. The caller holds s.mu.
+func (s *Store) follow() error {
+	if !s.lacks(s.tmp(s.boot)) {
+		return nil
+	}
+	// A swap is several renames. Making the folder again between two of them would spoil it.
+	for try := 0; try < 50 && s.lacks(filepath.Dir(s.root)); try++ {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return s.load()
+}
+
+func (s *Store) lacks(path string) bool {
+	_, err := s.fs.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Room is the length of the longest piece that a store in this health accepts.
@@ -218,6 +246,9 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 func (s *Store) Open(n Name) (*os.File, error) {
 	f, err := os.Open(s.path(n))
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := s.Health(); errors.Is(err, ErrForeign) {
+			return nil, err // the piece may be safe in this node's own folder
+		}
 		return nil, fmt.Errorf("%v: %w", n, ErrNotFound)
 	}
 	return f, err
@@ -240,6 +271,9 @@ func (s *Store) remove(n Name) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.follow(); err != nil {
+		return err
+	}
 	freed := s.charged(n)
 	if err := s.fs.Remove(s.path(n)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -260,8 +294,10 @@ func (s *Store) charged(n Name) int64 {
 
 func charge(size int64) int64 { return (max(size, 1) + diskBlock - 1) / diskBlock * diskBlock }
 
-func (s *Store) sync(dir string) error {
-	d, err := s.fs.OpenDir(dir)
+func (s *Store) sync(dir string) error { return syncDir(s.fs, dir) }
+
+func syncDir(fsys vfs.FS, dir string) error {
+	d, err := fsys.OpenDir(dir)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"granary/internal/clock"
+	"granary/internal/rpc"
+	"granary/internal/store"
+)
+
+// contents names what each role keeps in its folder. It is all that gives away
+// the role of a folder of the first release, which has no stamp.
+var contents = map[string]string{"control": "db", "gateway": "pages-v1", "stager": "pieces-v1", "host": "pieces-v1"}
+
+// folder returns the node's folder, unless it is another's.
+func (c Common) folder(role string, id rpc.Identity) (store.Folder, error) {
+	cluster, err := id.Cluster()
+	if err != nil {
+		return store.Folder{}, err
+	}
+	folder := store.NewFolder(c.Dir, store.Owner{Cluster: cluster, Node: c.Name})
+	if disk, err := folder.Disk(); disk != 0 || err != nil || c.holds(contents[role]) {
+		return folder, err
+	}
+	for _, name := range contents {
+		if c.holds(name) {
+			return folder, fmt.Errorf("%w: %s has %s, which no %s writes. Give %s its own folder back, or an empty one", store.ErrForeign, c.Dir, name, role, c.Name)
+		}
+	}
+	return folder, nil
+}
+
+func (c Common) holds(name string) bool {
+	_, err := os.Stat(filepath.Join(c.Dir, name))
+	return err == nil
+}
+
+// guarded builds a control node or gateway on its own folder. Neither can change folders
+// as it runs, as a piece store can, so it stops if another's folder takes the place of its own.
+//
+// An empty folder is stamped at once. One of the first release is stamped when the
+// node is ready, which shows that the cluster has accepted what is in it.
+func (c Common) guarded(role string, access Access, build func() (service, error)) (service, error) {
+	secret, _, err := access.Open()
+	if err != nil {
+		return service{}, err
+	}
+	folder, err := c.folder(role, secret.Identity(c.Name))
+	if err == nil && !c.holds(contents[role]) {
+		_, err = folder.Stamp()
+	}
+	if err != nil {
+		return service{}, err
+	}
+	s, err := build()
+	work, ready := s.work, s.ready
+	s.work = func(ctx context.Context) error {
+		go watchFolder(ctx, folder, ready)
+		return work(ctx)
+	}
+	return s, err
+}
+
+// watchFolder ends the process if the folder becomes another's. An orderly stop would write to it.
+func watchFolder(ctx context.Context, folder store.Folder, ready func(context.Context) error) {
+	for stamped := false; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
+		disk, err := folder.Disk()
+		// Once there has been a stamp, a folder without one is not what the node has open.
+		if stamped = stamped || disk != 0; !stamped && err == nil && ready(ctx) == nil {
+			_, err = folder.Stamp() // if this fails, as on a full disk, the next round tries again
+		}
+		if errors.Is(err, store.ErrForeign) {
+			slog.Error("stopping at once", "error", err)
+			os.Exit(1)
+		}
+	}
+}
