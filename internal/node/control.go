@@ -44,7 +44,9 @@ type Control struct {
 }
 
 // Run serves until ctx ends.
-func (f *Control) Run(ctx context.Context) error { return f.run(ctx, "control", f.Memory, f.build) }
+func (f *Control) Run(ctx context.Context) error {
+	return f.run(ctx, "control", f.Memory, func() (service, error) { return f.guarded("control", f.Access, f.build) })
+}
 
 func (f *Control) build() (service, error) {
 	secret, controls, err := f.Open()

@@ -40,7 +40,7 @@ func (f *Gateway) Run(ctx context.Context) error {
 		return fmt.Errorf("--memory must be at least %dMiB", MinGatewayMemory>>20)
 	}
 	_, _, heap := gateway.SplitMemory(int64(f.Memory), int64(f.CacheSize))
-	return f.run(ctx, "gateway", Size(heap), f.build)
+	return f.run(ctx, "gateway", Size(heap), func() (service, error) { return f.guarded("gateway", f.Access, f.build) })
 }
 
 func (f *Gateway) build() (service, error) {

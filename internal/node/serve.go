@@ -68,11 +68,11 @@ func (c Common) run(ctx context.Context, role string, heap Size, build func() (s
 	c.setUpLog()
 	signal.Ignore(syscall.SIGHUP) // a request to reload, which only a gateway with a certificate heeds
 	debug.SetMemoryLimit(int64(heap))
-	lock, err := LockDir(c.Dir)
+	release, err := holdDir(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer release()
 	s, err := build()
 	if err != nil {
 		return err
