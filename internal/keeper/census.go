@@ -24,6 +24,7 @@ type census struct {
 	stuck          int64                    // of those, how many have no host to go to
 	draining       map[catalog.NodeID]int64 // pieces left
 	unmovable      map[catalog.NodeID]int64 // of those, how many no job can move now
+	vital          map[string]bool          // failure domains that some bundle cannot do without
 }
 
 func (c *census) degraded() (n int64) {

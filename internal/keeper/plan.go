@@ -14,6 +14,10 @@ type standing struct {
 	sick   bool
 	gone   bool // lost, or due to be but for the hub being cut off
 	target bool // it can take a new piece
+
+	awaited  bool   // an inventory will soon say which of its pieces count
+	stranger bool   // its folder does not match the catalog, and is left alone
+	site     string // its failure domain, however that is spelt
 }
 
 func (n *standing) state() NodeState {
@@ -32,13 +36,14 @@ func (n *standing) state() NodeState {
 
 // picture is every node's standing at one moment. It is never modified once published.
 type picture struct {
-	nodes     []standing // by id; zero for a removed node
-	members   []cluster.Member
-	roster    *cluster.Roster
-	domainCap int
-	cutOff    bool
-	bundles   int64
-	version   int // changes when any standing does
+	nodes        []standing // by id; zero for a removed node
+	members      []cluster.Member
+	roster       *cluster.Roster
+	domainCap    int
+	largestShare int // see mostInOneDomain
+	cutOff       bool
+	bundles      int64
+	version      int // changes when any standing does
 
 	hosts   int              // that are targets
 	targets map[string]int   // the same, by domain
