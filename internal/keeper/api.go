@@ -42,6 +42,8 @@ type Status struct {
 	Repair           RepairStatus `json:"repair"`
 	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
 	LastBackup       time.Time    `json:"last_backup,omitzero"`
+	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
+	VitalDomains []string `json:"vital_domains,omitempty"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -93,10 +95,12 @@ type NodeState string
 const (
 	Up        NodeState = "up"
 	Unknown   NodeState = "unknown"   // it has yet to answer this leader, or its answer is late
-	Verifying NodeState = "verifying" // it restarted, and its pieces count again after an inventory
+	Verifying NodeState = "verifying" // it restarted, and its inventory is not done
 	Sick      NodeState = "sick"      // it answers, but has lately returned bad pieces
 	Down      NodeState = "down"      // it is silent, but its pieces still count
 	Lost      NodeState = "lost"      // it was silent for too long, and its pieces are being replaced
+	// WrongFolder means that its folder has no stamp and does not match the catalog. Nothing in it counts or is changed.
+	WrongFolder NodeState = "wrong-folder"
 )
 
 // NodeStatus is one stager, gateway or host.

@@ -46,8 +46,15 @@ type window struct {
 
 // stock is the outcome of an inventory.
 type stock struct {
-	missing, strays int
-	failed          map[catalog.NodeID]error
+	findings
+	failed map[catalog.NodeID]error
+}
+
+// findings count what a comparison did.
+type findings struct {
+	missing int // pieces marked
+	strays  int // unlisted pieces deleted
+	spared  int // unlisted pieces left alone
 }
 
 // inventory compares what nodes of one role hold with the catalog. It marks
@@ -60,7 +67,9 @@ type stock struct {
 func (s *spell) inventory(ctx context.Context, role catalog.Role, nodes []catalog.Node) (stock, error) {
 	out := stock{failed: map[catalog.NodeID]error{}}
 	var mu sync.Mutex
-	places := make(chan struct{}, nodesAtOnce)
+	nodes = s.recognised(ctx, nodes, out.failed)
+	places, spared := make(chan struct{}, nodesAtOnce), map[catalog.NodeID]int{}
+	defer s.noteSpared(spared, out.failed)
 	for w := (window{}); !w.last && len(nodes) > 0; {
 		from := w.to
 		if err := s.read(func(v *catalog.View) { w = readWindow(v, role, nodes, from) }); err != nil {
@@ -73,14 +82,21 @@ func (s *spell) inventory(ctx context.Context, role catalog.Role, nodes []catalo
 			}
 			calls.Go(func() {
 				defer func() { <-places }()
-				missing, strays, err := s.compare(ctx, n, w)
+				found, err := s.compare(ctx, n, w)
 				if err == nil && w.last && !n.Verified {
 					_, err = cluster.Do(ctx, s.Cluster, catalog.NodesVerified{Lives: map[catalog.NodeID]uint32{n.ID: n.Life}})
 				}
 				mu.Lock()
+				spared[n.ID] += found.spared
+				matches := w.last && spared[n.ID] == 0
+				mu.Unlock()
+				if err == nil && matches && s.healthOf(n).WantsStamp {
+					err = s.call(ctx, n, func(ctx context.Context) error { return s.stores.Stamp(ctx, n.Peer(), n.Boot) })
+				}
+				mu.Lock()
 				defer mu.Unlock()
-				out.missing += missing
-				out.strays += strays
+				out.missing += found.missing
+				out.strays += found.strays
 				if err != nil {
 					out.failed[n.ID] = err
 				}
@@ -121,36 +137,88 @@ func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from u
 }
 
 // compare does one node's part of a window.
-func (s *spell) compare(ctx context.Context, n catalog.Node, w window) (missing, strays int, err error) {
+func (s *spell) compare(ctx context.Context, n catalog.Node, w window) (found findings, err error) {
 	want := w.pieces[n.ID] // in order, as a node has at most one piece of a generation
-	var absent []catalog.Location
+	var absent, back []catalog.Location
 	listing, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
 	for r := (store.Range{FromGen: w.from, ToGen: w.to}); ; {
-		var page store.Page
-		if err := s.call(listing, n, func(ctx context.Context) (err error) {
-			page, err = s.stores.List(ctx, n.Peer(), r)
-			return err
-		}); err != nil {
-			return 0, strays, err
+		page, err := s.list(listing, n, r)
+		if err != nil {
+			return found, err
 		}
-		if page.Boot != n.Boot {
-			return 0, strays, errRestarted
-		}
+		back = append(back, locate(n.ID, reappeared(want, page))...)
 		var lacks, extra []store.Name
 		want, lacks, extra = mergePage(want, page)
 		absent = append(absent, locate(n.ID, lacks)...)
-		deleted, err := s.deleteCondemned(listing, n, locate(n.ID, extra))
-		if strays += deleted; err != nil {
-			return 0, strays, err
+		strays, spared, err := s.sortStrays(listing, n, extra, page)
+		if err != nil {
+			return found, err
+		}
+		deleted, err := s.deleteCondemned(listing, n, strays)
+		if found.strays, found.spared = found.strays+deleted, found.spared+spared; err != nil {
+			return found, err
 		}
 		if !page.More {
 			break
 		}
 		r.After = &page.Pieces[len(page.Pieces)-1].Name
 	}
-	missing, err = s.markMissing(ctx, absent)
-	return missing, strays, err
+	if err := s.welcomeBack(ctx, n, back); err != nil {
+		return found, err
+	}
+	found.missing, err = s.markAbsent(ctx, absent)
+	return found, err
+}
+
+// list returns a page from the incarnation of the node that n describes.
+func (s *spell) list(ctx context.Context, n catalog.Node, r store.Range) (page store.Page, err error) {
+	err = s.call(ctx, n, func(ctx context.Context) (err error) {
+		page, err = s.stores.List(ctx, n.Peer(), r)
+		return err
+	})
+	if err == nil && page.Boot != n.Boot {
+		err = errRestarted
+	}
+	return page, err
+}
+
+// reappeared lists the pieces that are marked as missing, and are on the page with the right size.
+func reappeared(want []expected, page store.Page) (names []store.Name) {
+	for _, have := range page.Pieces {
+		i, ok := slices.BinarySearchFunc(want, have.Name, func(e expected, n store.Name) int { return e.name.Compare(n) })
+		if ok && want[i].missing && want[i].size == have.Size {
+			names = append(names, have.Name)
+		}
+	}
+	return names
+}
+
+// welcomeBack lets pieces count again that only a listing had missed. The others
+// were written off by a read, or before V2, and only a read can clear them.
+func (s *spell) welcomeBack(ctx context.Context, n catalog.Node, pieces []catalog.Location) error {
+	for batch := range slices.Chunk(pieces, stepPieces) {
+		var back []catalog.Location
+		var reads []*task
+		err := s.read(func(v *catalog.View) {
+			for _, at := range batch {
+				if piece, listed := v.Piece(at); piece.OnlyAbsent() {
+					back = append(back, at)
+				} else if listed && !n.Verified {
+					g, _ := v.Generation(at.Gen)
+					reads = append(reads, s.picture.Load().check(&g, Recheck, []catalog.Location{at}, false))
+				}
+			}
+		})
+		if s.offer(reads...); err == nil && len(back) > 0 {
+			_, err = cluster.Do(ctx, s.Cluster, catalog.RecordListing{Life: n.Life, Back: back})
+			s.marks.Add(1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mergePage matches a page with the start of want. It returns the rest of want,
@@ -180,9 +248,21 @@ func mergePage(want []expected, page store.Page) (rest []expected, lacks, extra 
 
 // markMissing stops counting those of the pieces that are still listed, and says how many that is.
 func (s *spell) markMissing(ctx context.Context, pieces []catalog.Location) (marked int, err error) {
+	return s.mark(ctx, pieces, func(batch []catalog.Location) catalog.Command[struct{}] { return catalog.MarkPieces{Missing: batch} })
+}
+
+// markAbsent is markMissing for pieces that a later listing may bring back.
+func (s *spell) markAbsent(ctx context.Context, pieces []catalog.Location) (marked int, err error) {
+	if m, err := s.meta(); err != nil || m.Version < catalog.V2 {
+		return s.markMissing(ctx, pieces)
+	}
+	return s.mark(ctx, pieces, func(batch []catalog.Location) catalog.Command[struct{}] { return catalog.RecordListing{Absent: batch} })
+}
+
+func (s *spell) mark(ctx context.Context, pieces []catalog.Location, command func([]catalog.Location) catalog.Command[struct{}]) (marked int, err error) {
 	for batch := range slices.Chunk(pieces, stepPieces) {
 		if batch, err = s.listed(batch, false); err == nil && len(batch) > 0 {
-			_, err = cluster.Do(ctx, s.Cluster, catalog.MarkPieces{Missing: batch})
+			_, err = cluster.Do(ctx, s.Cluster, command(batch))
 			s.marks.Add(1)
 		}
 		if err != nil {
@@ -212,6 +292,9 @@ func (s *spell) listed(pieces []catalog.Location, missing bool) (kept []catalog.
 
 // deleteCondemned is the one way in which the keeper deletes from a node.
 func (s *spell) deleteCondemned(ctx context.Context, n catalog.Node, pieces []catalog.Location) (deleted int, _ error) {
+	if s.picture.Load().node(n.ID).stranger {
+		return 0, nil
+	}
 	for batch := range slices.Chunk(pieces, stepPieces) {
 		var names []store.Name
 		err := s.read(func(v *catalog.View) {
@@ -310,7 +393,7 @@ func (s *spell) returned(role catalog.Role) (nodes []catalog.Node) {
 	now := time.Now()
 	for _, n := range s.live.nodes {
 		// One that was only away can wait for the next sweep, unless the walk is short.
-		owes := !n.Verified || n.owesList && s.picture.Load().bundles <= int64(windowGens)
+		owes := !n.Verified || n.health.WantsStamp && n.spared == 0 || n.owesList && s.picture.Load().bundles <= int64(windowGens)
 		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.Boot != 0 && n.health.Boot == n.Boot && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
 			nodes = append(nodes, n.Node)
@@ -344,9 +427,14 @@ func (s *spell) verify(role catalog.Role, nodes []catalog.Node) {
 			continue
 		}
 		n.listing = false
+		if err == nil && found.failed[n.ID] == nil {
+			n.health.WantsStamp = false // until a probe says so again
+		}
 		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Life == node.Life {
 			n.listAt = now.Add(time.Second)
-			if failure != nil && !n.Verified && n.unlistable.IsZero() {
+			if n.strange != "" {
+				n.listAt = now.Add(min(s.live.delay(n)/4, time.Minute)) // a restart or another folder ends the wait
+			} else if failure != nil && !n.Verified && n.unlistable.IsZero() {
 				n.unlistable = now
 				s.failed("an inventory", fmt.Errorf("%s: %w", n.Name, failure))
 			}

@@ -28,8 +28,10 @@ type rig struct {
 }
 
 // newRig has stagers 1 to 3, and then the hosts. Only the first few hosts really exist.
-func newRig(t testing.TB, hosts, real int) *rig {
-	r := &rig{control: clustertest.New(t), disks: map[catalog.NodeID]*store.Store{}, dirs: map[catalog.NodeID]string{}, boots: map[catalog.NodeID]uint64{}}
+func newRig(t testing.TB, hosts, real int) *rig { return newRigAt(t, catalog.Latest, hosts, real) }
+
+func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
+	r := &rig{control: clustertest.NewAt(t, version), disks: map[catalog.NodeID]*store.Store{}, dirs: map[catalog.NodeID]string{}, boots: map[catalog.NodeID]uint64{}}
 	r.spell = newSpell(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Settings: Settings{}.withDefaults(),
 		View: func(f func(*catalog.View) error) (err error) {
 			r.control.View(func(v *catalog.View) { err = f(v) })

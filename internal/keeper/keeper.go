@@ -122,6 +122,8 @@ func (k *Keeper) Lead(ctx context.Context) {
 	s.every(tick, "handing out jobs", func() error { s.dispatch(); return nil })
 	s.every(tick, "starting inventories", s.startInventories())
 	s.every(5*tick, "counting bundles", func() error { _, err := s.recount(ctx); return err })
+	s.every(tick, "recording hosts' keys", s.recordKeys)
+	s.every(time.Second, "respelling failure domains", s.respellDomains)
 	s.every(time.Second, "closing stale attempts", s.closeStaleAttempts)
 	s.every(time.Second, "releasing references", s.releaser())
 	s.every(time.Second, "cleaning up", s.cleanIfDue)

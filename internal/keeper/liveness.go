@@ -44,6 +44,11 @@ type vitals struct {
 	owesList   bool      // it was away, and may have missed deletes
 	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
 
+	strange   string // why its folder does not match the catalog, in this life
+	spared    int    // unlisted pieces that its last inventory left alone
+	site      string // its failure domain's canonical name
+	answersTo uint64 // the serial of the key with which it last answered
+
 	bad       int64 // pieces, this spell
 	strikes   int   // bad pieces in the present run of them
 	badAt     time.Time
@@ -74,8 +79,10 @@ func (n *vitals) patience() time.Duration {
 // pieces do stop counting, so that no upload rests on them.
 type liveness struct {
 	settings Settings
+	version  catalog.Version // the cluster's
 	nodes    map[catalog.NodeID]*vitals
 	cutOff   bool
+	cutOffAt time.Time // when it was last true
 	synced   time.Time
 	settled  bool      // every host has answered this leader, or been found down by it
 	notedAt  time.Time // when the catalog was last told of silences
@@ -103,15 +110,22 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 			n = &vitals{heard: now, excused: now}
 		} else if r.Life != n.Life || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
-			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() {
+			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.strange == "" {
 				n.unlistable = now // it may claim a new incarnation at every probe
 			}
+			n.strange = ""
+		}
+		if r.Domain != n.Domain {
+			n.site = catalog.CanonicalDomain(r.Domain)
 		}
 		if gap > hubPatient { // the leader stalled, so that much of the silence may be its own
 			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
 		}
-		if r.Verified || !n.up() {
+		if r.Verified || n.strange != "" || !n.up() && (r.Lost || l.cutOff) {
 			n.unlistable = time.Time{}
+		} else if !n.up() && !n.unlistable.IsZero() {
+			// The clock only stands still, or a node that keeps crashing before its inventory would count for ever.
+			n.unlistable = n.unlistable.Add(gap)
 		}
 		n.Node, l.nodes[r.ID] = r, n
 	}
@@ -178,11 +192,32 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {
 				lost = append(lost, id)
 			}
-		case n.failures == 0 && n.health.Boot != 0 && n.healthIn == n.Life && (n.health.Boot != n.Boot || n.Lost):
+		case n.failures == 0 && n.health.Boot != 0 && n.healthIn == n.Life && (n.health.Boot != n.Boot || n.Lost || l.disk(n) != n.Disk):
 			booted[id] = n.health.Boot
 		}
 	}
 	return booted, lost
+}
+
+// disk is the id that the catalog should have for the node's disk.
+func (l *liveness) disk(n *vitals) uint64 {
+	if l.version < catalog.V2 {
+		return 0
+	}
+	return n.health.Disk
+}
+
+// awaited reports whether repair should wait for the node's inventory before it
+// replaces pieces that do not count. It waits only while that inventory is making
+// progress, or for the short time in which hosts come back after the hub was cut off.
+func (l *liveness) awaited(n *vitals, now time.Time) bool {
+	switch {
+	case n.Verified || n.Lost || n.strange != "":
+		return false
+	case !n.up():
+		return n.Role == catalog.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
+	}
+	return n.unlistable.IsZero() || now.Sub(n.unlistable) < n.patience()
 }
 
 // doubts returns the hosts that would be lost by now if the hub were not cut off
@@ -211,12 +246,15 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
 				silent++
-			} else if !n.Draining && !l.sick(n, now) {
+			} else if !n.Draining && n.strange == "" && !l.sick(n, now) {
 				well++
 			}
 		}
 	}
 	l.cutOff, l.settled = 3*silent > 2*hosts, l.settled || settled
+	if l.version = meta.Version; l.cutOff {
+		l.cutOffAt = now
+	}
 
 	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
 	for _, r := range records {
@@ -225,15 +263,17 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 			n.excused = now
 		}
 		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
+		st.awaited, st.stranger, st.site = l.awaited(n, now), n.strange != "", n.site
 		m := cluster.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
 		if n.health.Boot == 0 {
 			m.Capacity = 1 << 40 // not known yet, which must not read as full
 		}
 		// Stagers may reach hosts that the leader cannot, and a sick host beats none.
-		m.Up = !r.Lost && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
+		m.Up = !r.Lost && !st.stranger && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
 		st.target = m.Up && !r.Draining && store.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		p.add(st, m)
 	}
+	p.largestShare = p.mostInOneDomain()
 	p.roster = cluster.Stamped(p.members, p.domainCap)
 	return p
 }

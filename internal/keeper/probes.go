@@ -75,7 +75,7 @@ func (s *spell) startProbes() error {
 // probe says nothing about the node if ctx ends first.
 func (s *spell) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
 	began := time.Now()
-	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return s.stores.Probe(ctx, n.Peer()) })
+	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return s.probeWithKeys(ctx, n) })
 	if ctx.Err() == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -134,7 +134,7 @@ func (s *spell) recordNodes() error {
 	}
 	s.mu.Lock()
 	booted, lost := s.live.changes(time.Now())
-	doubted := s.live.doubts(time.Now())
+	doubted, boots := s.live.doubts(time.Now()), s.live.bootsCommand(booted)
 	s.mu.Unlock()
 	if len(booted)+len(lost)+len(doubted) == 0 {
 		return nil
@@ -152,7 +152,7 @@ func (s *spell) recordNodes() error {
 		s.mu.Unlock()
 	}
 	if len(booted) > 0 {
-		if _, err := cluster.Do(s.ctx, s.Cluster, catalog.NodesBooted{Boots: booted}); err != nil {
+		if _, err := cluster.Do(s.ctx, s.Cluster, boots); err != nil {
 			return err
 		}
 	}
@@ -167,6 +167,25 @@ func (s *spell) recordNodes() error {
 	return s.refresh()
 }
 
+// bootsCommand adds the disks to the incarnations that probes found.
+func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesBooted {
+	c := catalog.NodesBooted{Boots: booted}
+	for id := range booted {
+		n := l.nodes[id]
+		if n.Boot == 0 && n.health.Disk == 0 && n.health.Used > 0 {
+			// The catalog takes a node's first incarnation to hold nothing, and verifies it
+			// unseen. This one holds something, so it is recorded as the second.
+			booted[id] = n.health.Boot%2 + 1
+		} else if disk := l.disk(n); disk != 0 {
+			if c.Disks == nil { // an empty map would count as a field of the next version
+				c.Disks = map[catalog.NodeID]uint64{}
+			}
+			c.Disks[id] = disk
+		}
+	}
+	return c
+}
+
 func (s *spell) noteSilences() error {
 	var noted map[catalog.NodeID]catalog.Silence
 	err := s.read(func(v *catalog.View) { noted = v.Silences() })
@@ -179,8 +198,14 @@ func (s *spell) noteSilences() error {
 	return err
 }
 
+// moved reports whether the picture has an old address for the node, which would tell it that it has lost its name.
+func (s *spell) moved(id catalog.NodeID) (moved bool) {
+	_ = s.read(func(v *catalog.View) { moved = v.Node(id).URL != s.picture.Load().node(id).URL }) // the next picture is right anyway
+	return moved
+}
+
 func (s *spell) heartbeat(_ context.Context, beat cluster.Heartbeat) (cluster.Roster, error) {
-	if int(beat.Node) >= len(s.picture.Load().nodes) {
+	if int(beat.Node) >= len(s.picture.Load().nodes) || beat.Node != 0 && s.moved(beat.Node) {
 		if err := s.refresh(); err != nil {
 			return cluster.Roster{}, err
 		}

@@ -3,6 +3,8 @@ package keeper
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -109,7 +111,8 @@ func (s *spell) describe() (Status, error) {
 		}
 		out.Nodes = append(out.Nodes, node)
 	}
-	out.Warnings = append(out.Warnings, warnings(p, c)...)
+	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), s.live.folderWarnings())...)
 	return out, nil
 }
 
@@ -126,6 +129,8 @@ func warnings(p *picture, c *census) (all []string) {
 	hosts := p.answeringTargets()
 	warn(hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, catalog.Shards)
 	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
+	warn(len(c.vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
+		catalog.ShardsNeeded, slices.Sorted(maps.Keys(c.vital)))
 	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
 	return all
 }
