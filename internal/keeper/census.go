@@ -43,7 +43,7 @@ type survey struct {
 }
 
 func newSurvey(p *picture) *survey {
-	c := &census{by: p, draining: map[catalog.NodeID]int64{}, unmovable: map[catalog.NodeID]int64{}}
+	c := &census{by: p, draining: map[catalog.NodeID]int64{}, unmovable: map[catalog.NodeID]int64{}, vital: map[string]bool{}}
 	for _, n := range p.nodes {
 		if n.Draining {
 			c.draining[n.ID] = 0
@@ -59,6 +59,9 @@ func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 		moving = true
 	}
 	near := health(g, p.reaches)
+	if domain := p.vitalDomain(g, near, moving); domain != "" {
+		c.vital[domain] = true
+	}
 	if near.Shards == catalog.Shards && !moving {
 		return
 	}
@@ -160,7 +163,7 @@ func (s *spell) recount(ctx context.Context) (*census, error) {
 		return nil, err
 	}
 	if old := s.census.Load(); old != nil {
-		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm()
+		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm() || p.lopsided() && (len(old.vital) == 0) == (meta.Placed > 0)
 		if old.by.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
 			current := *old
 			current.began = time.Now()

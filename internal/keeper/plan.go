@@ -26,6 +26,8 @@ func (n *standing) state() NodeState {
 		return Lost
 	case !n.up || n.Boot == 0:
 		return Down
+	case n.stranger:
+		return WrongFolder
 	case !n.Verified:
 		return Verifying
 	case n.sick:
@@ -71,11 +73,10 @@ func (p *picture) node(id catalog.NodeID) *standing {
 	return &p.nodes[id]
 }
 
-// holds reports whether a piece needs no replacing. One whose node is down, or
-// waits for its inventory, will probably count again soon.
+// holds reports whether a piece needs no replacing: it counts, or its node's inventory is about to decide that.
 func (p *picture) holds(piece catalog.Piece) bool {
 	n := p.node(piece.Node)
-	return n.ID != 0 && !n.Lost && !piece.Missing
+	return n.Counts(piece) || n.awaited && !piece.Missing
 }
 
 // remains is holds, less what the operator should be told is gone.
@@ -86,7 +87,7 @@ func (p *picture) remains(piece catalog.Piece) bool {
 // reaches reports whether a piece counts and could be read now.
 func (p *picture) reaches(piece catalog.Piece) bool {
 	n := p.node(piece.Node)
-	return p.holds(piece) && n.up && (n.Verified || piece.Life >= n.Life)
+	return n.up && n.Proves(piece)
 }
 
 // health counts the pieces that pass a test.
@@ -106,13 +107,12 @@ func health(g *catalog.Generation, test func(catalog.Piece) bool) catalog.Health
 func (p *picture) room(g *catalog.Generation) (room int) {
 	taken, held := map[string]int{}, map[string]int{}
 	for _, piece := range g.Shards {
-		if n := p.node(piece.Node); p.holds(piece) {
-			if n.target {
-				taken[n.Domain]++
-			}
-			if !n.Draining {
-				held[n.Domain]++
-			}
+		n := p.node(piece.Node)
+		if n.target && !piece.Missing {
+			taken[n.Domain]++
+		}
+		if !n.Draining && p.keeps(g, piece) {
+			held[n.Domain]++
 		}
 	}
 	for domain, targets := range p.targets {
@@ -136,8 +136,8 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 		ok = staged && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
 			return !slices.Contains(p.holders(g), id)
 		})
-	case kind == Place && staged && held.Shards == catalog.Shards:
-		// Nothing to write, but a record frees the copies once every shard counts again.
+	case kind == Place && staged && health(g, p.proves).Shards == catalog.Shards:
+		// Nothing to write, but a record frees the copies once every shard is within reach.
 		ok = near.Shards == catalog.Shards
 	case kind == Place && staged, kind == Repair && !staged && !p.cutOff:
 		if near.Readable() {
@@ -190,9 +190,10 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 			continue
 		}
 		switch n := p.node(g.Shards[i].Node); {
+		case g.Shards[i].Missing && n.awaited && len(g.Copies) == 0: // its disk may be back
 		case g.Shards[i].Missing && n.target:
 			write = slices.Insert(write, 0, i) // first, since its host can take no other
-		case !p.holds(g.Shards[i]) || n.Draining && !n.up:
+		case !p.keeps(g, g.Shards[i]) || n.Draining && !n.up:
 			write = append(write, i)
 		case n.Draining || excess[i]:
 			move = append(move, i)
