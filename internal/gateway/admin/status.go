@@ -155,6 +155,9 @@ func (st Status) Safety() (safe bool, why string) {
 	default:
 		why = "Safe: every bundle is on 30 hosts, and can lose any 20."
 	}
+	if len(st.VitalDomains) > 0 {
+		why += fmt.Sprintf(" But losing one failure domain (%s) would lose bundles.", strings.Join(st.VitalDomains, " or "))
+	}
 	if voters := st.Voters(); voters < len(st.Controls) {
 		why += fmt.Sprintf(" Only %d of %d control nodes vote.", voters, len(st.Controls))
 	}
@@ -167,11 +170,13 @@ func (st Status) Note(n keeper.NodeStatus) string {
 	add := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }
 	silent := n.State == keeper.Down || n.State == keeper.Lost
 	if silent {
-		add("silent for %v (%.80s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
+		add("silent for %v (%.240s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
 	} else if n.State == keeper.Unknown {
 		add("no answer yet, after %v", time.Duration(n.SilentSeconds)*time.Second)
 	} else if n.State == keeper.Verifying {
-		add("restarted; its pieces count after an inventory")
+		add("restarted; its inventory is not done")
+	} else if n.State == keeper.WrongFolder {
+		add("its folder does not match the catalog, and is left alone")
 	}
 	if n.State == keeper.Sick {
 		add("sick: it loses or damages shards, and gets none while 30 other hosts can take them")
