@@ -218,7 +218,7 @@ func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
 		pieces, _ := list(ctx, w.store, host.Peer(), allBackups)
 		var names []store.Name
 		for _, p := range pieces {
-			if state.Condemned(p.Name.Gen &^ Reserved) {
+			if id := p.Name.Gen &^ Reserved; id > host.Unexplained && state.Condemned(id) {
 				names = append(names, p.Name)
 			}
 		}
