@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"path/filepath"
 
 	"granary/internal/gateway/admin"
 	"granary/internal/node"
@@ -10,7 +9,7 @@ import (
 
 func init() {
 	addCommand(deploying, "host", "Issue hosts' keys, and add hosts to the cluster.", &struct {
-		Key hostKey `cmd:"" help:"Write NAME.key for each host. It opens nothing but that host."`
+		Key hostKey `cmd:"" help:"Write NAME.key for each host. It opens nothing but that host, and replaces its earlier keys."`
 		Add hostAdd `cmd:"" help:"Add hosts, or change their addresses and domains. This reads HF_ENDPOINT and HF_TOKEN."`
 	}{})
 	addCommand(operating, "nodes", "List the stagers, gateways and hosts.", &nodesCmd{})
@@ -18,33 +17,12 @@ func init() {
 	addCommand(operating, "remove", "Forget a drained host or stager, or a stopped gateway.", &removeCmd{})
 }
 
-type hostKey struct {
-	node.Access
-	Names []string `arg:"" name:"name" help:"Names such as host-7."`
-	Out   string   `default:"." type:"existingdir" help:"Folder to write to."`
-}
-
-func (c *hostKey) Run() error {
-	secret, _, err := c.Open()
-	if err != nil {
-		return err
-	}
-	for _, name := range c.Names {
-		if err := node.CheckName("host", name); err != nil {
-			return err
-		}
-		path := filepath.Join(c.Out, name+".key")
-		if err := confirm(writeKey(path, node.HostKey(secret, name)), "Wrote %s", path); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 type hostAdd struct {
 	admin.Client
 	Hosts  []string `arg:"" name:"name=addr" help:"Such as host-7=203.0.113.7:7000."`
-	Domain string   `help:"Their failure domain: a provider or site (default: each host is its own)."`
+	Domain string   `xor:"domain" help:"Their failure domain: a provider or site. Without it a known host keeps its domain, and a new one is its own."`
+
+	NoDomain bool `xor:"domain" help:"Take the hosts out of their failure domains."`
 }
 
 func (c *hostAdd) Run(ctx context.Context) error {
@@ -54,7 +32,7 @@ func (c *hostAdd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		hosts = append(hosts, admin.Host{Name: peer.Name, URL: peer.URL, Domain: c.Domain})
+		hosts = append(hosts, admin.Host{Name: peer.Name, URL: peer.URL, Domain: c.Domain, NoDomain: c.NoDomain})
 	}
 	_, err := admin.AddHostsRoute.Call(ctx, c.Client, hosts)
 	return confirm(err, "Added %s. 'granary nodes' shows whether they answer.", count(len(hosts), "host"))

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -21,7 +22,9 @@ const (
 type Host struct {
 	Name   string `json:"name"`
 	URL    string `json:"url"`
-	Domain string `json:"domain"`
+	Domain string `json:"domain"` // if empty, a known host keeps the one that it has
+
+	NoDomain bool `json:"no_domain,omitempty"` // makes the host a domain of its own
 }
 
 // Drain starts emptying a node, or with Cancel stops.
@@ -37,16 +40,37 @@ type Removal struct {
 }
 
 func (s *Server) registerNodes() {
-	AddHostsRoute.handle(s, operator, func(r *http.Request, _ api.Caller, hosts []Host) (struct{}, error) {
-		var add catalog.AddNodes
-		for _, h := range hosts {
-			add.Nodes = append(add.Nodes, catalog.Node{Name: h.Name, Role: catalog.Host, URL: h.URL, Domain: h.Domain})
-		}
-		_, err := cluster.Do(r.Context(), s.cluster, add)
-		return struct{}{}, err
-	})
+	AddHostsRoute.handle(s, operator, s.addHosts)
 	DrainRoute.handle(s, operator, s.drain)
 	RemoveRoute.handle(s, operator, s.remove)
+}
+
+func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none struct{}, _ error) {
+	known, err := cluster.Read(r.Context(), s.cluster, catalog.ListNodes{})
+	if err != nil {
+		return none, err
+	}
+	// The leader respells the domains that the first release stored only once the
+	// cluster is upgraded. Until then a new host must join them as they are spelt.
+	domainOf, spelling := map[string]string{}, map[string]string{}
+	for _, n := range slices.Backward(known) {
+		domainOf[n.Name], spelling[catalog.CanonicalDomain(n.Domain)] = n.Domain, n.Domain
+	}
+	var add catalog.AddNodes
+	for _, h := range hosts {
+		domain := catalog.CanonicalDomain(h.Domain)
+		switch {
+		case h.Domain != "" && (domain == "" || h.NoDomain):
+			return none, api.Errorf(http.StatusBadRequest, "give either a domain's name that is not blank, or --no-domain")
+		case h.Domain != "":
+			domain = cmp.Or(spelling[domain], domain)
+		case !h.NoDomain:
+			domain = domainOf[h.Name]
+		}
+		add.Nodes = append(add.Nodes, catalog.Node{Name: h.Name, Role: catalog.Host, URL: h.URL, Domain: domain})
+	}
+	_, err = cluster.Do(r.Context(), s.cluster, add)
+	return none, err
 }
 
 // drain refuses to start what could never finish, and would stop uploads.
