@@ -393,7 +393,7 @@ func (s *spell) returned(role catalog.Role) (nodes []catalog.Node) {
 	now := time.Now()
 	for _, n := range s.live.nodes {
 		// One that was only away can wait for the next sweep, unless the walk is short.
-		owes := !n.Verified || n.health.WantsStamp && n.spared == 0 || n.owesList && s.picture.Load().bundles <= int64(windowGens)
+		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Life || n.owesList && s.picture.Load().bundles <= int64(windowGens)
 		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.Boot != 0 && n.health.Boot == n.Boot && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
 			nodes = append(nodes, n.Node)
@@ -428,7 +428,7 @@ func (s *spell) verify(role catalog.Role, nodes []catalog.Node) {
 		}
 		n.listing = false
 		if err == nil && found.failed[n.ID] == nil {
-			n.health.WantsStamp = false // until a probe says so again
+			n.listedIn = node.Life // so that asking for a stamp costs the leader one walk at most
 		}
 		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Life == node.Life {
 			n.listAt = now.Add(time.Second)

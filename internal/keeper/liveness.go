@@ -44,6 +44,7 @@ type vitals struct {
 	owesList   bool      // it was away, and may have missed deletes
 	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
 
+	listedIn  uint32 // the Life in which it last had an inventory of its own
 	strange   string // why its folder does not match the catalog, in this life
 	spared    int    // unlisted pieces that its last inventory left alone
 	site      string // its failure domain's canonical name

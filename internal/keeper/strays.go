@@ -52,6 +52,8 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []store
 			}
 		}
 	})
+	ctx, cancel := context.WithTimeout(ctx, callTime) // what is left waits for the next inventory
+	defer cancel()
 	silent := map[catalog.NodeID]bool{}
 	for _, d := range doubtful {
 		if s.allInPlace(ctx, d.twins, sizes[PieceName(d.at)], silent) {

@@ -222,7 +222,7 @@ func (s *supervisor) membersAnswer(ctx context.Context, client *cluster.Client, 
 	for _, m := range s.layout.Members {
 		switch state := states[m.Name]; {
 		case m.Role == "control", state == keeper.Up, state == keeper.Sick:
-		case (state == keeper.Verifying || state == keeper.Unknown) && waited > 10*time.Second:
+		case (state == keeper.Verifying || state == keeper.Unknown || state == keeper.WrongFolder) && waited > 10*time.Second:
 		default:
 			return fmt.Errorf("%s is not up yet", m.Name)
 		}

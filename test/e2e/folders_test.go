@@ -285,8 +285,8 @@ func TestALaterHostKeyShutsTheEarlierOut(t *testing.T) {
 	first, err := os.ReadFile(path)
 	must(t, err)
 	second := issue()
-	if slices.Equal(first, second) {
-		t.Fatal("the new key equals the old")
+	if slices.Equal(second, issue()) {
+		t.Fatal("two issues of a key are equal")
 	}
 	sound(t, c) // the host works on until it has the new key
 	restartWith(second)
