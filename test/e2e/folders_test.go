@@ -86,6 +86,8 @@ func TestSwappedFoldersLoseNothing(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(st.Warnings), "its pieces are listed on host-") || len(filesIn(t, c, "stamp_*", holders...)) > 0 {
 		t.Fatalf("the folders were stamped, or the warnings are only %q", st.Warnings)
 	}
+	_, err := c.Granary("remove", holders[0])
+	refused(t, err, "may hold another's data")
 	swapFolders(t, c, holders...)
 	awaitAllUp(t, c)
 	sound(t, c)

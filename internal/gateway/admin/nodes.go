@@ -102,6 +102,8 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 	case err != nil:
 		return none, err
 	case in.Force:
+	case n.State == keeper.WrongFolder:
+		return none, api.Errorf(http.StatusConflict, "the folder of %s may hold another's data: put it back where it belongs, or empty it, first", n.Name)
 	case n.Role == catalog.Gateway && n.State != keeper.Down && n.State != keeper.Lost:
 		return none, api.Errorf(http.StatusConflict, "%s is running: stop it first", n.Name)
 	case n.Role != catalog.Gateway && (!n.Draining || n.PiecesLeft != 0):
