@@ -202,7 +202,7 @@ func (s *spell) authenticate(ctx context.Context, n catalog.Node, g catalog.Gene
 	if at.Index < catalog.Shards {
 		g.Shards = make(catalog.Pieces, catalog.Shards)
 		g.Shards[at.Index] = catalog.Piece{Node: n.ID, Attempt: at.Attempt}
-		return fleet.NewWithRoster(s.Cluster.RPC, func() *cluster.Roster { return s.picture.Load().roster }).Check(ctx, g, int(at.Index))
+		return fleet.NewWithRoster(s.Cluster.RPC, func() *cluster.Roster { return s.picture.Load().roster }).SpotCheck(ctx, g, int(at.Index))
 	}
 	body, err := s.stores.Get(ctx, n.Peer(), PieceName(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
 	if err != nil {

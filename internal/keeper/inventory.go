@@ -206,7 +206,7 @@ func (s *spell) welcomeBack(ctx context.Context, n catalog.Node, pieces []catalo
 					back = append(back, at)
 				} else if listed && !n.Verified {
 					g, _ := v.Generation(at.Gen)
-					reads = append(reads, s.picture.Load().check(&g, Recheck, []catalog.Location{at}, false))
+					reads = append(reads, s.picture.Load().check(&g, Recheck, []catalog.Location{at}, rebuilt))
 				}
 			}
 		})
