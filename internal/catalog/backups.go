@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,6 +11,10 @@ type Backup struct {
 	ID    uint64    `json:"id"`
 	Time  time.Time `json:"time"`
 	Bytes int64     `json:"bytes"`
+	// LastID is the copy's Meta.LastID, so it names no later generation. Zero means that it may name any.
+	LastID uint64 `json:"-" cbor:"last_id,omitzero" since:"2"`
+	// Adopted means that lost commands took it, so it holds what this catalog never did.
+	Adopted bool `json:"-" cbor:"adopted,omitzero" since:"2"`
 }
 
 // Backups says which backups the hosts must keep. One that is older than Latest
@@ -18,42 +23,64 @@ type Backups struct {
 	Latest   uint64   // the last one begun, and the only one that can still finish
 	Kept     []Backup // oldest first
 	Restored bool     // since the last one finished
+	// Abandoned means that Latest will never finish.
+	Abandoned bool `cbor:",omitzero" since:"2"`
+	// Unsearched is the end of a Gap in which backups may have been taken, until the hosts have been asked for them.
+	Unsearched uint64 `cbor:",omitzero" since:"2"`
+}
+
+func (b Backups) keeps(id uint64) bool {
+	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
 }
 
 // Condemned reports whether the pieces of a backup may be deleted.
 func (b Backups) Condemned(id uint64) bool {
-	return id < b.Latest && !slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
+	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id)
 }
 
-const keptBackups = 3
+// Unfinished reports whether Latest is still being written, as far as the catalog knows.
+func (b Backups) Unfinished() bool { return b.Latest != 0 && !b.Abandoned && !b.keeps(b.Latest) }
+
+// need reports whether a file of some backup may need a generation. No file of
+// this catalog has used the generation since Meta.LastID was lastUse.
+func (b Backups) need(gen, lastUse uint64) bool {
+	return b.Unsearched != 0 || b.Unfinished() && b.Latest <= lastUse || slices.ContainsFunc(b.Kept, func(k Backup) bool {
+		return (k.ID <= lastUse || k.Adopted) && (k.LastID == 0 || gen <= k.LastID)
+	})
+}
 
 var backups = newTable[Backups](0x3f)
 
 func init() {
 	registerCommand(V1, "BeginBackup", BeginBackup{})
 	registerCommand(V1, "FinishBackup", FinishBackup{})
-	registerCommand(V1, "MarkRestored", MarkRestored{})
-	registerCommand(V1, "AdoptPieces", AdoptPieces{})
-	registerCommand(V1, "SkipIDs", SkipIDs{})
+	registerCommand(V2, "AbandonBackup", AbandonBackup{})
+	registerCommand(V2, "AdoptBackups", AdoptBackups{})
 	registerQuery(V1, "GetBackups", GetBackups{})
 }
 
-// GetBackups reads the list of backups.
+// Backups reads the list of backups.
+func (v *View) Backups() Backups {
+	b, _ := backups.get(v, nil)
+	return b
+}
+
+// GetBackups is View.Backups as a query.
 type GetBackups struct{}
 
 // Run implements Query.
-func (GetBackups) Run(v *View) (Backups, error) {
-	b, _ := backups.get(v, nil)
-	return b, nil
-}
+func (GetBackups) Run(v *View) (Backups, error) { return v.Backups(), nil }
 
 // BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one.
 type BeginBackup struct{ KeepFor time.Duration }
 
-// Apply implements Command.
+// Apply refuses while the new number would condemn backups that have not been looked for.
 func (c BeginBackup) Apply(tx *Tx) (Backups, error) {
-	b, _ := backups.get(tx.View, nil)
-	b.Latest = tx.newID()
+	b := tx.Backups()
+	if b.Unsearched != 0 {
+		return b, refuse(AttemptClosed, "the hosts must first be asked which backups they have")
+	}
+	b.Latest, b.Abandoned = tx.newID(), false
 	return tx.putBackups(b, c.KeepFor), nil
 }
 
@@ -65,71 +92,81 @@ type FinishBackup struct {
 
 // Apply refuses if another has begun since.
 func (c FinishBackup) Apply(tx *Tx) (Backups, error) {
-	b, _ := backups.get(tx.View, nil)
+	b := tx.Backups()
 	if c.Backup.ID != b.Latest {
 		return b, refuse(AttemptClosed, "a later backup has begun")
+	}
+	if tx.Version() >= V2 && !b.Unfinished() {
+		return b, refuse(AttemptClosed, "the backup has been given up or recorded already")
 	}
 	b.Kept, b.Restored = append(b.Kept, c.Backup), false
 	return tx.putBackups(b, c.KeepFor), nil
 }
 
+// AbandonBackup gives up a backup that has not finished, so that nothing is kept for its sake.
+type AbandonBackup struct{ ID uint64 }
+
+// Apply does nothing while lost commands may have finished it.
+func (c AbandonBackup) Apply(tx *Tx) (Backups, error) {
+	b := tx.Backups()
+	if c.ID == b.Latest && b.Unfinished() && b.Unsearched == 0 {
+		b.Abandoned = true
+		backups.put(tx, nil, b)
+	}
+	return b, nil
+}
+
+// AdoptBackups reports the backups that the hosts were found to have after a Gap.
+type AdoptBackups struct {
+	Gap   uint64 // Backups.Unsearched, from before the search
+	Found []Backup
+}
+
+// Apply keeps those that lost commands took, and forgets those that they deleted.
+func (c AdoptBackups) Apply(tx *Tx) (Backups, error) {
+	b := tx.Backups()
+	if c.Gap == 0 || c.Gap != b.Unsearched {
+		return b, nil
+	}
+	found := Backups{Kept: slices.SortedFunc(slices.Values(c.Found), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
+	for _, k := range found.Kept {
+		if found.Latest = k.ID; !b.Condemned(k.ID) && !b.keeps(k.ID) && k.ID <= c.Gap {
+			k.Adopted = true
+			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
+		}
+	}
+	// Only hosts that have a later backup can show that an earlier one is gone.
+	b.Kept, b.Unsearched = slices.DeleteFunc(b.Kept, func(k Backup) bool { return found.Condemned(k.ID) }), 0
+	backups.put(tx, nil, b)
+	return b, nil
+}
+
+// recentBackups is how many of the newest backups are kept however close together they are.
+const recentBackups = 3
+
 func (tx *Tx) putBackups(b Backups, keepFor time.Duration) Backups {
-	for len(b.Kept) > keptBackups || len(b.Kept) > 1 && tx.Now.Sub(b.Kept[0].Time) >= keepFor {
+	if tx.Version() < V2 {
+		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
+	}
+	for len(b.Kept) > 1 && tx.Now.Sub(b.Kept[0].Time) >= keepFor {
 		b.Kept = b.Kept[1:]
 	}
+	b.Kept = thin(b.Kept, tx.Now, keepFor)
 	backups.put(tx, nil, b)
 	return b
 }
 
-// MarkRestored is the first step on a catalog restored from Backup. It moves
-// every counter up to Floor, past whatever the lost catalog went on to issue, so
-// that no name is reused and every cache is dropped.
-type MarkRestored struct {
-	Backup Backup
-	Floor  uint64
-}
-
-// Apply implements Command.
-func (c MarkRestored) Apply(tx *Tx) (struct{}, error) {
-	m := tx.meta
-	m.LastID, m.Epoch, m.Versions = c.Floor, c.Floor, Versions{c.Floor, c.Floor, c.Floor}
-	m.LastNode += 1 << 14
-	for a := range tx.Attempts() {
-		attempts.delete(tx, key{}.u64(a.ID))
-	}
-	backups.put(tx, nil, Backups{Latest: c.Backup.ID, Kept: []Backup{c.Backup}, Restored: true})
-	return struct{}{}, nil
-}
-
-// SkipIDs passes over the numbers that lost commands may have issued, so that no piece's name is reused.
-type SkipIDs struct{}
-
-// Apply implements Command.
-func (SkipIDs) Apply(tx *Tx) (struct{}, error) {
-	tx.meta.LastID += 1 << 28
-	return struct{}{}, nil
-}
-
-// AdoptPieces lists pieces that were written after a backup was taken. It undoes
-// their condemnation, so it is only for a restore, before the catalog is served.
-type AdoptPieces struct{ Found []Location }
-
-// Apply returns how many it had a use for.
-func (c AdoptPieces) Apply(tx *Tx) (adopted int, _ error) {
-	for _, at := range c.Found {
-		if old, ok := tx.Generation(at.Gen); ok {
-			g := old
-			g.Shards = slices.Clone(g.Shards)
-			for i, p := range g.Shards {
-				if p.Node == at.Node && p.Missing { // the host has been given another shard since
-					g.Shards[i] = Piece{}
-				}
-			}
-			g = tx.merge(g, Outcome{at.Attempt, at.Gen, []Receipt{{Node: at.Node, Boot: tx.Node(at.Node).Boot, Index: at.Index}}})
-			if tx.changeGeneration(old, g); g.piece(at) != nil {
-				adopted++
-			}
+// thin drops a backup if its neighbours are no further apart than the newer of
+// them is old, nor than a seventh of keepFor. So backups lie further apart with
+// age, and the oldest is never far from keepFor.
+func thin(kept []Backup, now time.Time, keepFor time.Duration) []Backup {
+	for i := 1; i < len(kept)-recentBackups; {
+		older, newer := kept[i-1].Time, kept[i+1].Time
+		if newer.Sub(older) <= min(max(now.Sub(newer), time.Minute), keepFor/7) && !kept[i].Adopted {
+			kept = slices.Delete(kept, i, i+1)
+		} else {
+			i++
 		}
 	}
-	return adopted, nil
+	return kept
 }

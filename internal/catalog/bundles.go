@@ -78,18 +78,27 @@ type Upload struct {
 	Gen uint64
 	// Stored means that the bundle is durable already: the body needs checking but no staging.
 	Stored bool
+	// Weak is the bundle's generation if that can be read but is not durable. An
+	// upload of the very same bytes should add its copies to that one.
+	Weak *bundle.Ref `cbor:",omitzero" since:"2"`
 }
 
 // Apply implements Command.
 func (c OpenUpload) Apply(tx *Tx) (Upload, error) {
 	id := tx.newID()
 	tx.openAttempt(id, id, c.Owner)
-	return Upload{id, tx.Health(tx.current(c.Hash)).Durable()}, nil
+	g := tx.current(c.Hash)
+	health := tx.Health(g)
+	out := Upload{Gen: id, Stored: health.Durable()}
+	if tx.Version() >= V2 && health.Readable() && !out.Stored {
+		out.Weak = &g.Ref
+	}
+	return out, nil
 }
 
 // RecordUpload says that User sent the bundle, every chunk was checked, and it
 // is staged as the receipts say. The first generation recorded for a hash wins,
-// unless it cannot be read.
+// unless it is no longer durable. So the hash is durable after every upload.
 type RecordUpload struct {
 	Ref      bundle.Ref
 	Key      [32]byte
@@ -111,22 +120,21 @@ func (c RecordUpload) Apply(tx *Tx) (out Uploaded, _ error) {
 		return out, refuse(AttemptClosed, "the upload of bundle %s took too long", hash)
 	}
 	attempts.delete(tx, key{}.u64(o.Attempt))
+	tx.resultArrived(o.Attempt)
 
 	winner := tx.current(hash)
-	if !tx.Health(winner).Readable() {
+	if health := tx.Health(winner); !health.Readable() || tx.Version() >= V2 && !health.Durable() {
 		fresh := tx.merge(Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !tx.Health(fresh).Durable() {
 			return out, refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)
 		}
 		b, exists := bundles.get(tx.View, hash[:])
-		if exists {
-			out.Condemned = tx.changeGeneration(winner, Generation{})
-		} else {
+		if !exists {
 			idleBundles.put(tx, hash[:], idle{})
 		}
-		bundles.put(tx, hash[:], bundleRow{c.Ref.Gen, b.Refs, c.Single})
-		tx.changeGeneration(Generation{}, fresh)
-		winner = fresh
+		b.Single = c.Single
+		bundles.put(tx, hash[:], b)
+		out.Condemned, winner = tx.replaceGeneration(winner, fresh), fresh
 	}
 	tx.reviveBundle(hash)
 	if c.Single {

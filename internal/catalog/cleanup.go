@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"granary/internal/xet"
@@ -12,6 +13,7 @@ import (
 type idle struct {
 	Pass    uint64    `cbor:",omitempty"` // that retired it
 	Retired time.Time `cbor:",omitzero"`
+	LastID  uint64    `cbor:",omitzero" since:"2"` // Meta's, when it was retired
 }
 
 func (i idle) retired() bool { return i.Pass != 0 }
@@ -31,12 +33,14 @@ func (Release) Apply(tx *Tx) (bool, error) { return tx.releaseSome(), nil }
 // Sweep is one bounded step of a cleanup pass. A pass runs Release until
 // nothing is left, then starts with Sweep{Grace: g} and follows Swept.Next.
 // It retires what has no references, and deletes what an earlier pass retired
-// at least Grace ago.
+// at least Grace ago. Last it drops the superseded generations that nothing needs.
 type Sweep struct {
 	Grace   time.Duration
 	Pass    uint64
 	Bundles bool // files are done
 	From    []byte
+	// Superseded means that bundles are done too.
+	Superseded bool `cbor:",omitzero" since:"2"`
 }
 
 // Swept is what one step did.
@@ -46,6 +50,8 @@ type Swept struct {
 	DeletedFiles, DeletedBundles int
 	DeletedBytes                 int64      // as uploaded
 	Condemned                    []Location // for the caller to delete
+	// BytesForBackups is the size, as uploaded, of the generations that stay because a backup needs them.
+	BytesForBackups int64 `cbor:",omitzero" since:"2"`
 }
 
 const (
@@ -55,6 +61,9 @@ const (
 
 // Apply implements Command.
 func (c Sweep) Apply(tx *Tx) (out Swept, _ error) {
+	if c.Superseded {
+		return c.sweepSuperseded(tx), nil
+	}
 	if c.Pass == 0 {
 		tx.meta.Pass++
 		c.Pass = tx.meta.Pass
@@ -71,12 +80,15 @@ func (c Sweep) Apply(tx *Tx) (out Swept, _ error) {
 		}
 		switch {
 		case !mark.retired():
-			marks.put(tx, k, idle{c.Pass, tx.Now})
+			if mark = (idle{Pass: c.Pass, Retired: tx.Now}); tx.Version() >= V2 {
+				mark.LastID = tx.meta.LastID
+			}
+			marks.put(tx, k, mark)
 			*retired++
 		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace:
 			continue
 		case c.Bundles:
-			tx.deleteBundle(xet.Hash(k), &out)
+			tx.deleteBundle(xet.Hash(k), cmp.Or(mark.LastID, tx.meta.LastID), &out)
 		default:
 			tx.deleteFile(splitFileKey(k))
 			out.DeletedFiles++
@@ -89,6 +101,8 @@ func (c Sweep) Apply(tx *Tx) (out Swept, _ error) {
 	}
 	if !c.Bundles {
 		out.Next = &Sweep{Grace: c.Grace, Pass: c.Pass, Bundles: true}
+	} else if _, more := superseded.first(tx.View, nil); more {
+		out.Next = &Sweep{Grace: c.Grace, Superseded: true}
 	}
 	return out, nil
 }
@@ -106,12 +120,17 @@ func (tx *Tx) deleteFile(repo RepoID, sum SHA256) {
 	idleFiles.delete(tx, k)
 }
 
-func (tx *Tx) deleteBundle(hash xet.Hash, out *Swept) {
+// deleteBundle forgets a bundle that has had no reference since Meta.LastID was lastUse.
+func (tx *Tx) deleteBundle(hash xet.Hash, lastUse uint64, out *Swept) {
 	if b, _ := bundles.get(tx.View, hash[:]); b.Refs != 0 {
 		panic("catalog: referenced bundle " + hash.String() + " is marked idle")
 	}
 	g := tx.current(hash)
-	out.Condemned = append(out.Condemned, tx.changeGeneration(g, Generation{})...)
+	if tx.Version() >= V2 && tx.Backups().need(g.Ref.Gen, lastUse) {
+		tx.supersede(g, supersession{LastUse: lastUse})
+	} else {
+		out.Condemned = append(out.Condemned, tx.dropGeneration(g)...)
+	}
 	out.DeletedBundles++
 	out.DeletedBytes += int64(g.Ref.BodyLen)
 	bundles.delete(tx, hash[:])
