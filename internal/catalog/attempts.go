@@ -12,7 +12,8 @@ import (
 // That makes deletion safe without locks or clocks. A piece can enter a
 // generation only through its own attempt, so once the attempt is closed and
 // the generation does not list the piece, it never will: the piece is
-// condemned, and an order to delete it is right however late it arrives.
+// condemned, and an order to delete it is right however late it arrives. Gap
+// explains the one exception.
 type Attempt struct {
 	ID     uint64
 	Gen    uint64 // equal to ID for an upload
@@ -60,7 +61,7 @@ func (v *View) Condemned(at Location) bool {
 		return false
 	}
 	g, _ := v.Generation(at.Gen)
-	return g.piece(at) == nil
+	return g.piece(at) == nil && !v.spared(at)
 }
 
 // FilterCondemned keeps the pieces that may be deleted.
@@ -140,6 +141,7 @@ func (c RecordPieces) Apply(tx *Tx) ([]Recorded, error) {
 		attempts.delete(tx, key{}.u64(o.Attempt))
 		g, exists := tx.Generation(o.Gen)
 		if open && exists {
+			tx.resultArrived(o.Attempt)
 			old := g
 			g = tx.merge(g, o)
 			out[i].Condemned = tx.changeGeneration(old, g)

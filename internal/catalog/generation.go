@@ -215,7 +215,7 @@ func (tx *Tx) changeGeneration(old, now Generation) (condemned []Location) {
 }
 
 func (tx *Tx) tally(g Generation, sign int64) {
-	if g.Ref.Gen == 0 {
+	if g.Ref.Gen == 0 || tx.Superseded(g.Ref.Gen) {
 		return
 	}
 	m, size := tx.meta, sign*int64(g.Ref.BodyLen)

@@ -290,10 +290,12 @@ func TestRestoreAdoptsShardsThatHaveChangedPlaces(t *testing.T) {
 	a, b := w.generation('a').Shards[0].Node, w.generation('a').Shards[1].Node
 	must(w, catalog.MarkPieces{Missing: append(w.list(a), w.list(b)...)})
 	later := w.open(gen).Attempt
+	must(w, catalog.LeaveGap{Era: 1})
+	lives := map[nodeID]uint32{a: w.view.Node(a).Life, b: w.view.Node(b).Life}
 	found := []location{{Node: a, Gen: gen, Attempt: later, Index: 1}, {Node: b, Gen: gen, Attempt: later, Index: 0}}
 	for _, at := range found {
 		w.put(at)
 	}
-	w.expect(must(w, catalog.AdoptPieces{Found: found}) == 2, "a shard was left out")
+	w.expect(must(w, catalog.AdoptPieces{Found: found, Lives: lives}) == 2, "a shard was left out")
 	w.has('a', 0, 30)
 }

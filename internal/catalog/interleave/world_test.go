@@ -269,7 +269,9 @@ func (w *world) check() {
 	gens := map[uint64]catalog.Generation{}
 	for g := range w.view.Generations(0) {
 		gens[g.Ref.Gen] = g
-		w.checkGeneration(g)
+		if w.checkGeneration(g); w.view.Superseded(g.Ref.Gen) {
+			continue
+		}
 		sum.Bundles++
 		sum.UniqueBytes += int64(g.Ref.BodyLen)
 		if g.Placed {
@@ -282,7 +284,9 @@ func (w *world) check() {
 	m, staged := w.view.Meta(), int64(0)
 	for gen := range w.view.Staged(0) {
 		w.expect(len(gens[gen].Copies) > 0, "generation %d is in the staged index without copies", gen)
-		staged++
+		if !w.view.Superseded(gen) {
+			staged++
+		}
 	}
 	w.expect(m.Bundles == sum.Bundles && m.UniqueBytes == sum.UniqueBytes && m.Placed == sum.Placed && m.Staged == sum.Staged && staged == sum.Staged,
 		"the counters say %+v, but the rows %+v", m, sum)
