@@ -68,6 +68,12 @@ func (s *source) await(ctx context.Context) error {
 	}
 }
 
+// matches reports whether the body is byte for byte that of a generation, which
+// it is not if the client compressed it differently. It waits for the body if it may be.
+func (s *source) matches(ctx context.Context, ref bundle.Ref) bool {
+	return int(ref.BodyLen) <= len(s.buf) && s.await(ctx) == nil && s.table.Ref(ref.Gen, ref.Hash) == ref
+}
+
 // storedLen is the most that the body and its table can take.
 func (s *source) storedLen() int64 {
 	return int64(len(s.buf) + bundle.TableLen(min(len(s.buf)/(xet.FrameHeaderLen+1), xet.MaxBundleChunks)))

@@ -90,7 +90,7 @@ type Upload struct {
 	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
 }
 
-// Put returns once the catalog has a readable generation of the bundle, which
+// Put returns once the catalog has a durable generation of the bundle, which
 // is an earlier one if there was any. A bad body gives an error that wraps xet.ErrMalformed.
 func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if u.Len <= 0 || u.Len > MaxBody {
@@ -170,6 +170,8 @@ func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref,
 		o := catalog.Outcome{Attempt: open.Gen, Gen: open.Gen}
 		if open.Stored {
 			err = src.await(ctx)
+		} else if open.Weak != nil && src.matches(ctx, *open.Weak) {
+			err = w.addCopies(ctx, u.Flow, open.Weak.Gen, src)
 		} else {
 			src.readers.Go(func() {
 				if u.Checked != nil && src.await(ctx) == nil {
@@ -211,12 +213,17 @@ func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table b
 	if err := table.Check(0, table.Chunks(), body); err != nil {
 		return err
 	}
-	for try, src := 0, checkedSource(body, table); ; try++ {
-		opened, err := cluster.Do(ctx, w.cluster, catalog.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{ref.Gen}})
+	return w.addCopies(ctx, flow, ref.Gen, checkedSource(body, table))
+}
+
+// addCopies stages src, which must be the generation's bytes, until the generation is durable.
+func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, src *source) error {
+	for try := 0; ; try++ {
+		opened, err := cluster.Do(ctx, w.cluster, catalog.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
 		if err != nil || len(opened) == 0 {
 			return err // a generation that is gone is for the commit to report
 		}
-		o := catalog.Outcome{Attempt: opened[0].Attempt, Gen: ref.Gen}
+		o := catalog.Outcome{Attempt: opened[0].Attempt, Gen: gen}
 		if o.Receipts, err = w.stage(ctx, flow, o, src); err == nil {
 			var done []catalog.Recorded
 			if done, err = cluster.Do(ctx, w.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{o}}); err == nil {
