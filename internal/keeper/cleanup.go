@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/backup"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 
@@ -81,20 +82,16 @@ func (s *spell) gc(ctx context.Context, _ struct{}) (r GCReport, err error) {
 	if err := s.release(ctx); err != nil {
 		return r, err
 	}
-	var condemned []catalog.Location
-	for step := (&catalog.Sweep{Grace: s.GCGrace}); step != nil; {
-		swept, err := cluster.Do(ctx, s.Cluster, *step)
-		if err != nil {
-			return r, err
-		}
-		r.RetiredFiles += swept.RetiredFiles
-		r.RetiredBundles += swept.RetiredBundles
-		r.DeletedFiles += swept.DeletedFiles
-		r.DeletedBundles += swept.DeletedBundles
-		r.DeletedBytes += swept.DeletedBytes
-		if step, condemned = swept.Next, append(condemned, swept.Condemned...); step == nil || len(condemned) >= windowPieces/8 {
-			s.deleteAll(ctx, condemned)
-			condemned = nil
+	if err := s.sweep(ctx, catalog.Sweep{Grace: s.GCGrace}, &r); err != nil {
+		return r, err
+	}
+	if r.BytesForBackups > 0 {
+		// A backup that has outlived the grace goes as soon as a newer one exists.
+		if _, err := cluster.CallLong(ctx, s.Cluster, backup.RenewMethod, struct{}{}); !s.failed("renewing the backups", err) {
+			r.BytesForBackups = 0
+			if err := s.sweep(ctx, catalog.Sweep{Grace: s.GCGrace, Superseded: true}, &r); err != nil {
+				return r, err
+			}
 		}
 	}
 	found, unreached, err := s.inventoryAll(ctx)
@@ -104,6 +101,28 @@ func (s *spell) gc(ctx context.Context, _ struct{}) (r GCReport, err error) {
 	r.StrayPieces, r.Unreached = found.strays, s.picture.Load().names(unreached)
 	_, err = cluster.Do(ctx, s.Cluster, catalog.FinishCleanup{})
 	return r, err
+}
+
+// sweep runs the steps of a pass from the given one on, deletes what they condemn, and adds to the report.
+func (s *spell) sweep(ctx context.Context, first catalog.Sweep, r *GCReport) error {
+	var condemned []catalog.Location
+	for step := &first; step != nil; {
+		swept, err := cluster.Do(ctx, s.Cluster, *step)
+		if err != nil {
+			return err
+		}
+		r.RetiredFiles += swept.RetiredFiles
+		r.RetiredBundles += swept.RetiredBundles
+		r.DeletedFiles += swept.DeletedFiles
+		r.DeletedBundles += swept.DeletedBundles
+		r.DeletedBytes += swept.DeletedBytes
+		r.BytesForBackups += swept.BytesForBackups
+		if step, condemned = swept.Next, append(condemned, swept.Condemned...); step == nil || len(condemned) >= windowPieces/8 {
+			s.deleteAll(ctx, condemned)
+			condemned = nil
+		}
+	}
+	return nil
 }
 
 func (s *spell) deleteAll(ctx context.Context, pieces []catalog.Location) {
@@ -124,7 +143,7 @@ func (s *spell) deleteAll(ctx context.Context, pieces []catalog.Location) {
 	_ = calls.Wait() // the inventory that follows tries again, and names the nodes that fail
 }
 
-// inventoryAll takes stock of every stager and host, and says which could not be asked.
+// inventoryAll takes stock of every stager and host, adopts their orphans, and says which could not be asked.
 func (s *spell) inventoryAll(ctx context.Context) (sum stock, unreached map[catalog.NodeID]bool, err error) {
 	// A node that has just started or come back should not be passed over.
 	if err := s.probeNow(ctx, time.Second, func(*vitals) bool { return true }); err != nil {
@@ -148,7 +167,10 @@ func (s *spell) inventoryAll(ctx context.Context) (sum stock, unreached map[cata
 			}
 		}
 	}
-	return sum, unreached, s.refresh()
+	if err := s.refresh(); err != nil {
+		return sum, nil, err
+	}
+	return sum, unreached, s.adoptOrphans(ctx)
 }
 
 func (p *picture) names(ids map[catalog.NodeID]bool) []string {
