@@ -70,6 +70,9 @@ func (c *gcCmd) Run(ctx context.Context) error {
 			count(r.DeletedBundles, "bundle"), size(r.DeletedBytes), count(r.StrayPieces, "stray piece")))
 		t.row("Retired", fmt.Sprintf("%s and %s, which a pass deletes after the grace",
 			count(r.RetiredFiles, "file"), count(r.RetiredBundles, "bundle")))
+		if r.BytesForBackups > 0 {
+			t.row("Kept", size(r.BytesForBackups)+" of deleted or replaced bundles, until the backups that need them expire")
+		}
 		if len(r.Unreached) > 0 {
 			t.row("Unreached", some(r.Unreached)+"; they are cleaned when they return")
 		}

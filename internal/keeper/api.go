@@ -145,6 +145,8 @@ type GCReport struct {
 	DeletedBundles int   `json:"deleted_bundles"`
 	DeletedBytes   int64 `json:"deleted_bytes"` // as uploaded
 	StrayPieces    int   `json:"stray_pieces"`
+	// BytesForBackups is the size, as uploaded, of deleted and replaced bundles that stay while a backup needs them.
+	BytesForBackups int64 `json:"bytes_for_backups"`
 	// Unreached nodes keep their condemned pieces until they answer again.
 	Unreached []string `json:"unreached"`
 }

@@ -181,7 +181,9 @@ func (s *spell) auditor() func() error {
 			return nil
 		}
 		if next == 0 {
-			next = rand.Uint64N(m.LastID)
+			if err := s.read(func(v *catalog.View) { next = v.IssuedID(rand.Float64()) }); err != nil {
+				return err
+			}
 		}
 		var tasks []*task
 		p, due := s.picture.Load(), int(owed)

@@ -65,14 +65,15 @@ func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 	if near.Shards == catalog.Shards && !moving {
 		return
 	}
-	if g.Placed && near.Shards < catalog.Shards {
+	current := !v.Superseded(g.Ref.Gen) // the others are repaired, but no file of this catalog rests on them
+	if current && g.Placed && near.Shards < catalog.Shards {
 		c.short[near.Shards]++
 	}
-	if !g.Placed && !near.Durable() {
+	if current && !g.Placed && !near.Durable() {
 		c.exposed++
 	}
 	if !health(g, p.remains).Readable() {
-		if v.Referenced(g.Ref.Hash) {
+		if current && v.Referenced(g.Ref.Hash) {
 			c.lost++
 		} else {
 			c.spoilt++

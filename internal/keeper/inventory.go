@@ -301,6 +301,8 @@ func (s *spell) deleteCondemned(ctx context.Context, n catalog.Node, pieces []ca
 			for _, at := range batch {
 				if v.Condemned(at) {
 					names = append(names, PieceName(at))
+				} else {
+					s.noteOrphan(v, at)
 				}
 			}
 		})

@@ -59,6 +59,7 @@ type spell struct {
 	census     atomic.Pointer[census]
 	counting   chan struct{} // held during a census
 	cleaning   chan struct{} // held during a cleanup pass
+	orphans    *orphans
 
 	marks                       atomic.Int64 // counts changes to pieces that a census must see
 	rebuilt, audited, badPieces atomic.Int64
@@ -73,7 +74,7 @@ type spell struct {
 func newSpell(ctx context.Context, cfg Config) *spell {
 	now := time.Now()
 	return &spell{Config: cfg, ctx: ctx, stores: store.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
-		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1),
+		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), orphans: newOrphans(),
 		live: newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
 }
 
@@ -127,6 +128,9 @@ func (k *Keeper) Lead(ctx context.Context) {
 	s.every(time.Second, "closing stale attempts", s.closeStaleAttempts)
 	s.every(time.Second, "releasing references", s.releaser())
 	s.every(time.Second, "cleaning up", s.cleanIfDue)
+	s.every(time.Second, "searching stagers for orphans", paced(func() error { return s.searchForOrphans(catalog.Stager) }))
+	s.every(time.Second, "searching hosts for orphans", paced(func() error { return s.searchForOrphans(catalog.Host) }))
+	s.every(time.Second, "adopting orphans", paced(func() error { return s.adoptOrphans(ctx) }))
 	s.every(time.Second, "auditing", s.auditor())
 	s.every(time.Second, "auditing sick hosts", s.auditSuspects)
 	s.every(time.Second, "publishing metrics", s.publishMetrics)

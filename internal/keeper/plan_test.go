@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/cluster/clustertest"
 	"granary/internal/store"
 )
 
@@ -98,12 +99,14 @@ func TestSurveyKeepsTheRepairsNearestToLoss(t *testing.T) {
 	w.silence(1, 15, true)
 	w.pass(65)
 	c, n := newSurvey(w.picture()), 3*maxWaiting
+	var v *catalog.View
+	clustertest.New(t).View(func(empty *catalog.View) { v = empty })
 	for gen := range n {
 		first := catalog.NodeID(15) // one shard short
 		if gen%1000 == 999 {
 			first = 1
 		}
-		if c.add(nil, placedOn(uint64(gen+1), first)); len(c.repairs) > 2*maxWaiting {
+		if c.add(v, placedOn(uint64(gen+1), first)); len(c.repairs) > 2*maxWaiting {
 			t.Fatal("the survey's memory has no bound")
 		}
 	}

@@ -59,7 +59,11 @@ func (s *spell) describe() (Status, error) {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
 		n := 0
-		for _, since := range v.Staged(0) {
+		out.Warnings = append(out.Warnings, orphanWarnings(v, p, c)...)
+		for gen, since := range v.Staged(0) {
+			if v.Superseded(gen) {
+				continue
+			}
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
 			if n++; n == walkGens { // the oldest are among the first
 				break
