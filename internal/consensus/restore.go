@@ -11,8 +11,8 @@ import (
 // Restore fills the empty folder of a stopped node with a state,
 // after letting amend change it. The node then founds a cluster with empty ones.
 // Its log starts at term and index from, which must be above any used before.
-func Restore(dir string, state Rows, from uint64, amend func(*pebble.DB) error) error {
-	fs := vfs.Default
+func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.DB) error) error {
+	fs := &patientFS{FS: vfs.Default}
 	lock, err := lockDir(fs, dir)
 	if err != nil {
 		return err
@@ -32,7 +32,9 @@ func Restore(dir string, state Rows, from uint64, amend func(*pebble.DB) error) 
 	if s, err = loadStore(fs, work, 1<<30); err != nil {
 		return err
 	}
-	err = s.restore(state, position{from, from}, amend)
+	if err = s.restore(state, position{from, from}, amend); err == nil {
+		err = s.raiseVersion(m.Version(s.db))
+	}
 	if s.close(); err != nil {
 		return err
 	}

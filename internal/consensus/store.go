@@ -95,6 +95,13 @@ func pebbleOptions(fs vfs.FS, cacheSize int64) *pebble.Options {
 	return opts
 }
 
+// unopenedStore stands in for a store that cannot be opened yet.
+func unopenedStore() *store {
+	s := &store{closed: true}
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	return s
+}
+
 // openStore opens the store in dir. A damaged one is set aside and counts as empty.
 func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	s, err := loadStore(fs, dir, cacheSize)
@@ -243,8 +250,8 @@ func (s *store) view(f func(pebble.Reader) error) (err error) {
 }
 
 // room reports whether the disk is down to the reserve that Pebble needs to flush
-// and compact, and whether half of that is gone too. Pebble cannot survive a
-// failed write, so we stop first.
+// and compact, and whether half of that is gone too. Stopping there lets the node
+// go on voting and answering, which it cannot while a write waits: see patientFS.
 func (s *store) room() (full, spent bool) {
 	usage, err := s.opts.FS.GetDiskUsage(s.dir)
 	reserve := min(512<<20, usage.TotalBytes/4)
