@@ -155,5 +155,5 @@ func merge(parts []string, dir string) error {
 		}
 		return nil
 	}
-	return consensus.Restore(dir, rows, 1<<30, func(*pebble.DB) error { return nil })
+	return consensus.Restore(dir, catalog.Machine{}, rows, 1<<30, func(*pebble.DB) error { return nil })
 }

@@ -106,6 +106,11 @@ func (c *controlStatus) Run(ctx context.Context) error {
 		if best.Waiting != "" {
 			t.row(best.Waiting)
 		}
+		for _, view := range views {
+			if view.Waiting != "" && view.Waiting != best.Waiting {
+				t.row(view.Self + ": " + view.Waiting)
+			}
+		}
 	})
 	if err == nil && !leads(best) {
 		return errors.New("there is no leader")

@@ -50,6 +50,10 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	return []byte(old)
 }
 
+func noteLoss(_ uint64, lossy bool, _ int) []byte {
+	return map[bool][]byte{true: []byte("loss=accepted")}[lossy]
+}
+
 func lookup(r pebble.Reader, key string) string {
 	value, closer, err := r.Get([]byte("\x10" + key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -77,13 +81,14 @@ type testCluster struct {
 }
 
 type testMember struct {
-	peer rpc.Peer
-	fs   *vfs.MemFS
-	node *Node // nil while down
-	mux  *http.ServeMux
-	stop func()
-	used atomic.Uint64 // of diskSize
-	hung atomic.Bool
+	peer     rpc.Peer
+	fs       *vfs.MemFS
+	node     *Node // nil while down
+	mux      *http.ServeMux
+	stop     func()
+	used     atomic.Uint64 // of diskSize
+	shortage atomic.Pointer[shortage]
+	hung     atomic.Bool
 
 	broken atomic.Bool
 	ended  chan error // if set, it takes Run's error
@@ -151,7 +156,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterLoss: func() []byte { return []byte("loss=accepted") }, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterCensus: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -354,7 +359,7 @@ func (m *testMember) delay(op errorfs.Op) error {
 	for m.hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 		time.Sleep(tick)
 	}
-	return nil
+	return m.shortage.Load().strike(op)
 }
 
 const diskSize = 1 << 40

@@ -52,9 +52,11 @@ type Config struct {
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
-	// AfterLoss, if set, returns a command that each leader puts before all others
-	// once the operator has accepted that commits may be lost.
-	AfterLoss func() []byte
+	// AfterCensus, if set, may return a command that each leader of an era puts before
+	// all others. Commits may be missing after any census but a new cluster's, since
+	// old disks cannot be told from new. lossy says that the operator has accepted a
+	// loss, and version is that of the state.
+	AfterCensus func(era uint64, lossy bool, version int) []byte
 
 	compareEvery time.Duration
 	fs           vfs.FS
@@ -77,6 +79,8 @@ type Machine interface {
 type Node struct {
 	cfg      Config
 	lock     io.Closer
+	disk     *patientFS
+	opened   chan error // gets the outcome of open
 	founding bool
 
 	store      atomic.Pointer[store]
@@ -98,19 +102,42 @@ func Open(cfg Config) (*Node, error) {
 	}
 	cfg.fs, cfg.keepLog = cmp.Or(cfg.fs, vfs.Default), cmp.Or(cfg.keepLog, 64<<20)
 	cfg.compareEvery = cmp.Or(cfg.compareEvery, compareEvery)
-	lock, err := lockDir(cfg.fs, cfg.Dir)
-	if err != nil {
-		return nil, err
-	}
-	s, err := openStore(cfg.fs, cfg.Dir, cfg.CacheSize)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	n := &Node{cfg: cfg, lock: lock, founding: cfg.Bootstrap}
-	n.store.Store(s)
+	n := &Node{cfg: cfg, disk: &patientFS{FS: cfg.fs}, opened: make(chan error, 1), founding: cfg.Bootstrap}
+	n.cfg.fs = n.disk
+	n.store.Store(unopenedStore())
 	n.verdicts.Store(&verdicts{})
 	n.leaderless.Store(&Status{Waiting: "Looking for the other control nodes."})
+
+	// On a full disk the opening goes on behind, so that the node can say why it waits.
+	go func() { n.opened <- n.open() }()
+	impatient, cancel := context.WithCancel(context.Background())
+	cancel()
+	if done, err := n.disk.await(impatient, n.opened); err != nil {
+		return nil, err
+	} else if done {
+		n.opened <- nil
+	}
 	return n, nil
+}
+
+func (n *Node) open() (err error) {
+	if n.lock, err = lockDir(n.cfg.fs, n.cfg.Dir); err != nil {
+		return err
+	}
+	if err := n.openStore(); err != nil {
+		return errors.Join(err, n.lock.Close())
+	}
+	return nil
+}
+
+func (n *Node) openStore() error {
+	return n.disk.retry(func() error {
+		s, err := openStore(n.cfg.fs, n.cfg.Dir, n.cfg.CacheSize)
+		if err == nil {
+			n.store.Store(s)
+		}
+		return err
+	})
 }
 
 // lockDir claims dir and clears away any half-received snapshot.
@@ -164,6 +191,16 @@ func (n *Node) Register(mux *http.ServeMux) {
 // Run takes part in the group until ctx ends. A leader then hands over, which
 // is quickest if the node's routes are served until Run returns.
 func (n *Node) Run(ctx context.Context) error {
+	ended := make(chan error, 1)
+	go func() { ended <- n.run(ctx) }()
+	_, err := n.disk.await(ctx, ended)
+	return err
+}
+
+func (n *Node) run(ctx context.Context) error {
+	if err := <-n.opened; err != nil {
+		return err
+	}
 	defer n.lock.Close()
 	var comparer sync.WaitGroup
 	defer comparer.Wait()
@@ -177,17 +214,18 @@ func (n *Node) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if !errors.Is(err, errDamaged) {
+		switch {
+		case errors.Is(err, errDamaged):
+			if err := setAside(n.cfg.fs, n.cfg.Dir, err); err != nil {
+				return err
+			}
+		case !isFull(err): // which the last table of a snapshot can meet
 			return err
 		}
-		if err := setAside(n.cfg.fs, n.cfg.Dir, err); err != nil {
-			return err
-		}
-		if s, err = openStore(n.cfg.fs, n.cfg.Dir, n.cfg.CacheSize); err != nil {
+		if err := n.openStore(); err != nil {
 			return err
 		}
 		n.founding = false
-		n.store.Store(s)
 	}
 }
 

@@ -42,13 +42,10 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	}
 	switch sp := g.spell; {
 	case sp == nil:
-		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex()}
+		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 it could hand over, and drop its first command
 		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
 		g.tendMembers() // so that no command precedes the roster in the log
-		if afterLoss := g.node.cfg.AfterLoss; g.conf.Lossy && afterLoss != nil {
-			g.spell.proposals[0] = make(chan []byte, 1)
-			_ = g.raft.Propose(append(make([]byte, ticketSize), afterLoss()...))
-		}
+		g.proposeAfterCensus()
 		g.node.elected.fire()
 		slog.Info("leading", "term", e.GetTerm())
 		spells.Inc()
@@ -59,6 +56,15 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 		ticket := binary.BigEndian.Uint64(e.GetData())
 		sp.proposals[ticket] <- result
 		delete(sp.proposals, ticket)
+	}
+}
+
+func (g *group) proposeAfterCensus() {
+	if after := g.node.cfg.AfterCensus; after != nil && g.conf.Floor.Index > 0 {
+		if cmd := after(g.era, g.conf.Lossy, int(g.store.version.Load())); cmd != nil {
+			g.spell.proposals[0] = make(chan []byte, 1)
+			_ = g.raft.Propose(append(make([]byte, ticketSize), cmd...))
+		}
 	}
 }
 

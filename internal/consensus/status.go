@@ -60,6 +60,9 @@ func (n *Node) Status() Status {
 			st.Waiting = f.advice()
 		}
 	}
+	if n.disk.stalled() {
+		st.Waiting = diskFullAdvice
+	}
 	return st
 }
 
@@ -73,7 +76,7 @@ func (g *group) describe(st *Status) {
 	st.Members, st.Waiting = nil, ""
 	switch {
 	case g.full.Load():
-		st.Waiting = "This node's disk is full, so it takes no changes. Free some room and it carries on."
+		st.Waiting = diskFullAdvice
 	case !g.current.Load():
 		st.Waiting = "Catching up from " + st.Leader + ". This node votes once it has."
 	}

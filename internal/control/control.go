@@ -29,7 +29,7 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // Config describes a control node.
 type Config struct {
-	Raft   consensus.Config // Machine and AfterLoss are filled in
+	Raft   consensus.Config // Machine and AfterCensus are filled in
 	Keeper keeper.Settings
 	Secret rpc.Secret // seals backups
 }
@@ -45,7 +45,7 @@ type Node struct {
 
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
-	cfg.Raft.Machine, cfg.Raft.AfterLoss = catalog.Machine{}, skipIDs
+	cfg.Raft.Machine, cfg.Raft.AfterCensus = catalog.Machine{}, leaveGap
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -59,9 +59,18 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func skipIDs() []byte {
+// leaveGap returns the command that passes over the numbers which lost commands may have issued.
+func leaveGap(era uint64, lossy bool, version int) []byte {
 	const neverStale = 1 << 62
-	e := catalog.Entry{Request: catalog.NewRequest(catalog.SkipIDs{}), After: neverStale, Time: time.Now().UTC()}
+	e := catalog.Entry{After: neverStale, Time: time.Now().UTC()}
+	switch {
+	case catalog.Version(version) >= catalog.V2:
+		e.Request = catalog.NewRequest(catalog.LeaveGap{Era: era, Lossy: lossy})
+	case lossy:
+		e.Request = catalog.NewRequest(catalog.SkipIDs{})
+	default:
+		return nil
+	}
 	rand.Read(e.ID[:])
 	return catalog.Marshal(e)
 }
