@@ -28,14 +28,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A later signal ends the process at once. Some tools send the first one twice.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
-	var cli struct {
-		Version kong.VersionFlag `help:"Print the version."`
-	}
-	parser := kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[operating], commands[deploying]),
-		kong.Name("granary"), kong.Description(description),
-		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
-		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
+	parser := newParser(ctx)
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}
@@ -43,6 +36,17 @@ func main() {
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(command.Run())
+}
+
+func newParser(ctx context.Context) *kong.Kong {
+	var cli struct {
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[operating], commands[deploying]),
+		kong.Name("granary"), kong.Description(description),
+		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
 }
 
 // The headings of the list of commands.
