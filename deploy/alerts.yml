@@ -77,11 +77,11 @@ groups:
         annotations:
           summary: No cleanup pass has finished for three days.
       - alert: GranaryBackupLate
-        expr: time() - max(granary_backup_timestamp_seconds) > 2 * 86400
-        for: 1h
+        expr: time() - max(granary_backup_timestamp_seconds) > 2.5 * 3600
+        for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: The newest catalog backup is over two days old.
+          summary: No hourly catalog backup has succeeded for three hours, or none ever. The leader's log says why.
       - alert: GranaryNodeDown
         expr: up{job="granary"} == 0
         for: 15m

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"granary/internal/backup"
@@ -35,9 +39,8 @@ func (c *controlBackup) Run(ctx context.Context) error {
 
 type controlRestore struct {
 	keyHolder
-	Dir    string   `required:"" type:"path" help:"The empty folder of one stopped control node."`
-	Hosts  []string `required:"" placeholder:"NAME=ADDR" help:"A few hosts to start from, and every one that was added or moved in the last hour."`
-	Gone   []string `placeholder:"NAME" help:"Hosts and stagers to go on without. Pieces that they took after the backup are given up."`
+	Dir    string   `default:"/var/lib/granary/control" type:"path" help:"The empty folder of one stopped control node. The default is the one that the systemd unit uses."`
+	Hosts  []string `required:"" placeholder:"NAME=ADDR" help:"A few hosts to start from. The rest are found from the backup."`
 	Backup uint64   `placeholder:"ID" help:"The backup to restore (default: the newest)."`
 }
 
@@ -52,7 +55,10 @@ func (c *controlRestore) Run(ctx context.Context) error {
 			return fmt.Errorf("%s still has a catalog, which a restore would replace; `granary control status` says how to go on from it", st.Self)
 		}
 	}
-	restore := backup.Restore{Dir: c.Dir, Secret: secret, Gone: c.Gone, ID: c.Backup,
+	if err := checkRestoreDir(c.Dir); err != nil {
+		return err
+	}
+	restore := backup.Restore{Dir: c.Dir, Secret: secret, ID: c.Backup,
 		Progress: func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }}
 	for _, text := range c.Hosts {
 		host, err := node.ParsePeer("host", text)
@@ -61,12 +67,32 @@ func (c *controlRestore) Run(ctx context.Context) error {
 		}
 		restore.Hosts = append(restore.Hosts, host)
 	}
-	r, err := restore.Run(ctx)
-	err = confirm(err, "Restored the catalog as of %s: %s, with %s found in new places.\n"+
-		"Next, start this control node and the others on empty folders, restart the stagers and gateways, and run 'granary fsck'.",
-		r.Time.Format(time.RFC3339), count(r.Bundles, "bundle"), count(r.Adopted, "piece"))
-	if err == nil && r.Unreadable > 0 {
-		return errors.New(count(r.Unreadable, "bundle") + " cannot be read from the nodes that answered; 'granary fsck' will name any files that need them")
+	b, err := restore.Run(ctx)
+	return confirm(errors.Join(err, giveToOwner(c.Dir)), `Restored the catalog into %s, as of %s. Next:
+  1. Start the control node that uses this folder, and the others on empty folders.
+  2. Restart the stagers and gateways.
+  3. Run 'granary admin-token' if your token is newer than the backup.
+  4. Run 'granary host add' for each host that is newer than the last backup, and then 'granary fsck'.`, c.Dir, b.Time.Format(time.RFC3339))
+}
+
+// checkRestoreDir refuses the folder above a node's, where no node would find the catalog.
+func checkRestoreDir(dir string) error {
+	for _, role := range []string{"control", "stager", "gateway", "host"} {
+		if info, err := os.Stat(filepath.Join(dir, role)); err == nil && info.IsDir() {
+			return fmt.Errorf("%s holds the folders of nodes; give --dir a control node's own, such as %s", dir, filepath.Join(dir, "control"))
+		}
 	}
-	return err
+	return nil
+}
+
+// giveToOwner hands what root has written to the folder's owner. The node runs
+// as that user, and systemd looks no deeper than the folder when it sets owners.
+func giveToOwner(dir string) error {
+	var owner syscall.Stat_t
+	if os.Geteuid() != 0 || syscall.Stat(dir, &owner) != nil {
+		return nil
+	}
+	return filepath.WalkDir(dir+"/", func(path string, _ fs.DirEntry, err error) error {
+		return cmp.Or(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+	})
 }

@@ -10,6 +10,7 @@ package backup
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -38,6 +39,7 @@ type index struct {
 	catalog.Backup
 	Hosts    []catalog.Node
 	Segments []catalog.Generation
+	Sums     [][sha256.Size]byte // of the segments; the first release wrote none
 }
 
 func sealer(secret rpc.Secret) cipher.AEAD {

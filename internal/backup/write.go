@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,9 +32,13 @@ import (
 // TakeMethod has the leader take a backup now. Call it with cluster.CallLong.
 const TakeMethod rpc.Method[struct{}, catalog.Backup] = "/v1/backup"
 
+// RenewMethod has the leader replace backups that have outlived the grace, so
+// that cleanup can free what they need. Call it with cluster.CallLong.
+const RenewMethod rpc.Method[struct{}, struct{}] = "/v1/backup/renew"
+
 const (
 	usualPeriod = time.Hour
-	retryAfter  = 10 * time.Minute // also the age at which a new cluster takes its first
+	retryAfter  = 10 * time.Minute // at most; also the age at which a new cluster takes its first
 )
 
 var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_timestamp_seconds",
@@ -43,7 +49,7 @@ type Config struct {
 	Secret  rpc.Secret
 	Cluster *cluster.Client
 	View    func(func(pebble.Reader) error) error
-	// GCGrace bounds a backup's useful life: after it, cleanup may have deleted bundles that it names.
+	// GCGrace is how long backups are kept.
 	GCGrace time.Duration
 }
 
@@ -60,25 +66,50 @@ func NewWriter(cfg Config) *Writer {
 	return &Writer{cfg: cfg, fleet: fleet.NewWithRoster(cfg.Cluster.RPC, cfg.Cluster.Roster), store: store.Client{RPC: cfg.Cluster.RPC}}
 }
 
-// Register adds TakeMethod.
+// Register adds TakeMethod and RenewMethod.
 func (w *Writer) Register(mux *http.ServeMux) {
 	TakeMethod.Handle(mux, func(ctx context.Context, _ struct{}) (catalog.Backup, error) {
 		b, err := w.Take(ctx)
-		if err != nil {
-			err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
-		}
-		return b, err
+		return b, conflict(err)
 	})
+	RenewMethod.Handle(mux, w.renew)
 }
 
-// Lead takes backups on schedule until ctx ends. With a grace of minutes they
-// would be out of date as soon as taken, so there is then no schedule.
+// conflict keeps the caller from sending a failed request again.
+func conflict(err error) error {
+	if err != nil {
+		err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
+	}
+	return err
+}
+
+// local reads the list of backups and the hosts from this node's catalog.
+func (w *Writer) local() (state catalog.Backups, hosts []catalog.Node, err error) {
+	err = w.cfg.View(func(r pebble.Reader) (err error) {
+		v := catalog.NewView(r)
+		if state = v.Backups(); len(state.Kept) > 0 {
+			hosts, err = catalog.ListNodes{}.Run(v)
+		}
+		return err
+	})
+	return state, slices.DeleteFunc(hosts, func(n catalog.Node) bool { return n.Role != catalog.Host }), err
+}
+
+// Lead takes backups and looks after them until ctx ends.
 func (w *Writer) Lead(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { w.tend(ctx) })
+	w.takeOnSchedule(ctx)
+}
+
+// takeOnSchedule returns at once if the grace is only minutes: backups would expire as soon as taken.
+func (w *Writer) takeOnSchedule(ctx context.Context) {
 	period := min(usualPeriod, w.cfg.GCGrace/4)
 	if period < time.Minute {
 		return
 	}
-	first := time.Now().Add(min(period, retryAfter))
+	first, retry := time.Now().Add(min(period, retryAfter)), time.Duration(0)
 	for {
 		state, err := cluster.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
 		due := first
@@ -93,7 +124,10 @@ func (w *Writer) Lead(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Error("catalog backup failed", "err", err)
-			wait = min(period, retryAfter)
+			retry = min(max(2*retry, 5*time.Second), period, retryAfter)
+			wait = retry
+		} else {
+			retry = 0
 		}
 		if clock.Sleep(ctx, wait) != nil {
 			return
@@ -105,6 +139,14 @@ func (w *Writer) Lead(ctx context.Context) {
 func (w *Writer) Take(ctx context.Context) (catalog.Backup, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()
+	if _, err := w.settle(ctx); err != nil {
+		return catalog.Backup{}, err
+	}
+	return w.take(ctx)
+}
+
+// take is Take for a caller that holds w.taking and has run settle.
+func (w *Writer) take(ctx context.Context) (catalog.Backup, error) {
 	state, err := cluster.Do(ctx, w.cfg.Cluster, catalog.BeginBackup{KeepFor: w.cfg.GCGrace})
 	if err != nil {
 		return catalog.Backup{}, err
@@ -112,17 +154,23 @@ func (w *Writer) Take(ctx context.Context) (catalog.Backup, error) {
 	defer func() { w.prune(ctx, state) }()
 	x := index{Backup: catalog.Backup{ID: state.Latest, Time: time.Now().UTC().Truncate(time.Second)}}
 	err = w.cfg.View(func(r pebble.Reader) error {
-		if local, _ := (catalog.GetBackups{}).Run(catalog.NewView(r)); local.Latest != x.ID {
+		v := catalog.NewView(r)
+		if v.Backups().Latest != x.ID {
 			return consensus.ErrNotLeader
+		}
+		if v.Version() >= catalog.V2 {
+			x.LastID = v.Meta().LastID
 		}
 		out := bufio.NewWriterSize(&segments{ctx, w, &x}, segmentSize)
 		return cmp.Or(consensus.WriteState(out, r), out.Flush())
 	})
-	if err == nil {
-		err = w.spread(ctx, x)
-	}
 	if err != nil {
 		return x.Backup, err
+	}
+	var up []catalog.Node
+	x.Hosts, up = w.hosts()
+	if n := w.spread(ctx, x, up); n < catalog.Shards {
+		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, catalog.Shards)
 	}
 	if state, err = cluster.Do(ctx, w.cfg.Cluster, catalog.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
 		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", time.Since(x.Time))
@@ -152,6 +200,7 @@ func (s *segments) Write(p []byte) (n int, err error) {
 func (s *segments) place(data []byte) error {
 	g := catalog.Generation{Ref: bundle.Ref{Gen: Reserved | s.x.ID, BodyLen: uint32(len(data))}, Shards: make(catalog.Pieces, catalog.Shards)}
 	rand.Read(g.Key[:])
+	s.x.Sums = append(s.x.Sums, sha256.Sum256(data))
 	attempt := segmentAttempt(len(s.x.Segments))
 	err := persist(s.ctx, func() error {
 		if err := s.w.cfg.Cluster.Refresh(s.ctx); err != nil {
@@ -185,13 +234,11 @@ func (w *Writer) hosts() (all, up []catalog.Node) {
 	return all, up
 }
 
-// spread gives every host the index, so that a restore can start from any.
-func (w *Writer) spread(ctx context.Context, x index) error {
-	var up []catalog.Node
-	x.Hosts, up = w.hosts()
+// spread gives hosts the index, so that a restore can start from any, and returns how many took it.
+func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int64 {
 	sealed := x.seal(w.cfg.Secret)
 	var stored atomic.Int64
-	each(up, func(_ int, host catalog.Node) {
+	each(hosts, func(_ int, host catalog.Node) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		err := persist(ctx, func() error {
@@ -203,10 +250,7 @@ func (w *Writer) spread(ctx context.Context, x index) error {
 			stored.Add(1)
 		}
 	})
-	if n := stored.Load(); n < catalog.Shards {
-		return fmt.Errorf("only %d hosts took the index, and it needs %d", n, catalog.Shards)
-	}
-	return nil
+	return stored.Load()
 }
 
 // prune deletes condemned backups. A host that misses it catches up at the next.

@@ -52,7 +52,7 @@ func TestRestoreAfterLosingEveryControlNode(t *testing.T) {
 	if file, err := c.Inspect("admin/model", "staged.bin"); err != nil || file.Bundles[0].State != "staged" {
 		t.Fatalf("the second file is not staged: %+v, %v", file, err)
 	}
-	for range 4 { // one more than are kept
+	for range 5 { // enough for one to be thinned out
 		must(c.Granary("control", "backup", key))
 	}
 
@@ -69,18 +69,15 @@ func TestRestoreAfterLosingEveryControlNode(t *testing.T) {
 	}))
 
 	seed := c.Nodes("host")[20]
-	restore := func(more ...string) error {
-		_, err := c.Granary(append([]string{"control", "restore", key, "--dir", c.NodeDir("control-3"), "--hosts", seed.Name + "=" + seed.PeerURL}, more...)...)
+	restore := func() error {
+		_, err := c.Granary("control", "restore", key, "--dir", c.NodeDir("control-3"), "--hosts", seed.Name+"="+seed.PeerURL)
 		return err
 	}
 	if err := restore(); err == nil || !strings.Contains(err.Error(), "still has a catalog") {
 		t.Fatalf("restoring beside a live cluster: %v", err)
 	}
 	cluster.Must(t, c.Wipe(c.Names("control")...))
-	if err := restore(); err == nil || !strings.Contains(err.Error(), "--gone host-0,") {
-		t.Fatalf("restoring without some hosts: %v", err)
-	}
-	cluster.Must(t, restore("--gone", strings.Join(gone, ",")))
+	cluster.Must(t, restore())
 	cluster.Must(t, c.Revive(c.Names("control")...))
 
 	must(c.Await(cluster.Whole))
