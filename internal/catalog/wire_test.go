@@ -20,6 +20,12 @@ var release = flag.Bool("release", false, "record the present wire form as relea
 // releasedForm lists every operation, table and field of the last release.
 const releasedForm = "testdata/released.txt"
 
+// leftOutWhenZero asks the encoder, which ignores omitzero on a struct that it writes as an array.
+func leftOutWhenZero(field reflect.StructField) bool {
+	alone := reflect.StructOf([]reflect.StructField{{Name: "Field", Type: field.Type, Tag: field.Tag}})
+	return len(Marshal(reflect.Zero(alone).Interface())) == 1
+}
+
 // describe adds a line for each value that a type encodes, with the version that brought it.
 func describe(t *testing.T, lines map[string]Version, path string, typ reflect.Type, added Version) {
 	kind := typ.Kind()
@@ -41,7 +47,7 @@ func describe(t *testing.T, lines map[string]Version, path string, typ reflect.T
 			} else if name == "" {
 				name, _, _ = strings.Cut(field.Tag.Get("json"), ",")
 			}
-			if since(field) != 0 && (array || !strings.Contains(options, "omitzero")) {
+			if since(field) != 0 && (array || !strings.Contains(options, "omitzero") || !leftOutWhenZero(field)) {
 				t.Errorf("%s.%s is new, so it must be left out while it is zero", path, field.Name)
 			}
 			inner := path + "." + name
