@@ -44,8 +44,11 @@ func Get[R any](r *Rig, q catalog.Query[R]) R {
 }
 
 // New starts a rig that ends with the test.
-func New(t testing.TB) *Rig {
-	control := clustertest.New(t)
+func New(t testing.TB) *Rig { return NewAt(t, catalog.Latest) }
+
+// NewAt is New for a cluster whose upgrade has got no further than the given version.
+func NewAt(t testing.TB, version catalog.Version) *Rig {
+	control := clustertest.NewAt(t, version)
 	c := control.Client(t, "operator")
 	for i := range 5 {
 		s, mux := must.Get(store.Open(t.TempDir(), 0)), http.NewServeMux()
