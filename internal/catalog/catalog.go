@@ -32,6 +32,8 @@ type Versions struct {
 	Step  uint64 // counts commands
 	Names uint64 // last step that changed accounts, repositories, refs, what is committed, or the epoch
 	Data  uint64 // last step that retired, removed or replaced a file or a bundle
+	// Withdrawn is the last step that may have taken away a right to read a file. It is zero at V1.
+	Withdrawn uint64 `cbor:",omitzero" since:"2"`
 }
 
 // Reply is the outcome of a request.
@@ -133,6 +135,8 @@ func step(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	if err != nil {
 		tx.rollBack()
 		*meta, value = before, nil
+	} else {
+		tx.noteWithdrawals()
 	}
 	tx.checkVersion(V1, value)
 	reply := tx.Reply(value, err)

@@ -9,7 +9,8 @@ import (
 
 // Promise says that a download was sent to ask for a file's terms again, and
 // expects the ones with this digest. Its client would take others for them by
-// position, so until the promise ends, no others are given out.
+// position, so until the promise ends, no others are given out. Only gateways of
+// the first release make promises; later ones never send a client to ask again.
 type Promise struct {
 	Terms uint64
 	Until time.Time
