@@ -43,17 +43,26 @@ func (p Pass) Check(r *http.Request, c *cluster.Client) (*http.Request, error) {
 	if err != nil {
 		return r, err
 	}
+	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), p.Holds(ctx, c)
+}
+
+// Holds is Check for a caller that has made the confirmation.
+func (p Pass) Holds(ctx context.Context, c *cluster.Client) error {
 	if p.User != 0 {
-		bearer, err := cluster.Fresh(ctx, c, catalog.Identify{Hash: p.Token})
+		bearer, err := cluster.Granted(ctx, c, catalog.Identify{Hash: p.Token})
 		if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
-			return r, errBadToken
+			return errBadToken
 		} else if err != nil {
-			return r, err
+			return err
 		}
 	}
-	access, err := cluster.Fresh(ctx, c, catalog.GetAccess{User: p.User, Repo: p.Repo})
+	query := catalog.GetAccess{User: p.User, Repo: p.Repo}
+	access, err := cluster.Granted(ctx, c, query)
 	if err == nil && access < catalog.Read {
-		err = catalog.ErrNoRepo
+		access, err = cluster.Fresh(ctx, c, query) // the role may have been given since
 	}
-	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), err
+	if err == nil && access < catalog.Read {
+		return catalog.ErrNoRepo
+	}
+	return err
 }
