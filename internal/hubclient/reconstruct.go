@@ -157,11 +157,15 @@ var skimBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
 func (win window) fetch(ctx context.Context, f *fetch, keep bool) {
 	defer close(f.done)
 	n := f.bytes.End + 1 - f.bytes.Start
-	if keep {
-		f.data = buffer(int(n))[:n]
-	}
 	read := func(resp *http.Response) error {
+		// The same chunks have another length if their bundle was stored anew during the download.
+		if resp.ContentLength > 0 && resp.ContentLength < 2*xet.MaxBundleLen {
+			n = resp.ContentLength
+		}
 		if keep {
+			if int64(len(f.data)) != n {
+				f.data = buffer(int(n))[:n]
+			}
 			_, err := io.ReadFull(resp.Body, f.data)
 			f.crc = crc32.Checksum(f.data, castagnoli)
 			return err

@@ -8,9 +8,9 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/textproto"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
@@ -18,100 +18,113 @@ import (
 	"granary/internal/origin"
 )
 
-// dataPath starts every signed URL.
-const dataPath = Prefix + "data/"
-
 func (s *Server) registerPull(mux *http.ServeMux, base string) {
 	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
 	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
-	mux.Handle("GET "+dataPath+"{grant}", api.Handler(s.download))
+	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
 }
 
-// download serves a signed URL. It refuses with 403 whenever a new
-// reconstruction would help, because no other status makes the client ask for one.
+// download serves a signed URL, and never answers 403. That status alone makes the
+// stock client ask for a new reconstruction, whose ranges it takes for the old ones by
+// position. Nothing ties the two together: the file may have been stored anew, and
+// the client renews its token by a name that may have passed to another repository.
+// So a URL works for as long as its chunks may be read, and then the download fails.
 func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
-	pass, ok := s.urls.Open(r.PathValue("grant"))
+	p, ok := s.openURL(r)
 	if !ok {
-		return api.Errorf(http.StatusForbidden, "the URL is wrong")
+		return api.Errorf(http.StatusUnauthorized, "the URL is wrong")
 	}
-	if time.Now().Unix() > pass.Expires {
-		return s.askAgain(r, pass.Of, errors.New("the URL has expired"))
+	if err := s.stillAllowed(r, p); err != nil {
+		return err
 	}
-	size := int64(pass.Ref.BodyLen)
-	ranges, err := parseRanges(r.Header.Get("Range"), size)
+	ranges, err := p.requested(r.Header.Get("Range"))
 	if err != nil {
 		return err
 	}
+	s.expect(p, ranges[0].From)
+	err = s.send(w, r, p.Ref, ranges)
+	if errors.Is(err, origin.ErrGone) || errors.Is(err, origin.ErrUnreadable) {
+		return s.sendFromSuccessor(w, r, p, ranges, err)
+	}
+	return err
+}
+
+// requested reads a Range header, and refuses bytes that the pass does not cover.
+func (p pass) requested(header string) ([]byteRange, error) {
+	ranges, err := parseRanges(header, int64(p.Ref.BodyLen))
 	for i, wanted := range ranges {
-		if !pass.covers(wanted) {
-			return api.Errorf(http.StatusForbidden, "the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
+		if !p.covers(wanted) {
+			return nil, api.Errorf(http.StatusBadRequest, "the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
 		}
 		if i > 0 && wanted.From < ranges[i-1].To {
-			return api.Errorf(http.StatusBadRequest, "ranges must be in order and must not overlap")
+			return nil, api.Errorf(http.StatusBadRequest, "ranges must be in order and must not overlap")
 		}
 	}
+	return ranges, err
+}
 
-	s.expect(pass, ranges[0].From)
+// send returns an error only if it has written nothing.
+func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange) error {
 	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
 		out.Status = http.StatusOK
 	}
 	if len(ranges) > 1 {
-		err = s.sendParts(r.Context(), out, pass.Ref, ranges)
-	} else {
-		out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
-		out.Header.Set("Content-Range", ranges[0].header(size))
-		err = s.cache.Send(r.Context(), pass.Ref, int(ranges[0].From), int(ranges[0].To), out.Send)
+		return out.Finish(s.sendParts(r.Context(), out, ref, ranges))
 	}
-	switch err = out.Finish(err); {
-	case err == nil:
-		return nil
-	case errors.Is(err, origin.ErrGone):
-		return s.askAgain(r, pass.Of, err)
-	}
-	return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
+	out.Header.Set("Content-Range", ranges[0].header(int64(ref.BodyLen)))
+	return out.Finish(s.cache.Send(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
 }
 
-// askAgain sends the client for a new reconstruction, if that will have the same
-// terms. The client takes the new ranges for the old ones by position and checks
-// at most their length, and a file that is healed or pushed again can get other
-// terms. A lost file waits too, as its reconstruction would be retried until then.
-func (s *Server) askAgain(r *http.Request, was source, why error) error {
-	l := api.Lookup{Request: r, Cluster: s.cluster}
-	file, err := api.Stable(l, catalog.GetFile{Repo: was.Repo, SHA256: was.File})
+var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
+
+// sendFromSuccessor sends the same chunks from the generation that has replaced the
+// pass's, or returns failure if none has. They may be compressed differently there,
+// and so have another length than was asked for. The stock client decodes what it gets.
+func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p pass, ranges []byteRange, failure error) error {
+	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, catalog.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
 	if err != nil {
 		return err
 	}
-	if sourceOf(file) != was {
+	i := slices.Index(file.Bundles, p.Ref.Hash)
+	if i < 0 {
 		return errStoredAnew
 	}
-	lost, err := api.Read(l, catalog.LostFiles{Repo: was.Repo, SHA256s: []catalog.SHA256{was.File}})
-	if err != nil {
-		return err
+	ref := file.Refs[i]
+	if ref == p.Ref {
+		return failure
 	}
-	if lost[was.File] {
-		return api.Errorf(http.StatusServiceUnavailable, "%v", origin.ErrUnreadable)
-	}
-	// One promise serves a crowd, and an old URL cannot be used to fill the log.
-	if at, _ := s.promised.Get(was); time.Since(at) > catalog.PromiseLife/10 {
-		at = time.Now()
-		if made, err := api.Do(l, catalog.PromiseTerms{Repo: was.Repo, SHA256: was.File, Terms: was.Terms}); err != nil {
+	if ref.TableSum != p.Ref.TableSum {
+		table, err := s.cache.Table(r.Context(), ref)
+		if err != nil {
 			return err
-		} else if !made {
-			return errStoredAnew
 		}
-		s.promised.Add(was, at)
+		if ranges, err = p.moved(ranges, table); err != nil {
+			return err
+		}
 	}
-	return api.Errorf(http.StatusForbidden, "%v", why)
+	return s.send(w, r, ref, ranges)
 }
 
-var errStoredAnew = api.Errorf(http.StatusServiceUnavailable, "the file has been stored anew since this download began: run it again")
+// moved finds the ranges' chunks in another generation. Each range must be a whole
+// span, since a part of one would be joined to bytes of the old encoding.
+func (p pass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
+	for _, r := range ranges {
+		i := slices.IndexFunc(p.Spans, func(s span) bool { return s.From == r.From && s.To == r.To })
+		if i < 0 || p.released {
+			return nil, errStoredAnew
+		}
+		moved = append(moved, byteRange{From: int64(to.Offset(p.Spans[i].Start)), To: int64(to.Offset(p.Spans[i].End))})
+	}
+	return moved, nil
+}
 
 // expect starts loading the ranges of p that lie after from. A client asks for
 // them a few at a time, and would otherwise wait for the hosts at each.
 func (s *Server) expect(p pass, from int64) {
 	s.cache.Expect(p.Ref, func(yield func(off, end int) bool) {
-		for _, r := range p.Ranges {
+		for _, r := range p.Spans {
 			if r.From > from && !yield(int(r.From), int(r.To)) {
 				return
 			}

@@ -34,8 +34,10 @@ type pullRig struct {
 	file       catalog.Located
 }
 
-func newPullRig(t *testing.T) *pullRig {
-	r := &pullRig{Rig: filestest.New(t)}
+func newPullRig(t *testing.T) *pullRig { return newPullRigAt(t, catalog.Latest) }
+
+func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
+	r := &pullRig{Rig: filestest.NewAt(t, version)}
 	r.server = New(r.Store)
 	mux := http.NewServeMux()
 	r.server.Register(mux)
@@ -178,48 +180,23 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 		}
 	}
 
-	resigned := func(change func(*pass)) string {
-		p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
-		change(&p)
-		return r.url + dataPath + r.server.urls.Sign(p)
-	}
-	for name, got := range map[string]answer{
-		"no range":     r.get(f.URL, ""),
-		"one past":     r.get(f.URL, interval{first.Start, first.End + 1}.text()),
-		"one before":   r.get(f.URL, interval{second.Start - 1, second.End}.text()),
-		"over the gap": r.get(f.URL, interval{first.Start, second.End}.text()),
-		"cut short":    r.get(f.URL[:len(f.URL)-1], first.text()),
-		"expired":      r.get(resigned(func(p *pass) { p.Expires = time.Now().Unix() - 1 }), first.text()),
-		"gone":         r.get(resigned(func(p *pass) { p.Ref.Gen += 1000 }), first.text()),
+	otherBundle := strings.Replace(f.URL, p.Terms[0].Hash, xet.Hash{1}.String(), 1)
+	for name, c := range map[string]struct {
+		got  answer
+		want int
+	}{
+		"no range":     {r.get(f.URL, ""), http.StatusBadRequest},
+		"one past":     {r.get(f.URL, interval{first.Start, first.End + 1}.text()), http.StatusBadRequest},
+		"one before":   {r.get(f.URL, interval{second.Start - 1, second.End}.text()), http.StatusBadRequest},
+		"over the gap": {r.get(f.URL, interval{first.Start, second.End}.text()), http.StatusBadRequest},
+		"cut short":    {r.get(f.URL[:len(f.URL)-1], first.text()), http.StatusUnauthorized},
+		"other bundle": {r.get(otherBundle, first.text()), http.StatusUnauthorized},
+		"expired":      {r.get(r.resigned(f.URL, func(p *pass) { p.Expires = time.Now().Unix() - 1 }), first.text()), http.StatusGone},
 	} {
-		if got.status != http.StatusForbidden {
-			t.Errorf("%s: status %d", name, got.status)
+		if c.got.status != c.want {
+			t.Errorf("%s: status %d, want %d", name, c.got.status, c.want)
 		}
 	}
-}
-
-// The client would take the new plan's ranges for the old one's, by position.
-func TestClientIsNotSentToRefreshAPlanThatHasChanged(t *testing.T) {
-	r := newPullRig(t)
-	old := r.plan(2, "")
-	f := old.Bundles[old.Terms[0].Hash][0]
-	p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
-	expired, gone := p, p
-	expired.Expires, gone.Ref.Gen = 0, p.Ref.Gen+1000
-	want := func(status int) {
-		t.Helper()
-		for _, p := range []pass{expired, gone} {
-			if got := r.get(r.url+dataPath+r.server.urls.Sign(p), f.Ranges[0].Bytes.text()); got.status != status {
-				t.Errorf("status %d, want %d: %s", got.status, status, got.body)
-			}
-		}
-	}
-	want(http.StatusForbidden)
-
-	to := r.purge()
-	want(http.StatusNotFound)
-	r.pushAnew(to)
-	want(http.StatusServiceUnavailable)
 }
 
 func TestFailureAfterTheHeaderBreaksTheConnection(t *testing.T) {
@@ -253,16 +230,10 @@ func FuzzParseRanges(f *testing.F) {
 	})
 }
 
-// The 403 came while the terms were the same, and they changed before the client asked again.
+// A released gateway's 403 came while the terms were the same, and they changed before the client asked again.
 func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 	r := newPullRig(t)
-	old := r.plan(2, "")
-	f := old.Bundles[old.Terms[0].Hash][0]
-	p, _ := r.server.urls.Open(strings.TrimPrefix(f.URL, r.url+dataPath))
-	p.Expires = 0
-	if got := r.get(r.url+dataPath+r.server.urls.Sign(p), f.Ranges[0].Bytes.text()); got.status != http.StatusForbidden {
-		t.Fatalf("status %d", got.status)
-	}
+	filestest.Do(r.Rig, catalog.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
 	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
 		t.Fatalf("the same plan got status %d", got.status)
 	}
@@ -303,7 +274,13 @@ func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	open.Register(mux)
 	listener := httptest.NewServer(mux)
 	defer listener.Close()
-	if r.url = listener.URL; r.reconstruct(2, "").status != http.StatusOK {
+	closed := r.url
+	r.url = listener.URL
+	url, bytes := r.firstRange()
+	if r.get(url, bytes).status != http.StatusPartialContent {
 		t.Fatal("an open gateway refused")
+	}
+	if got := r.get(strings.Replace(url, r.url, closed, 1), bytes); got.status != http.StatusUnauthorized {
+		t.Fatalf("a closed gateway answered %d to the open one's URL", got.status)
 	}
 }

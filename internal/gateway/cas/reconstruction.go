@@ -41,8 +41,7 @@ type planFetch struct {
 }
 
 // plan is a reconstruction in its second version: the fewest whole chunks that
-// cover a range of a file, and where to fetch them. Apart from the expiry in its
-// URLs it is the same every time, because a client matches a refreshed one by position.
+// cover a range of a file, and where to fetch them.
 type plan struct {
 	Skip    int                    `json:"offset_into_first_range"`
 	Terms   []planTerm             `json:"terms"`
@@ -62,6 +61,7 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		if err != nil {
 			return err
 		}
+		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
 		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), time.Now()) {
 			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
 		}
@@ -72,7 +72,7 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		if len(ranges) > 1 {
 			return api.Errorf(http.StatusBadRequest, "a reconstruction covers one range")
 		}
-		plan, err := s.plan(ctx, file, ranges[0], api.BaseURL(r))
+		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
 		if errors.Is(err, origin.ErrGone) || errors.Is(err, origin.ErrUnreadable) {
 			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
 		} else if err != nil {
@@ -90,7 +90,7 @@ const (
 	expectedSoon = 256 << 20
 )
 
-func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange, base string) (*plan, error) {
+func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located, want byteRange, base string) (*plan, error) {
 	terms, err := s.files.Terms(ctx, file)
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 		}
 	}
 
-	expires, of := time.Now().Add(passLifetime).Unix(), sourceOf(file)
+	expires := time.Now().Add(passLifetime).Unix()
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -133,11 +133,11 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 			}
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
 				p, ranges := passFor(table, group)
-				p.Ref, p.Expires, p.Of = ref, expires, of
+				p.Expires, p.Holder, p.File, p.Ref = expires, holder, file.SHA256, ref
 				if indexes[0] < soon && fetches[b] == nil {
 					s.expect(p, -1)
 				}
-				fetches[b] = append(fetches[b], planFetch{base + dataPath + s.urls.Sign(p), ranges})
+				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), ranges})
 			}
 			return nil
 		})
@@ -189,7 +189,7 @@ func passFor(table bundle.Table, chunks []interval) (p pass, ranges []planRange)
 	for _, c := range chunks {
 		from, to := table.Offset(c.Start), table.Offset(c.End)
 		ranges = append(ranges, planRange{c, interval{from, to - 1}})
-		p.Ranges = append(p.Ranges, byteRange{From: int64(from), To: int64(to)})
+		p.Spans = append(p.Spans, span{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
 	}
 	return p, ranges
 }

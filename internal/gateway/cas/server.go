@@ -5,9 +5,7 @@ package cas
 import (
 	"net/http"
 	"sync"
-	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
@@ -38,7 +36,8 @@ type Server struct {
 	tokens    signed.Codec[grant]
 	urls      signed.Codec[pass]
 	manifests *semaphore.Weighted // bytes being worked on
-	promised  *lru.Cache[source, time.Time]
+
+	releasedURLs signed.Codec[releasedPass]
 
 	mu     sync.Mutex
 	offers *simplelru.LRU[offerID, *offer]
@@ -51,11 +50,11 @@ func New(store *files.Store) *Server {
 		clusterID: id[:4],
 		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
 		tokens:    signed.New[grant](store.Secret, "xet token"),
-		urls:      signed.New[pass](store.Secret, "bundle url"),
+		urls:      signed.New[pass](store.Secret, "bundle url with holder"),
 		manifests: semaphore.NewWeighted(max(store.Memory/2, 2*xet.MaxManifestLen)),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
-	s.promised, _ = lru.New[source, time.Time](4096)
+	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
 	return s
 }
 

@@ -50,6 +50,8 @@ func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *ht
 	})
 }
 
+var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
+
 // signedFor leaves it to serve to check the pass before it answers.
 func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
@@ -58,7 +60,7 @@ func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter,
 			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
 		}
 		if g.Pass.User == 0 && !s.AnonymousRead {
-			return api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
+			return errNoLongerOpen
 		}
 		if scope > catalog.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")

@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/hubclient"
+	"granary/internal/xet"
+	"granary/test/cluster"
+)
+
+// pushChunks sends the chunks as one bundle, and commits the listed ones as weights.bin.
+func (u tenant) pushChunks(chunks [][]byte, scheme xet.Scheme, listed ...int) (data []byte) {
+	var body []byte
+	var whole, used xet.Tree
+	for _, chunk := range chunks {
+		whole.Add(xet.ChunkHash(chunk), len(chunk))
+		body = new(xet.Encoder).Append(body, chunk, scheme)
+	}
+	var file xet.File
+	bundle := whole.BundleHash()
+	for _, i := range listed {
+		hash := xet.ChunkHash(chunks[i])
+		used.Add(hash, len(chunks[i]))
+		data = append(data, chunks[i]...)
+		file.Terms = append(file.Terms, xet.Term{Bundle: bundle, Start: uint32(i), End: uint32(i + 1), Size: uint32(len(chunks[i])),
+			Verification: xet.VerificationHash(0, 1, func(int) xet.Hash { return hash })})
+	}
+	file.Hash, file.SHA256 = used.FileHash(), sha256.Sum256(data)
+	_, err := u.cas(http.MethodPost, "/v1/xorbs/default/"+bundle.String(), body)
+	must(u.t, err)
+	_, err = u.cas(http.MethodPost, "/v2/shards", xet.AppendManifest(nil, []xet.File{file}, nil))
+	must(u.t, err)
+	_, err = u.Commit(u.t.Context(), u.repo, hubclient.Commit{Summary: "Push",
+		Add: []hubclient.Added{{Path: "weights.bin", Size: int64(len(data)), SHA256: fmt.Sprintf("%x", file.SHA256)}}})
+	must(u.t, err)
+	return data
+}
+
+// sleepyProxy stands for a client that sleeps once it has its signed URLs: it holds
+// their requests until wake is closed, and makes each Xet token look expired.
+func sleepyProxy(t *testing.T, endpoint string, asleep chan<- struct{}, wake <-chan struct{}) string {
+	target, err := url.Parse(endpoint)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(resp *http.Response) error {
+		if resp.Header.Get("X-Xet-Token-Expiration") == "" {
+			return nil
+		}
+		body, err := io.ReadAll(resp.Body)
+		resp.Body = io.NopCloser(bytes.NewReader(regexp.MustCompile(`"exp":\d+`).ReplaceAll(body, []byte(`"exp":1`))))
+		resp.Header.Set("X-Xet-Token-Expiration", "1")
+		resp.Header.Del("Content-Length")
+		return err
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/api/xet/data/") {
+			select {
+			case asleep <- struct{}{}:
+			default:
+			}
+			select {
+			case <-wake:
+			case <-t.Context().Done():
+			}
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// While three clients sleep, their file's bundle is lost and sent again with other
+// compression, and the repository's name passes to one that has the same file in other
+// terms. A client that asked for new URLs would get those, and write A B B B for A A B B.
+func TestADownloadKeepsItsTermsWhileItsRepositoryChanges(t *testing.T) {
+	c := start(t)
+	ann := newTenant(t, c, "ann")
+	a, b, gap := bytes.Repeat(noise(1, 1000), 64), bytes.Repeat(noise(2, 1000), 64), noise(3, 1000)
+	chunks := [][]byte{a, gap, a, gap, b, gap, b}
+	want := ann.pushChunks(chunks, xet.Uncompressed, 0, 2, 4, 4)
+	await(t, c, cluster.Whole)
+
+	versions := []string{cluster.V036, cluster.V132, cluster.Current}
+	wake, results := make(chan struct{}), make(chan error, len(versions))
+	for _, version := range versions {
+		client, asleep := c.Client(version), make(chan struct{}, 1)
+		client.Endpoint, client.Token = sleepyProxy(t, c.Endpoint, asleep, wake), ann.Token
+		go func() {
+			dir := filepath.Join(client.Home, "download")
+			_, err := client.HF("download", "ann/private", "weights.bin", "--local-dir", dir)
+			if got, _ := os.ReadFile(filepath.Join(dir, "weights.bin")); err == nil && !bytes.Equal(got, want) {
+				err = fmt.Errorf("client %s exited 0 with %d wrong bytes", version, len(got))
+			}
+			results <- err
+		}()
+		select {
+		case <-asleep:
+		case err := <-results:
+			t.Fatalf("client %s used no signed URL: %v", version, err)
+		}
+	}
+
+	loseEveryShard(t, c)
+	ann.pushChunks(chunks, xet.LZ4, 0, 2, 4, 4)
+	_, err := ann.send(ann.API("", http.MethodPost, "/api/repos/move", map[string]string{"fromRepo": ann.repo, "toRepo": "ann/old", "type": "model"}))
+	must(t, err)
+	must(t, ann.CreateRepo(t.Context(), ann.repo, true))
+	if !slices.Equal(ann.pushChunks(chunks, xet.LZ4, 0, 0, 4, 6), want) {
+		t.Fatal("the two files differ")
+	}
+	must(t, c.Sim("drop-caches"))
+	close(wake)
+	for range versions {
+		if err := <-results; err != nil {
+			t.Error(err)
+		}
+	}
+}
