@@ -25,6 +25,8 @@ type Entry struct {
 	// tells the catalog whether it would still remember an earlier arrival.
 	After uint64
 	Time  time.Time
+	// Fence is set on a change that a client asked for.
+	Fence Fence `cbor:",omitzero" since:"2"`
 }
 
 // Versions tells a cache whether anything it holds may be out of date.
@@ -103,6 +105,9 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	}
 	return step(b, e, func(tx *Tx) (any, error) {
 		if err != nil {
+			return nil, err
+		}
+		if err := tx.passFence(e.Fence, args); err != nil {
 			return nil, err
 		}
 		return op.apply(tx, args)

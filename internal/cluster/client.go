@@ -29,11 +29,12 @@ type Client struct {
 	// RPC reaches every other node too.
 	RPC *rpc.Client
 
-	leaders *leaders
-	step    atomic.Uint64 // the latest catalog step heard of
-	version atomic.Int64  // the cluster's, as last heard
-	barrier barrier
-	answers *answers
+	leaders  *leaders
+	step     atomic.Uint64 // the latest catalog step heard of
+	lastStep atomic.Uint64 // that of the last reply, which falls if the catalog has lost steps
+	version  atomic.Int64  // the cluster's, as last heard
+	barrier  barrier
+	answers  *answers
 
 	self    atomic.Pointer[catalog.Node]
 	roster  atomic.Pointer[Roster]
@@ -48,28 +49,42 @@ func New(client *rpc.Client, controls []rpc.Peer) *Client {
 }
 
 // Do runs a command exactly once. If ctx ends first, it may or may not have run.
-// A refusal is a *catalog.Error.
+// A refusal is a *catalog.Error. See ForClient for a command that a client asked for.
 func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, err error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: c.step.Load()}
-	rand.Read(entry.ID[:])
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd)}
 	if _, raises := any(cmd).(catalog.RaiseVersion); !raises {
 		if err := c.require(ctx, entry.Needs); err != nil {
 			return out, err
 		}
 	}
+	var reply catalog.Reply
+	if hungUp, _ := ctx.Value(hungUpKey{}).(func() bool); hungUp != nil {
+		reply, err = c.proposeForClient(ctx, entry, hungUp)
+	} else {
+		reply, err = c.propose(ctx, entry)
+	}
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+// propose sends the entry under a new ID, until a leader answers.
+func (c *Client) propose(ctx context.Context, entry catalog.Entry) (catalog.Reply, error) {
+	rand.Read(entry.ID[:])
+	entry.After = c.step.Load()
 	if !c.leaders.heardLately() {
 		versions, err := c.confirm(ctx)
 		if err != nil {
-			return out, err
+			return catalog.Reply{}, err
 		}
 		entry.After = versions.Step
 	}
 	reply, err := Call(ctx, c, ProposeMethod, entry)
-	if err != nil {
-		return out, err
+	if err == nil {
+		c.saw(reply)
 	}
-	c.saw(reply)
-	return catalog.Result[R](reply)
+	return reply, err
 }
 
 // Read runs a query on a state at least as new as when it was called.
@@ -110,6 +125,7 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
 	c.version.Store(int64(reply.Version))
+	c.lastStep.Store(reply.Versions.Step)
 	for old := c.step.Load(); old < reply.Versions.Step && !c.step.CompareAndSwap(old, reply.Versions.Step); {
 		old = c.step.Load()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/cluster"
 	"granary/internal/staging"
 	"granary/internal/xet"
 )
@@ -22,7 +23,7 @@ func (s *Store) PutBundle(ctx context.Context, to Target, hash xet.Hash, size in
 }
 
 func (s *Store) stage(ctx context.Context, to Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
-	return s.Staging.Put(ctx, staging.Upload{
+	return s.Staging.Put(cluster.InAnyOrder(ctx), staging.Upload{
 		Flow: to.flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.Cache.Add,
 	})
 }
@@ -49,7 +50,7 @@ func (s *Store) restage(ctx context.Context, to Target, short []catalog.Bundle) 
 		if err != nil {
 			return err
 		}
-		return s.Staging.Restage(ctx, to.flow(), ref, table, func(body []byte) error {
+		return s.Staging.Restage(cluster.InAnyOrder(ctx), to.flow(), ref, table, func(body []byte) error {
 			return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
 				body = body[copy(body, frames):]
 				return nil

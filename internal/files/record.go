@@ -28,6 +28,7 @@ func (s *Store) record(ctx context.Context, to Target, drafts []*draft) error {
 }
 
 func (s *Store) recordFiles(ctx context.Context, to Target, files []catalog.File) error {
+	ctx = cluster.InAnyOrder(ctx)
 	for len(files) > 0 {
 		n := 0
 		for rows := 0; n < len(files) && rows < recordRows; n++ {

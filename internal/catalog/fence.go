@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"reflect"
+	"time"
+)
+
+// Fence keeps a request whose client has hung up from taking effect after a later one.
+//
+// A gateway proposes a client's change only after seeing that the client is still
+// connected. Yet the gateway or the leader may freeze at any instant after that, while
+// the client gives up and makes a newer change elsewhere. That newer request arrives
+// when the catalog is at step Connected or past it. So the catalog refuses a command
+// once it has run one of the same scope that arrived so late, and the gateway looks at
+// the connection again and proposes anew.
+//
+// Requests that were merely waiting side by side all arrived before their refusals, so
+// each goes round at most once because of the others. Only new arrivals can overtake it
+// again, and Reserve ends that.
+type Fence struct {
+	// Arrived is a step that the leader confirmed after the request had arrived.
+	Arrived uint64
+	// Connected is a step that had been applied before the client was last seen connected.
+	Connected uint64
+	// Reserve asks that, if the command is refused, later arrivals wait until it has
+	// run or this much time has passed. Safety does not depend on it.
+	Reserve time.Duration `cbor:",omitzero"`
+}
+
+// The refusals of a fenced command. After either, its sender should propose it anew.
+const (
+	Overtaken Code = "Overtaken" // a request that may be the same client's next has run
+	Reserved  Code = "Reserved"  // an earlier request has reserved the next turn
+)
+
+// scopeOrder is what a scope remembers of the requests that it has seen.
+type scopeOrder struct {
+	// Past is one more than the highest Arrived of any command that has run.
+	Past uint64
+	// Until the reservation ends, commands that arrived after ReservedFor are refused.
+	ReservedFor   uint64    `cbor:",omitzero"`
+	ReservedUntil time.Time `cbor:",omitzero"`
+}
+
+var scopeOrders = newTable[scopeOrder](0x62).addedIn(V2) // scope
+
+// A scope is a number for commands whose order matters. Repositories share repoScopes
+// of them, so that no row needs deleting. Sharing one costs only a rare second proposal.
+const (
+	hubScope   = 0 // accounts, tokens, members, nodes and the names of repositories
+	repoScopes = 1 << 16
+)
+
+// scopesOf gives the repositories that a command names, or else the hub.
+func scopesOf(command any) (scopes []uint64) {
+	for _, field := range reflect.ValueOf(command).Fields() {
+		if field.Type() == reflect.TypeFor[RepoID]() {
+			scopes = append(scopes, 1+field.Uint()%repoScopes)
+		}
+	}
+	switch command.(type) {
+	case DeleteRepo, MoveRepo, BeginDuplicate:
+		return append(scopes, hubScope)
+	}
+	if scopes == nil {
+		return []uint64{hubScope}
+	}
+	return scopes
+}
+
+// passFence records the command's turn, or refuses it. What it writes stays even if
+// the command then fails, since a client may act on a refusal as on a success.
+func (tx *Tx) passFence(f Fence, command any) (refusal error) {
+	if f == (Fence{}) {
+		return nil
+	}
+	f.Arrived = min(f.Arrived, tx.meta.Step-1) // the catalog may have lost steps that the gateway saw
+	scopes := scopesOf(command)
+	for _, scope := range scopes {
+		if o, _ := scopeOrders.get(tx.View, idKey(scope)); o.Past > f.Connected {
+			refusal = refuse(Overtaken, "a later request has overtaken this one")
+		} else if refusal == nil && o.bars(f, tx.Now) {
+			refusal = refuse(Reserved, "an earlier request goes first")
+		}
+	}
+	for _, scope := range scopes {
+		o, _ := scopeOrders.get(tx.View, idKey(scope))
+		switch {
+		case refusal == nil && f.Reserve > 0 && f.Arrived == o.ReservedFor:
+			o = scopeOrder{Past: max(o.Past, f.Arrived+1)}
+		case refusal == nil:
+			o.Past = max(o.Past, f.Arrived+1)
+		case f.Reserve > 0 && !o.bars(f, tx.Now):
+			o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
+		}
+		scopeOrders.put(tx, idKey(scope), o)
+	}
+	tx.undo = nil // so that a refusal does not take these rows back
+	return refusal
+}
+
+// bars reports whether an earlier request holds a reservation.
+func (o scopeOrder) bars(f Fence, now time.Time) bool {
+	// A reservation further off than any can be was made by a leader whose clock ran ahead.
+	left := o.ReservedUntil.Sub(now)
+	return f.Arrived > o.ReservedFor && left > 0 && left <= 2*MaxReserve
+}
+
+// MaxReserve is the longest that a request whose sender has frozen can keep others waiting.
+const MaxReserve = 5 * time.Second
