@@ -43,14 +43,14 @@ func observe(next http.Handler) http.Handler {
 			if finished {
 				status = cmp.Or(rec.status, http.StatusOK)
 			}
-			requestSeconds.WithLabelValues(r.Pattern, strconv.Itoa(status)).Observe(took.Seconds())
+			requestSeconds.WithLabelValues(route(r, status), strconv.Itoa(status)).Observe(took.Seconds())
 			sentBytes.Add(float64(rec.sent))
 			level := slog.LevelInfo
 			if (r.Method == http.MethodGet || r.Method == http.MethodHead) && status != 0 && status < 500 {
 				level = slog.LevelDebug
 			}
 			slog.LogAttrs(r.Context(), level, "request", slog.String("request", id), slog.String("client", r.RemoteAddr),
-				slog.String("method", r.Method), slog.String("path", loggable(r)), slog.Int("status", status),
+				slog.String("method", r.Method), slog.String("path", api.Redact(r.URL.Path)), slog.Int("status", status),
 				slog.Int64("sent", rec.sent), slog.Duration("took", took))
 		}()
 		next.ServeHTTP(rec, r)
@@ -58,12 +58,13 @@ func observe(next http.Handler) http.Handler {
 	})
 }
 
-// loggable is the path without what grants access: the query, and a signed part.
-func loggable(r *http.Request) string {
-	if strings.Contains(r.Pattern, "{grant") {
-		return r.Pattern
+// route is the request's pattern. When the mux redirects to add a slash, it gives the
+// client's own path as the pattern, and that must not become a metric's label.
+func route(r *http.Request, status int) string {
+	if status == http.StatusTemporaryRedirect && strings.HasSuffix(r.Pattern, "/") {
+		return "/"
 	}
-	return r.URL.Path
+	return r.Pattern
 }
 
 type countedBody struct{ io.ReadCloser }

@@ -14,6 +14,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -169,6 +170,9 @@ func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) e
 		req.Header.Set("Content-Type", r.ContentType)
 	}
 	resp, err := (&http.Client{Transport: cmp.Or(c.Transport, sharedTransport)}).Do(req)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		failed.URL = req.URL.Host // the rest may be signed, and errors are logged
+	}
 	if err != nil {
 		return err
 	}
