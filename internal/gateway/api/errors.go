@@ -73,7 +73,7 @@ func Explain(err error) *Error {
 func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	e, id := Explain(err), RequestID(w)
 	if e.Status >= 500 && e.Status != http.StatusNotImplemented && r.Context().Err() == nil {
-		slog.Warn("request failed", "request", id, "method", r.Method, "path", r.URL.Path, "err", err)
+		slog.Warn("request failed", "request", id, "method", r.Method, "path", Redact(r.URL.Path), "err", Redact(err.Error()))
 	}
 	if errors.Is(err, cluster.ErrUnavailable) {
 		panic(http.ErrAbortHandler)
