@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -69,13 +68,12 @@ func changed(claim, got catalog.SHA256) error {
 	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
 }
 
-// errForgotten does not say whether the bundle is gone or is someone else's.
-func errForgotten(hash xet.Hash) error {
-	return &catalog.Error{Code: catalog.BundleMissing, Message: fmt.Sprintf(
-		"the client's cache names bundle %s, which the hub no longer has: run the same command again", hash)}
-}
+// errForgotten is the one refusal of a term that does not prove its chunks. Whether
+// its bundle is gone, was never here or is someone else's is not the sender's to know.
+var errForgotten error = &catalog.Error{Code: catalog.BundleMissing,
+	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
 
-// lookUp finds every bundle that the manifest names.
+// lookUp finds every bundle that the manifest names. One that cannot be read stays zero.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]catalog.Bundle, error) {
 	bundles := map[xet.Hash]catalog.Bundle{}
 	var hashes []xet.Hash
@@ -99,10 +97,9 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 			return nil, err
 		}
 		for i, b := range found {
-			if !b.Health.Readable() {
-				return nil, errForgotten(batch[i])
+			if b.Health.Readable() {
+				bundles[batch[i]] = b
 			}
-			bundles[batch[i]] = b
 		}
 	}
 	return bundles, nil
@@ -121,20 +118,33 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.Index(allowed, false); i >= 0 {
-			return nil, errForgotten(batch[i])
+		for i, ok := range allowed {
+			if !ok {
+				bundles[batch[i]] = catalog.Bundle{}
+			}
 		}
 	}
 	drafts := make([]*draft, len(manifest))
-	return drafts, inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
+	err := inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
 		drafts[i], err = s.checkFile(ctx, manifest[i], bundles)
 		return err
 	})
+	// Other refusals wait until every term is proved, or which comes first would tell what is stored.
+	for i := 0; err == nil && i < len(drafts); i++ {
+		if d, claim := drafts[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
+			err = invalid("file %s is spread over more than %d bundles", claim, catalog.MaxFileBundles)
+		} else if d.Hash != claim {
+			err = invalid("the chunks of file %s have the hash %s", claim, d.Hash)
+		}
+	}
+	return drafts, err
 }
 
+// checkFile proves a file's terms, and computes its hash. A missing bundle stops it
+// at the same term as a wrong proof would, after the same work.
 func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle) (*draft, error) {
 	d := &draft{}
-	d.Hash, d.Terms = f.Hash, make([]catalog.Term, len(f.Terms))
+	d.Terms = make([]catalog.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
 	for i, t := range f.Terms {
 		index, ok := indexes[t.Bundle]
@@ -148,17 +158,18 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 			d.NewBytes += int64(t.Size)
 		}
 	}
-	if len(d.Bundles) > catalog.MaxFileBundles {
-		return nil, invalid("file %s is spread over more than %d bundles", f.Hash, catalog.MaxFileBundles)
+	stored := d.layout()
+	if i := slices.IndexFunc(d.Terms, func(t catalog.Term) bool { return d.refs[t.Bundle].Gen == 0 }); i >= 0 {
+		stored.Terms = d.Terms[:i]
 	}
 
 	var id identifier
-	err := s.eachTerm(ctx, d.layout(), func(i int, table bundle.Table) error {
+	err := s.eachTerm(ctx, stored, func(i int, table bundle.Table) error {
 		t := f.Terms[i]
 		start, end := int(t.Start), int(t.End)
 		if end > table.Chunks() || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
 			xet.VerificationHash(start, end, table.Hash) != t.Verification {
-			return invalid("term %d of file %s does not match bundle %s", i, f.Hash, t.Bundle)
+			return errForgotten
 		}
 		for c := start; c < end; c++ {
 			id.add(table.Hash(c), chunkSize(table, c))
@@ -168,9 +179,10 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	if err != nil {
 		return nil, err
 	}
-	if d.Hash, d.Samples = id.finish(); d.Hash != f.Hash {
-		return nil, invalid("the chunks of file %s have the hash %s", f.Hash, d.Hash)
+	if len(stored.Terms) < len(d.Terms) {
+		return nil, errForgotten
 	}
+	d.Hash, d.Samples = id.finish()
 	return d, nil
 }
 

@@ -77,9 +77,9 @@ func TestBadManifestsRecordNothing(t *testing.T) {
 			{func(f *xet.File) { f.SHA256[0]++ }, catalog.Invalid, "changed during upload"},
 			{func(f *xet.File) { f.Hash[0]++ }, catalog.Invalid, "have the hash"},
 			{func(f *xet.File) { f.Terms = f.Terms[:1] }, catalog.Invalid, "have the hash"},
-			{func(f *xet.File) { f.Terms[1].Verification[0]++ }, catalog.Invalid, "term 1"},
-			{func(f *xet.File) { f.Terms[1].Size++ }, catalog.Invalid, "term 1"},
-			{func(f *xet.File) { f.Terms[1].End = 11 }, catalog.Invalid, "term 1"},
+			{func(f *xet.File) { f.Terms[1].Verification[0]++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].Size++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].End = 11 }, catalog.BundleMissing, "run the same command again"},
 			{func(f *xet.File) { f.Terms[0].Bundle[0]++ }, catalog.BundleMissing, "run the same command again"},
 			{func(f *xet.File) {
 				f.Terms[0].Size = 1 << 31
