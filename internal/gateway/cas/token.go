@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
 	"granary/internal/files"
 	"granary/internal/gateway/api"
 )
@@ -127,17 +126,10 @@ type token struct {
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	epoch, err := cluster.Fresh(ctx, s.cluster, catalog.GetEpoch{})
+	epoch, err := s.epoch(ctx, g.Pass.User)
 	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
 	t.sign(s, g, life)
 	return t, err
-}
-
-// pathEpoch is the epoch of the casUrl that the client is using.
-func pathEpoch(r *http.Request) uint64 {
-	era := r.PathValue("era")
-	epoch, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
-	return epoch
 }
 
 func (t *token) sign(s *Server, g grant, life time.Duration) {

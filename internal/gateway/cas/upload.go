@@ -1,6 +1,7 @@
 package cas
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,7 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/staging"
 	"granary/internal/xet"
@@ -16,6 +17,9 @@ import (
 
 // manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.
 const manifestFor = 4 * time.Hour
+
+// refusalTick rounds up the time in which a manifest's unproved term is refused.
+const refusalTick = time.Second
 
 type object = map[string]any
 
@@ -130,11 +134,12 @@ func (s *Server) readManifest(w http.ResponseWriter, r *http.Request) (_ []xet.F
 func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) error {
 	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
 	defer cancel()
+	began := time.Now()
 	err := s.files.AddManifest(ctx, g.target(), manifest)
-	if catalog.CodeOf(err) == catalog.BundleMissing {
-		if _, err := cluster.Do(ctx, s.cluster, catalog.ForgetBundles{Epoch: pathEpoch(r)}); err != nil {
-			return err
-		}
+	if catalog.CodeOf(err) != catalog.BundleMissing {
+		return err
 	}
-	return err
+	// A bundle that is stored takes longer to refuse, since its table must be read.
+	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // newEpoch reports a context that has ended
+	return cmp.Or(s.newEpoch(ctx, r, g.Pass.User), err)
 }

@@ -3,6 +3,7 @@ package cas
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -123,8 +124,8 @@ func TestMalformedUploadsChangeNothing(t *testing.T) {
 func TestAMissingBundleGivesTheClientANewCache(t *testing.T) {
 	r := newUploadRig(t)
 	r.User("bob")
-	first := r.token("write", "ann")
-	if r.token("write", "ann").URL != first.URL || r.token("write", "bob").URL == first.URL {
+	first, bobs := r.token("write", "ann"), r.token("write", "bob")
+	if r.token("write", "ann").URL != first.URL || bobs.URL == first.URL {
 		t.Fatal("a casUrl should be stable, and one user's own")
 	}
 	_, _, manifest, _ := captured("none")
@@ -133,6 +134,29 @@ func TestAMissingBundleGivesTheClientANewCache(t *testing.T) {
 	r.post(first, "/v1/shards", manifest, http.StatusBadRequest, "run the same command again")
 	if second.URL == first.URL || r.token("write", "ann").URL != second.URL {
 		t.Fatal("the casUrl should change exactly once")
+	}
+	if r.token("write", "bob").URL != bobs.URL {
+		t.Fatal("another user's casUrl changed too")
+	}
+}
+
+func TestAManifestDoesNotTellWhetherSomeoneElseHasABundle(t *testing.T) {
+	r := newUploadRig(t)
+	r.User("eve")
+	ownPath, ownBody, _, own := captured("lz4")
+	r.post(r.token("write", "eve"), ownPath, ownBody, http.StatusOK, "")
+	own.Hash[0]++ // an error of its own, which must not win or lose a race by what is stored
+	path, body, _, probe := captured("none")
+	probe.Terms[0].Verification = xet.Hash{}
+	outcome := func() string {
+		tok := r.token("write", "eve")
+		status, reply := r.call(http.MethodPost, tok.URL+"/v2/shards", tok.Token, xet.AppendManifest(nil, []xet.File{own, probe}, nil))
+		return fmt.Sprint(status, reply, "new casUrl: ", r.token("write", "eve").URL != tok.URL)
+	}
+	absent := outcome()
+	r.post(r.token("write", "ann"), path, body, http.StatusOK, "")
+	if present := outcome(); present != absent {
+		t.Errorf("without the bundle: %s\nwith it: %s", absent, present)
 	}
 }
 
