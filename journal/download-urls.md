@@ -1,0 +1,51 @@
+# Download URLs that are never refreshed
+
+On a 403 the stock client asks for a file's reconstruction again, and swaps in the new list of URLs by position
+(`refresh_retrieval_urls` in xet-core). It checks only the byte range covered and each range's decoded length. It renews
+its token by repository name, so the second answer can come from another repository.
+
+`TestADownloadKeepsItsTermsWhileItsRepositoryChanges` holds a client's data requests while the bundle gets a new
+generation and the repository's name passes to the same file in other terms. On the first release, clients 0.36, 1.32 and
+2.9 all exited 0 with a wrong file.
+
+## Options
+
+| Option | Why not, or cost |
+|---|---|
+| The first release's promise: a 403 bars other terms for 10 minutes | A timer, and it is keyed by repository |
+| One list of terms for each Xet hash, in all repositories and for ever | A heal has to change terms, and one user's bundles would be named to another |
+| Recognise a refresh, and refuse it if the terms differ | It looks like a first request, and may reach another gateway with a new token |
+| Never 403; URLs last an hour and then fail | A slow or suspended download fails, and so does any whose bundle is compacted |
+| Never 403; long URLs with no check | A revoked token would read for days |
+| **Never 403; URLs last 7 days, name their holder and chunks, and are checked at each use** | Data requests need the control nodes |
+
+The 7 days only limit a leaked URL. Nothing is wrong if they are shortened: the download fails with 410.
+
+## Following a new generation
+
+The client decodes whatever frames a response holds, and does not compare its length with the range that it asked for.
+So when the URL's generation is gone, the gateway sends the same chunks from the file's present one. In the test above
+the bundle goes from uncompressed to LZ4, and all three clients finish with the right bytes. Compaction that keeps a
+bundle's hash and chunk numbers needs nothing more. Part of a range is refused if the encoding differs, since it could
+be joined to old bytes.
+
+If the file no longer uses the bundle and the bundle cannot be read, the download fails. Serving the chunks from the
+file's new terms would need each range's places in the file, and it takes a lost or purged file to get there.
+
+## Keeping the check cheap
+
+A check shares its gateway's confirmation, as every lookup does. Its three answers (token, role, file) were cached until
+any name changed, which every commit does: 2,500 servers with a token each and ten commits a second could have meant tens of
+thousands of queries a second (arithmetic, not measured). `Versions.Withdrawn` moves only when a step changes a token, a
+membership, an account or a repository's settings, or takes a file out. The catalog finds that from the rows written, so a
+new command cannot forget it.
+
+Checking only after a URL's first hour would have let downloads go on without a quorum. We chose the revocation that
+holds at once. A download needs a quorum for its next reconstruction anyway.
+
+## During an upgrade
+
+A released gateway reads a pass from the path and ignores the query, so until the version rises a URL carries both. Its
+digest of the terms is zero, which never matches, so a released gateway answers 503 where it would have answered 403. A released
+gateway's own URLs name no user and no chunks: new gateways serve them for their hour and then answer 410. Reconstructions
+still honour the promises that released gateways make.
