@@ -28,6 +28,8 @@ Late commits, on a local cluster. These are from throwaway scripts, on a machine
 | The leader, likewise | 215 of 400 | 0 of 400 | 0 of 400 |
 | The gateway, beforehand; TLS; bodies up to 3 MiB; direct, and through HAProxy 2.6 in TCP mode with and without `abortonclose` | 137 of 150 | not run | 0 of 600 |
 | HAProxy, beforehand; the same bodies | not run | not run | 0 of 300 |
+| The gateway or HAProxy, beforehand; HTTP mode with `abortonclose` | not run | not run | 0 of 250 |
+| The same without `abortonclose`, so that HAProxy hides the close | not run | not run | 249 of 250 |
 
 The windows that only the fence closes are narrow, so `internal/cluster/fence_test.go` holds the proposal itself. It fails without the fence.
 
