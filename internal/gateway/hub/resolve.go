@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +15,10 @@ import (
 	"granary/internal/gateway/api"
 )
 
-func (c *call) readToken() error { return c.CAS.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev()) }
+func (c *call) readToken() error {
+	c.noteXetUser()
+	return c.CAS.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
+}
 
 // etag names a file in the client's cache.
 func etag(e catalog.TreeEntry) string {
@@ -38,9 +42,14 @@ func (c *call) resolve() error {
 	if !e.IsFile() {
 		return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
 	}
+	client, stock := api.Stock(c.Request)
+	head, purged := c.Request.Method == http.MethodHead, false
 	var send content
-	if c.Request.Method != http.MethodHead || c.repo.Purges > 0 {
-		if send, err = c.contents().open(e); err != nil {
+	if !head || c.repo.Purges > 0 {
+		send, err = c.contents().open(e)
+		// A refused HEAD would make a download return an older version, so let its GET be refused.
+		purged = err != nil && api.Explain(err).Status == http.StatusGone && head && stock && client.MayBeDownloading()
+		if err != nil && !purged {
 			return err
 		}
 	}
@@ -49,9 +58,22 @@ func (c *call) resolve() error {
 		return err
 	}
 	out := &api.Download{W: c.w, R: c.Request, Header: c.fileHeader(at, now[0]), Status: http.StatusOK}
+	switch moving := c.rev() != at.ID.String(); {
+	case purged:
+		c.pinByLocation(out.Header, at)
+	case stock && moving && head:
+		c.pin(client, out.Header, at, e)
+	case stock && moving:
+		if err := c.checkSameVersion(client, e); err != nil {
+			return err
+		}
+	}
 	offset, length, tag := int64(0), e.Size, out.Header.Get("ETag")
 	spec, ranged := strings.CutPrefix(c.Request.Header.Get("Range"), "bytes=")
-	if c.Request.Header.Get("If-None-Match") == tag {
+	if wanted := c.Request.Header.Values("If-Match"); wanted != nil && !namesTag(wanted, tag) {
+		return api.Errorf(http.StatusPreconditionFailed, "the file's ETag is now %s", tag)
+	}
+	if namesTag(c.Request.Header.Values("If-None-Match"), tag, "W/"+tag) {
 		out.Status, length = http.StatusNotModified, 0
 	} else if ranged && e.Size == 0 {
 		out.Header.Set("Content-Range", "bytes */0")
@@ -65,7 +87,7 @@ func (c *call) resolve() error {
 		}
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(length, 10))
-	if c.Request.Method == http.MethodHead || length == 0 {
+	if head || length == 0 {
 		out.Start()
 		return nil
 	}
@@ -73,6 +95,14 @@ func (c *call) resolve() error {
 		slog.Warn("download failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "path", name, "err", err)
 	}
 	return out.Finish(err)
+}
+
+// namesTag reports whether an If-Match or If-None-Match header is "*" or lists one of the tags.
+func namesTag(header []string, tags ...string) bool {
+	return slices.ContainsFunc(strings.Split(strings.Join(header, ","), ","), func(listed string) bool {
+		listed = strings.TrimSpace(listed)
+		return listed == "*" || slices.Contains(tags, listed)
+	})
 }
 
 // imageTypes are what a model card can show.

@@ -62,6 +62,7 @@ func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEn
 	if err != nil {
 		return err
 	}
+	c.forgetReadsOf(entries)
 	return c.replyParts(body)
 }
 

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+)
+
+// StockClient describes the release of huggingface_hub, the Python client, that
+// sent a request. It decides only how an answer is worded, never what is allowed.
+type StockClient struct {
+	major, minor int
+	// Downloading is set if the client marked the request as part of
+	// hf_hub_download or snapshot_download.
+	Downloading bool
+	// MarksDownloads is set if the client would have done so. Otherwise a
+	// download's requests look like those of file_exists and HfFileSystem.
+	MarksDownloads bool
+}
+
+// Stock reports whether the request is from the stock client.
+func Stock(r *http.Request) (c StockClient, ok bool) {
+	_, version, ok := strings.Cut(r.UserAgent(), "hf_hub/")
+	if !ok {
+		return c, false
+	}
+	_, _ = fmt.Sscanf(version, "%d.%d", &c.major, &c.minor) // an unreadable version counts as the oldest
+	c.Downloading = r.Header.Get("X-Hf-Download-Counter") != ""
+	// One hook in the client adds both headers, and a program can remove that hook.
+	c.MarksDownloads = c.Downloading || c.AtLeast(1, 32) && r.Header.Get("X-Amzn-Trace-Id") != ""
+	return c, true
+}
+
+// AtLeast reports whether the client is this release or a later one.
+func (c StockClient) AtLeast(major, minor int) bool {
+	return cmp.Or(cmp.Compare(c.major, major), cmp.Compare(c.minor, minor)) >= 0
+}
+
+// MayBeDownloading is false only if the request is known to be no part of a download.
+func (c StockClient) MayBeDownloading() bool { return c.Downloading || !c.MarksDownloads }

@@ -1,0 +1,200 @@
+package hub
+
+// This file keeps what the stock client reads of one file within one commit,
+// when it asks by a name that can move: a branch, a tag or a pull request.
+//
+// A download sends HEAD, then GET, then a GET with a Range after each break. It
+// files the bytes under what HEAD said, and sends no If-Range. Its GETs go to
+// HEAD's Location, so a Location with the commit id pins them all. But the client
+// ignores Location if HEAD had Xet headers, even when it cannot use Xet. So a
+// large file's HEAD has Xet headers only if the client is certain not to GET the
+// branch, or if a cookie lets that GET be refused once the file has changed.
+//
+// HfFileSystem sends ranged GETs with no HEAD, and has only the cookie.
+//
+// Threads share cookies, so no cookie says which download a GET belongs to.
+// Cookies therefore never choose the commit. Each version of a file has a cookie
+// of its own name, which no other thread's answer can overwrite.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// offeredPrefix starts the cookies of files that a download's HEAD offered by Xet.
+	offeredPrefix, maxOffered = "gr_offered_", 32
+	// readPrefix starts those of files that were read with no HEAD.
+	readPrefix, maxRead = "gr_read_", 64
+	// xetUserCookie marks a process that has asked for a Xet token.
+	xetUserCookie = "gr_xet"
+
+	// maxPlainDownload is the largest file that the client will fetch without Xet.
+	maxPlainDownload = 50e9
+	// safetensorsProbe starts get_safetensors_metadata, which lists nothing first.
+	safetensorsProbe = "bytes=0-100000"
+)
+
+// pin completes the answer to the stock client's HEAD.
+func (c *call) pin(client api.StockClient, h http.Header, at catalog.Commit, e catalog.TreeEntry) {
+	if e.Kind != catalog.Large || !c.offerXet(client, e) {
+		c.pinByLocation(h, at)
+	}
+}
+
+// pinByLocation makes a download fetch the file from this commit, without Xet.
+func (c *call) pinByLocation(h http.Header, at catalog.Commit) {
+	h.Del("X-Xet-Hash")
+	h.Del("Link")
+	parts, rev := c.pathParts()
+	parts[rev] = at.ID.String()
+	h.Set("Location", c.url(strings.Join(parts, "/")))
+}
+
+// pathParts splits the escaped path of a file's URL, and says which part is the revision.
+func (c *call) pathParts() (parts []string, rev int) {
+	rev = 4 // in /OWNER/NAME/resolve/REV/PATH
+	if c.kind == catalog.Dataset {
+		rev++
+	}
+	return strings.Split(c.Request.URL.EscapedPath(), "/"), rev
+}
+
+// offerXet reports whether Xet headers are safe, and sets the cookie that makes them so.
+func (c *call) offerXet(client api.StockClient, e catalog.TreeEntry) bool {
+	switch {
+	case e.Size > maxPlainDownload || !client.MayBeDownloading():
+		return true
+	case !client.MarksDownloads:
+		// Such a client drops its cookies when it resumes, and its GET then looks like HfFileSystem's.
+		return false
+	case client.AtLeast(2, 9) && !strings.Contains(c.Request.Header.Get("Accept"), "xet"):
+		return false // Xet is switched off
+	case c.isXetUser():
+		return true
+	}
+	this, others := c.versionCookies(offeredPrefix, e)
+	if len(others) > 0 || !c.hasCookie(this) && len(c.cookiesStarting(offeredPrefix)) >= maxOffered {
+		// No cookie can be dropped, since its download may not have sent its GET yet.
+		return false
+	}
+	parts, rev := c.pathParts()
+	http.SetCookie(c.w, &http.Cookie{Name: this, Value: "1", Path: strings.Join(parts[:rev+1], "/") + "/"})
+	return true
+}
+
+// checkSameVersion refuses the stock client's GET if it may have begun with another version of the file.
+func (c *call) checkSameVersion(client api.StockClient, e catalog.TreeEntry) error {
+	if !client.Downloading {
+		return c.checkRead(e)
+	}
+	this, others := c.versionCookies(offeredPrefix, e)
+	if c.isXetUser() {
+		c.deleteCookie(xetUserCookie) // it has switched Xet off since, so its HEAD set no cookie
+	} else if len(others) == 0 && !c.lacksCookie(this) {
+		return nil
+	}
+	return c.changed("download it again")
+}
+
+// checkRead is checkSameVersion for a read that had no HEAD.
+func (c *call) checkRead(e catalog.TreeEntry) error {
+	this, others := c.versionCookies(readPrefix, e)
+	switch part := c.Request.Header.Get("Range"); {
+	case part == safetensorsProbe:
+		for _, name := range others {
+			c.deleteCookie(name)
+		}
+	case part != "" && len(others) > 0:
+		return c.changed("call invalidate_cache() on the HfFileSystem and open it again")
+	case strings.HasSuffix(part, "-") && c.lacksCookie(this): // only a resume leaves the end open
+		return c.changed("read it again")
+	}
+	// A cookie's value is when it was last used, so that the oldest can make room.
+	all := slices.DeleteFunc(c.cookiesStarting(readPrefix), func(k *http.Cookie) bool { return k.Name == this })
+	slices.SortFunc(all, func(a, b *http.Cookie) int { return cmp.Compare(b.Value, a.Value) })
+	for _, old := range all[min(len(all), maxRead-1):] {
+		c.deleteCookie(old.Name)
+	}
+	http.SetCookie(c.w, &http.Cookie{Name: this, Value: strconv.FormatInt(time.Now().UnixMilli(), 36), Path: "/"})
+	return nil
+}
+
+// forgetReadsOf lets a client read the versions that it is being shown in a
+// listing, which HfFileSystem needs before it can open a file that has changed.
+func (c *call) forgetReadsOf(listed []catalog.TreeEntry) {
+	if len(c.cookiesStarting(readPrefix)) == 0 {
+		return
+	}
+	current := map[string]string{}
+	for _, e := range listed {
+		if e.IsFile() {
+			current[c.fileKey(readPrefix, e.Name)] = versionKey(e)
+		}
+	}
+	for _, cookie := range c.cookiesStarting(readPrefix) {
+		file, version, _ := strings.Cut(cookie.Name, ".")
+		if now, ok := current[file]; ok && now != version {
+			c.deleteCookie(cookie.Name)
+		}
+	}
+}
+
+func (c *call) changed(remedy string) error {
+	return api.Errorf(http.StatusPreconditionFailed, "%.1024q may have changed since this read began: %s, or ask for a commit id",
+		c.Request.PathValue("path"), remedy)
+}
+
+// noteXetUser spares a process that uses Xet the cookies that would later deny it Xet.
+func (c *call) noteXetUser() {
+	if client, _ := api.Stock(c.Request); client.Downloading {
+		http.SetCookie(c.w, &http.Cookie{Name: xetUserCookie, Value: "1", Path: "/"})
+	}
+}
+
+func (c *call) isXetUser() bool { return c.hasCookie(xetUserCookie) }
+
+// versionCookies returns the cookie's name for this version of the URL's file,
+// and the names that the request has for other versions of it.
+func (c *call) versionCookies(prefix string, e catalog.TreeEntry) (this string, others []string) {
+	file := c.fileKey(prefix, c.Request.PathValue("path")) + "."
+	this = file + versionKey(e)
+	for _, cookie := range c.cookiesStarting(file) {
+		if cookie.Name != this {
+			others = append(others, cookie.Name)
+		}
+	}
+	return this, others
+}
+
+// fileKey is made from the names that the client used, which another repository may take over.
+func (c *call) fileKey(prefix, path string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{string(c.kind), c.Request.PathValue("owner"), c.Request.PathValue("name"), c.rev(), path}))
+	return fmt.Sprintf("%s%x", prefix, sum[:6])
+}
+
+func versionKey(e catalog.TreeEntry) string { return etag(e)[:16] }
+
+func (c *call) cookiesStarting(prefix string) []*http.Cookie {
+	return slices.DeleteFunc(c.Request.Cookies(), func(k *http.Cookie) bool { return !strings.HasPrefix(k.Name, prefix) })
+}
+
+func (c *call) hasCookie(name string) bool { return len(c.Request.CookiesNamed(name)) > 0 }
+
+// lacksCookie is false during an upgrade, when the read may have begun on a gateway that sets none.
+func (c *call) lacksCookie(name string) bool {
+	return !c.hasCookie(name) && c.Cluster.Version() >= catalog.V2
+}
+
+func (c *call) deleteCookie(name string) {
+	http.SetCookie(c.w, &http.Cookie{Name: name, Path: "/", MaxAge: -1})
+}

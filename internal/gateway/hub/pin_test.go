@@ -1,0 +1,163 @@
+package hub
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/files/filestest"
+	"granary/internal/must"
+)
+
+// The headers of each kind of request from the stock client, as name and value in turn.
+var (
+	oldClient       = []string{"User-Agent", "hf_hub/0.36.2"}
+	reading         = []string{"User-Agent", "hf_hub/1.32.0", "X-Amzn-Trace-Id", "1"}
+	downloading     = []string{"User-Agent", "hf_hub/1.32.0", "X-Hf-Download-Counter", "1"}
+	withXetOff      = []string{"User-Agent", "hf_hub/2.9.0", "X-Hf-Download-Counter", "1"}
+	withXetAccepted = append([]string{"Accept", "application/vnd.xet-fileinfo+json"}, withXetOff...)
+)
+
+const weights = " /ann/model/resolve/main/weights"
+
+// process is one of ann's, with its cookies.
+type process struct {
+	*rig
+	jar http.CookieJar
+}
+
+func (r *rig) process() process { return process{r, must.Get(cookiejar.New(nil))} }
+
+func (p process) ask(status int, request string, kind []string, headers ...string) answer {
+	p.T.Helper()
+	target := must.Get(url.Parse(p.url + strings.Fields(request)[1]))
+	var cookies []string
+	for _, cookie := range p.jar.Cookies(target) {
+		cookies = append(cookies, cookie.String())
+	}
+	a := p.want(status, "ann", request, "", append(append(headers, "Cookie", strings.Join(cookies, "; ")), kind...)...)
+	p.jar.SetCookies(target, a.Cookies())
+	return a
+}
+
+func (p process) isOfferedXet(request string, kind []string) bool {
+	p.T.Helper()
+	h := p.ask(200, request, kind).Header
+	pinned := p.url + strings.Replace(strings.Fields(request)[1], "/main/", "/"+p.head()+"/", 1)
+	if (h.Get("X-Xet-Hash") != "") == (h.Get("Location") == pinned) {
+		p.T.Errorf("%s needs either Xet headers or the Location %s: %v", request, pinned, h)
+	}
+	return h.Get("X-Xet-Hash") != ""
+}
+
+// setLarge commits one large file under each of the names.
+func (r *rig) setLarge(seed byte, names ...string) catalog.Located {
+	f := r.Push(r.ann, filestest.Noise(seed, 200_000))
+	var lines []string
+	for _, name := range names {
+		lines = append(lines, line("lfsFile", object{"path": name, "oid": f.SHA256.String(), "algo": "sha256"}))
+	}
+	r.commit(lines...)
+	return f
+}
+
+func manyNames(n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint("weights", i))
+	}
+	return names
+}
+
+func TestXetIsOfferedOnABranchWhereThatIsSafe(t *testing.T) {
+	r := newRig(t)
+	r.setLarge(1, "weights")
+	r.commit(file("a/resolve/b c", []byte("small")))
+	for _, c := range []struct {
+		kind []string
+		xet  bool
+	}{{nil, true}, {reading, true}, {downloading, true}, {withXetAccepted, true}, {withXetOff, false}, {oldClient, false}} {
+		if r.process().isOfferedXet("HEAD"+weights, c.kind) != c.xet {
+			t.Errorf("%q should be offered Xet: %t", c.kind, c.xet)
+		}
+		if h := r.process().ask(200, "HEAD /ann/model/resolve/"+r.head()+"/weights", c.kind).Header; h.Get("X-Xet-Hash") == "" {
+			t.Errorf("%q is not offered Xet by commit id", c.kind)
+		}
+	}
+	r.process().isOfferedXet("HEAD /ann/model/resolve/main/a/resolve/b%20c", downloading)
+}
+
+func TestADownloadsGetNeedsTheVersionOfItsHead(t *testing.T) {
+	r := newRig(t)
+	r.setLarge(1, "weights")
+	p := r.process()
+	p.ask(412, "GET"+weights, downloading)
+	p.ask(200, "HEAD"+weights, downloading)
+	r.commit(file("other", nil))
+	p.ask(206, "GET"+weights, downloading, "Range", "bytes=5-")
+
+	r.setLarge(2, "weights")
+	if p.isOfferedXet("HEAD"+weights, downloading) {
+		t.Error("a second version was offered while the first one's GET may still come")
+	}
+	p.ask(412, "GET"+weights, downloading)
+
+	p.ask(200, "GET "+model+"/xet-read-token/main", downloading)
+	if !p.isOfferedXet("HEAD"+weights, downloading) {
+		t.Error("a process that uses Xet is denied it")
+	}
+	r.setLarge(1, "weights")
+	p.ask(412, "GET"+weights, downloading)
+}
+
+func TestRangedReadsStayWithOneVersion(t *testing.T) {
+	r := newRig(t)
+	r.setLarge(1, "weights")
+	p := r.process()
+	p.ask(412, "GET"+weights, oldClient, "Range", "bytes=5-")
+	p.ask(200, "GET"+weights, reading)
+	p.ask(206, "GET"+weights, reading, "Range", "bytes=5-")
+
+	r.commit(file("weights", []byte("x")))
+	p.ask(412, "GET"+weights, reading, "Range", "bytes=5-") // a 416 would pass for the end of the file
+	p.ask(200, "GET"+weights, reading)
+	p.ask(412, "GET"+weights, reading, "Range", "bytes=0-0")
+	p.ask(200, "GET "+model+"/tree/main", reading)
+	p.ask(206, "GET"+weights, reading, "Range", "bytes=0-0")
+
+	r.setLarge(2, "weights")
+	p.ask(206, "GET"+weights, reading, "Range", safetensorsProbe)
+	p.ask(206, "GET"+weights, reading, "Range", "bytes=8-150000")
+}
+
+func TestCookiesStayFew(t *testing.T) {
+	r := newRig(t)
+	names := manyNames(2 * maxRead)
+	r.setLarge(1, names...)
+	p := r.process()
+	for _, name := range names {
+		p.isOfferedXet("HEAD /ann/model/resolve/main/"+name, downloading)
+		p.ask(206, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=0-1")
+	}
+	if n := len(p.jar.Cookies(must.Get(url.Parse(r.url + weights[1:])))); n != maxOffered+maxRead {
+		t.Errorf("the client has %d cookies", n)
+	}
+	p.ask(200, "GET /ann/model/resolve/main/"+names[0], downloading)
+	p.ask(206, "GET /ann/model/resolve/main/"+names[len(names)-1], reading, "Range", "bytes=2-")
+}
+
+func TestConditionalRequests(t *testing.T) {
+	r := newRig(t)
+	tag := `"` + r.setLarge(1, "weights").SHA256.String() + `"`
+	r.want(206, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Range", tag)
+	r.want(206, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Match", `"other", `+tag)
+	r.want(200, "ann", "GET"+weights, "", "If-Match", "*")
+	r.want(412, "ann", "GET"+weights, "", "If-Match", "W/"+tag)
+	r.want(304, "ann", "GET"+weights, "", "If-None-Match", `"other", W/`+tag)
+	r.setLarge(2, "weights")
+	r.want(200, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Range", tag)
+	r.want(412, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Match", tag)
+}

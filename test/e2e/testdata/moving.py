@@ -1,0 +1,151 @@
+"""Downloads while the revision moves. Each download must be all of one commit, or fail.
+
+Arguments: the repository, and "xet" or "plain".
+"""
+
+import hashlib
+import os
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+
+import huggingface_hub
+from huggingface_hub import CommitOperationAdd, HfApi, HfFileSystem, file_download, hf_hub_download, snapshot_download
+from huggingface_hub.utils import HfHubHTTPError
+
+repo, xet = sys.argv[1], sys.argv[2] == "xet"
+version = huggingface_hub.__version__
+api = HfApi()
+SIZES = {"config.json": 64, "weights.bin": 300_000}
+contents = {}  # of each commit
+
+
+def commit(revision="main", **options):
+    files = {name: os.urandom(size // 2).hex().encode() for name, size in SIZES.items()}
+    added = [CommitOperationAdd(name, data) for name, data in files.items()]
+    made = api.create_commit(repo, added, commit_message="next", revision=revision, **options)
+    contents[made.oid] = files
+    return made.oid
+
+
+def read(path):
+    with open(path, "rb") as f:
+        return f.read()
+
+
+def forget_cookies():
+    huggingface_hub.get_session().cookies.clear()
+
+
+def refused(action):
+    try:
+        action()
+    except HfHubHTTPError as e:
+        return e.response.status_code == 412
+    return False
+
+
+# The client is not changed, only delayed: `between` runs after a HEAD and before the bytes are fetched.
+between: list = []
+fetch = file_download._download_to_tmp_and_move
+
+
+def delayed_fetch(*args, **kwargs):
+    while between:
+        between.pop()()
+    return fetch(*args, **kwargs)
+
+
+file_download._download_to_tmp_and_move = delayed_fetch
+
+
+def download(name, revision="main", place="cache_dir"):
+    return read(hf_hub_download(repo, name, revision=revision, **{place: tempfile.mkdtemp()}))
+
+
+def check_move(name, revision, place, move):
+    forget_cookies()
+    before = api.repo_info(repo, revision=revision).sha
+    assert download(name, revision, place) == contents[before][name]
+    forget_cookies()
+    between.append(move)
+    try:
+        got = download(name, revision, place)
+    except Exception as e:
+        # Only 1.32 hides that it will fetch a large file without Xet. A recreated repository has lost the commit.
+        assert move is recreate or (version.startswith("1.") and not xet and "412" in str(e)), (name, revision, e)
+    else:
+        assert got == contents[before][name], f"{name} at {revision} has another commit's bytes"
+    assert not between
+    # The same process, with whatever cookies it now has, gets the new version.
+    assert download(name, revision, place) == contents[api.repo_info(repo, revision=revision).sha][name]
+
+
+def retag():
+    api.delete_tag(repo, tag="release")
+    api.create_tag(repo, tag="release", revision=commit())
+
+
+def recreate():
+    api.move_repo(repo, repo + os.urandom(4).hex())
+    api.create_repo(repo)
+    commit()
+
+
+api.create_repo(repo)
+api.create_tag(repo, tag="release", revision=commit())
+commit(create_pr=True)
+for name in SIZES:
+    check_move(name, "main", "cache_dir", commit)
+    check_move(name, "main", "local_dir", commit)
+    check_move(name, "release", "cache_dir", retag)
+    check_move(name, "refs/pr/1", "cache_dir", lambda: commit("refs/pr/1"))
+for name in SIZES:
+    check_move(name, "main", "cache_dir", recreate)
+
+# A second download, of the next version, overtakes the first and shares its cookies.
+check_move("weights.bin", "main", "cache_dir", lambda: (commit(), download("weights.bin")))
+# The client loses its cookies, as it does when a connection fails in any thread.
+check_move("weights.bin", "main", "cache_dir", lambda: (commit(), forget_cookies()))
+
+# A download that found its file in the cache leaves nothing that spoils the next.
+cache = tempfile.mkdtemp()
+hf_hub_download(repo, "weights.bin", cache_dir=cache)
+forget_cookies()
+hf_hub_download(repo, "weights.bin", cache_dir=cache)
+head = commit()
+assert read(hf_hub_download(repo, "weights.bin", cache_dir=cache)) == contents[head]["weights.bin"]
+
+between.append(commit)
+folder = snapshot_download(repo, local_dir=tempfile.mkdtemp(), max_workers=1)
+assert {name: read(os.path.join(folder, name)) for name in SIZES} == contents[head]
+
+# Threads race with commits. The cache names each blob after its content, so it shows any mix.
+cache = tempfile.mkdtemp()
+with ThreadPoolExecutor(7) as pool:
+    commits = pool.submit(lambda: [commit() for _ in range(12)])
+
+    def poll(name):
+        while not commits.done():
+            refused(lambda: hf_hub_download(repo, name, cache_dir=cache))
+
+    list(pool.map(poll, list(SIZES) * 3))
+    commits.result()
+blobs = os.path.join(cache, "models--" + repo.replace("/", "--"), "blobs")
+for etag in os.listdir(blobs):
+    if not etag.endswith(".incomplete"):
+        data = read(os.path.join(blobs, etag))
+        assert etag in (hashlib.sha256(data).hexdigest(), hashlib.sha1(b"blob %d\0" % len(data) + data).hexdigest())
+
+# An open file is read in blocks, with no HEAD.
+fs, head = HfFileSystem(), commit()
+for name in SIZES:
+    with fs.open(f"{repo}/{name}", block_size=8, cache_type="none") as f:
+        assert f.read(8) == contents[head][name][:8]
+        api.upload_file(path_or_fileobj=os.urandom(8), path_in_repo="other", repo_id=repo)
+        assert f.read(8) == contents[head][name][8:16]
+        head = commit()
+        assert refused(lambda: f.read(8)), f"{name} was read from two commits"
+    assert fs.read_bytes(f"{repo}/{name}") == contents[head][name]
+    fs.invalidate_cache()
+    assert fs.read_bytes(f"{repo}/{name}", 8, 16) == contents[head][name][8:16]
