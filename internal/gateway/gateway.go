@@ -90,7 +90,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
-	g.Handler = whileConnected(observe(g.onceJoined(mux)))
+	g.Handler = api.WithArrival(whileConnected(observe(g.onceJoined(mux))))
 	return g, nil
 }
 

@@ -3,7 +3,6 @@
 package api
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -27,6 +26,12 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// passing reports whether the same request may succeed later.
+func (e *Error) passing() bool {
+	return e.Status >= 500 && e.Status != http.StatusNotImplemented ||
+		e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
+}
 
 // Errorf makes an Error with no code.
 func Errorf(status int, format string, args ...any) *Error {
@@ -65,19 +70,22 @@ func Explain(err error) *Error {
 	if e, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d bytes", e.Limit)
 	}
+	if errors.Is(err, cluster.ErrUnavailable) {
+		// Not err itself, which holds addresses: no token has been checked.
+		return &Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,
+			Message: "the hub is unavailable, because " + cluster.ErrUnavailable.Error() + "; try again"}
+	}
 	return Errorf(http.StatusServiceUnavailable, "the hub could not finish the request; try again: %v", err)
 }
 
-// WriteError answers in the Hub's format. If no control node answered, it drops
-// the connection instead: on a 5xx the stock client silently uses its old copy.
+// WriteError answers in the Hub's format. Every refusal of a Hub request must
+// come through here, or the stock client may silently use its old copy.
 func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	e, id := Explain(err), RequestID(w)
 	if e.Status >= 500 && e.Status != http.StatusNotImplemented && r.Context().Err() == nil {
 		slog.Warn("request failed", "request", id, "method", r.Method, "path", Redact(r.URL.Path), "err", Redact(err.Error()))
 	}
-	if errors.Is(err, cluster.ErrUnavailable) {
-		panic(http.ErrAbortHandler)
-	}
+	e = preventFallback(w, r, e)
 	h := w.Header()
 	h.Set("X-Error-Message", headerText(e.Message))
 	if e.Code != "" {
@@ -117,20 +125,4 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := h(w, r); err != nil {
 		WriteError(w, r, err)
 	}
-}
-
-type headDeadline struct{}
-
-// Hold bounds one wait for the control nodes. All the waits of an authenticated
-// HEAD end before the stock client's 10 s timeout, which would also make it use
-// its old copy.
-func Hold(r *http.Request) (context.Context, context.CancelFunc) {
-	if r.Method != http.MethodHead {
-		return context.WithTimeout(r.Context(), time.Minute)
-	}
-	deadline, ok := r.Context().Value(headDeadline{}).(time.Time)
-	if !ok {
-		deadline = time.Now().Add(9 * time.Second)
-	}
-	return context.WithDeadline(context.WithValue(r.Context(), headDeadline{}, deadline), deadline)
 }

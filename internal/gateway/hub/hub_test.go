@@ -103,17 +103,18 @@ func TestAnotherGatewayIsNeverBehind(t *testing.T) {
 	other.want(401, "ann", "GET /ann/model/resolve/main/f", "")
 }
 
-func TestCutOffGatewayDropsTheConnection(t *testing.T) {
+func TestCutOffGatewayGivesNoAnswerThatPassesForOne(t *testing.T) {
 	nowhere := cluster.New(rpc.NewClient(rpc.NewSecret(), "gateway-0"), nil)
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	w := httptest.NewRecorder()
-	defer func() {
-		if recover() == nil || w.Body.Len() > 0 {
-			t.Errorf("it answered %d %s", w.Code, w.Body)
+	for agent, want := range map[string]int{"hf_hub/2.9.0": 307, "curl/8.0": 503} {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", model, nil)
+		r.Header.Set("User-Agent", agent)
+		New(Config{Auth: &api.Auth{Cluster: nowhere}}).ServeHTTP(w, r)
+		cancel()
+		if w.Code != want || w.Header().Get("X-Error-Code") != "" {
+			t.Errorf("it answered %s with %d %v", agent, w.Code, w.Header())
 		}
-	}()
-	New(Config{Auth: &api.Auth{Cluster: nowhere}}).ServeHTTP(w, httptest.NewRequestWithContext(ctx, "GET", model, nil))
+	}
 }
 
 func TestBadCommitsChangeNothing(t *testing.T) {

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+)
+
+// stockLookup is a request in which the stock client asks what a revision holds.
+//
+// If one gets an error status, times out or loses its connection, the client
+// returns the copy that it already has and reports success. That happens even
+// for a commit id, since a --local-dir may hold any older version. Only two
+// answers make it fail instead:
+//
+//   - More redirects than it follows. This says nothing false, and the client
+//     carries on if the hub recovers meanwhile, so it is used for passing failures.
+//   - The error code RevisionNotFound. It makes file_exists and revision_exists
+//     answer false, so it is used only where the caller can read nothing anyway.
+type stockLookup struct {
+	StockClient
+	revision string // empty if the URL names none
+}
+
+// deploy/haproxy.cfg has the same paths.
+var (
+	listingPath = regexp.MustCompile(`^/api/(?:models|datasets)/[^/]+/[^/]+(?:$|/(?:revision|tree|paths-info)/([^/]+))`)
+	filePath    = regexp.MustCompile(`^(?:/datasets)?/[^/]+/[^/]+/resolve/([^/]+)/`)
+	commitID    = regexp.MustCompile(`^[0-9a-f]{40}$`)
+)
+
+func asLookup(r *http.Request) (stockLookup, bool) {
+	client, ok := Stock(r)
+	if !ok {
+		return stockLookup{}, false
+	}
+	pattern := listingPath
+	if r.Method == http.MethodHead {
+		pattern = filePath
+	}
+	match := pattern.FindStringSubmatch(r.URL.EscapedPath())
+	if match == nil {
+		return stockLookup{}, false
+	}
+	return stockLookup{client, match[1]}, true
+}
+
+// preventFallback rewords a refusal that would make the stock client use its old copy.
+func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
+	lookup, ok := asLookup(r)
+	if !ok {
+		return e
+	}
+	reworded := *e
+	switch {
+	case e.passing():
+		lookup.askAgain(w, r)
+		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
+	case lookup.mustEndDownload(e):
+		reworded.Code = string(catalog.RevisionNotFound)
+	default:
+		return e
+	}
+	// The client's exception will not give the real reason, but recent releases print this.
+	w.Header().Set("X-Hf-Warning", "granary-refusal; "+headerText(e.Message))
+	return &reworded
+}
+
+// mustEndDownload covers a token that has expired or been revoked, and a
+// repository that went away after a snapshot had begun, and so had its commit id.
+// A download by branch keeps RepoNotFound, which programs catch.
+func (l stockLookup) mustEndDownload(e *Error) bool {
+	if e == errBadToken {
+		return l.Downloading || !l.MarksDownloads && l.revision != ""
+	}
+	return e.Code == string(catalog.RepoNotFound) && l.MayBeDownloading() && commitID.MatchString(l.revision)
+}
+
+// Releases before 1.0 follow a HEAD's redirects until Python's stack is full,
+// which would take most of an hour. So a cookie counts their turns, and the last
+// redirect has no Location, on which they raise. deploy/haproxy.cfg does the same.
+const (
+	turnsCookie = "granary_turns"
+	maxTurns    = int(holdTime / turnTime)
+)
+
+// askAgain waits out the request's turn, and points the client back at the same URL.
+func (l stockLookup) askAgain(w http.ResponseWriter, r *http.Request) {
+	_ = clock.Sleep(r.Context(), time.Until(arrival(r).Add(turnTime))) // it ends early only if the client has left
+	if r.Method == http.MethodHead && !l.AtLeast(1, 0) {
+		counter, _ := r.Cookie(turnsCookie)
+		turns, _ := strconv.Atoi(cmp.Or(counter, &http.Cookie{}).Value)
+		turns = (turns + 1) % maxTurns
+		http.SetCookie(w, &http.Cookie{Name: turnsCookie, Value: strconv.Itoa(turns), Path: "/", MaxAge: 15})
+		if turns == 0 {
+			return
+		}
+	}
+	w.Header().Set("Location", r.URL.RequestURI())
+}
