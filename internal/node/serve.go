@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -43,6 +44,8 @@ type public struct {
 	tls     *tls.Config
 	// A stopping gateway fails its readiness check for notice, and then lets requests go on for wait.
 	notice, wait time.Duration
+	// Requests hold this for reading, until stop asks for it.
+	underWay sync.RWMutex
 }
 
 // routes adds the health checks, which a load balancer makes on the clients' port.
@@ -54,10 +57,29 @@ func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
 		}
 		if r.URL.Path == "/healthz" || r.URL.Path == "/readyz" {
 			ops.ServeHTTP(w, r)
-		} else {
-			p.handler.ServeHTTP(w, r)
+			return
 		}
+		if p.underWay.TryRLock() {
+			defer p.underWay.RUnlock()
+		}
+		p.handler.ServeHTTP(w, r)
 	})
+}
+
+// stop goes on accepting clients until the requests that are under way after the
+// notice have finished. A refused connection makes the stock client use its old copy.
+func (p *public) stop(srv *http.Server) {
+	time.Sleep(p.notice)
+	deadline, finished := time.Now().Add(p.wait), make(chan struct{})
+	go func() {
+		p.underWay.Lock() // for good, so that later requests do not count
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(p.wait):
+	}
+	shutDown(srv, time.Until(deadline))
 }
 
 // run builds a role on the locked folder, and serves it until ctx ends.
@@ -125,8 +147,7 @@ func (c Common) serve(ctx context.Context, s service) error {
 		slog.Info("stopping")
 		stopping.Store(true)
 		if clients != nil {
-			time.Sleep(s.public.notice)
-			shutDown(clients, s.public.wait)
+			s.public.stop(clients)
 		}
 	}
 	stopWork()
@@ -164,7 +185,7 @@ func shutDown(srv *http.Server, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	if srv.Shutdown(ctx) != nil {
-		slog.Info("cutting off the requests that are left", "after", limit)
+		slog.Info("cutting off the requests that are left")
 	}
 }
 
