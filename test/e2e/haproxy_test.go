@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"granary/internal/hubclient"
+	"granary/test/cluster"
+)
+
+// findHAProxy skips the test if HAProxy is absent, except in CI.
+func findHAProxy(t *testing.T) string {
+	for _, name := range []string{"haproxy", "/usr/sbin/haproxy"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	const why = "this test needs HAProxy: apt-get install haproxy"
+	if os.Getenv("CI") != "" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+	return ""
+}
+
+// testMaxConn is small enough to reach.
+const testMaxConn = 400
+
+// proxied is a site as seen through HAProxy.
+type proxied struct {
+	*site
+	address string
+	hub     *hubclient.Client
+}
+
+// startHAProxy runs deploy/haproxy.cfg before two gateways. Only its addresses, certificates and connection limit differ.
+func (s *site) startHAProxy(binary, name string, gateways ...string) proxied {
+	root, err := cluster.Root()
+	must(s, err)
+	text, err := os.ReadFile(filepath.Join(root, "deploy", "haproxy.cfg"))
+	must(s, err)
+	address := func(name string) string { return fmt.Sprintf("127.0.0.1:%d", s.machine(name).public) }
+	config := string(text)
+	for old, ours := range map[string]string{
+		"bind :443": "bind " + address(name), "10.0.2.1:443": address(gateways[0]), "10.0.2.2:443": address(gateways[1]),
+		"/etc/haproxy": s.dir, "hub.example.com": "hub",
+		"/run/haproxy/granary.sock": name + ".sock", "MAXCONN 100000": fmt.Sprint("MAXCONN ", testMaxConn),
+	} {
+		if !strings.Contains(config, old) {
+			s.Fatalf("deploy/haproxy.cfg no longer has %q", old)
+		}
+		config = strings.ReplaceAll(config, old, ours)
+	}
+	must(s, os.WriteFile(s.path(name+".cfg"), []byte(config), 0o600))
+	if out, err := exec.Command(binary, "-c", "-dW", "-f", s.path(name+".cfg")).CombinedOutput(); err != nil {
+		s.Fatalf("%v\n%s", err, out)
+	}
+	cmd := exec.Command(binary, "-db", "-f", s.path(name+".cfg"))
+	cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(s, cmd.Start())
+	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
+	transport := &http.Transport{TLSClientConfig: s.trust}
+	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name), Token: s.token, Transport: transport}}
+	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
+	return p
+}
+
+func (p proxied) stockClient(version string) *cluster.Client {
+	client := p.client()
+	client.Version, client.Endpoint = version, p.hub.Endpoint
+	client.Env = append(client.Env, "REQUESTS_CA_BUNDLE="+p.path("ca.pem"))
+	return client
+}
+
+func (p proxied) outdate(name, outcome string) *outdatedClients {
+	p.Helper()
+	return outdate(p.T, p.hub, "admin/"+name, outcome, p.stockClient)
+}
+
+// occupy opens idle connections, and returns a function that closes them.
+func (p proxied) occupy(n int) (release func()) {
+	ctx, release := context.WithCancel(p.Context())
+	for range n {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", p.address, p.trust)
+		must(p, err)
+		context.AfterFunc(ctx, func() { conn.Close() })
+		// A connection that has made a request may stay, unless the proxy is crowded.
+		_, err = fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: hub\r\n\r\n")
+		must(p, err)
+		_, err = conn.Read(make([]byte, 1))
+		must(p, err)
+	}
+	return release
+}
+
+func (s *site) inFlight(gateways ...string) float64 {
+	var nodes []cluster.Node
+	for _, name := range gateways {
+		nodes = append(nodes, cluster.Node{Ops: fmt.Sprintf("http://127.0.0.1:%d", s.machine(name).ops)})
+	}
+	return metric(s.T, nodes, "granary_gateway_requests_in_flight")
+}
+
+func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
+	binary, s := findHAProxy(t), newSite(t)
+	for _, name := range []string{"gateway-2", "gateway-3"} {
+		s.start(name)
+	}
+	first := s.startHAProxy(binary, "first", "gateway-0", "gateway-1")
+	second := s.startHAProxy(binary, "second", "gateway-2", "gateway-3")
+	cp := newCheckpoint(t, 32*mib, 2)
+	must(t, upload(first.stockClient(cluster.Current), repo, cp))
+	must(t, download(first.stockClient(cluster.Current), repo, cp))
+
+	// More connections arrive than the proxy may hold. Its answers may be refusals, but never late.
+	crowded := first.outdate("crowded", mustNotMislead)
+	release := first.occupy(testMaxConn + 50)
+	crowded.ask().check()
+	release()
+
+	// One gateway freezes for longer than a HEAD may take, and is then killed with requests in its sockets.
+	frozen := second.outdate("frozen", mustSucceed)
+	must(t, s.machine("gateway-2").cmd.Process.Signal(syscall.SIGSTOP))
+	frozen.ask()
+	time.Sleep(11 * time.Second)
+	s.destroy("gateway-2")
+	frozen.check()
+
+	// Behind one proxy no gateway is ready, and behind the other the last one dies.
+	unready, gone := first.outdate("unready", mustFail), second.outdate("gone", mustFail)
+	for _, name := range numbered("control", 3) {
+		s.destroy(name)
+	}
+	gone.ask()
+	eventually(t, "the last gateway holds lookups", func() bool { return s.inFlight("gateway-3") > 10 })
+	s.destroy("gateway-3")
+	unready.ask()
+	unready.check()
+	gone.check()
+	s.endpoint = first.hub.Endpoint
+	_, err := s.try("user", "list")
+	refused(t, err, "the catalog is not available")
+
+	// A gateway holds this request for a minute, unless it learns that the client has left.
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	go first.hub.Revision(ctx, "admin/abandoned", "main")
+	eventually(t, "a gateway holds the request", func() bool { return s.inFlight("gateway-0", "gateway-1") > 0 })
+	hangUp()
+	eventually(t, "the gateway lets go of the request", func() bool { return s.inFlight("gateway-0", "gateway-1") == 0 })
+	for _, name := range numbered("gateway", 2) {
+		log, err := os.ReadFile(s.path(name + ".log"))
+		must(t, err)
+		if regexp.MustCompile(`request failed.*admin/abandoned`).Match(log) {
+			t.Errorf("%s held the request to its end, so it never learnt that the client had left", name)
+		}
+	}
+}
