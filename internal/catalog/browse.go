@@ -11,6 +11,8 @@ const (
 	MaxTreePage   = 10_000
 	MaxPaths      = 10_000
 	MaxCommitPage = 1000
+	// MaxTreePageNames ends a page of a listing early, once its paths have this many bytes.
+	MaxTreePageNames = 2 << 20
 )
 
 func init() {
@@ -110,14 +112,17 @@ func (q ListTree) Run(v *View) (out Listing, _ error) {
 		}
 		folder, prefix = e.Page, e.Name+"/"
 	}
-	limit := pageLimit(q.Limit, MaxTreePage)
+	limit, names := pageLimit(q.Limit, MaxTreePage), 0
 	whole := f.walk(folder, prefix, q.After, q.Recursive, func(e TreeEntry) bool {
-		out.Entries = append(out.Entries, e)
-		return len(out.Entries) <= limit
+		if len(out.Entries) == limit || names >= MaxTreePageNames {
+			return false
+		}
+		v.charge(glancePrice + len(e.Name)) // many folders can share one page, which is read only once
+		out.Entries, names = append(out.Entries, e), names+len(e.Name)
+		return true
 	})
 	if !whole {
-		out.Entries = out.Entries[:limit]
-		last := out.Entries[limit-1]
+		last := out.Entries[len(out.Entries)-1]
 		if out.Next = strings.TrimPrefix(last.Name, prefix); last.Kind == Folder {
 			out.Next += "/"
 		}
@@ -209,11 +214,14 @@ type LastCommits struct {
 // Run answers with only the id, time and summary of each.
 func (q LastCommits) Run(v *View) (map[uint64]Commit, error) {
 	out := map[uint64]Commit{}
+	var c Commit
 	for _, seq := range q.Seqs[:min(len(q.Seqs), MaxTreePage)] {
-		id, _ := commitSeqs.get(v, idKey(q.Repo).u64(max(seq, q.FirstSeq)))
-		c, ok := v.commit(q.Repo, id)
-		if !ok {
-			return nil, refuse(RevisionNotFound, "the revision has been removed")
+		if stands := max(seq, q.FirstSeq); c.Seq != stands || c.Seq == 0 {
+			id, _ := commitSeqs.get(v, idKey(q.Repo).u64(stands))
+			var ok bool
+			if c, ok = v.commit(q.Repo, id); !ok {
+				return nil, refuse(RevisionNotFound, "the revision has been removed")
+			}
 		}
 		out[seq] = Commit{ID: c.ID, Time: c.Time, Summary: c.Summary[:min(len(c.Summary), maxPath)]}
 	}

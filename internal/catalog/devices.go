@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
 	"regexp"
@@ -22,9 +23,17 @@ type approval struct {
 	Lifetime time.Duration // of the token, from the approval
 }
 
-const maxApprovals = 2000 // outstanding at once
+// Limits of the approvals that no device has claimed yet.
+const (
+	maxUserApprovals = 100  // of one user
+	maxApprovals     = 2000 // of all users together, before version 2
+)
 
-var approvals = newNamesTable[approval](0x46) // user code
+var (
+	approvals = newNamesTable[approval](0x46) // user code
+	// userApprovals may still list codes that have been claimed, until their user answers another.
+	userApprovals = newTable[struct{}](0x65).addedIn(V2) // user, user code
+)
 
 func init() {
 	registerCommand(V1, "ApproveDevice", ApproveDevice{})
@@ -59,20 +68,54 @@ func (c ApproveDevice) Apply(tx *Tx) (none struct{}, _ error) {
 	if _, err := tx.tokenOwner(c.User, tx.identity(c.User).Name); err != nil {
 		return none, err
 	}
-	live := 0
-	for k, a := range approvals.scan(tx.View, nil, nil) {
-		if tx.Now.After(a.Expires) {
-			approvals.delete(tx, k)
-		} else if live++; live == maxApprovals {
-			return none, refuse(Invalid, "too many logins are waiting: try again later")
-		}
-	}
 	code := key(strings.Join(parts[1:], "-"))
+	if err := tx.makeRoomForApproval(c.User, code); err != nil {
+		return none, err
+	}
 	if a, ok := approvals.get(tx.View, code); ok && a.User != c.User {
 		return none, refuse(Exists, "someone else has answered this code")
 	}
 	approvals.put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), c.Lifetime})
 	return none, nil
+}
+
+// makeRoomForApproval drops expired approvals, and counts the new one against its user's limit.
+func (tx *Tx) makeRoomForApproval(user UserID, code key) error {
+	if tx.Version() < V2 {
+		return tx.makeRoomAmongAllApprovals()
+	}
+	if a, ok := approvals.get(tx.View, code); ok && tx.Now.After(a.Expires) {
+		approvals.delete(tx, code)
+	}
+	live := 0
+	for k := range userApprovals.scan(tx.View, idKey(user), nil) {
+		switch a, _ := approvals.get(tx.View, k[8:]); {
+		case a.User != user:
+			userApprovals.delete(tx, k)
+		case tx.Now.After(a.Expires):
+			userApprovals.delete(tx, k)
+			approvals.delete(tx, k[8:])
+		case !bytes.Equal(k[8:], code):
+			live++
+		}
+	}
+	if live >= maxUserApprovals {
+		return refuse(Invalid, "you have answered %d codes that no device has collected: each expires after %.0f minutes", live, DeviceWindow.Minutes())
+	}
+	userApprovals.put(tx, idKey(user).bytes(code), struct{}{})
+	return nil
+}
+
+func (tx *Tx) makeRoomAmongAllApprovals() error {
+	live := 0
+	for k, a := range approvals.scan(tx.View, nil, nil) {
+		if tx.Now.After(a.Expires) {
+			approvals.delete(tx, k)
+		} else if live++; live == maxApprovals {
+			return refuse(Invalid, "too many logins are waiting: try again later")
+		}
+	}
+	return nil
 }
 
 // DeviceAnswered reports whether ClaimDevice has anything to claim. It may be cached by Versions.Names.

@@ -24,6 +24,7 @@ type Discussion struct {
 	Status  DiscussionStatus
 	Created time.Time
 	Events  int // how many it has
+	Text    int `cbor:",omitzero" since:"2"` // bytes that comments have added since version 2
 
 	Target string `cbor:",omitempty"` // the branch's ref
 	Base   Oid    `cbor:",omitzero"`  // where the pull request started
@@ -57,6 +58,7 @@ const (
 	maxTitle       = 1024
 	maxEvents      = 2000 // in one discussion
 	maxComment     = 32 << 10
+	maxThreadText  = 4 << 20 // of one discussion's comments, which are read together
 	maxDiscussions = 100_000 // in one repository
 	// DiscussionPage is how many ListDiscussions returns.
 	DiscussionPage = 100
@@ -106,6 +108,11 @@ func (tx *Tx) addEvent(repo RepoID, d *Discussion, e Event) (Event, error) {
 	if len(e.Text) > maxComment {
 		return e, refuse(Invalid, "a comment can have at most %d bytes", maxComment)
 	}
+	if e.Type == Commented {
+		if err := tx.growThread(d, len(e.Text)); err != nil {
+			return e, err
+		}
+	}
 	// A full discussion can still be closed or merged, and its commits go unlisted.
 	if d.Events < maxEvents || e.Type == StatusChanged && e.Text != string(Open) {
 		d.Events++
@@ -116,6 +123,17 @@ func (tx *Tx) addEvent(repo RepoID, d *Discussion, e Event) (Event, error) {
 	}
 	discussions.put(tx, discussionKey(repo, d.Num), *d)
 	return e, nil
+}
+
+// growThread counts a change in the size of a discussion's comments. The caller stores the row.
+func (tx *Tx) growThread(d *Discussion, bytes int) error {
+	if tx.Version() < V2 {
+		return nil
+	}
+	if d.Text = max(d.Text+bytes, 0); d.Text > maxThreadText {
+		return refuse(Invalid, "a discussion's comments can have at most %d bytes together: hide some, or open another", maxThreadText)
+	}
+	return nil
 }
 
 func checkTitle(title string) error {
@@ -240,6 +258,7 @@ func (c EditComment) Apply(tx *Tx) (Event, error) {
 	}
 	k := discussionKey(c.Repo, c.Num).u64(uint64(c.Event))
 	e, _ := events.get(tx.View, k)
+	before := len(e.Text)
 	switch {
 	case e.Type != Commented || e.Hidden:
 		err = refuse(NotFound, "there is no such comment")
@@ -252,8 +271,13 @@ func (c EditComment) Apply(tx *Tx) (Event, error) {
 	default:
 		e.Text, e.Edited = c.Text, tx.Now
 	}
-	if err == nil {
-		events.put(tx, k, e)
+	if err != nil {
+		return e, err
+	}
+	if events.put(tx, k, e); tx.Version() >= V2 {
+		d, _ := tx.discussion(c.Repo, c.Num)
+		err = tx.growThread(&d, len(e.Text)-before)
+		discussions.put(tx, discussionKey(c.Repo, c.Num), d)
 	}
 	return e, err
 }

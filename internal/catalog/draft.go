@@ -75,12 +75,14 @@ type editor struct {
 	user    UserID
 	seq     uint64
 	ref     string
-	folders int // drafts so far
+	folders int                 // drafts so far
+	judged  map[SHA256]FileInfo // files that commitFile has passed
 }
 
 // apply returns the new root folder, whose page the same step must go on to hold.
 func (e *editor) apply(base PageID, changes []Change) (TreeEntry, error) {
 	root, inline := newDraft(base), 0
+	e.judged = map[SHA256]FileInfo{}
 	if len(changes) > MaxChanges {
 		return TreeEntry{}, refuse(Invalid, "a commit can change at most %d paths", MaxChanges)
 	}
@@ -190,9 +192,13 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 		e.tx.putBlob(e.repo, sum, content)
 		return TreeEntry{Kind: Inline, Oid: BlobOid(content), Size: int64(len(content)), SHA256: sum}, nil
 	}
-	info, err := e.tx.commitFile(e.user, e.repo, c.SHA256)
-	if err != nil {
-		return TreeEntry{}, refuse(CodeOf(err), "%s: %v", c.Path, err)
+	info, judged := e.judged[c.SHA256]
+	if !judged {
+		var err error
+		if info, err = e.tx.commitFile(e.user, e.repo, c.SHA256); err != nil {
+			return TreeEntry{}, refuse(CodeOf(err), "%s: %v", c.Path, err)
+		}
+		e.judged[c.SHA256] = info
 	}
 	entry := TreeEntry{Kind: c.Kind, Oid: c.Oid, Size: info.Size, SHA256: info.SHA256, Xet: info.Hash}
 	if c.Kind == Large {

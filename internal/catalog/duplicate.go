@@ -14,10 +14,19 @@ import (
 type repoCopy struct {
 	Repo   Repo
 	Source RepoID
+	// Stepped is when the copy last made a step, or zero if it has made none since version 2.
+	Stepped time.Time `cbor:",omitzero" since:"2"`
 }
 
-// abandonAfter is when cleanup gives up on a copy whose gateway has gone.
-const abandonAfter = 24 * time.Hour
+const (
+	// abandonIdle is when cleanup gives up on a copy whose gateway has gone. Between
+	// two steps a gateway may wait 20 minutes for staging room.
+	abandonIdle = 30 * time.Minute
+	// abandonAfter does the same before version 2, counting from the copy's start.
+	abandonAfter = 24 * time.Hour
+	// copiesPerStep is how many of the oldest copies one step of cleanup looks at.
+	copiesPerStep = 256
+)
 
 var (
 	repoCopies = newTable[repoCopy](0x56) // new repository
@@ -27,6 +36,7 @@ var (
 func init() {
 	registerCommand(V1, "BeginDuplicate", BeginDuplicate{})
 	registerCommand(V1, "ContinueDuplicate", ContinueDuplicate{})
+	registerCommand(V2, "AbandonDuplicate", AbandonDuplicate{})
 }
 
 // BeginDuplicate starts copying a repository's branches and tags with their history.
@@ -58,7 +68,7 @@ func (c BeginDuplicate) Apply(tx *Tx) (RepoID, error) {
 			uncopied.put(tx, idKey(repo.ID).bytes(ref.Commit.object()), struct{}{})
 		}
 	}
-	repoCopies.put(tx, idKey(repo.ID), repoCopy{repo, src.ID})
+	repoCopies.put(tx, idKey(repo.ID), repoCopy{Repo: repo, Source: src.ID})
 	return repo.ID, nil
 }
 
@@ -104,6 +114,9 @@ func (c ContinueDuplicate) Apply(tx *Tx) (out Duplicated, _ error) {
 		return out, err
 	}
 	if job.Repo.Bytes += tx.meta.LogicalBytes - before; more {
+		if tx.Version() >= V2 {
+			job.Stepped = tx.Now
+		}
 		repoCopies.put(tx, idKey(c.Repo), job)
 		return out, nil
 	}
@@ -172,11 +185,45 @@ func (tx *Tx) copyFile(job repoCopy, sum SHA256) error {
 	return err
 }
 
+// AbandonDuplicate gives up a copy that has failed, so that cleanup releases what
+// it holds. It does nothing to one that is finished.
+type AbandonDuplicate struct {
+	User UserID
+	Repo RepoID
+}
+
+// Apply implements Command.
+func (c AbandonDuplicate) Apply(tx *Tx) (struct{}, error) {
+	if job, ok := repoCopies.get(tx.View, idKey(c.Repo)); ok && job.Repo.Creator == c.User {
+		tx.abandon(job)
+		tx.namesChanged() // the keeper looks for something to release after each such change
+	}
+	return struct{}{}, nil
+}
+
+func (tx *Tx) abandon(job repoCopy) {
+	repoCopies.delete(tx, idKey(job.Repo.ID))
+	deadRepos.put(tx, idKey(job.Repo.ID), struct{}{})
+}
+
+// abandonCopies is for the copies that no gateway has given up itself.
 func (tx *Tx) abandonCopies() {
-	for k, job := range repoCopies.scan(tx.View, nil, nil) {
-		if tx.Now.Sub(job.Repo.Created) > abandonAfter && !tx.spent() {
-			repoCopies.delete(tx, k)
-			deadRepos.put(tx, k, struct{}{})
+	seen := 0
+	for _, job := range repoCopies.scan(tx.View, nil, nil) {
+		if seen++; seen > copiesPerStep && tx.Version() >= V2 {
+			return
+		}
+		if tx.hopeless(job) && !tx.spent() {
+			tx.abandon(job)
 		}
 	}
+}
+
+// hopeless reports whether a copy can no longer finish, or nobody is finishing it.
+func (tx *Tx) hopeless(job repoCopy) bool {
+	if tx.Version() < V2 {
+		return tx.Now.Sub(job.Repo.Created) > abandonAfter
+	}
+	src, exists := tx.Repo(job.Source)
+	return !exists || src.Purges != job.Repo.Purges || tx.Now.Sub(cmp.Or(job.Stepped, job.Repo.Created)) > abandonIdle
 }

@@ -74,6 +74,8 @@ func (f finder) offer(repo RepoID, sum SHA256) (Located, bool) {
 		return Located{}, false
 	}
 	recipe, _ := recipes.get(f.View, fileKey(repo, sum))
+	// The answer is larger than what is read for it, and a gateway has to hold it.
+	f.charge(2*readPrice*len(recipe.Bundles) + glancePrice*len(recipe.Terms))
 	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
 		b, known := f.bundles[hash]
@@ -211,8 +213,9 @@ type WeakBundles struct {
 // Run implements Query.
 func (q WeakBundles) Run(v *View) (weak []Bundle, _ error) {
 	seen := map[xet.Hash]bool{}
-	for _, sum := range q.SHA256s {
+	for sum := range distinct(q.SHA256s) {
 		recipe, _ := recipes.get(v, fileKey(q.Repo, sum))
+		v.charge(glancePrice * len(recipe.Bundles))
 		for _, hash := range recipe.Bundles {
 			if !seen[hash] {
 				seen[hash] = true
@@ -225,6 +228,19 @@ func (q WeakBundles) Run(v *View) (weak []Bundle, _ error) {
 	return weak, nil
 }
 
+// distinct yields each sum once, in order.
+func distinct(sums []SHA256) iter.Seq[SHA256] {
+	return func(yield func(SHA256) bool) {
+		seen := map[SHA256]bool{}
+		for _, sum := range sums {
+			if !seen[sum] && !yield(sum) {
+				return
+			}
+			seen[sum] = true
+		}
+	}
+}
+
 // LostFiles asks, of a repository's files, whether too few pieces count to read each.
 type LostFiles struct {
 	Repo    RepoID
@@ -234,7 +250,7 @@ type LostFiles struct {
 // Run answers with those that are lost.
 func (q LostFiles) Run(v *View) (map[SHA256]bool, error) {
 	lost := map[SHA256]bool{}
-	for _, sum := range q.SHA256s {
+	for sum := range distinct(q.SHA256s) {
 		if recipe, _ := recipes.get(v, fileKey(q.Repo, sum)); !v.all(recipe.Bundles, Health.Readable) {
 			lost[sum] = true
 		}

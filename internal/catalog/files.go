@@ -103,7 +103,11 @@ func (c RecordFiles) Apply(tx *Tx) (struct{}, error) {
 		if len(f.Bundles) > MaxFileBundles || len(f.Terms) > MaxInlineTerms || len(f.Samples) > MaxSamples {
 			return struct{}{}, refuse(Invalid, "file %s is made of too many parts", f.SHA256)
 		}
-		tx.prefetchRecipe(c.Repo, f.Recipe)
+		if tx.committed(c.Repo, f.SHA256) {
+			tx.prefetchRecipe(c.Repo, Recipe{Bundles: f.Bundles}) // its samples are indexed already
+		} else {
+			tx.prefetchRecipe(c.Repo, f.Recipe)
+		}
 		for _, hash := range f.Bundles {
 			if b, ok := bundles.get(tx.View, hash[:]); !ok {
 				return struct{}{}, refuse(BundleMissing, "bundle %s is not stored", hash)
@@ -125,13 +129,28 @@ func (tx *Tx) healElsewhere(except RepoID, f File) {
 	f.NewBytes = 0
 	n := 0
 	for k := range filesByHash.scan(tx.View, f.Hash[:], nil) {
-		if repo := RepoID(k.u64At(32)); repo != except && tx.committed(repo, f.SHA256) {
+		if repo := RepoID(k.u64At(32)); repo != except && tx.committed(repo, f.SHA256) && tx.affordsHealing(repo, f) {
 			tx.recordFile(repo, 0, f)
 		}
 		if n++; n > maxHealed {
 			return
 		}
 	}
+}
+
+// affordsHealing keeps the other repositories from using up the budget of an upload.
+// One that is passed over is healed by a later upload of the file.
+func (tx *Tx) affordsHealing(repo RepoID, f File) bool {
+	const perBundle, perSample = 12, 5 // of each recipe, with room to spare
+	if tx.Version() < V2 {
+		return true
+	}
+	if tx.done() > CommandBudget/2 {
+		return false
+	}
+	old, _ := recipes.get(tx.View, fileKey(repo, f.SHA256))
+	most := perBundle*(len(old.Bundles)+len(f.Bundles)) + perSample*(len(old.Samples)+len(f.Samples))
+	return tx.done()+Work(most) <= CommandBudget/2
 }
 
 func (tx *Tx) recordFile(repo RepoID, user UserID, f File) {
@@ -209,6 +228,9 @@ func (tx *Tx) commitFile(user UserID, repo RepoID, sum SHA256) (FileInfo, error)
 		return FileInfo{}, refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.get(tx.View, k)
+	if row.Committed {
+		recipe.Samples = nil // they are indexed already
+	}
 	tx.prefetchRecipe(repo, recipe)
 	tx.prefetchGenerations(recipe.Bundles)
 	for _, hash := range recipe.Bundles {

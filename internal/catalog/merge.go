@@ -22,6 +22,7 @@ func init() {
 // than MaxChanges. It reads only the pages that the two do not share.
 func (f *forest) diff(out []Difference, prefix string, from, to PageID) []Difference {
 	before, after := f.leaves(nil, from), f.leaves(nil, to)
+	f.v.charge(glancePrice * (len(before) + len(after)))
 	old, now := f.entriesOnlyIn(before, after), f.entriesOnlyIn(after, before)
 	both := maps.Clone(old)
 	maps.Copy(both, now)
@@ -50,6 +51,7 @@ func (f *forest) entriesOnlyIn(these, others []PageID) map[string]TreeEntry {
 	for _, id := range these {
 		if !shared[id] {
 			for _, e := range f.page(id).Entries {
+				f.v.charge(2 * glancePrice) // many folders can share one page, which is read only once
 				out[e.Name] = e
 			}
 		}

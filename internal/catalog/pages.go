@@ -38,6 +38,7 @@ func (v *View) forest(repo RepoID) *forest { return &forest{v, repo, map[PageID]
 
 // page loads a page that something holds.
 func (f *forest) page(id PageID) page {
+	f.v.charge(glancePrice)
 	p, ok := f.seen[id]
 	if !ok {
 		if p, ok = pages.get(f.v, idKey(f.repo).bytes(id[:])); !ok {
@@ -138,6 +139,7 @@ func (f *forest) leaves(out []PageID, id PageID) []PageID {
 // entry, so it reads the leaves without decoding them into pages.
 func (f *forest) gitTree(id PageID) Oid {
 	leaves := f.leaves(nil, id)
+	f.v.expect(len(leaves))
 	body := make([]byte, 0, 2048*len(leaves))
 	for _, leaf := range leaves {
 		if leaf == (PageID{}) {

@@ -16,7 +16,8 @@ const (
 
 // prefetch reads rows that the command is about to need, several at once. A large
 // file's rows are scattered over the disk, and commands run one at a time, so
-// reading them in turn would hold up every other command. It changes no result.
+// reading them in turn would hold up every other command. It changes no result,
+// and is not charged: the reads that follow are.
 func (tx *Tx) prefetch(keys [][]byte) {
 	keys = slices.DeleteFunc(keys, func(k []byte) bool { _, ok := tx.rows[string(k)]; return ok })
 	workers := min(prefetchers, len(keys)/prefetchLeast)
@@ -46,8 +47,10 @@ func (tx *Tx) prefetch(keys [][]byte) {
 	}
 }
 
-// prefetchRecipe reads ahead the rows of a file's bundles and samples.
+// prefetchRecipe reads ahead the rows of a file's bundles and samples. The caller
+// goes on to use them all, so it is stopped here if it cannot afford to.
 func (tx *Tx) prefetchRecipe(repo RepoID, r Recipe) {
+	tx.expect(len(r.Bundles) + len(r.Samples))
 	var keys [][]byte
 	for _, hash := range r.Bundles {
 		keys = append(keys, bundles.full(hash[:]))
@@ -60,9 +63,13 @@ func (tx *Tx) prefetchRecipe(repo RepoID, r Recipe) {
 
 // prefetchGenerations reads ahead the bundles' current generations.
 func (tx *Tx) prefetchGenerations(hashes []xet.Hash) {
+	tx.expect(2 * len(hashes))
 	keys := make([][]byte, len(hashes))
 	for i, hash := range hashes {
-		b, _ := bundles.get(tx.View, hash[:])
+		var b bundleRow
+		if raw := tx.load(bundles.full(hash[:])); raw != nil {
+			check(Unmarshal(raw, &b))
+		}
 		keys[i] = generations.full(key{}.u64(b.Gen))
 	}
 	tx.prefetch(keys)

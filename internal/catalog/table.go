@@ -44,6 +44,7 @@ func check(err error) {
 
 // View is one consistent state. It is not safe for concurrent use.
 type View struct {
+	meter
 	reader pebble.Reader
 	meta   *Meta
 	nodes  map[NodeID]Node   // those read so far
@@ -54,6 +55,13 @@ type View struct {
 func NewView(r pebble.Reader) *View { return &View{reader: r, nodes: map[NodeID]Node{}} }
 
 func (v *View) read(k []byte) []byte {
+	value := v.load(k)
+	v.charge(readPrice + len(k) + len(value))
+	return value
+}
+
+// load is read without the charge.
+func (v *View) load(k []byte) []byte {
 	if value, ok := v.rows[string(k)]; ok {
 		return value
 	}
@@ -78,14 +86,10 @@ type Tx struct {
 	undo  [][2][]byte // key and earlier value, nil if it had none
 }
 
-// stepWrites is how many rows a background step should change.
-const stepWrites = 2048
-
-// spent tells a loop in a background step to stop and leave the rest to the next step.
-func (tx *Tx) spent() bool { return len(tx.undo) >= stepWrites }
-
 func (tx *Tx) write(k, value []byte) {
-	tx.undo = append(tx.undo, [2][]byte{k, tx.read(k)})
+	old := tx.load(k)
+	tx.charge(writePrice + len(k) + len(old) + len(value))
+	tx.undo = append(tx.undo, [2][]byte{k, old})
 	tx.set(k, value)
 }
 
@@ -183,12 +187,14 @@ func (t table[V]) write(tx *Tx, k key, value []byte) {
 func (t table[V]) scan(v *View, prefix, from key) iter.Seq2[key, V] {
 	return func(yield func(key, V) bool) {
 		lower := t.full(prefix)
+		v.charge(2 * readPrice)
 		it, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: after(lower)})
 		check(err)
 		defer func() { check(it.Close()) }()
 		for it.SeekGE(t.full(from)); it.Valid(); it.Next() {
 			raw, err := it.ValueAndErr()
 			check(err)
+			v.charge(readPrice + len(it.Key()) + len(raw))
 			var row V
 			check(Unmarshal(raw, &row))
 			if !yield(slices.Clone(it.Key()[1:]), row) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 )
 
@@ -39,6 +40,7 @@ func init() {
 	registerCommand(V1, "RevokeToken", RevokeToken{})
 	registerQuery(V1, "ListTokens", ListTokens{})
 	registerQuery(V1, "Identify", Identify{})
+	registerQuery(V2, "KnownTokens", KnownTokens{})
 }
 
 // addToken also drops the user's expired tokens.
@@ -142,6 +144,14 @@ func (q ListTokens) Run(v *View) (out []Token, _ error) {
 		out = append(out, t)
 	}
 	return out, nil
+}
+
+// KnownTokens keeps the hashes that belong to tokens.
+type KnownTokens struct{ Hashes []TokenHash }
+
+// Run implements Query.
+func (q KnownTokens) Run(v *View) ([]TokenHash, error) {
+	return slices.DeleteFunc(slices.Clone(q.Hashes), func(h TokenHash) bool { return !tokens.has(v, h[:]) }), nil
 }
 
 // Identify finds a token's holder. It may be cached by Versions.Names, so the caller checks expiry.

@@ -1,0 +1,120 @@
+package catalog
+
+import "math"
+
+// Work measures what a command or query does, in units of about one row read.
+//
+// Commands run one at a time, so a long one holds up every user. Each therefore
+// has a budget, which the tables charge for every row that they read or write.
+// A command that passes it is rolled back and refused, wherever it has got to, so
+// no command has to count for itself and a new one cannot forget to.
+//
+// Every replica must stop at the same row. So a read costs the same whether it
+// comes from the disk, from a prefetch or from the command's own earlier read,
+// and a change to these prices or to what a command reads needs a new Version.
+type Work int64
+
+// The budgets. docs/limits.md says what fits in them.
+const (
+	// CommandBudget holds the largest file, MaxFileBundles, in any step that handles it whole.
+	CommandBudget Work = 3 << 19
+	// QueryBudget also bounds an answer, since it is made of what the query has read.
+	QueryBudget Work = 1 << 19
+	// stepWork is where a background step stops taking on more.
+	stepWork Work = 1 << 14
+)
+
+// The prices, in bytes. A row's key and value are added to the first two.
+const (
+	readPrice  = 512 // one unit of Work
+	writePrice = 2 * readPrice
+	// glancePrice is for looking again at something that the request has already decoded.
+	glancePrice = readPrice / 8
+)
+
+const (
+	// TooLarge refuses a request that needs more than the whole budget. Sending it again does not help.
+	TooLarge Code = "TooLarge"
+	// OverAllowance says that a request needs more than the part of the budget that the
+	// leader gave it. It has left no trace, and the leader runs it again with more.
+	OverAllowance Code = "OverAllowance"
+)
+
+var (
+	errTooLarge = refuse(TooLarge, "this is more than the hub does in one step, and nothing was changed: "+
+		"split it into parts with fewer files or paths. What was uploaded need not be sent again")
+	errOverAllowance = refuse(OverAllowance, "the request needs a larger allowance")
+)
+
+// meter counts a View's work, in bytes. The zero meter has no limit.
+type meter struct{ used, limit int64 }
+
+// outOfWork is the panic by which a meter stops a request.
+type outOfWork struct{}
+
+func (m *meter) charge(bytes int) {
+	if m.used += int64(bytes); m.limit != 0 && m.used > m.limit {
+		panic(outOfWork{})
+	}
+}
+
+func (m *meter) done() Work { return Work(m.used / readPrice) }
+
+// expect stops a request at once if it cannot afford the rows that it is about to read.
+func (m *meter) expect(rows int) {
+	m.charge(rows * readPrice)
+	m.used -= int64(rows * readPrice)
+}
+
+// limited runs a request within its budget, or within the allowance if that is set and is less.
+func (m *meter) limited(req Request, budget, allowance Work, run func() (any, error)) (value any, err error) {
+	refusal := errTooLarge
+	if allowance > 0 && allowance < budget {
+		budget, refusal = allowance, errOverAllowance
+	}
+	*m = meter{limit: int64(budget) * readPrice}
+	defer func() {
+		m.limit = 0
+		if p := recover(); p == (outOfWork{}) {
+			value, err = nil, refusal
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	m.charge(len(req.Args))
+	return run()
+}
+
+// run applies a command. Before version 2 it has no limit.
+func (tx *Tx) run(e Entry, apply func(*Tx) (any, error)) (any, error) {
+	budget := CommandBudget
+	if tx.Version() < V2 {
+		budget = math.MaxInt64 / readPrice
+	}
+	return tx.limited(e.Request, budget, e.Allowance, func() (any, error) { return apply(tx) })
+}
+
+// stepWrites is how many rows a background step should change.
+const stepWrites = 2048
+
+// spent tells a loop in a background step to stop and leave the rest to the next
+// step. It leaves enough of CommandBudget for the largest object that the loop can meet.
+func (tx *Tx) spent() bool {
+	return len(tx.undo) >= stepWrites || tx.Version() >= V2 && tx.done() >= stepWork
+}
+
+// LeastWork is what the request costs before it has read anything.
+func (r Request) LeastWork() Work { return Work(len(r.Args) / readPrice) }
+
+// Payer is whom the leader charges for a request when it shares its time out: the
+// id of the user that it names, or else of its repository. It is zero for the hub's own work.
+func (r Request) Payer() uint64 {
+	var named struct{ User, By, Repo any } // a User may also be a name
+	_ = Unmarshal(r.Args, &named)          // malformed arguments are refused before they cost anything
+	for _, field := range []any{named.User, named.By, named.Repo} {
+		if id, _ := field.(uint64); id != 0 {
+			return id
+		}
+	}
+	return 0
+}
