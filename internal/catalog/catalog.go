@@ -25,6 +25,8 @@ type Entry struct {
 	// tells the catalog whether it would still remember an earlier arrival.
 	After uint64
 	Time  time.Time
+	// Allowance, if set, is the part of CommandBudget that this try may use. The leader sets it.
+	Allowance Work `cbor:",omitzero" since:"2"`
 }
 
 // Versions tells a cache whether anything it holds may be out of date.
@@ -68,7 +70,10 @@ func (v *View) Reply(value any, err error) Reply {
 }
 
 // Answer runs an encoded query.
-func Answer(v *View, req Request) Reply {
+func Answer(v *View, req Request) Reply { return AnswerWithin(v, req, QueryBudget) }
+
+// AnswerWithin is Answer with only a part of QueryBudget.
+func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	op, args, err := req.decode()
 	if err == nil && op.run == nil {
 		err = refuse(Invalid, "%s is not a query", req.Op)
@@ -76,7 +81,7 @@ func Answer(v *View, req Request) Reply {
 	if err != nil {
 		return v.Reply(nil, err)
 	}
-	return v.Reply(op.run(v, args))
+	return v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
 }
 
 // remembered is how many steps a result is kept for resent entries.
@@ -129,10 +134,13 @@ func step(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	}
 	meta.Step++
 	before := *meta
-	value, err := run(tx)
+	value, err := tx.run(e, run)
 	if err != nil {
 		tx.rollBack()
 		*meta, value = before, nil
+	}
+	if CodeOf(err) == OverAllowance {
+		return Marshal(tx.Reply(nil, err)) // not remembered, since the same entry is to come again
 	}
 	tx.checkVersion(V1, value)
 	reply := tx.Reply(value, err)
