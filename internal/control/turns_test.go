@@ -1,0 +1,113 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// slowLog applies commands one at a time, at a microsecond for each unit of work.
+type slowLog chan func()
+
+func newSlowLog(t *testing.T) slowLog {
+	log := make(slowLog, 10_000)
+	go func() {
+		for apply := range log {
+			apply()
+		}
+	}()
+	t.Cleanup(func() { close(log) })
+	return log
+}
+
+func (log slowLog) costing(work catalog.Work) attempt {
+	return func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
+		var reply catalog.Reply
+		done, applied := work, make(chan struct{})
+		if allowance != 0 && allowance < work {
+			done, reply.Err = allowance, &catalog.Error{Code: catalog.OverAllowance}
+		}
+		log <- func() { time.Sleep(time.Duration(done) * time.Microsecond); close(applied) }
+		select {
+		case <-applied:
+			return reply, nil
+		case <-ctx.Done():
+			return catalog.Reply{}, ctx.Err()
+		}
+	}
+}
+
+func commitBy(user catalog.UserID) catalog.Request {
+	return catalog.NewRequest(catalog.MakeCommit{User: user})
+}
+
+// The clock here is simulated, so the times count work and are the same in every run.
+func TestAFloodOfCommandsDelaysOnlyItsSender(t *testing.T) {
+	for name, c := range map[string]struct {
+		each, ahead catalog.Work
+		hangsUp     bool
+	}{
+		"small":                 {each: smallAllowance, ahead: payerAllowance},
+		"medium":                {each: mediumAllowance, ahead: payerAllowance},
+		"large":                 {each: catalog.CommandBudget, ahead: catalog.CommandBudget + payerAllowance},
+		"medium, and abandoned": {each: mediumAllowance, ahead: payerAllowance, hangsUp: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				turns, log := newTurns(), newSlowLog(t)
+				var flood sync.WaitGroup
+				for i := range 200 {
+					flood.Go(func() {
+						ctx, cancel := context.WithCancel(t.Context())
+						defer cancel()
+						if c.hangsUp {
+							time.Sleep(time.Duration(i) * 5 * time.Millisecond)
+							time.AfterFunc(4*time.Millisecond, cancel)
+						}
+						if reply, err := turns.command(ctx, commitBy(1), log.costing(c.each)); !c.hangsUp && (err != nil || reply.Err != nil) {
+							t.Errorf("the flood got %v, %v", reply.Err, err)
+						}
+					})
+				}
+				for range 100 {
+					time.Sleep(10 * time.Millisecond)
+					start := time.Now()
+					_, err := turns.command(t.Context(), commitBy(2), log.costing(1))
+					if waited := catalog.Work(time.Since(start)/time.Microsecond) - 1; err != nil || waited > c.ahead {
+						t.Errorf("another user waited for %d units of work, and got %v", waited, err)
+					}
+				}
+				flood.Wait()
+			})
+		})
+	}
+}
+
+func TestAFloodOfQueriesLeavesCoresForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, running := newTurns(), make(chan catalog.RepoID, 2000)
+		ask := func(repo catalog.RepoID) {
+			_, _ = turns.query(t.Context(), catalog.NewRequest(catalog.Diff{Repo: repo}), func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
+				if allowance != 0 {
+					return catalog.Reply{Err: &catalog.Error{Code: catalog.OverAllowance}}, nil
+				}
+				running <- repo
+				<-ctx.Done()
+				return catalog.Reply{}, nil
+			})
+		}
+		for range 1000 {
+			go ask(1)
+		}
+		synctest.Wait()
+		flood := len(running)
+		go ask(2)
+		if synctest.Wait(); int64(flood) != turns.queries.Share() || len(running) != flood+1 {
+			t.Errorf("%d of the flood run, and %d others", flood, len(running)-flood)
+		}
+	})
+}

@@ -1,0 +1,170 @@
+// Package fair shares something scarce, such as memory or the leader's time, between users.
+package fair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+)
+
+// ErrCrowded refuses an owner that has too many requests waiting already.
+var ErrCrowded = errors.New("too many requests of one user are waiting")
+
+// maxWaiting is per owner. It lets in a fleet of servers that share one token.
+const maxWaiting = 8192
+
+// Pool lends amounts of one resource to owners. These rules keep one owner from
+// making the others wait:
+//
+//   - An owner that holds something gets more only if as much as it then holds stays
+//     free. So it never has more than half, and a newcomer's largest request fits beside it.
+//   - What comes free goes to the owner that holds least, and among equals to the one
+//     that has waited longest since it was last served.
+//   - While an owner waits, those that hold more than it get nothing past a sixteenth
+//     of the pool, so that a stream of small requests cannot starve a large one.
+//
+// Within those rules any request that fits goes ahead of those that do not.
+type Pool struct {
+	size int64
+
+	mu      sync.Mutex
+	free    int64
+	held    map[uint64]int64
+	waiting []*queue // of the owners that have any waiters, longest since served first
+}
+
+type queue struct {
+	owner   uint64
+	waiters []*waiter
+	urgent  int // how many of the first waiters are
+}
+
+type waiter struct {
+	amount  int64
+	granted chan struct{}
+}
+
+// NewPool returns a pool with all of size free.
+func NewPool(size int64) *Pool { return &Pool{size: size, free: size, held: map[uint64]int64{}} }
+
+// Share is the most that an owner can hold through several requests.
+func (p *Pool) Share() int64 { return p.size / 2 }
+
+// Acquire waits until the owner can have the amount, or ctx ends.
+func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
+	return p.acquire(ctx, owner, amount, false)
+}
+
+// Extend is Acquire for a request that holds something already, and so keeps others
+// waiting for as long as it waits itself. Meanwhile its owner's new requests get nothing.
+func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {
+	return p.acquire(ctx, owner, amount, true)
+}
+
+func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, urgent bool) error {
+	w := &waiter{amount, make(chan struct{})}
+	q, err := p.join(owner, w, urgent)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.Index(q.waiters, w)
+	if i < 0 {
+		return nil // it was granted meanwhile
+	}
+	p.remove(q, i)
+	p.serve()
+	return context.Cause(ctx)
+}
+
+func (p *Pool) join(owner uint64, w *waiter, urgent bool) (*queue, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.waiting, func(q *queue) bool { return q.owner == owner })
+	if i < 0 {
+		i, p.waiting = len(p.waiting), append(p.waiting, &queue{owner: owner})
+	}
+	q := p.waiting[i]
+	switch {
+	case urgent:
+		q.waiters = slices.Insert(q.waiters, q.urgent, w)
+		q.urgent++
+	case len(q.waiters) >= maxWaiting:
+		return nil, ErrCrowded
+	default:
+		q.waiters = append(q.waiters, w)
+	}
+	p.serve()
+	return q, nil
+}
+
+// Release returns all or part of what the owner has acquired.
+func (p *Pool) Release(owner uint64, amount int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free += amount
+	if p.held[owner] -= amount; p.held[owner] == 0 {
+		delete(p.held, owner)
+	}
+	p.serve()
+}
+
+// serve grants requests until none of those that wait fits.
+func (p *Pool) serve() {
+	for len(p.waiting) > 0 {
+		least := p.size
+		for _, q := range p.waiting {
+			least = min(least, p.held[q.owner])
+		}
+		var next *queue
+		var at int
+		for _, q := range p.waiting {
+			if next == nil || p.held[q.owner] < p.held[next.owner] {
+				if i := p.firstThatFits(q, least); i >= 0 {
+					next, at = q, i
+				}
+			}
+		}
+		if next == nil {
+			return
+		}
+		w := next.waiters[at]
+		p.free -= w.amount
+		p.held[next.owner] += w.amount
+		close(w.granted)
+		p.remove(next, at)
+		if i := slices.Index(p.waiting, next); i >= 0 {
+			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
+		}
+	}
+}
+
+// firstThatFits returns the index of a waiter, or -1. least is the least that a waiting owner holds.
+func (p *Pool) firstThatFits(q *queue, least int64) int {
+	room, candidates := p.free, q.waiters
+	if held := p.held[q.owner]; q.urgent > 0 {
+		// Only by finishing can these give anything back, so they do not yield to other owners.
+		room, candidates = min(p.free, p.Share()-held), q.waiters[:q.urgent]
+	} else if held > 0 {
+		if room = (p.free - held) / 2; held > least {
+			room = min(room, p.size/16-held)
+		}
+	}
+	return slices.IndexFunc(candidates, func(w *waiter) bool { return w.amount <= room })
+}
+
+func (p *Pool) remove(q *queue, i int) {
+	if q.waiters = slices.Delete(q.waiters, i, i+1); i < q.urgent {
+		q.urgent--
+	}
+	if len(q.waiters) == 0 {
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *queue) bool { return other == q })
+	}
+}
