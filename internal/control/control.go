@@ -40,6 +40,7 @@ type Node struct {
 	keeper  *keeper.Keeper
 	backups *backup.Writer
 	client  *cluster.Client
+	turns   *turns
 	callers sync.Map // name to lastCall
 }
 
@@ -51,7 +52,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	client := cluster.New(cfg.Raft.RPC, cfg.Raft.Peers)
-	n := &Node{Raft: raft, client: client}
+	n := &Node{Raft: raft, client: client, turns: newTurns()}
 	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
@@ -104,8 +105,10 @@ func (n *Node) claim(context.Context, struct{}) (cluster.Claim, error) {
 }
 
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
+	var version catalog.Version
 	if err := n.view(func(v *catalog.View) error {
-		if err := e.Admit(v.Version()); err != nil {
+		version = v.Version()
+		if err := e.Admit(version); err != nil {
 			reply = v.Reply(nil, err)
 		}
 		return nil
@@ -113,13 +116,21 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		return reply, elsewhere(err)
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
-	e.Time = time.Now().UTC().Truncate(time.Millisecond)
-	raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
-	if err != nil {
-		return reply, elsewhere(err)
+	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
+		e.Time, e.Allowance = time.Now().UTC().Truncate(time.Millisecond), allowance
+		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
+		if err == nil {
+			err = catalog.Unmarshal(raw, &reply)
+		}
+		return reply, err
 	}
-	err = catalog.Unmarshal(raw, &reply)
-	return reply, err
+	var err error
+	if version < catalog.V2 {
+		reply, err = try(ctx, 0)
+	} else {
+		reply, err = n.turns.command(ctx, e.Request, try)
+	}
+	return reply, elsewhere(err)
 }
 
 func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
@@ -130,8 +141,11 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 	return n.peek(ctx, req)
 }
 
-func (n *Node) peek(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
-	err := n.view(func(v *catalog.View) error { reply = catalog.Answer(v, req); return nil })
+func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
+		err = n.view(func(v *catalog.View) error { reply = catalog.AnswerWithin(v, req, allowance); return nil })
+		return reply, err
+	})
 	reply.Era = n.Raft.Era()
 	return reply, elsewhere(err)
 }
