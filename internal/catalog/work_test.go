@@ -359,3 +359,24 @@ func TestPayer(t *testing.T) {
 		}
 	}
 }
+
+// A released replica applies the same log, and has no budget.
+func TestNoBudgetBeforeVersion2(t *testing.T) {
+	r := newHubRig(t)
+	repo := r.repo("admin/model")
+	cmd := MakeCommit{User: r.admin, Repo: repo, Summary: "weights", Changes: []Change{{Path: "a", Kind: Inline}}}
+	for version, want := range map[Version]Code{V1: "", V2: TooLarge} {
+		b := r.db.NewIndexedBatch()
+		tx := &Tx{View: NewView(b), batch: b}
+		tx.Meta().Version = version
+		_, err := tx.run(Entry{Request: NewRequest(cmd)}, func(tx *Tx) (any, error) {
+			for range CommandBudget {
+				tx.charge(readPrice)
+			}
+			return nil, nil
+		})
+		if check(b.Close()); CodeOf(err) != want {
+			t.Errorf("version %d gave %v", version, err)
+		}
+	}
+}
