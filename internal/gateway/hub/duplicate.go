@@ -1,0 +1,69 @@
+package hub
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/cluster"
+	"granary/internal/gateway/api"
+)
+
+func (c *call) duplicate() error {
+	var req struct {
+		Repository, ResourceGroupID string
+		visibility
+	}
+	if err := c.body(&req); err != nil {
+		return err
+	}
+	if req.ResourceGroupID != "" {
+		return notImplemented("resource groups")
+	}
+	private, err := req.private(c.repo.Private)
+	if err != nil {
+		return err
+	}
+	id, err := api.Do(c.Lookup, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
+	if err == nil {
+		var repo catalog.Repo
+		if repo, err = c.finishCopy(id); err == nil {
+			return c.created(repo, nil)
+		}
+		c.abandonCopy(id)
+	}
+	return c.created(catalog.Repo{Type: c.kind, Name: req.Repository}, err)
+}
+
+// finishCopy runs a copy's steps, and stages again the files that they find weak.
+func (c *call) finishCopy(id catalog.RepoID) (catalog.Repo, error) {
+	var lastWeak catalog.SHA256
+	for tries := 0; ; {
+		step, err := api.Do(c.Lookup, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id})
+		if err != nil || step.Done {
+			return step.Repo, err
+		}
+		if len(step.Weak) == 0 {
+			continue
+		}
+		if tries++; step.Weak[0] != lastWeak {
+			tries, lastWeak = 0, step.Weak[0]
+		} else if tries == commitTries {
+			return step.Repo, api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
+		}
+		if err := c.Files.MakeDurable(c.Request.Context(), c.target(), step.Weak); err != nil {
+			return step.Repo, err
+		}
+	}
+}
+
+// abandonCopy lets go of what a failed copy holds, even if its client has left.
+func (c *call) abandonCopy(id catalog.RepoID) {
+	if c.Cluster.Version() < catalog.V2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Request.Context()), 10*time.Second)
+	defer cancel()
+	_, _ = cluster.Do(ctx, c.Cluster, catalog.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
+}

@@ -1,0 +1,40 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/files"
+	"granary/internal/files/filestest"
+)
+
+type cannotStage struct{ Files }
+
+func (cannotStage) MakeDurable(context.Context, files.Target, []catalog.SHA256) error {
+	return errors.New("staging is full")
+}
+
+func TestAFailedDuplicateHoldsNothing(t *testing.T) {
+	r := newRig(t)
+	r.commit(file("lost.txt", make([]byte, 5000)))
+	var lost catalog.MarkPieces
+	r.Control.View(func(v *catalog.View) {
+		for g := range v.Generations(0) {
+			for at := range g.Pieces() {
+				lost.Missing = append(lost.Missing, at)
+			}
+		}
+	})
+	r.commit(file("sound.txt", make([]byte, 6000)))
+	filestest.Do(r.Rig, lost)
+	r.hub.Files = cannotStage{r.Store}
+	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
+
+	for filestest.Do(r.Rig, catalog.Release{}) {
+	}
+	if held := filestest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
+		t.Errorf("%d bytes are committed, and the source has 11,000", held)
+	}
+}
