@@ -56,6 +56,13 @@ func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
 	return p.acquire(ctx, owner, amount, false)
 }
 
+// TryAcquire is Acquire for a caller that would sooner do without than wait.
+func (p *Pool) TryAcquire(owner uint64, amount int64) bool {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	return p.Acquire(ended, owner, amount) == nil
+}
+
 // Extend is Acquire for a request that holds something already, and so keeps others
 // waiting for as long as it waits itself. Meanwhile its owner's new requests get nothing.
 func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {

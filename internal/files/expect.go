@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/memory"
 	"granary/internal/rpc"
 	"granary/internal/staging"
 )
@@ -15,19 +16,22 @@ import (
 // Everything here is a guess about an upload in progress. It may be skipped or
 // fail unnoticed: whoever needs the bytes later reads them then.
 const (
-	guessesAtOnce = 256
+	guessesAtOnce = 512 // half of them for one user
 	guessFor      = 10 * time.Minute
 	tellWithin    = 5 * time.Second
 	termsAtOnce   = 48
 )
 
-// guess runs job in the background, unless too many are running.
-func (s *Store) guess(job func(context.Context) error) {
-	if s.guessing.TryAcquire(1) {
+// guess runs job in the background, unless the user has too many running. It does not wait for memory.
+func (s *Store) guess(user catalog.UserID, job func(context.Context) error) {
+	if s.guessing.TryAcquire(uint64(user), 1) {
 		go func() {
-			defer s.guessing.Release(1)
+			defer s.guessing.Release(uint64(user), 1)
 			ctx, cancel := context.WithTimeout(context.Background(), guessFor)
 			defer cancel()
+			ctx, account := memory.Open(ctx, s.guessMemory, 0)
+			defer account.Close()
+			memory.Identify(ctx, user)
 			_ = job(ctx)
 		}()
 	}
@@ -64,7 +68,7 @@ func (s *Store) Expect(to Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return
 	}
-	s.guess(func(ctx context.Context) error {
+	s.guess(to.User, func(ctx context.Context) error {
 		head, err := s.head(ctx, to)
 		if err != nil {
 			return err
@@ -93,6 +97,7 @@ func (s *Store) Expect(to Target, sizes []int64) {
 
 // loadTables caches the chunk tables that a dedup answer about the files would need.
 func (s *Store) loadTables(ctx context.Context, files []catalog.Located) error {
+	defer memory.Restart(ctx)
 	all, err := s.joined(ctx, files)
 	if err != nil {
 		return err
@@ -143,7 +148,7 @@ func (s *Store) expectHere(_ context.Context, e expectation) (struct{}, error) {
 			runs = append(runs, run{l.Refs[t.Bundle], int(t.Start), int(t.End)})
 		}
 	}
-	s.guess(func(ctx context.Context) error {
+	s.guess(e.Flow.User, func(ctx context.Context) error {
 		return inParallel(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
 			return s.Cache.Prefetch(ctx, runs[i].ref, runs[i].start, runs[i].end)
 		})
@@ -161,7 +166,7 @@ const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
 // announce tells the homes of the head's largest files about a bundle.
 func (s *Store) announce(to Target, ref bundle.Ref) {
-	s.guess(func(ctx context.Context) error {
+	s.guess(to.User, func(ctx context.Context) error {
 		head, err := s.head(ctx, to)
 		if err != nil {
 			return err

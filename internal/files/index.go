@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// indexChunks bounds an index: about 16 GB of files in 25 MB of memory.
+	// indexChunks bounds an index: about 16 GB of files in indexMemory.
 	indexChunks = 1 << 18
+	indexMemory = 25 << 20
 	// A likely file is indexed this far to each side of the offset being written.
 	guessReach = 128 << 20
 	matchReach = 2 << 30

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -10,12 +11,27 @@ import (
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/memory"
 	"granary/internal/xet"
 )
 
 // maxManifestBytes bounds the work that one manifest can ask for. The stock
 // client's largest commit is far smaller.
 const maxManifestBytes = 64 * MaxFileSize
+
+// What a manifest takes from when it is read until its files are recorded.
+const (
+	memoryPerFile   = 1 << 10
+	memoryPerTerm   = 144
+	memoryPerBundle = 512
+)
+
+// ReadManifest reads an uploaded manifest, and reserves memory for its files and terms before it holds them.
+func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
+	return xet.ReadManifestWithin(body, func(files, terms int) error {
+		return memory.Begin(ctx, int64(memoryPerFile*files+memoryPerTerm*terms))
+	})
+}
 
 // draft is a file on its way to the catalog, with all its terms inline.
 type draft struct {
@@ -86,6 +102,9 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 			// A chunk costs some work however small it is.
 			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
 			if _, ok := bundles[t.Bundle]; !ok {
+				if err := memory.Use(ctx, memoryPerBundle); err != nil {
+					return nil, err
+				}
 				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
 			}
 		}
@@ -117,7 +136,9 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		}
 	}
 	for batch := range slices.Chunk(singles, queryBatch) {
-		allowed, err := cluster.Read(ctx, s.Cluster, catalog.MayUseSingles{User: user, Hashes: batch})
+		allowed, err := cluster.ReadEach(ctx, s.Cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
+			return catalog.MayUseSingles{User: user, Hashes: some}
+		})
 		if err != nil {
 			return nil, err
 		}

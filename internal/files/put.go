@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/memory"
 	"granary/internal/xet"
 )
 
@@ -38,14 +38,17 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 			return nil, invalid("a file may have at most %d bytes", MaxFileSize)
 		}
 	}
-	memory := putMemory(total)
-	err := s.chunking.Acquire(ctx, memory)
+	err := memory.Use(ctx, PutMemory(total))
 	if err != nil {
 		return nil, err
 	}
-	defer s.chunking.Release(memory)
+	defer memory.Done(ctx, PutMemory(total))
 
 	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to}, guessed: -1}
+	if total > smallBody && total <= xet.MaxBundleLen/2 {
+		// Left to itself the packer would take a whole bundle's buffer.
+		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
+	}
 	drafts, runs := make([]*draft, len(sources)), make([]spans, len(sources))
 	for i, src := range sources {
 		if drafts[i], runs[i], err = w.write(ctx, src); err != nil {
@@ -66,9 +69,13 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 	return infos, err
 }
 
-// putMemory is a bundle, and the windows on their way to it.
-func putMemory(total int64) int64 {
-	return min(total, xet.MaxBundleLen) + min(3*total, 3*windowLen) + 2*windowLen
+// PutMemory is what Put takes for so many bytes: a bundle, the windows on their way to it, and the index.
+func PutMemory(total int64) int64 {
+	body := total
+	if total > xet.MaxBundleLen/2 {
+		body = xet.MaxBundleLen
+	}
+	return body + min(3*total, 3*windowLen) + 2*windowLen + indexMemory
 }
 
 // PutBytes is Put for files that are in memory.
@@ -80,11 +87,19 @@ func (s *Store) PutBytes(ctx context.Context, to Target, contents ...[]byte) ([]
 	return s.Put(ctx, to, sources...)
 }
 
+// partsMemory holds the records and terms of the 10,000 parts of a large upload.
+const partsMemory = 16 << 20
+
 // Join records the file that is made of parts that the user has uploaded, and
 // checks it against sum and size. It chunks the whole again, so that the result
 // is the same as from any other way of uploading; only the seams are new.
 func (s *Store) Join(ctx context.Context, to Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
-	found, err := cluster.Read(ctx, s.Cluster, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
+	// Take it all at once: only a first reservation waits for as long as an upload may.
+	memory.Restart(ctx)
+	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
+		return err
+	}
+	found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
 	if err != nil {
 		return err
 	}

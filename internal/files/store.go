@@ -20,6 +20,7 @@ import (
 	"granary/internal/cache"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/fair"
 	"granary/internal/rpc"
 	"granary/internal/staging"
 	"granary/internal/xet"
@@ -42,8 +43,8 @@ type Config struct {
 	Secret  rpc.Secret
 	// CacheSize is the cache's, from which the limits of reading ahead are derived.
 	CacheSize int64
-	// Memory bounds the buffers of server-side chunking. Manifests, dedup answers
-	// and followers are rarely large, and may each take a fraction of it besides.
+	// Memory sizes the work that is done ahead of an upload, on a guess, which takes
+	// half of it at most. Requests reserve their own: see package memory.
 	Memory int64
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration
@@ -53,15 +54,14 @@ type Config struct {
 type Store struct {
 	Config
 	dedupKey    xet.Hash
-	chunking    *semaphore.Weighted // bytes
 	hashing     *semaphore.Weighted // files
-	answering   *semaphore.Weighted // chunks in dedup answers
 	heads       singleflight.Group
 	readers     atomic.Int64
 	termLists   *lru.Cache[termListID, []catalog.Term]
 	trails      *lru.Cache[catalog.SHA256, []mark]
 	recentHeads *lru.Cache[Target, recentHead]
-	guessing    *semaphore.Weighted // background jobs
+	guessing    *fair.Pool // background jobs
+	guessMemory *fair.Pool
 	followers   followers
 	followFrom  int64
 }
@@ -79,14 +79,13 @@ func (t Target) flow() staging.Flow { return staging.Flow{User: t.User, Repo: t.
 // New returns a Store.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config:     cfg,
-		dedupKey:   cfg.Secret.Derive("dedup answers"),
-		chunking:   semaphore.NewWeighted(max(cfg.Memory, putMemory(MaxFileSize))),
-		hashing:    semaphore.NewWeighted(hashingAtOnce()),
-		answering:  semaphore.NewWeighted(max(cfg.Memory/4/bytesPerListedChunk, maxAnswerChunks)),
-		guessing:   semaphore.NewWeighted(guessesAtOnce),
-		followFrom: defaultFollowFrom,
-		followers:  followers{byID: map[followerID]*follower{}, room: max(cfg.Memory, 64<<20) / 4 * followedPerByte},
+		Config:      cfg,
+		dedupKey:    cfg.Secret.Derive("dedup answers"),
+		hashing:     semaphore.NewWeighted(hashingAtOnce()),
+		guessing:    fair.NewPool(guessesAtOnce),
+		guessMemory: fair.NewPool(max(cfg.Memory, 64<<20) / 4),
+		followFrom:  defaultFollowFrom,
+		followers:   followers{byID: map[followerID]*follower{}, room: max(cfg.Memory, 64<<20) / 4 * followedPerByte},
 	}
 	s.termLists, _ = lru.New[termListID, []catalog.Term](32)
 	s.trails, _ = lru.New[catalog.SHA256, []mark](maxTrails)

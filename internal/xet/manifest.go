@@ -36,8 +36,12 @@ type Listing struct {
 	Chunks []Chunk
 }
 
-// MaxManifestLen is twice the size at which the stock client starts another manifest.
-const MaxManifestLen = 128 << 20
+const (
+	// MaxManifestLen is twice the size at which the stock client starts another manifest.
+	MaxManifestLen = 128 << 20
+	// MaxManifestFiles is twice what one commit can name.
+	MaxManifestFiles = 50_000
+)
 
 // A manifest (Xet's "shard") is a run of 48-byte records: a header, the files,
 // a bookend, the listings and another bookend. A dedup answer adds a footer.
@@ -106,12 +110,20 @@ func (l Listing) Append(b []byte) []byte {
 
 // ReadManifest reads an uploaded manifest and returns its files. The listed chunks
 // are dropped: a hub learns chunks from the bundles themselves.
-// Memory grows only with the bytes read, which are at most MaxManifestLen.
-func ReadManifest(src io.Reader) ([]File, error) {
+func ReadManifest(src io.Reader) ([]File, error) { return ReadManifestWithin(src, nil) }
+
+// ReadManifestWithin is ReadManifest for a caller that bounds its memory. If admit is
+// set, it is told of more files and terms before they are held, and may refuse them.
+func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]File, error) {
 	r := newRecordReader(src)
+	r.admit = admit
 	files := r.files()
 	listed := map[Hash]bool{}
-	r.listings(func(l Listing) { listed[l.Bundle] = true })
+	r.listings(func(l Listing) {
+		if r.hold(0, 1); r.err == nil { // a listed bundle takes less than a term
+			listed[l.Bundle] = true
+		}
+	})
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -129,6 +141,15 @@ type recordReader struct {
 	left int
 	err  error
 	buf  [recordLen]byte
+
+	admit func(files, terms int) error
+}
+
+// hold fails the reader unless it may keep so many more files and terms.
+func (r *recordReader) hold(files, terms int) {
+	if r.admit != nil && r.err == nil {
+		r.err = r.admit(files, terms)
+	}
 }
 
 func newRecordReader(src io.Reader) *recordReader {
@@ -171,6 +192,14 @@ func (r *recordReader) files() (files []File) {
 		f, flags, terms := File{Hash: head.hash}, head.fields[0], int(head.fields[1])
 		if terms > 0 && flags&flagVerification == 0 {
 			r.fail(malformed("file %s has no verification hashes", f.Hash))
+		}
+		if len(files) == MaxManifestFiles {
+			r.fail(malformed("a manifest may have at most %d files", MaxManifestFiles))
+		} else if terms > r.left/2 {
+			r.fail(malformed("a manifest may have at most %d bytes", MaxManifestLen))
+		}
+		if r.hold(1, terms); r.admit != nil && r.err == nil && terms > 0 {
+			f.Terms = make([]Term, 0, terms)
 		}
 		for len(f.Terms) < terms && r.err == nil {
 			rec := r.next()

@@ -2,8 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -23,23 +21,6 @@ func JSON(w http.ResponseWriter, status int, v any) error {
 	w.WriteHeader(status)
 	w.Write(body)
 	return nil
-}
-
-// ReadJSON decodes a body of at most limit bytes. An empty body leaves v as it is.
-func ReadJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
-	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(v)
-	if err == nil || errors.Is(err, io.EOF) {
-		return nil
-	}
-	return BadBody(err)
-}
-
-// BadBody is the refusal of a body that could not be read or parsed.
-func BadBody(err error) error {
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return err
-	}
-	return Errorf(http.StatusBadRequest, "malformed request body: %v", err)
 }
 
 // Flag reads a boolean parameter in any spelling that clients use.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
 	"granary/internal/gateway/api"
 )
 
@@ -137,20 +136,30 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...strin
 	if len(secrets) > most {
 		return invalid("revoke at most %d tokens at a time", most)
 	}
-	ctx, cancel := api.Hold(r)
-	defer cancel()
-	var cmd catalog.RevokeSecrets
-	for _, secret := range secrets {
-		hash := catalog.HashToken(secret)
-		if _, err := cluster.Read(ctx, s.Auth.Cluster, catalog.Identify{Hash: hash}); err == nil {
-			cmd.Hashes = append(cmd.Hashes, hash)
-		} else if catalog.CodeOf(err) != catalog.NotFound {
-			return err
-		}
+	c, hashes := s.newCall(w, r), make([]catalog.TokenHash, len(secrets))
+	for i, secret := range secrets {
+		hashes[i] = catalog.HashToken(secret)
 	}
-	c := s.newCall(w, r)
-	if len(cmd.Hashes) == 0 {
+	known, err := c.knownTokens(hashes)
+	if err != nil {
+		return err
+	} else if len(known) == 0 {
 		return c.ok()
 	}
-	return finish(c, cmd)
+	return finish(c, catalog.RevokeSecrets{Hashes: known})
+}
+
+// knownTokens takes one read, except from a leader that may lack the query for that.
+func (c *call) knownTokens(hashes []catalog.TokenHash) (known []catalog.TokenHash, err error) {
+	if known, err = api.Read(c.Lookup, catalog.KnownTokens{Hashes: hashes}); catalog.CodeOf(err) != catalog.Upgrading {
+		return known, err
+	}
+	for _, hash := range hashes {
+		if _, err := api.Read(c.Lookup, catalog.Identify{Hash: hash}); err == nil {
+			known = append(known, hash)
+		} else if catalog.CodeOf(err) != catalog.NotFound {
+			return nil, err
+		}
+	}
+	return known, nil
 }

@@ -1,38 +1,83 @@
 package hub
 
 import (
-	"io"
-	"net/http"
+	"context"
 
-	"golang.org/x/sync/semaphore"
-
+	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
-// A budget makes requests wait for the memory that their bodies will take.
-type budget struct {
-	free    *semaphore.Weighted
-	perByte int64 // of the body
+// What a listing's entry takes in memory and as JSON, apart from its path.
+const (
+	entryMemory   = 1200 // with its ids and sizes
+	siblingMemory = 300  // with nothing but its path
+	usualPath     = 50
+)
+
+// walkedPageMemory is what a walk over many trees keeps of each page.
+const walkedPageMemory = 512
+
+// expectPage reserves memory for one page of a listing of a revision, before it is fetched.
+func expectPage(ctx context.Context, at catalog.Commit, limit int) error {
+	const longestPath, mostPerByte = 1 << 10, 19 // see api.TextMemory
+	entries := min(at.Count, int64(limit))
+	return memory.Expect(ctx, entries*entryMemory+mostPerByte*min(entries*longestPath, catalog.MaxTreePageNames))
 }
 
-// mostPerBody covers one line of a commit and one batch of its files, or the largest card.
-const mostPerBody = 128 << 20
-
-// newBudget has room for this many of the largest requests.
-func newBudget(requests, perByte int64) budget {
-	return budget{semaphore.NewWeighted(requests * mostPerBody), perByte}
-}
-
-// smallBody is the size of a usual request, which never waits behind large ones.
-const smallBody = 32 << 10
-
-// reserve also makes the body fail if it stops moving, since others may be waiting.
-func (b budget) reserve(w http.ResponseWriter, r *http.Request) (body io.ReadCloser, release func(), _ error) {
-	body, need := io.NopCloser(api.Body(w, r)), int64(mostPerBody)
-	if n := r.ContentLength; n >= 0 && n <= smallBody {
-		return body, func() {}, nil
-	} else if n > 0 && n < mostPerBody/b.perByte {
-		need = n * b.perByte
+// useSummaries charges for the commits' summaries, which an expanded listing repeats in every entry.
+func useSummaries(ctx context.Context, entries []catalog.TreeEntry, commits map[uint64]catalog.Commit) error {
+	each, total := make(map[uint64]int64, len(commits)), int64(len(entries))*entryMemory
+	for seq, commit := range commits {
+		each[seq] = api.TextMemory(commit.Summary)
 	}
-	return body, func() { b.free.Release(need) }, b.free.Acquire(r.Context(), need)
+	for i := range entries {
+		total += each[entries[i].Seq] + api.TextMemory(entries[i].Name)
+	}
+	return memory.Use(ctx, total)
+}
+
+// wholeTree reserves memory for all of a revision's entries and a JSON list of
+// them. It starts from paths of the usual length, and adds more as it sees longer ones.
+type wholeTree struct {
+	ctx      context.Context
+	reserved int64
+}
+
+func reserveWholeTree(ctx context.Context, at catalog.Commit, withIDs bool) (*wholeTree, error) {
+	each := int64(siblingMemory)
+	if withIDs {
+		each = entryMemory
+	}
+	t := &wholeTree{ctx: ctx}
+	// Begin leaves room beside the reservation for a page of the longest paths.
+	n := at.Count * (each + 4*usualPath)
+	if err := memory.Begin(ctx, n); err != nil {
+		return nil, err
+	}
+	t.reserved = n
+	return t, nil
+}
+
+func (t *wholeTree) add(page catalog.TreeEntries) error {
+	var more int64
+	for i := range page {
+		if name := page[i].Name; len(name) > usualPath {
+			more += api.TextMemory(name[usualPath:])
+		}
+	}
+	if err := memory.Use(t.ctx, more); err != nil {
+		return err
+	}
+	t.reserved += more
+	return nil
+}
+
+// done lets the request's next listing have the same memory.
+func (t *wholeTree) done() { memory.Done(t.ctx, t.reserved) }
+
+// useDescription charges for one repository in the answer to a search.
+func useDescription(ctx context.Context, d *repoJSON) error {
+	encoded := len(d.Siblings) + len(d.CardData) + len(d.Config) + len(d.ModelIndex) + len(d.WidgetData) + len(d.PaperID)
+	return memory.Use(ctx, entryMemory+api.TextMemory(d.Tags...)+4*int64(encoded))
 }

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
 const (
@@ -21,6 +24,10 @@ const (
 	maxCardTags  = 64
 	maxTagLen    = 100
 	maxCardDepth = 64
+	// maxCardMarks bounds what the YAML parser builds. The largest real cards have about one mark in 25 bytes.
+	maxCardMarks = 1 << 16
+	// aliasedValues is how many more values a card may have than its own text could hold.
+	aliasedValues = 20_000
 )
 
 var (
@@ -40,19 +47,49 @@ func SplitCard(readme string) (metadata, markdown string) {
 	return "", readme
 }
 
-var errCardSize = fmt.Errorf("the metadata is larger than %d bytes or nested more than %d deep", catalog.MaxCardData, maxCardDepth)
+var errCardSize = fmt.Errorf("the metadata is larger than %d bytes, has more than %d keys and list items, or is nested more than %d deep",
+	catalog.MaxCardData, maxCardMarks, maxCardDepth)
 
-// parseCard returns what listings filter on, and all the metadata as JSON.
-func parseCard(readme string, t catalog.RepoType) (card catalog.Card, data []byte, _ error) {
-	text, _ := SplitCard(readme)
-	if len(text) > catalog.MaxCardData {
+// cardMarks counts the characters that can start a YAML value. None starts more than three.
+func cardMarks(metadata string) (n int) {
+	for i, c := range []byte(metadata) {
+		if strings.IndexByte(",:?[{", c) >= 0 || c == '-' && (i+1 == len(metadata) || metadata[i+1] <= ' ' || metadata[i+1] >= 0x80) {
+			n++
+		}
+	}
+	return n
+}
+
+// What parsing a card's metadata takes.
+const (
+	perMark, perByte = 900, 24
+	ifAliases        = perByte * catalog.MaxCardData
+	mostCardMemory   = perMark*maxCardMarks + ifAliases
+)
+
+// cardMemory is the most that parsing the metadata takes.
+func cardMemory(metadata string) int64 {
+	marks := cardMarks(metadata)
+	if len(metadata) > catalog.MaxCardData || marks > maxCardMarks {
+		return 0 // it is refused unparsed
+	}
+	if strings.Contains(metadata, "*") && strings.Contains(metadata, "&") {
+		return int64(perMark*marks + ifAliases)
+	}
+	return int64(perMark*marks + perByte*len(metadata))
+}
+
+// parseCard returns what listings filter on, and all the metadata as JSON. Reserve cardMemory first.
+func parseCard(text string, t catalog.RepoType) (card catalog.Card, data []byte, _ error) {
+	marks := cardMarks(text)
+	if len(text) > catalog.MaxCardData || marks > maxCardMarks {
 		return card, nil, errCardSize
 	}
 	var doc yaml.Node
 	if err := yaml.Unmarshal([]byte(text), &doc); err != nil || len(doc.Content) == 0 {
 		return card, nil, err
 	}
-	budget := catalog.MaxCardData
+	budget := cardBudget{catalog.MaxCardData, 3*marks + aliasedValues}
 	value, err := plain(doc.Content[0], 0, &budget)
 	if err != nil || value == nil {
 		return card, nil, err
@@ -75,9 +112,13 @@ func parseCard(readme string, t catalog.RepoType) (card catalog.Card, data []byt
 	return summarise(fields, t), data, err
 }
 
+// cardBudget is how much more a card may expand to.
+type cardBudget struct{ bytes, values int }
+
 // plain converts YAML to what JSON can hold. Aliases spend the budget each time they are used.
-func plain(n *yaml.Node, depth int, budget *int) (_ any, err error) {
-	if *budget -= 1 + len(n.Value); *budget < 0 || depth > maxCardDepth {
+func plain(n *yaml.Node, depth int, budget *cardBudget) (_ any, err error) {
+	budget.bytes, budget.values = budget.bytes-1-len(n.Value), budget.values-1
+	if budget.bytes < 0 || budget.values < 0 || depth > maxCardDepth {
 		return nil, errCardSize
 	}
 	if n.Kind == yaml.AliasNode {
@@ -163,21 +204,59 @@ func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
 }
 
 // validateCard needs no token: ModelCard.validate sends none, and it reads nothing of the hub's.
+// An upload does send its token, and then does not wait behind callers who have none.
 func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
-	body, release, err := s.cardBodies.reserve(w, r)
-	if err != nil {
-		return err
+	if r.Header.Get("Authorization") != "" {
+		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none
 	}
-	defer release()
-	var req struct{ Content, RepoType string }
-	err = json.NewDecoder(http.MaxBytesReader(w, body, 2*maxRegular)).Decode(&req)
+	metadata, t, err := readCard(w, r)
 	if err == nil {
-		_, _, err = parseCard(req.Content, catalog.RepoType(req.RepoType))
+		if err = memory.Use(r.Context(), int64(len(metadata))+cardMemory(metadata)); err == nil {
+			_, _, err = parseCard(metadata, t)
+		}
 	}
-	if err != nil {
+	if errors.Is(err, memory.ErrBusy) {
+		return err
+	} else if err != nil {
 		e := api.Errorf(http.StatusBadRequest, "invalid metadata in %s: %.500v", catalog.CardPath, err)
 		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
 		return e
 	}
 	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": []object{}})
+}
+
+// readCard reads a request to validate a README. Its body may be as large as the
+// README, and decodes to nothing but strings.
+func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ catalog.RepoType, _ error) {
+	const most, small = 2 * maxRegular, 16 << 10
+	size := r.ContentLength
+	if size > most {
+		return "", "", &http.MaxBytesError{Limit: most}
+	} else if size < 0 {
+		size = most
+	}
+	if size > small {
+		// Its metadata is not known yet, so take enough for the worst that it could hold.
+		if err := memory.Expect(r.Context(), min(size*perMark+ifAliases, mostCardMemory)+3*size); err != nil {
+			return "", "", err
+		}
+	}
+	var body bytes.Buffer
+	body.Grow(int(size) + bytes.MinRead)
+	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, most)); err != nil {
+		return "", "", err
+	}
+	if !utf8.Valid(body.Bytes()) {
+		return "", "", errors.New("the request is not UTF-8")
+	}
+	var req struct{ Content, RepoType string }
+	err := json.Unmarshal(body.Bytes(), &req)
+	return metadataOf(req.Content), catalog.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
+}
+
+// metadataOf copies a README's metadata, so that the rest can be let go. It cuts
+// what is too long to parse, leaving it too long.
+func metadataOf(readme string) string {
+	metadata, _ := SplitCard(readme)
+	return strings.Clone(metadata[:min(len(metadata), catalog.MaxCardData+1)])
 }

@@ -3,6 +3,8 @@ package hub
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -11,30 +13,57 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"granary/internal/catalog"
+	"granary/internal/files"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
 // Limits of a commit's body.
 const (
-	maxRegular    = 16 << 20 // one file sent inside it
-	maxCommitLine = maxRegular/3*4 + 64<<10
-	maxCommitBody = 2 << 30
-	storeEvery    = 16 << 20 // bytes of files that are passed on together
+	maxRegular     = 16 << 20 // one file sent inside it
+	maxCommitLine  = maxRegular/3*4 + 64<<10
+	maxCommitBody  = 2 << 30
+	maxCommitPaths = 8 << 20 // bytes of all its paths
+	// Files are passed on together, until they have this many bytes or are this many.
+	storeEvery      = 8 << 20
+	storeEveryFiles = 2048
 )
+
+// commitMemory is the most that reading a commit's body of the given length takes: a line, its
+// content as text and decoded, the files that wait to be stored, the storing, and the changes.
+func commitMemory(length int64) int64 {
+	if length < 0 {
+		length = maxCommitBody
+	}
+	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(catalog.MaxChanges, maxCommitPaths+catalog.MaxInlineSum))
+	if length > catalog.MaxInline {
+		most += files.PutMemory(min(length, storeEvery+maxRegular))
+	}
+	return most
+}
+
+// changesPerByte is the most that changesMemory can be for each byte of a body.
+const changesPerByte = 16
+
+// changesMemory covers a command's changes, and the copies of them that are made to send it.
+func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*bytes) }
 
 // commitBody turns the lines of a commit into a command. Only tiny files stay in
 // the command; the others go to store as they arrive, so memory stays bounded.
 type commitBody struct {
+	ctx   context.Context // has the request's memory account; may be nil
 	cmd   catalog.MakeCommit
 	kind  catalog.RepoType
 	store func(contents [][]byte) ([]catalog.FileInfo, error)
 
-	inline       int
-	waiting      [][]byte // for store
-	waitingFor   []int    // the index of each one's change
-	waitingBytes int
+	inline, paths int      // bytes so far
+	metadata      string   // of the last README
+	waiting       [][]byte // for store
+	waitingFor    []int    // the index of each one's change
+	waitingBytes  int
 }
 
 type commitLine struct {
@@ -51,11 +80,14 @@ var parentPattern = regexp.MustCompile(`^([0-9a-fA-F]{5,40})?$`)
 
 func (b *commitBody) read(body io.Reader) error {
 	lines := bufio.NewScanner(body)
-	lines.Buffer(make([]byte, 64<<10), maxCommitLine)
+	lines.Buffer(nil, maxCommitLine)
 	headed := false
 	for lines.Scan() {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
+		}
+		if !utf8.Valid(lines.Bytes()) {
+			return api.BadBody(cmp.Or(lines.Err(), errors.New("a line is not UTF-8")))
 		}
 		var line commitLine
 		if err := json.Unmarshal(lines.Bytes(), &line); err != nil {
@@ -84,7 +116,23 @@ func (b *commitBody) read(body io.Reader) error {
 	case !headed:
 		return invalid("a commit must start with its one header line")
 	}
-	return b.flush()
+	if err := b.flush(); err != nil {
+		return err
+	}
+	return b.finish()
+}
+
+// finish parses the card, and gives back the memory that only reading needed.
+func (b *commitBody) finish() error {
+	ctx, parsing := cmp.Or(b.ctx, context.Background()), cardMemory(b.metadata)
+	if err := memory.Use(ctx, int64(len(b.metadata))+parsing); err != nil {
+		return err
+	}
+	// Clients have had the card validated. One that is wrong anyway is kept, but says nothing.
+	b.cmd.Card, b.cmd.CardData, _ = parseCard(b.metadata, b.kind)
+	memory.Done(ctx, parsing)
+	defer memory.Trim(ctx)
+	return memory.Use(ctx, changesMemory(len(b.cmd.Changes), b.paths+b.inline+len(b.cmd.CardData)))
 }
 
 var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside a commit can have at most %d bytes: upload it by Xet or LFS", maxRegular)
@@ -95,6 +143,9 @@ func (b *commitBody) change(line commitLine) (err error) {
 	}
 	v := line.Value
 	c, path := catalog.Change{Path: v.Path}, v.Path
+	if b.paths += len(path); b.paths > maxCommitPaths {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit's paths can have at most %d bytes together: split it", maxCommitPaths)
+	}
 	switch line.Key {
 	case "deletedFile", "deletedFolder":
 		path = strings.TrimSuffix(path, "/")
@@ -111,7 +162,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 			}
 		}
 		if c.SHA256, err = parseSHA256(v.Oid); path == catalog.CardPath {
-			b.cmd.Card, b.cmd.CardData = catalog.Card{}, nil
+			b.metadata = ""
 		}
 	case "file":
 		if v.Content == nil {
@@ -124,7 +175,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 	if err == nil {
 		err = catalog.CheckPath(path)
 	}
-	if b.cmd.Changes = append(b.cmd.Changes, c); err == nil && b.waitingBytes >= storeEvery {
+	if b.cmd.Changes = append(b.cmd.Changes, c); err == nil && (b.waitingBytes >= storeEvery || len(b.waiting) >= storeEveryFiles) {
 		err = b.flush()
 	}
 	return err
@@ -146,8 +197,7 @@ func (b *commitBody) regular(c *catalog.Change, text, encoding string) (err erro
 		return errRegularSize
 	}
 	if c.Path == catalog.CardPath {
-		// Clients have had the card validated. One that is wrong anyway is kept, but says nothing.
-		b.cmd.Card, b.cmd.CardData, _ = parseCard(string(content), b.kind)
+		b.metadata = metadataOf(string(content))
 	}
 	if len(content) <= catalog.MaxInline && b.inline+len(content) <= catalog.MaxInlineSum {
 		b.inline += len(content)

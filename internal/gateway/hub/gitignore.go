@@ -1,14 +1,21 @@
 package hub
 
 import (
+	"context"
 	"regexp"
 	"slices"
 	"strings"
+
+	"granary/internal/memory"
 )
 
 const (
 	gitignorePath = ".gitignore"
 	maxGitignore  = 256 << 10
+	maxRules      = 10_000
+	maxRule       = 2 << 10
+	// What the rules take once they are compiled and have been run.
+	memoryPerRule, memoryPerRuleByte = 2 << 10, 256
 )
 
 // gitignore is the rules of a repository's root .gitignore. Each becomes a
@@ -22,10 +29,12 @@ type ignoreRule struct {
 }
 
 // parseGitignore skips malformed rules, which in git match nothing.
-func parseGitignore(text string) (rules gitignore, _ error) {
+func parseGitignore(ctx context.Context, text string) (rules gitignore, _ error) {
 	if len(text) > maxGitignore {
 		return nil, invalid("%s can have at most %d bytes", gitignorePath, maxGitignore)
 	}
+	var lines []string
+	var size int64
 	for line := range strings.Lines(strings.TrimPrefix(text, bom)) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
 		trimmed := strings.TrimRight(line, " ")
@@ -35,8 +44,17 @@ func parseGitignore(text string) (rules gitignore, _ error) {
 		if trimmed == "" || trimmed[0] == '#' {
 			continue
 		}
+		if len(lines) == maxRules || len(trimmed) > maxRule {
+			return nil, invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
+		}
+		lines, size = append(lines, trimmed), size+int64(memoryPerRule+memoryPerRuleByte*len(trimmed))
+	}
+	if err := memory.Use(ctx, size); err != nil {
+		return nil, err
+	}
+	for _, line := range lines {
 		var rule ignoreRule
-		line, rule.negated = strings.CutPrefix(trimmed, "!")
+		line, rule.negated = strings.CutPrefix(line, "!")
 		line, rule.onlyFolder = strings.CutSuffix(line, "/")
 		rule.anchored = strings.Contains(line, "/")
 		if rule.pattern = compileGlob(strings.TrimPrefix(line, "/")); rule.pattern != nil {
@@ -91,23 +109,26 @@ func globClass(set string) string {
 	return "[" + set + "]"
 }
 
-// ignores reports whether the file, or a folder above it, is ignored.
-func (g gitignore) ignores(path string) bool {
+// ignores reports whether the file, or a folder above it, is ignored. It fails only if ctx ends.
+func (g gitignore) ignores(ctx context.Context, path string) (bool, error) {
 	end := -1
 	for part := range strings.SplitSeq(path, "/") {
 		end += 1 + len(part)
 		for _, rule := range slices.Backward(g) {
+			if err := ctx.Err(); err != nil {
+				return false, err
+			}
 			subject := part
 			if rule.anchored {
 				subject = path[:end]
 			}
 			if (end < len(path) || !rule.onlyFolder) && rule.pattern.MatchString(subject) {
 				if !rule.negated {
-					return true
+					return true, nil
 				}
 				break
 			}
 		}
 	}
-	return false
+	return false, nil
 }

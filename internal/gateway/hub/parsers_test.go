@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/must"
 )
 
 func TestGitignoreAgreesWithGit(t *testing.T) {
@@ -49,9 +50,9 @@ func TestGitignoreAgreesWithGit(t *testing.T) {
 			t.Fatal(err)
 		}
 		ignored := strings.Split(git(strings.Join(paths, "\x00"), "check-ignore", "-z", "--stdin"), "\x00")
-		rules, _ := parseGitignore(text)
+		rules, _ := parseGitignore(t.Context(), text)
 		for _, path := range paths {
-			if want := slices.Contains(ignored, path); rules.ignores(path) != want {
+			if want := slices.Contains(ignored, path); must.Get(rules.ignores(t.Context(), path)) != want {
 				t.Fatalf("with %q, git says %v of %q", text, want, path)
 			}
 		}
@@ -61,7 +62,7 @@ func TestGitignoreAgreesWithGit(t *testing.T) {
 func FuzzGitignore(f *testing.F) {
 	f.Add("*.log\n!keep.log\n/a/**/[!b]\\ \n", "a/x/keep.log")
 	f.Fuzz(func(t *testing.T, text, path string) {
-		if rules, err := parseGitignore(text + "\n!*\n"); err == nil && rules.ignores(path) {
+		if rules, err := parseGitignore(t.Context(), text+"\n!*\n"); err == nil && must.Get(rules.ignores(t.Context(), path)) {
 			t.Errorf("a last rule that admits everything does not admit %q", path)
 		}
 	})
@@ -74,13 +75,13 @@ func TestCards(t *testing.T) {
 		card, bom + card, "\n" + card, strings.ReplaceAll(card, "\n", "\r\n"), strings.ReplaceAll(card, "\n", "\r"),
 		strings.ReplaceAll(card, "---", "--- "), strings.TrimSuffix(card, "\n# Title\n"),
 	} {
-		got, data, err := parseCard(readme, catalog.Model)
+		got, data, err := parseCard(metadataOf(readme), catalog.Model)
 		if err != nil || string(data) != want || !slices.Equal(got.Tags, []string{"license:mit", "日本語", "7", "no"}) {
 			t.Errorf("%q gave %v %s %v", readme, got, data, err)
 		}
 	}
 	for _, readme := range []string{"", "# Title\n---\na: [\n---\n", "---\n---\n", "---\n# nothing\n---\n", "---\nno end"} {
-		if _, data, err := parseCard(readme, catalog.Model); data != nil || err != nil {
+		if _, data, err := parseCard(metadataOf(readme), catalog.Model); data != nil || err != nil {
 			t.Errorf("%q gave %s %v", readme, data, err)
 		}
 	}
@@ -89,7 +90,7 @@ func TestCards(t *testing.T) {
 		bomb += fmt.Sprintf("a%d: &a%[1]d [*a%d, *a%[2]d]\n", i+1, i)
 	}
 	for _, metadata := range []string{"a: [\n", "- a list\n", bomb, "a: &a [*a]\n", "a: " + strings.Repeat("[", 100) + strings.Repeat("]", 100) + "\n"} {
-		if _, _, err := parseCard("---\n"+metadata+"---\n", catalog.Model); err == nil {
+		if _, _, err := parseCard(metadata, catalog.Model); err == nil {
 			t.Errorf("%.40q was accepted", metadata)
 		}
 	}
@@ -98,7 +99,7 @@ func TestCards(t *testing.T) {
 func FuzzCard(f *testing.F) {
 	f.Add("---\nbase: &b {tags: x}\n<<: *b\nlibrary_name: [a, {b: c}]\n---\ntext")
 	f.Fuzz(func(t *testing.T, readme string) {
-		card, data, err := parseCard(readme, catalog.Model)
+		card, data, err := parseCard(metadataOf(readme), catalog.Model)
 		if len(card.Tags) > maxCardTags || len(data) > catalog.MaxCardData || data != nil && (err != nil || !json.Valid(data) || data[0] != '{') {
 			t.Errorf("got %v %s %v", card, data, err)
 		}

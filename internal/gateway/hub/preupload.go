@@ -2,11 +2,15 @@ package hub
 
 import (
 	"bytes"
+	"context"
+	"maps"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/cluster"
 	"granary/internal/gateway/api"
 )
 
@@ -58,6 +62,13 @@ func (c *call) preupload() error {
 	if len(req.Files) > maxPreupload {
 		return invalid("ask about at most %d files at a time", maxPreupload)
 	}
+	paths := make([]string, len(req.Files))
+	for i, f := range req.Files {
+		if err := catalog.CheckPath(f.Path); err != nil {
+			return err
+		}
+		paths[i] = f.Path
+	}
 	head, err := c.mayCommit()
 	if err != nil {
 		return err
@@ -68,13 +79,9 @@ func (c *call) preupload() error {
 			return err
 		}
 	}
-	ignore, err := parseGitignore(*req.GitIgnore)
+	ignore, err := parseGitignore(c.Request.Context(), *req.GitIgnore)
 	if err != nil {
 		return err
-	}
-	paths := make([]string, len(req.Files))
-	for i, f := range req.Files {
-		paths[i] = f.Path
 	}
 	existing, err := api.Read(c.Lookup, catalog.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
 	if err != nil {
@@ -86,13 +93,17 @@ func (c *call) preupload() error {
 	}
 	out := make([]object, len(req.Files))
 	var large []int64
+	matching, cancel := context.WithTimeout(c.Request.Context(), matchWithin)
+	defer cancel()
 	for i, f := range req.Files {
-		if err := catalog.CheckPath(f.Path); err != nil {
-			return err
-		}
 		// As in git, the rules do not apply to a file that is already committed.
-		e := existing[i].Entry
-		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": !e.IsFile() && ignore.ignores(f.Path)}
+		e, ignored := existing[i].Entry, false
+		if !e.IsFile() {
+			if ignored, err = ignore.ignores(matching, f.Path); err != nil {
+				return invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
+			}
+		}
+		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": ignored}
 		if e.IsFile() && !existing[i].Purged && !lost[e.SHA256] {
 			out[i]["oid"] = etag(e)
 		}
@@ -106,16 +117,24 @@ func (c *call) preupload() error {
 
 // lostAmong finds the files that a client must send even if its own are the same, so that they heal.
 func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
-	q := catalog.LostFiles{Repo: c.repo.ID}
+	var sums []catalog.SHA256
 	for _, info := range existing {
 		if e := info.Entry; e.Kind == catalog.Stored || e.Kind == catalog.Large {
-			q.SHA256s = append(q.SHA256s, e.SHA256)
+			sums = append(sums, e.SHA256)
 		}
 	}
-	if len(q.SHA256s) == 0 {
+	if len(sums) == 0 {
 		return nil, nil
 	}
-	return api.Read(c.Lookup, q)
+	lost := map[catalog.SHA256]bool{}
+	return lost, cluster.InHalves(sums, func(some []catalog.SHA256) error {
+		found, err := api.Read(c.Lookup, catalog.LostFiles{Repo: c.repo.ID, SHA256s: some})
+		maps.Copy(lost, found)
+		return err
+	})
 }
 
-const maxPreupload = 1000
+const (
+	maxPreupload = 1000
+	matchWithin  = 20 * time.Second
+)

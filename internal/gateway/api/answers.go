@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+
+	"granary/internal/catalog"
+	"granary/internal/memory"
+)
+
+// TextMemory is the most that a user's text takes on its way into a JSON answer or a
+// page: escaped, in a buffer that doubles as it grows, and in a copy of that buffer.
+func TextMemory(texts ...string) (n int64) {
+	for _, text := range texts {
+		escaped := len(text)
+		for _, c := range []byte(text) {
+			if c < ' ' || c == '<' || c == '>' || c == '&' || c == '"' || c == '\'' || c == '\\' {
+				escaped += 5
+			}
+		}
+		n += int64(len(text) + 3*escaped)
+	}
+	return n
+}
+
+// objectMemory is for a small JSON object that is built as a map, apart from its texts.
+const objectMemory = 1 << 10
+
+// expectAnswer reserves memory for the answer to a query, if it can be large.
+// Listings are left to their callers, who know how many entries a revision has.
+func expectAnswer(ctx context.Context, query any) error {
+	switch q := query.(type) {
+	case catalog.ListRefs, catalog.History, catalog.GetDiscussion, catalog.Diff:
+		return memory.Expect(ctx, 32<<20)
+	case catalog.ListLargeFiles, catalog.ListDiscussions:
+		return memory.Expect(ctx, 4<<20)
+	case catalog.LastCommits:
+		return memory.Expect(ctx, 3<<10*int64(len(q.Seqs)))
+	}
+	return nil
+}
+
+// answerMemory is what the answer to one of those queries takes, with what a route makes of it.
+func answerMemory(answer any) (n int64) {
+	switch a := answer.(type) {
+	case []catalog.Ref:
+		for _, ref := range a {
+			n += objectMemory + 2*TextMemory(ref.Name)
+		}
+	case []catalog.Commit:
+		for _, c := range a {
+			n += 2*objectMemory + 2*TextMemory(c.Summary, c.Description) + TextMemory(c.Card.Tags...)/4
+		}
+	case map[uint64]catalog.Commit:
+		for _, c := range a {
+			n += objectMemory + int64(len(c.Summary))
+		}
+	case catalog.Thread:
+		for _, e := range a.Events {
+			n += 4*objectMemory + 4*TextMemory(e.Text, e.Was) // a comment is sent twice, both raw and as HTML
+		}
+		n += answerMemory(a.Changes) + TextMemory(a.Conflicts...)
+	case []catalog.Difference:
+		for _, d := range a {
+			n += objectMemory/2 + 2*int64(len(d.Path)+len(d.Old.Name)+len(d.New.Name))
+		}
+	case catalog.LargeFiles:
+		for _, f := range a.Files {
+			n += 2*objectMemory + TextMemory(f.Path, f.Ref)
+		}
+	case catalog.Discussions:
+		for _, d := range a.Page {
+			n += 2*objectMemory + TextMemory(d.Title)
+		}
+	}
+	return n
+}

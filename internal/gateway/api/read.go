@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+
+	"granary/internal/memory"
+)
+
+// Limits of a JSON or form body. Its length alone says little about what it
+// becomes in memory: the three bytes of `{},` make a whole struct.
+const (
+	maxValues = 1 << 15
+	maxDepth  = 32
+)
+
+// What a request is charged for its body. Both cover the catalog query that is
+// made of it, and an answer that repeats it.
+const (
+	memoryPerByte  = 12
+	memoryPerValue = 768
+	// usualValues is how many are reserved for before they have been counted.
+	usualValues = 4096
+	// smallBody is read before anything is reserved, so that a usual request needs no reservation.
+	smallBody = 16 << 10
+)
+
+// ReadJSON decodes a body of at most limit bytes. An empty body leaves v as it is.
+func ReadJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {
+	body, err := readBody(w, r, limit, countJSON)
+	if err != nil || len(bytes.TrimSpace(body)) == 0 {
+		return err
+	}
+	if err := json.Unmarshal(body, v); err != nil {
+		return BadBody(err)
+	}
+	return nil
+}
+
+// ReadForm decodes a URL-encoded body of at most limit bytes.
+func ReadForm(w http.ResponseWriter, r *http.Request, limit int64) (url.Values, error) {
+	body, err := readBody(w, r, limit, func(b []byte) (int, int) { return bytes.Count(b, []byte("&")) + 1, 0 })
+	if err != nil {
+		return nil, err
+	}
+	form, err := url.ParseQuery(string(body))
+	if err != nil {
+		return nil, BadBody(err)
+	}
+	return form, nil
+}
+
+// readBody returns a body once there is memory to decode it.
+func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]byte) (values, depth int)) ([]byte, error) {
+	if r.ContentLength > limit {
+		return nil, &http.MaxBytesError{Limit: limit}
+	}
+	ctx, src := r.Context(), http.MaxBytesReader(w, r.Body, limit)
+	body, err := io.ReadAll(io.LimitReader(src, smallBody+1))
+	if len(body) > smallBody {
+		if r.ContentLength > 0 {
+			limit = r.ContentLength
+		}
+		if err := memory.Begin(ctx, memoryPerByte*limit+memoryPerValue*usualValues); err != nil {
+			return nil, BadBody(err)
+		}
+		memory.Done(ctx, memoryPerByte*limit+memoryPerValue*usualValues)
+		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), src))
+	}
+	if err != nil {
+		return nil, BadBody(err)
+	}
+	values, depth := count(body)
+	if values > maxValues || depth > maxDepth {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", maxValues, maxDepth)
+	}
+	if err := memory.Begin(ctx, int64(memoryPerByte*len(body)+memoryPerValue*values)); err != nil {
+		return nil, BadBody(err)
+	}
+	memory.Trim(ctx)
+	return body, nil
+}
+
+// countJSON gives at least the number of values in a text, and its greatest depth, without checking its syntax.
+func countJSON(text []byte) (values, deepest int) {
+	values = 1
+	for i, depth, quoted := 0, 0, false; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '"':
+			quoted = !quoted
+		case quoted && c == '\\':
+			i++
+		case quoted:
+		case c == ',':
+			values++
+		case c == '[' || c == '{':
+			values, depth, deepest = values+1, depth+1, max(deepest, depth+1)
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return values, deepest
+}
+
+// BadBody is the refusal of a body that could not be read or parsed, or that there is no memory for.
+func BadBody(err error) error {
+	_, tooLong := errors.AsType[*http.MaxBytesError](err)
+	switch {
+	case tooLong || errors.Is(err, memory.ErrBusy):
+		return err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return Errorf(http.StatusRequestTimeout, "the request's body stopped arriving")
+	case errors.Is(err, memory.ErrTooLarge):
+		return Errorf(http.StatusRequestEntityTooLarge, "%v", err)
+	}
+	return Errorf(http.StatusBadRequest, "malformed request body: %v", err)
+}

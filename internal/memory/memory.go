@@ -1,0 +1,214 @@
+// Package memory makes a gateway's requests reserve what they will hold from one
+// budget, so that overload becomes waiting or a refusal that is safe to retry.
+//
+// Each request has an account in its context. Code that is about to allocate in
+// proportion to a request's input, or to the data that it names, calls Use first.
+// Where the amount is known only afterwards, it calls Expect with the most that it
+// can be. Everything is returned when the request ends. Without an account, as in
+// background work, the functions do nothing.
+//
+// A request that waits for more while it holds some could wait for others that do
+// the same. So a request that only reads does not: Repeatable gives everything back
+// and runs it again with more. Any other that may grow starts with Begin, and its
+// later reservations go ahead of new requests and wait only briefly.
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/fair"
+)
+
+const (
+	// unreserved is what a request may use without asking, as much as its headers may take.
+	unreserved = 64 << 10
+	roomToGrow = 32 << 20
+	growWithin = 15 * time.Second
+)
+
+var (
+	// ErrBusy refuses a request that has waited too long. It is safe to retry.
+	ErrBusy = errors.New("the gateway is short of memory for this user's requests")
+	// ErrTooLarge refuses a request that no amount of waiting would find room for.
+	ErrTooLarge = errors.New("the request needs more memory than this gateway gives one user")
+)
+
+var (
+	reservedBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_gateway_request_memory_bytes",
+		Help: "Memory that clients' requests have reserved."})
+	waitingRequests = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_gateway_requests_waiting_for_memory",
+		Help: "Clients' requests that are waiting to reserve memory."})
+)
+
+// Account is one request's part of the budget.
+type Account struct {
+	budget   *fair.Pool
+	patience time.Duration
+
+	mu         sync.Mutex
+	user       uint64
+	used, held int64
+	closed     bool
+	repeatable bool
+	outgrown   int64 // what a repeatable request needed and could not have at once
+}
+
+type accountKey struct{}
+
+// Open gives a request an account, which waits up to patience for its first reservation.
+func Open(ctx context.Context, budget *fair.Pool, patience time.Duration) (context.Context, *Account) {
+	a := &Account{budget: budget, patience: patience}
+	return context.WithValue(ctx, accountKey{}, a), a
+}
+
+// with runs f on the context's account, if there is one and it is open.
+func with(ctx context.Context, f func(*Account) error) error {
+	a, ok := ctx.Value(accountKey{}).(*Account)
+	if !ok {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.closed {
+		return nil
+	}
+	return f(a)
+}
+
+// Identify says whose request it is. Until then it shares with all callers who have no token.
+func Identify[ID ~uint64](ctx context.Context, user ID) {
+	_ = with(ctx, func(a *Account) error {
+		if a.held == 0 {
+			a.user = uint64(user)
+		}
+		return nil
+	})
+}
+
+// Use records that the request is about to hold n more bytes, and waits for them if need be.
+func Use(ctx context.Context, n int64) error { return use(ctx, n, 0) }
+
+// Begin is Use for a request that may need more later. If it holds nothing yet, it
+// also waits until there is room beside it, which requests like it then leave free.
+func Begin(ctx context.Context, n int64) error { return use(ctx, n, roomToGrow) }
+
+func use(ctx context.Context, n, room int64) error {
+	return with(ctx, func(a *Account) error {
+		if total, most := a.used+n, a.budget.Share(); total > most {
+			return fmt.Errorf("%w: %d MiB, against %d MiB. Ask for less at a time, or have its --memory raised", ErrTooLarge, total>>20+1, most>>20)
+		}
+		err := a.hold(ctx, a.used+n, room)
+		if err == nil {
+			a.used += n
+		}
+		return err
+	})
+}
+
+// Expect waits until the request can Use n more bytes at once, or as many as one user can have.
+func Expect(ctx context.Context, n int64) error {
+	return with(ctx, func(a *Account) error { return a.hold(ctx, min(a.used+n, a.budget.Share()), 0) })
+}
+
+// Done undoes a Use. The request keeps the reservation, for its next step.
+func Done(ctx context.Context, n int64) {
+	_ = with(ctx, func(a *Account) error { a.used = max(a.used-n, 0); return nil })
+}
+
+// Trim returns what the request has reserved and does not use.
+func Trim(ctx context.Context) {
+	_ = with(ctx, func(a *Account) error { a.shrink(a.used); return nil })
+}
+
+// Restart returns everything, for a request that has finished with all that it has
+// used so far. Its next reservation waits as a first one does.
+func Restart(ctx context.Context) {
+	_ = with(ctx, func(a *Account) error { a.used = 0; a.shrink(0); return nil })
+}
+
+// Repeatable runs work that changes nothing, and writes no answer if it fails. If it
+// fails for needing more than it first reserved, it is run again with twice that need.
+func Repeatable(ctx context.Context, work func() error) error {
+	_ = with(ctx, func(a *Account) error { a.repeatable = true; return nil })
+	for {
+		err, needed := work(), int64(0)
+		_ = with(ctx, func(a *Account) error { needed, a.outgrown = a.outgrown, 0; return nil })
+		if err == nil || needed == 0 {
+			return err
+		}
+		Restart(ctx)
+		if err := Expect(ctx, 2*needed); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Account) hold(ctx context.Context, total, room int64) error {
+	if total <= max(a.held, unreserved) {
+		return nil
+	}
+	acquire, amount, patience := a.budget.Extend, total-a.held, growWithin
+	if a.held == 0 {
+		acquire, amount, patience = a.budget.Acquire, min(total+room, a.budget.Share()), a.patience
+	} else if a.repeatable {
+		patience = 0
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, ErrBusy)
+	defer cancel()
+	waitingRequests.Inc()
+	defer waitingRequests.Dec()
+	if err := acquire(ctx, a.user, amount); errors.Is(err, fair.ErrCrowded) {
+		return fmt.Errorf("%w: %w", ErrBusy, err)
+	} else if err != nil {
+		if a.held > 0 {
+			a.outgrown = total
+		}
+		return err
+	}
+	a.held += amount
+	reservedBytes.Add(float64(amount))
+	a.shrink(total)
+	return nil
+}
+
+func (a *Account) shrink(total int64) {
+	if total <= unreserved {
+		total = 0
+	}
+	if spare := a.held - total; spare > 0 {
+		a.budget.Release(a.user, spare)
+		reservedBytes.Sub(float64(spare))
+		a.held = total
+	}
+}
+
+// Answering says that the request now holds at most n bytes, because all that is
+// left is to send its answer.
+func (a *Account) Answering(n int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.used = min(a.used, n)
+	a.shrink(n)
+}
+
+// Holds reports whether the request has anything reserved.
+func (a *Account) Holds() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.held > 0
+}
+
+// Close returns everything.
+func (a *Account) Close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.shrink(0)
+	a.closed = true
+}

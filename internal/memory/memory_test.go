@@ -1,0 +1,92 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"granary/internal/fair"
+)
+
+const mib = 1 << 20
+
+func open(t *testing.T, budget *fair.Pool, user uint64) (context.Context, *Account) {
+	ctx, a := Open(t.Context(), budget, time.Minute)
+	Identify(ctx, user)
+	return ctx, a
+}
+
+func TestOverloadIsRefusedForItsUserAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := fair.NewPool(200 * mib)
+		for i, c := range []struct {
+			user  uint64
+			bytes int64
+			want  error
+		}{{1, 101 * mib, ErrTooLarge}, {1, 100 * mib, nil}, {1, mib, ErrBusy}, {1, unreserved, nil}, {2, 100 * mib, nil}} {
+			ctx, _ := open(t, budget, c.user)
+			if err := Use(ctx, c.bytes); !errors.Is(err, c.want) {
+				t.Errorf("request %d got %v, want %v", i, err, c.want)
+			}
+		}
+	})
+}
+
+func TestRequestsThatAllGrowAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := fair.NewPool(200 * mib)
+		var wg sync.WaitGroup
+		for range 500 {
+			wg.Go(func() {
+				ctx, a := open(t, budget, 1)
+				defer a.Close()
+				for _, n := range []int64{mib, roomToGrow} {
+					if err := Begin(ctx, n); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		wg.Wait()
+	})
+}
+
+func TestAnAnswerHoldsOnlyItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := fair.NewPool(200 * mib)
+		for range 10 {
+			ctx, a := open(t, budget, 1)
+			err := Expect(ctx, 50*mib)
+			if a.Answering(mib); err != nil || !a.Holds() {
+				t.Fatalf("got %v, or the answer holds nothing", err)
+			}
+		}
+	})
+}
+
+func TestReadsThatAllOutgrowTheirReservationsAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := fair.NewPool(200 * mib)
+		var wg sync.WaitGroup
+		for range 100 {
+			wg.Go(func() {
+				ctx, a := open(t, budget, 1)
+				defer a.Close()
+				if err := Repeatable(ctx, func() (err error) {
+					for i := 0; i < 9 && err == nil; i++ {
+						err = Use(ctx, 10*mib)
+						time.Sleep(time.Millisecond)
+					}
+					return err
+				}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		wg.Wait()
+	})
+}
