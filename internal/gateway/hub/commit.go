@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
 const commitTries = 4
@@ -14,19 +15,18 @@ func (c *call) commit() error {
 	if _, err := c.mayCommit(); err != nil {
 		return err
 	}
-	lines, release, err := c.commitBodies.reserve(c.w, c.Request)
-	if err != nil {
+	if err := memory.Expect(c.Request.Context(), commitMemory(c.Request.ContentLength)); err != nil {
 		return err
 	}
-	defer release()
 	body := commitBody{
+		ctx:  c.Request.Context(),
 		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")},
 		kind: c.kind,
 		store: func(contents [][]byte) ([]catalog.FileInfo, error) {
 			return c.Files.PutBytes(c.Request.Context(), c.target(), contents...)
 		},
 	}
-	if err := body.read(http.MaxBytesReader(c.w, lines, maxCommitBody)); err != nil {
+	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
 	var sums []catalog.SHA256

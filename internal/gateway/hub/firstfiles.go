@@ -61,6 +61,7 @@ func firstCommit(t catalog.RepoType, files []firstFile, license string) ([]byte,
 func (c *call) commitFirst(repo catalog.Repo, lines []byte) error {
 	c.repo = repo
 	body := commitBody{
+		ctx:  c.Request.Context(),
 		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: repo.ID},
 		kind: repo.Type,
 		store: func(contents [][]byte) ([]catalog.FileInfo, error) {

@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
 // A ref holds a file if its newest commit has it. History does not count, since to
@@ -134,7 +135,14 @@ func (c *call) walkPages(roots []catalog.PageID, onlyPurged bool, visit func(cat
 			}
 		}
 	}
+	var charged int64
+	defer func() { memory.Done(c.Request.Context(), charged) }()
 	for add(roots); len(queue) > 0; {
+		more := walkedPageMemory*int64(len(seen)) - charged
+		if err := memory.Begin(c.Request.Context(), more); err != nil {
+			return err
+		}
+		charged += more
 		batch := queue[:min(len(queue), catalog.MaxPageBatch)]
 		queue = queue[len(batch):]
 		found, err := read(c.Lookup, catalog.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})

@@ -44,15 +44,13 @@ type Server struct {
 	// A model's URLs start with its owner's name, so their patterns would
 	// overlap the others on one mux.
 	fixed, datasets, models *http.ServeMux
-	// Cards have a budget of their own, because anyone may send them.
-	commitBodies, cardBodies budget
-	listings                 *rendered
-	digests                  *digests
+	listings                *rendered
+	digests                 *digests
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newBudget(4, 4), newBudget(2, 64), newRendered(renderedBytes), newDigests()}
+	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newRendered(renderedBytes), newDigests()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     (*call).whoami,
 		"GET /api/users/{account}/overview":                      (*call).overview,

@@ -93,9 +93,17 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, car
 
 // allFiles fetches a revision's whole tree, in the pages that a recursive listing will ask for.
 func (c *call) allFiles(repo catalog.RepoID, at catalog.Commit) (iter.Seq[*catalog.TreeEntry], error) {
+	held, err := reserveWholeTree(c.Request.Context(), at, c.flag("blobs"))
+	if err != nil {
+		return nil, err
+	}
+	defer held.done()
 	var pages []catalog.TreeEntries
 	for q, more := (catalog.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: catalog.MaxTreePage}), true; more; {
 		list, err := api.Forever(c.Lookup, q)
+		if err == nil {
+			err = held.add(list.Entries)
+		}
 		if err != nil {
 			return nil, err
 		}

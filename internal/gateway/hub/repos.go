@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"net/http"
 	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/files"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 )
 
 func repoType(s string) (catalog.RepoType, error) {
@@ -176,41 +176,6 @@ func (c *call) settings() error {
 	return c.reply(object{"private": private})
 }
 
-func (c *call) duplicate() error {
-	var req struct {
-		Repository, ResourceGroupID string
-		visibility
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
-	if req.ResourceGroupID != "" {
-		return notImplemented("resource groups")
-	}
-	private, err := req.private(c.repo.Private)
-	if err != nil {
-		return err
-	}
-	id, err := api.Do(c.Lookup, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
-	var lastWeak catalog.SHA256
-	for tries := 0; err == nil; {
-		var step catalog.Duplicated
-		if step, err = api.Do(c.Lookup, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id}); step.Done {
-			return c.created(step.Repo, nil)
-		}
-		if len(step.Weak) == 0 {
-			continue
-		}
-		if tries++; step.Weak[0] != lastWeak {
-			tries, lastWeak = 0, step.Weak[0]
-		} else if tries == commitTries {
-			return api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
-		}
-		err = c.Files.MakeDurable(c.Request.Context(), c.target(), step.Weak)
-	}
-	return c.created(catalog.Repo{Type: c.kind, Name: req.Repository}, err)
-}
-
 // copyFiles lets another repository commit large files of this one.
 func (c *call) copyFiles() error {
 	var req struct {
@@ -242,6 +207,8 @@ func (c *call) copyFiles() error {
 		if catalog.CodeOf(err) == catalog.NotFound {
 			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
 		} else if err != nil {
+			return err
+		} else if err := memory.Use(c.Request.Context(), files.RecordMemory(file)); err != nil {
 			return err
 		} else {
 			found = append(found, file)

@@ -180,6 +180,9 @@ func (c *call) search() error {
 		if !c.flag("full") && !query.Has("expand") && !query.Has("expand[]") {
 			out[i].fullJSON = nil
 		}
+		if err := useDescription(c.Request.Context(), &out[i]); err != nil {
+			return err
+		}
 	}
 	return c.reply(out)
 }

@@ -3,7 +3,6 @@ package hub
 import (
 	"fmt"
 	"mime"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -52,6 +51,9 @@ func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEn
 		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
 			return err
 		}
+		if err := useSummaries(c.Request.Context(), entries, commits); err != nil {
+			return err
+		}
 	}
 	entries, changes, err := c.rehashed(entries...)
 	if err != nil {
@@ -93,6 +95,9 @@ func (c *call) tree() error {
 		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.Request.PathValue("path"), "/"),
 		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(catalog.MaxTreePage),
 	}
+	if err := expectPage(c.Request.Context(), at, q.Limit); err != nil {
+		return err
+	}
 	list, err := api.Forever(c.Lookup, q)
 	if err != nil {
 		return err
@@ -114,11 +119,11 @@ func (c *call) pathsInfo() error {
 			return err
 		}
 	} else {
-		c.Request.Body = http.MaxBytesReader(c.w, c.Request.Body, maxJSON)
-		if err := c.Request.ParseForm(); err != nil {
-			return api.BadBody(err)
+		form, err := api.ReadForm(c.w, c.Request, maxJSON)
+		if err != nil {
+			return err
 		}
-		req.Paths, req.Expand = c.Request.PostForm["paths"], api.Flag(c.Request.PostForm.Get("expand"))
+		req.Paths, req.Expand = form["paths"], api.Flag(form.Get("expand"))
 	}
 	at, err := c.revision()
 	if err != nil {
