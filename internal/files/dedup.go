@@ -11,6 +11,7 @@ import (
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/memory"
 	"granary/internal/xet"
 )
 
@@ -37,6 +38,7 @@ var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown 
 func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
+	memory.Identify(ctx, to.User)
 	likely, err := s.likelyFiles(ctx, to, chunk, offerHead)
 	if err != nil {
 		return err
@@ -54,10 +56,9 @@ func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead 
 	if chunks == 0 {
 		return ErrNoMatch
 	}
-	if err := s.answering.Acquire(ctx, chunks); err != nil {
+	if err := memory.Use(ctx, chunks*bytesPerListedChunk); err != nil {
 		return err
 	}
-	defer s.answering.Release(chunks)
 	listings, err := s.listings(ctx, l)
 	if err != nil {
 		return err

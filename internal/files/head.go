@@ -62,7 +62,7 @@ func (s *Store) loadHead(ctx context.Context, to Target) (head []catalog.Located
 		batch := sums[:min(len(sums), filesPerQuery)]
 		missing := slices.DeleteFunc(slices.Clone(batch), func(sum catalog.SHA256) bool { return recent.files[sum].Repo != 0 })
 		if len(missing) > 0 {
-			found, err := cluster.Read(ctx, s.Cluster, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
+			found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
 			if err != nil {
 				return nil, err
 			}

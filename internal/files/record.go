@@ -28,12 +28,16 @@ func (s *Store) record(ctx context.Context, to Target, drafts []*draft) error {
 }
 
 func (s *Store) recordFiles(ctx context.Context, to Target, files []catalog.File) error {
-	for len(files) > 0 {
+	for files = eachOnce(files); len(files) > 0; {
 		n := 0
 		for rows := 0; n < len(files) && rows < recordRows; n++ {
 			rows += 8 + len(files[n].Bundles) + len(files[n].Terms)/16 + len(files[n].Samples)
 		}
-		if _, err := cluster.Do(ctx, s.Cluster, catalog.RecordFiles{Repo: to.Repo, User: to.User, Files: files[:n]}); err != nil {
+		err := cluster.InHalves(files[:n], func(some []catalog.File) error {
+			_, err := cluster.Do(ctx, s.Cluster, catalog.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		files = files[n:]
@@ -67,15 +71,14 @@ func (s *Store) storeTermList(ctx context.Context, to Target, r *catalog.Recipe)
 func (s *Store) Find(ctx context.Context, to Target, sums []catalog.SHA256) ([]catalog.FileInfo, error) {
 	infos := make([]catalog.FileInfo, 0, len(sums))
 	for batch := range slices.Chunk(sums, filesPerQuery) {
-		found, err := cluster.Read(ctx, s.Cluster, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch})
+		err := s.eachFound(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch}, func(found []catalog.Located) error {
+			for _, f := range found {
+				infos = append(infos, f.FileInfo)
+			}
+			elsewhere := slices.DeleteFunc(found, func(f catalog.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
+			return s.Copy(ctx, to, elsewhere...)
+		})
 		if err != nil {
-			return nil, err
-		}
-		for _, f := range found {
-			infos = append(infos, f.FileInfo)
-		}
-		elsewhere := slices.DeleteFunc(found, func(f catalog.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
-		if err := s.Copy(ctx, to, elsewhere...); err != nil {
 			return nil, err
 		}
 	}
@@ -96,7 +99,9 @@ func (s *Store) Copy(ctx context.Context, to Target, from ...catalog.Located) er
 // short of copies. Call it when a commit is refused with catalog.NotDurable, then retry.
 func (s *Store) MakeDurable(ctx context.Context, to Target, sums []catalog.SHA256) error {
 	for batch := range slices.Chunk(sums, filesPerQuery) {
-		short, err := cluster.Read(ctx, s.Cluster, catalog.WeakBundles{Repo: to.Repo, SHA256s: batch})
+		short, err := cluster.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]catalog.Bundle] {
+			return catalog.WeakBundles{Repo: to.Repo, SHA256s: some}
+		})
 		if err == nil {
 			err = s.restage(ctx, to, short)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/memory"
 )
 
 // A term list that is too long for the catalog is stored like a file's bytes:
@@ -114,6 +115,9 @@ func (s *Store) eachTerm(ctx context.Context, l layout, visit func(i int, table 
 
 // joined lays the files end to end, listing each bundle once.
 func (s *Store) joined(ctx context.Context, files []catalog.Located) (all layout, _ error) {
+	if err := memory.Begin(ctx, joinedMemory(files)); err != nil {
+		return layout{}, err
+	}
 	indexes := map[uint64]uint32{}
 	for _, f := range files {
 		terms, err := s.Terms(ctx, f)

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 	"granary/internal/origin"
 )
 
@@ -96,6 +97,10 @@ func (s *Server) plan(ctx context.Context, file catalog.Located, want byteRange,
 		return nil, err
 	}
 	terms, before, after := overlapping(terms, want)
+	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
+	if err := memory.Use(ctx, int64(perTerm*len(terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
+		return nil, err
+	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
 	users := map[uint32][]int{} // of each bundle, as indexes of terms
 	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes

@@ -9,7 +9,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
 
 	"granary/internal/cache"
 	"granary/internal/catalog"
@@ -37,7 +36,6 @@ type Server struct {
 	clusterID []byte
 	tokens    signed.Codec[grant]
 	urls      signed.Codec[pass]
-	manifests *semaphore.Weighted // bytes being worked on
 	promised  *lru.Cache[source, time.Time]
 
 	mu     sync.Mutex
@@ -50,9 +48,8 @@ func New(store *files.Store) *Server {
 	s := &Server{
 		clusterID: id[:4],
 		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
-		tokens:    signed.New[grant](store.Secret, "xet token"),
-		urls:      signed.New[pass](store.Secret, "bundle url"),
-		manifests: semaphore.NewWeighted(max(store.Memory/2, 2*xet.MaxManifestLen)),
+		tokens: signed.New[grant](store.Secret, "xet token"),
+		urls:   signed.New[pass](store.Secret, "bundle url"),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
 	s.promised, _ = lru.New[source, time.Time](4096)

@@ -9,7 +9,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/files"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 	"granary/internal/staging"
 	"granary/internal/xet"
 )
@@ -66,11 +68,10 @@ func explain(err error) *api.Error {
 
 // putManifestV1 sends nothing until it is done. The client sets no time limit on it.
 func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) error {
-	manifest, release, err := s.readManifest(w, r)
+	manifest, err := readManifest(w, r)
 	if err != nil {
 		return err
 	}
-	defer release()
 	if err := s.addManifest(r, g, manifest); err != nil {
 		return err
 	}
@@ -81,11 +82,10 @@ func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) 
 // an error event, but not that of an error status.
 func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) error {
 	const events = "application/x-ndjson"
-	manifest, release, err := s.readManifest(w, r)
+	manifest, err := readManifest(w, r)
 	if err != nil {
 		return err
 	}
-	defer release()
 	w.Header().Set("Content-Type", events)
 	w.Header().Set("Cache-Control", "no-cache")
 	h := startHold(w, events, `{"type":"validating","verified":0,"total":1}`+"\n")
@@ -103,28 +103,19 @@ func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) 
 	return nil
 }
 
-func (s *Server) readManifest(w http.ResponseWriter, r *http.Request) (_ []xet.File, release func(), _ error) {
-	size := r.ContentLength
-	if size < 0 {
-		size = xet.MaxManifestLen
-	} else if err := checkLength(r, "manifest", xet.MaxManifestLen); err != nil {
-		return nil, nil, err
+func readManifest(w http.ResponseWriter, r *http.Request) ([]xet.File, error) {
+	if r.ContentLength >= 0 {
+		if err := checkLength(r, "manifest", xet.MaxManifestLen); err != nil {
+			return nil, err
+		}
 	}
-	if err := s.manifests.Acquire(r.Context(), size); err != nil {
-		return nil, nil, err
+	manifest, err := files.ReadManifest(r.Context(), api.Body(w, r))
+	if errors.Is(err, memory.ErrTooLarge) {
+		return nil, api.BadBody(err)
+	} else if err != nil {
+		return nil, explain(err)
 	}
-	manifest, err := xet.ReadManifest(api.Body(w, r))
-	if err != nil {
-		s.manifests.Release(size)
-		return nil, nil, explain(err)
-	}
-	// Most of a large manifest is listings, which are not kept.
-	var kept int64
-	for _, f := range manifest {
-		kept = min(kept+96*int64(1+len(f.Terms)), size)
-	}
-	s.manifests.Release(size - kept)
-	return manifest, func() { s.manifests.Release(kept) }, nil
+	return manifest, nil
 }
 
 func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) error {
