@@ -69,15 +69,23 @@ type answers struct {
 	mu    sync.Mutex
 	byKey *simplelru.LRU[[32]byte, *flight]
 	bytes int
+	most  int
 	era   uint64
 }
 
 const answerBytes = 96 << 20
 
 func newAnswers() *answers {
-	a := &answers{}
+	a := &answers{most: answerBytes}
 	a.byKey, _ = simplelru.NewLRU(1<<17, func(_ [32]byte, f *flight) { a.bytes -= f.size })
 	return a
+}
+
+// LimitCache lowers the encoded size of the answers that are kept. Decoded, they take up to 2.5 times as much.
+func (c *Client) LimitCache(bytes int) {
+	c.answers.mu.Lock()
+	defer c.answers.mu.Unlock()
+	c.answers.most = min(bytes, answerBytes)
 }
 
 // enter forgets everything when the era changes. If disks were lost or old, the
@@ -142,7 +150,7 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 	defer a.mu.Unlock()
 	if held, _ := a.byKey.Peek(id); held == f {
 		f.size = len(reply.Value)
-		for a.bytes += f.size; a.bytes > answerBytes; {
+		for a.bytes += f.size; a.bytes > a.most; {
 			a.byKey.RemoveOldest()
 		}
 	}

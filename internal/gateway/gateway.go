@@ -13,6 +13,7 @@ import (
 	"granary/internal/cache"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/fair"
 	"granary/internal/files"
 	"granary/internal/fleet"
 	"granary/internal/gateway/admin"
@@ -47,9 +48,22 @@ type Config struct {
 // SplitMemory divides a gateway's memory between its cache, the bundles being
 // uploaded, and the Go heap, which holds neither.
 func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
-	cache, uploads = min(memory/2, cacheSize), memory/4
-	return cache, uploads, memory - cache - uploads
+	uploads = memory / 4
+	cache = min(memory/2, cacheSize, memory-uploads-leastHeap-programSize)
+	return cache, uploads, memory - cache - uploads - programSize
 }
+
+const (
+	// leastHeap lets two users make the largest commit at once.
+	leastHeap = 480 << 20
+	// programSize is for the code, which is resident too.
+	programSize = 32 << 20
+	// sharedHeap holds the caches of catalog answers and of listings, in the least heap.
+	sharedHeap = 160 << 20
+)
+
+// requestMemory is the part of the heap that requests may reserve. The rest is room for garbage.
+func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.
 type Gateway struct {
@@ -67,7 +81,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.Boot = rand.Uint64() | 1
 	g = &Gateway{cfg: cfg}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
-	cacheMemory, uploadMemory, _ := SplitMemory(cfg.Memory, cfg.CacheSize)
+	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
+	cfg.Cluster.LimitCache(int(heap / 12))
 	reader := origin.New(cfg.Cluster, fleet.New(cfg.Cluster))
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory,
 		Cluster: cfg.Cluster, Origin: reader})
@@ -90,7 +105,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
-	g.Handler = observe(g.onceJoined(mux))
+	g.Handler = api.Limit(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }
 

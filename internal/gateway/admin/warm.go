@@ -11,6 +11,7 @@ import (
 	"granary/internal/cluster"
 	"granary/internal/files"
 	"granary/internal/gateway/api"
+	"granary/internal/memory"
 	"granary/internal/xet"
 )
 
@@ -63,6 +64,10 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	}
 	commit, err := cluster.Fresh(r.Context(), s.cluster, catalog.Resolve{Repo: repo.ID, Rev: in.Revision})
 	if err != nil {
+		return out, err
+	}
+	const perEntry = 1 << 10 // in the set, in the answer, and as JSON
+	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*catalog.MaxTreePageNames)); err != nil {
 		return out, err
 	}
 	out.Commit = commit.ID.String()

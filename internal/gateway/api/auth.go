@@ -69,6 +69,7 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
 		return r, Caller{}, errBadToken
 	}
+	admit(ctx, bearer.ID)
 	return r, Caller{bearer}, err
 }
 

@@ -114,7 +114,7 @@ type Handler func(http.ResponseWriter, *http.Request) error
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	RequestID(w)
-	if err := h(w, r); err != nil {
+	if err := Serve(r, func() error { return h(w, r) }); err != nil {
 		WriteError(w, r, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/memory"
 )
 
 // Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever
@@ -15,10 +16,16 @@ type Lookup struct {
 	Cluster *cluster.Client
 }
 
-func held[Op, R any](l Lookup, via func(context.Context, *cluster.Client, Op) (R, error), op Op) (R, error) {
+func held[Op, R any](l Lookup, via func(context.Context, *cluster.Client, Op) (R, error), op Op) (out R, err error) {
+	if err := expectAnswer(l.Request.Context(), op); err != nil {
+		return out, err
+	}
 	ctx, cancel := Hold(l.Request)
 	defer cancel()
-	return via(ctx, l.Cluster, op)
+	if out, err = via(ctx, l.Cluster, op); err != nil {
+		return out, err
+	}
+	return out, memory.Use(l.Request.Context(), answerMemory(out))
 }
 
 func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error)  { return held(l, cluster.Do[R], cmd) }

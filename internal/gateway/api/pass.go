@@ -51,6 +51,7 @@ func (p Pass) Check(r *http.Request, c *cluster.Client) (*http.Request, error) {
 			return r, err
 		}
 	}
+	admit(ctx, p.User)
 	access, err := cluster.Fresh(ctx, c, catalog.GetAccess{User: p.User, Repo: p.Repo})
 	if err == nil && access < catalog.Read {
 		err = catalog.ErrNoRepo

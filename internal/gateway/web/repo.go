@@ -10,6 +10,13 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
+	"granary/internal/memory"
+)
+
+// What a page takes, apart from the catalog's large answers.
+const (
+	pageMemory            = 16 << 20 // a folder of the longest paths, or a file's preview
+	memoryPerMarkdownByte = 256
 )
 
 // inRepo finds the repository and revision that the URL names.
@@ -25,6 +32,9 @@ func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
 			return err
 		}
 		p.Rev = rev
+		if err := memory.Begin(r.Context(), pageMemory); err != nil {
+			return err
+		}
 		return show(p)
 	}
 }
@@ -78,6 +88,9 @@ func (p *page) card() error {
 		return err
 	}
 	_, text := hub.SplitCard(readme)
+	if err := memory.Use(p.Request.Context(), memoryPerMarkdownByte*int64(min(len(text), maxMarkdown))); err != nil {
+		return err
+	}
 	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown, "Exists": readme != ""})
 }
 

@@ -112,7 +112,7 @@ func (s *site) route(show func(*page) error) http.HandlerFunc {
 			err = nil
 		}
 		if err == nil {
-			err = show(p)
+			err = api.Serve(r, func() error { return show(p) })
 		}
 		if err != nil {
 			p.fail(err)
