@@ -94,7 +94,7 @@ func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, urgent b
 func (p *Pool) join(owner uint64, w *waiter, urgent bool) (*queue, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := slices.IndexFunc(p.waiting, func(q *queue) bool { return q.owner == owner })
+	i := p.queueOf(owner)
 	if i < 0 {
 		i, p.waiting = len(p.waiting), append(p.waiting, &queue{owner: owner})
 	}
@@ -120,6 +120,7 @@ func (p *Pool) Release(owner uint64, amount int64) {
 	if p.held[owner] -= amount; p.held[owner] == 0 {
 		delete(p.held, owner)
 	}
+	p.sendToBack(owner)
 	p.serve()
 }
 
@@ -147,10 +148,20 @@ func (p *Pool) serve() {
 		p.held[next.owner] += w.amount
 		close(w.granted)
 		p.remove(next, at)
-		if i := slices.Index(p.waiting, next); i >= 0 {
-			p.waiting = append(slices.Delete(p.waiting, i, i+1), next)
-		}
+		p.sendToBack(next.owner)
 	}
+}
+
+func (p *Pool) sendToBack(owner uint64) {
+	if i := p.queueOf(owner); i >= 0 {
+		q := p.waiting[i]
+		p.waiting = append(slices.Delete(p.waiting, i, i+1), q)
+	}
+}
+
+// queueOf returns an index in waiting, or -1.
+func (p *Pool) queueOf(owner uint64) int {
+	return slices.IndexFunc(p.waiting, func(q *queue) bool { return q.owner == owner })
 }
 
 // firstThatFits returns the index of a waiter, or -1. least is the least that a waiting owner holds.

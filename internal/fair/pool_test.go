@@ -39,7 +39,7 @@ func TestOneOwnerLeavesRoomForTheLargestRequestOfAnother(t *testing.T) {
 func TestOwnersTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, served := NewPool(1), make(chan uint64)
-		ask(t, p.Acquire, cat, 1)
+		ask(t, p.Acquire, ann, 1)
 		for _, owner := range []uint64{ann, ann, ann, bob, bob} {
 			go func() {
 				if p.Acquire(t.Context(), owner, 1) == nil {
@@ -48,12 +48,12 @@ func TestOwnersTakeTurns(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		order := []uint64{cat}
+		order := []uint64{ann}
 		for range 5 {
 			p.Release(order[len(order)-1], 1)
 			order = append(order, <-served)
 		}
-		if want := []uint64{cat, ann, bob, ann, bob, ann}; !slices.Equal(order, want) {
+		if want := []uint64{ann, bob, ann, bob, ann, ann}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
 		}
 	})
