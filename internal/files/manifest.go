@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
@@ -146,14 +147,24 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 			return nil, errForgotten(batch[i])
 		}
 	}
-	drafts := make([]*draft, len(manifest))
+	// Files are checked side by side, as many as their chunk tables fit in one reservation.
+	var size int64
+	for _, b := range bundles {
+		size = min(size+int64(b.Ref.TableLen), mostTablesMemory)
+	}
+	if err := memory.Use(ctx, size); err != nil {
+		return nil, err
+	}
+	defer memory.Trim(ctx)
+	defer memory.Done(ctx, size)
+	drafts, tables := make([]*draft, len(manifest)), semaphore.NewWeighted(mostTablesMemory)
 	return drafts, inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		drafts[i], err = s.checkFile(ctx, manifest[i], bundles)
+		drafts[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
 }
 
-func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle) (*draft, error) {
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*draft, error) {
 	d := &draft{}
 	d.Hash, d.Terms = f.Hash, make([]catalog.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
@@ -173,6 +184,10 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		return nil, invalid("file %s is spread over more than %d bundles", f.Hash, catalog.MaxFileBundles)
 	}
 
+	if err := tables.Acquire(ctx, tablesMemory(d.refs)); err != nil {
+		return nil, err
+	}
+	defer tables.Release(tablesMemory(d.refs))
 	var id identifier
 	err := s.eachTerm(ctx, d.layout(), func(i int, table bundle.Table) error {
 		t := f.Terms[i]

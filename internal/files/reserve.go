@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
 	"granary/internal/memory"
@@ -66,4 +67,16 @@ func eachOnce(files []catalog.File) []catalog.File {
 		seen[f.SHA256] = true
 		return repeat
 	})
+}
+
+// mostTablesMemory is tablesAtOnce chunk tables of the largest size.
+const mostTablesMemory = tablesAtOnce * bundle.MaxTableLen
+
+// tablesMemory is the most that eachTerm holds of these bundles' chunk tables.
+func tablesMemory(refs []bundle.Ref) int64 {
+	var all, largest int64
+	for _, ref := range refs {
+		all, largest = all+int64(ref.TableLen), max(largest, int64(ref.TableLen))
+	}
+	return min(all, tablesAtOnce*largest, mostTablesMemory)
 }
