@@ -56,7 +56,7 @@ func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead 
 	if chunks == 0 {
 		return ErrNoMatch
 	}
-	if err := memory.Use(ctx, chunks*bytesPerListedChunk); err != nil {
+	if err := memory.Use(ctx, chunks*bytesPerListedChunk+tablesMemory(l.Refs)); err != nil {
 		return err
 	}
 	listings, err := s.listings(ctx, l)
