@@ -2,19 +2,36 @@ package files
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundle"
 	"granary/internal/catalog"
 	"granary/internal/cluster"
+	"granary/internal/memory"
 	"granary/internal/xet"
 )
 
 // maxManifestBytes bounds the work that one manifest can ask for. The stock
 // client's largest commit is far smaller.
 const maxManifestBytes = 64 * MaxFileSize
+
+// What a manifest takes from when it is read until its files are recorded.
+const (
+	memoryPerFile   = 1 << 10
+	memoryPerTerm   = 144
+	memoryPerBundle = 512
+)
+
+// ReadManifest reads an uploaded manifest, and reserves memory for its files and terms before it holds them.
+func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
+	return xet.ReadManifestWithin(body, func(files, terms int) error {
+		return memory.Begin(ctx, int64(memoryPerFile*files+memoryPerTerm*terms))
+	})
+}
 
 // draft is a file on its way to the catalog, with all its terms inline.
 type draft struct {
@@ -84,6 +101,9 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 			// A chunk costs some work however small it is.
 			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
 			if _, ok := bundles[t.Bundle]; !ok {
+				if err := memory.Use(ctx, memoryPerBundle); err != nil {
+					return nil, err
+				}
 				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
 			}
 		}
@@ -114,7 +134,9 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		}
 	}
 	for batch := range slices.Chunk(singles, queryBatch) {
-		allowed, err := cluster.Read(ctx, s.Cluster, catalog.MayUseSingles{User: user, Hashes: batch})
+		allowed, err := cluster.ReadEach(ctx, s.Cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
+			return catalog.MayUseSingles{User: user, Hashes: some}
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -124,9 +146,19 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 			}
 		}
 	}
-	drafts := make([]*draft, len(manifest))
+	// Files are checked side by side, as many as their chunk tables fit in one reservation.
+	var size int64
+	for _, b := range bundles {
+		size = min(size+int64(b.Ref.TableLen), mostTablesMemory)
+	}
+	if err := memory.Use(ctx, size); err != nil {
+		return nil, err
+	}
+	defer memory.Trim(ctx)
+	defer memory.Done(ctx, size)
+	drafts, tables := make([]*draft, len(manifest)), semaphore.NewWeighted(mostTablesMemory)
 	err := inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		drafts[i], err = s.checkFile(ctx, manifest[i], bundles)
+		drafts[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
 	// Other refusals wait until every term is proved, or which comes first would tell what is stored.
@@ -142,7 +174,7 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 
 // checkFile proves a file's terms, and computes its hash. A missing bundle stops it
 // at the same term as a wrong proof would, after the same work.
-func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle) (*draft, error) {
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*draft, error) {
 	d := &draft{}
 	d.Terms = make([]catalog.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
@@ -163,6 +195,10 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 		stored.Terms = d.Terms[:i]
 	}
 
+	if err := tables.Acquire(ctx, tablesMemory(d.refs)); err != nil {
+		return nil, err
+	}
+	defer tables.Release(tablesMemory(d.refs))
 	var id identifier
 	err := s.eachTerm(ctx, stored, func(i int, table bundle.Table) error {
 		t := f.Terms[i]

@@ -56,6 +56,7 @@ func (p Pass) Holds(ctx context.Context, c *cluster.Client) error {
 			return err
 		}
 	}
+	admit(ctx, p.User)
 	query := catalog.GetAccess{User: p.User, Repo: p.Repo}
 	access, err := cluster.Granted(ctx, c, query)
 	if err == nil && access < catalog.Read {

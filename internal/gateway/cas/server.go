@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
 
 	"granary/internal/cache"
 	"granary/internal/catalog"
@@ -35,7 +34,6 @@ type Server struct {
 	clusterID []byte
 	tokens    signed.Codec[grant]
 	urls      signed.Codec[pass]
-	manifests *semaphore.Weighted // bytes being worked on
 
 	releasedURLs signed.Codec[releasedPass]
 
@@ -49,9 +47,8 @@ func New(store *files.Store) *Server {
 	s := &Server{
 		clusterID: id[:4],
 		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
-		tokens:    signed.New[grant](store.Secret, "xet token"),
-		urls:      signed.New[pass](store.Secret, "bundle url with holder"),
-		manifests: semaphore.NewWeighted(max(store.Memory/2, 2*xet.MaxManifestLen)),
+		tokens: signed.New[grant](store.Secret, "xet token"),
+		urls:   signed.New[pass](store.Secret, "bundle url with holder"),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
 	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
