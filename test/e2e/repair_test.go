@@ -263,7 +263,7 @@ func TestCutOffHubRebuildsNothing(t *testing.T) {
 	st := awaitStatus(t, c, func(s keeper.Status) bool {
 		return slices.ContainsFunc(s.Nodes, func(n keeper.NodeStatus) bool { return n.SilentSeconds > keeper.Local.HostLostAfter.Seconds()+3 })
 	})
-	if lost := nodesIn(st, keeper.Lost); anyOf(lost, c.Names("host")) || len(st.Warnings) == 0 {
+	if lost := nodesIn(st, keeper.Lost); len(lost) > 0 || len(st.Warnings) == 0 {
 		t.Fatalf("lost %v, with warnings %q", lost, st.Warnings)
 	}
 	must(t, c.Heal())
