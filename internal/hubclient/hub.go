@@ -1,6 +1,7 @@
 package hubclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -90,8 +91,9 @@ type Added struct {
 	Content []byte // if Inline
 }
 
-// Commit is a change to the branch main.
+// Commit is a change to a branch.
 type Commit struct {
+	Branch  string // default: main
 	Summary string
 	Parent  string // if set, the commit fails with 412 unless this is the head
 	Add     []Added
@@ -102,7 +104,7 @@ type Commit struct {
 
 // Commit applies the change and returns the new commit's id.
 func (c *Client) Commit(ctx context.Context, repo string, commit Commit) (string, error) {
-	r := c.API(StepCommit, http.MethodPost, repoPath(repo, "commit", "main"), nil)
+	r := c.API(StepCommit, http.MethodPost, repoPath(repo, "commit", cmp.Or(commit.Branch, "main")), nil)
 	r.ContentType = "application/x-ndjson"
 	if !commit.Once {
 		r.retry = python
