@@ -49,6 +49,8 @@ type Cluster struct {
 	temp   bool
 	up     *exec.Cmd
 	exited chan struct{}
+
+	ownDisks sync.Map // the names of the nodes whose folder is a mount
 }
 
 // Start returns once uploads can succeed.
@@ -149,6 +151,9 @@ func (c *Cluster) Crash() {
 // Close stops the cluster and removes its folder, unless Options named one.
 func (c *Cluster) Close() error {
 	err := c.Stop()
+	for name := range c.ownDisks.Range {
+		err = errors.Join(err, c.leaveOwnDisk(name.(string)))
+	}
 	if c.temp {
 		err = errors.Join(err, os.RemoveAll(c.Dir))
 	}

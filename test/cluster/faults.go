@@ -36,7 +36,7 @@ func (c *Cluster) Wipe(names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := errors.Join(os.RemoveAll(c.NodeDir(name)), os.Mkdir(c.NodeDir(name), 0o700)); err != nil {
+		if err := errors.Join(c.dropOwnDisk(name), os.RemoveAll(c.NodeDir(name)), os.Mkdir(c.NodeDir(name), 0o700)); err != nil {
 			return err
 		}
 	}
@@ -51,7 +51,7 @@ func (c *Cluster) Snapshot(name string) error {
 
 // Rollback kills the node and puts back the folder that Snapshot saved.
 func (c *Cluster) Rollback(name string) error {
-	if err := c.Kill(name); err != nil {
+	if err := errors.Join(c.Kill(name), c.dropOwnDisk(name)); err != nil {
 		return err
 	}
 	return replaceDir(c.NodeDir(name), filepath.Join(c.Dir, "snapshots", name))

@@ -21,7 +21,9 @@ func New(t testing.TB, opts Options) *Cluster {
 		Report(t, filepath.Join(c.Dir, "logs"))
 		if t.Failed() && os.Getenv("GRANARY_KEEP") != "" {
 			t.Log("kept", c.Dir)
-		} else if err := c.Close(); err != nil {
+			c.temp = false
+		}
+		if err := c.Close(); err != nil {
 			t.Error(err)
 		}
 	})
