@@ -62,9 +62,9 @@ lint: $(LINTER) .tools/python/bin/mypy clients
 bench: build clients
 	go run ./bench $(ARGS)
 
-# Four clusters side by side. ARGS may hold -faults (for each), -clusters and -seed.
+# Five clusters side by side. ARGS may hold -storms (for each), -clusters, -seed and -only.
 soak:
-	go test -timeout 0 -count 1 -v -run Soak ./test/faults -faults 300 $(ARGS)
+	go test -timeout 0 -count 1 -v -parallel 5 -run Soak ./test/faults -storms 25 $(ARGS)
 
 # Shows that the fault tests can fail: each of these bugs must be caught.
 planted:

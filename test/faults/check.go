@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// Promise is one of the hub's five, by its number, or Recovers.
+// Promise is one of the hub's five, by its number, or Recovers or Private.
 type Promise int
 
 // The promises.
@@ -24,6 +24,7 @@ const (
 	NeverOlder                // lookups of a ref are linearizable
 	AllOrNone                 // an upload is never half visible
 	KeepsUsed                 // cleanup deletes nothing that a committed file uses
+	Private                   // a private repository is open to its members, and to nobody else
 )
 
 // Violation is a broken promise, with the evidence.
@@ -37,42 +38,48 @@ func violated(p Promise, format string, args ...any) Violation {
 }
 
 func (v Violation) String() string {
-	if v.Promise == Recovers {
+	switch v.Promise {
+	case Recovers:
 		return "recovery: " + v.Text
+	case Private:
+		return "access: " + v.Text
 	}
 	return fmt.Sprintf("promise %d: %s", v.Promise, v.Text)
 }
 
 // Check judges what the clients saw.
 func Check(events []Event) []Violation {
-	c := checker{sent: map[string]Event{}, commits: map[commitID]commitFacts{}, deletions: deletionsIn(events)}
-	byRepo := map[string][]Event{}
+	c := checker{sent: map[string]Event{}, markers: map[commitID]string{}, heldAfter: map[heldCommit]int64{}, deletions: deletionsIn(events)}
+	byRef := map[string][]Event{}
 	for _, e := range events {
 		c.learn(e)
-		byRepo[e.Repo] = append(byRepo[e.Repo], e)
+		name := e.ref().String()
+		byRef[name] = append(byRef[name], e)
 	}
 	for _, e := range events {
 		c.checkContent(e)
 		c.checkRefusal(e)
+		c.checkAccess(e)
 	}
-	for _, repo := range slices.Sorted(maps.Keys(byRepo)) {
-		c.checkOrder(repo, byRepo[repo])
+	for _, name := range slices.Sorted(maps.Keys(byRef)) {
+		c.checkOrder(name, byRef[name])
 	}
 	return c.violations
 }
 
 type checker struct {
 	sent       map[string]Event // commits, by marker
-	commits    map[commitID]commitFacts
+	markers    map[commitID]string
+	heldAfter  map[heldCommit]int64 // the ref reached the commit at some moment after this one
 	deletions  deletions
 	violations []Violation
 }
 
 type commitID struct{ repo, id string }
 
-type commitFacts struct {
-	marker string
-	after  int64 // it existed at some moment after this one
+type heldCommit struct {
+	by ref
+	id string
 }
 
 func (c *checker) report(p Promise, format string, args ...any) {
@@ -83,15 +90,15 @@ func (c *checker) learn(e Event) {
 	if e.Kind == Commit {
 		c.sent[e.Marker] = e
 	}
-	if e.Outcome != OK || e.Commit == "" {
+	if e.Outcome != OK || e.Commit == "" || e.Kind == Download {
 		return
 	}
-	id := commitID{e.Repo, e.Commit}
-	known := c.commits[id]
-	if known.marker != "" && e.Marker != "" && known.marker != e.Marker {
-		c.report(AllOrNone, "a commit that had marker %.8s changed: %v", known.marker, e)
+	id, held := commitID{e.Repo, e.Commit}, heldCommit{e.ref(), e.Commit}
+	known := c.markers[id]
+	if known != "" && e.Marker != "" && known != e.Marker {
+		c.report(AllOrNone, "a commit that had marker %.8s changed: %v", known, e)
 	}
-	c.commits[id] = commitFacts{cmp.Or(known.marker, e.Marker), min(cmp.Or(known.after, e.Call), e.Call)}
+	c.markers[id], c.heldAfter[held] = cmp.Or(known, e.Marker), min(cmp.Or(c.heldAfter[held], e.Call), e.Call)
 }
 
 // checkContent requires that whatever was seen is all of one commit that was sent, and not refused.
@@ -103,6 +110,8 @@ func (c *checker) checkContent(e Event) {
 		return
 	}
 	switch sent, ok := c.sent[e.Marker]; {
+	case e.Kind == Download && cmp.Or(c.markers[commitID{e.Repo, e.Commit}], e.Marker) != e.Marker:
+		c.report(RightBytes, "one commit's bytes are filed under another's id:\n  %v\n  %v", sent, e)
 	case e.Marker == noMarker:
 		if len(e.Files) > 0 {
 			c.report(AllOrNone, "files %v appear without their marker: %v", e.Files, e)
@@ -116,16 +125,18 @@ func (c *checker) checkContent(e Event) {
 	}
 }
 
-// checkRefusal allows a read to be refused for good only if its repository may have been deleted.
+// checkRefusal allows a read to be refused for good only if its ref may have been deleted.
 func (c *checker) checkRefusal(e Event) {
 	if e.Outcome != Refused && e.Outcome != Absent {
 		return
 	}
-	known, exists := c.commits[commitID{e.Repo, e.Commit}]
+	after, exists := c.heldAfter[heldCommit{e.ref(), e.Commit}]
 	switch {
-	case e.Kind == Head && e.Outcome == Refused && !c.deletions.between(e.Repo, e.Call, e.Return):
+	case e.Kind == Head && e.Outcome == Refused && !c.deletions.between(e.ref(), e.Call, e.Return):
 		c.report(RightBytes, "a lookup was refused for good: %v", e)
-	case e.Kind != List && e.Kind != Fetch || !exists || c.deletions.between(e.Repo, known.after, e.Return):
+	case e.Kind == Download && !c.deletions.between(e.ref(), 0, e.Return):
+		c.report(RightBytes, "a stock client was told that a file does not exist: %v", e)
+	case e.Kind != List && e.Kind != Fetch || !exists || c.deletions.between(e.ref(), after, e.Return):
 	case e.Kind == List:
 		c.report(Survives, "a commit is gone: %v", e)
 	default:
@@ -133,8 +144,19 @@ func (c *checker) checkRefusal(e Event) {
 	}
 }
 
-// step is an event as the model of one repository sees it. The model's state is
-// the marker of main, or "" while the repository does not exist.
+// checkAccess requires that a guest is let in exactly while it has the right.
+func (c *checker) checkAccess(e Event) {
+	switch {
+	case e.Kind != Peek:
+	case !e.Allowed && e.Outcome == OK:
+		c.report(Private, "a guest with no right to it got in: %v", e)
+	case e.Allowed && (e.Outcome == Refused || e.Outcome == Absent):
+		c.report(Private, "a member was kept out: %v", e)
+	}
+}
+
+// step is an event as the model of one ref sees it. The model's state is
+// the marker of its commit, or "" while it does not exist.
 type step struct {
 	Event
 	marker string // that it saw or wrote; "" for any
@@ -152,6 +174,8 @@ var refModel = porcupine.Model{
 			return head != "", head
 		case s.Kind == Create:
 			return head == "" || s.Outcome == Unknown, cmp.Or(head, noMarker)
+		case s.Kind == Point:
+			return head == "" || s.Outcome == Unknown, cmp.Or(head, s.marker)
 		case s.Kind == Delete:
 			return head != "" || s.Outcome == Unknown, ""
 		case s.Kind == Commit:
@@ -168,7 +192,7 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	steps := make([]step, len(events))
 	seenBy := map[string]int64{}
 	for i, e := range events {
-		s := step{e, cmp.Or(e.Marker, c.commits[commitID{e.Repo, e.Commit}].marker), c.commits[commitID{e.Repo, e.Parent}].marker}
+		s := step{e, cmp.Or(e.Marker, c.markers[commitID{e.Repo, e.Commit}]), c.markers[commitID{e.Repo, e.Parent}]}
 		steps[i] = s
 		if e.Outcome == OK {
 			for _, marker := range []string{s.marker, s.parent} {
@@ -179,13 +203,15 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	for _, s := range steps {
 		end := s.Return
 		switch {
-		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch:
+		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch || s.Kind == Purge || s.Kind == Peek:
 			continue
+		case s.Kind == Download && (s.Outage || c.deletions.between(s.ref(), 0, s.Return)):
+			continue // no answer could have kept the client from falling back to its cache
 		case s.Outcome == OK || s.Outcome == Absent || s.Kind == Create && s.Status == http.StatusConflict:
-		case s.Outcome == Unknown && (s.Kind == Create || s.Kind == Delete):
+		case s.Outcome == Unknown && (s.Kind == Create || s.Kind == Point || s.Kind == Delete):
 			end = math.MaxInt64
 		case s.Outcome == Unknown && s.Kind == Commit && seenBy[s.marker] != 0:
-			end = max(seenBy[s.marker], s.Call)
+			end = min(max(seenBy[s.marker], s.Call), latestEffect(s.Event, events))
 		default:
 			continue
 		}
@@ -194,14 +220,27 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	return ops
 }
 
-func (c *checker) checkOrder(repo string, events []Event) {
+// latestEffect is the time by which a commit with no answer must have been made, if ever. One
+// whose client left before the gateway could read it must not undo what that client did next.
+func latestEffect(commit Event, events []Event) int64 {
+	if commit.HungUp {
+		for _, e := range events {
+			if e.Kind == Commit && e.Outcome == OK && e.Call > commit.Return {
+				return e.Call - 1
+			}
+		}
+	}
+	return math.MaxInt64
+}
+
+func (c *checker) checkOrder(name string, events []Event) {
 	ops := c.operations(events)
 	switch porcupine.CheckOperationsTimeout(refModel, ops, 2*time.Minute) {
 	case porcupine.Ok:
 	case porcupine.Unknown:
-		c.report(NeverOlder, "the %d calls on %s were too tangled to judge", len(ops), repo)
+		c.report(NeverOlder, "the %d calls on %s were too tangled to judge", len(ops), name)
 	default:
-		c.report(NeverOlder, "the calls on %s have no order:\n%s", repo, whereOrderEnds(ops))
+		c.report(NeverOlder, "the calls on %s have no order:\n%s", name, whereOrderEnds(ops))
 	}
 }
 

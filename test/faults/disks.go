@@ -9,86 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 
 	"granary/test/cluster"
 )
-
-// The promised redundancy. The product's own constants are not used, so that changing them is caught.
-const (
-	wantCopies = 3
-	wantShards = 30
-	copyIndex  = 0xff
-)
-
-// piece is a shard's or staged copy's file on one node.
-type piece struct {
-	node, path string
-	gen        uint64
-	index      uint8
-}
-
-// piecesOn lists a node's finished pieces, whose names are GENERATION-ATTEMPT-INDEX in hex.
-func piecesOn(c *cluster.Cluster, node string) (pieces []piece) {
-	folders, _ := filepath.Glob(filepath.Join(c.NodeDir(node), "*", "[0-9a-f]*"))
-	for _, folder := range folders {
-		entries, _ := os.ReadDir(folder) // the node may be wiped meanwhile
-		for _, e := range entries {
-			if name := e.Name(); len(name) == 36 {
-				gen, err1 := strconv.ParseUint(name[:16], 16, 64)
-				index, err2 := strconv.ParseUint(name[34:], 16, 8)
-				if err1 == nil && err2 == nil {
-					pieces = append(pieces, piece{node, folder + "/" + name, gen, uint8(index)})
-				}
-			}
-		}
-	}
-	return pieces
-}
-
-// census holds pieces by generation.
-type census map[uint64]map[piece]bool
-
-func (c census) add(pieces ...piece) {
-	for _, p := range pieces {
-		if c[p.gen] == nil {
-			c[p.gen] = map[piece]bool{}
-		}
-		c[p.gen][p] = true
-	}
-}
-
-// count returns on how many stagers a generation has a copy, and how many
-// different shards it has on as many different hosts.
-func (c census) count(gen uint64) (copies, shards int) {
-	stagers, holders := map[string]bool{}, map[uint8][]string{}
-	for p := range c[gen] {
-		if p.index == copyIndex {
-			stagers[p.node] = true
-		} else {
-			holders[p.index] = append(holders[p.index], p.node)
-		}
-	}
-	// A host may hold strays beside its shard, so match shards to hosts by augmenting paths.
-	matched := map[string]uint8{}
-	var match func(index uint8, tried map[string]bool) bool
-	match = func(index uint8, tried map[string]bool) bool {
-		for _, host := range holders[index] {
-			if other, taken := matched[host]; !tried[host] {
-				if tried[host] = true; !taken || match(other, tried) {
-					matched[host] = index
-					return true
-				}
-			}
-		}
-		return false
-	}
-	for index := range holders {
-		match(index, map[string]bool{})
-	}
-	return len(stagers), len(matched)
-}
 
 // disks reads the folders of stagers and hosts, and remembers what the faults
 // did to them. A piece that a fault took is excused: it counts as if it were
@@ -98,20 +22,61 @@ type disks struct {
 	cluster *cluster.Cluster
 	nodes   []string // stagers first, since bundles move from them to hosts
 
-	mu      sync.Mutex
-	excused census
-	lying   map[string]bool
-	spoiled map[piece][32]byte // with the digest of the right bytes
+	moving    sync.RWMutex        // held while a fault moves a folder, so that no listing misses it
+	elsewhere map[string][]string // the folders of nodes that have been swapped or cloned
+
+	mu       sync.Mutex
+	excused  census
+	lying    map[string]bool
+	dropping map[string]bool
+	spoiled  map[piece][32]byte // with the digest of the right bytes
 }
 
 func newDisks(c *cluster.Cluster) *disks {
 	return &disks{cluster: c, nodes: append(c.Names("stager"), c.Names("host")...),
-		excused: census{}, lying: map[string]bool{}, spoiled: map[piece][32]byte{}}
+		excused: census{}, elsewhere: map[string][]string{},
+		lying: map[string]bool{}, dropping: map[string]bool{}, spoiled: map[piece][32]byte{}}
+}
+
+// folders is where a node's pieces lie now. Only the nemesis, which moves them, may ask without holding moving.
+func (d *disks) folders(node string) []string {
+	if dirs := d.elsewhere[node]; dirs != nil {
+		return dirs
+	}
+	return []string{d.cluster.NodeDir(node)}
+}
+
+func (d *disks) piecesOn(nodes ...string) (pieces []piece) {
+	for _, node := range nodes {
+		for _, dir := range d.folders(node) {
+			pieces = append(pieces, piecesIn(dir, node)...)
+		}
+	}
+	return pieces
+}
+
+// move runs a fault that moves folders, and that notes in elsewhere where they now are.
+func (d *disks) move(fault func() error) error {
+	d.moving.Lock()
+	defer d.moving.Unlock()
+	return fault()
+}
+
+// setDropping excuses one shard of every generation that exists while a host drops writes.
+func (d *disks) setDropping(hosts []string, dropping bool) {
+	d.list(false, census{})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, host := range hosts {
+		if delete(d.dropping, host); dropping {
+			d.dropping[host] = true
+		}
+	}
 }
 
 // excuse is called before a node's pieces are destroyed.
 func (d *disks) excuse(node string) {
-	pieces := piecesOn(d.cluster, node)
+	pieces := d.piecesOn(node)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.excused.add(pieces...)
@@ -127,12 +92,13 @@ func (d *disks) setLying(host string, lying bool) {
 
 // spoil flips a bit in, cuts short or removes up to n of a node's pieces, which may be in use.
 func (d *disks) spoil(node string, n int, rng *rand.Rand) error {
-	pieces := piecesOn(d.cluster, node)
+	pieces := d.piecesOn(node)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, i := range rng.Perm(len(pieces))[:min(n, len(pieces))] {
 		p := pieces[i]
-		data, err := os.ReadFile(p.path)
+		path := d.cluster.NodeDir(node) + p.path
+		data, err := os.ReadFile(path)
 		if _, again := d.spoiled[p]; again || err != nil || len(data) == 0 {
 			continue // cleanup got there first
 		}
@@ -140,12 +106,12 @@ func (d *disks) spoil(node string, n int, rng *rand.Rand) error {
 		d.spoiled[p] = sha256.Sum256(data)
 		switch at := rng.IntN(len(data)); rng.IntN(4) {
 		case 0:
-			err = os.Remove(p.path)
+			err = os.Remove(path)
 		case 1:
-			err = os.Truncate(p.path, int64(at))
+			err = os.Truncate(path, int64(at))
 		default:
 			var f *os.File
-			if f, err = os.OpenFile(p.path, os.O_WRONLY, 0); err == nil {
+			if f, err = os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 				_, err = f.WriteAt([]byte{data[at] ^ 1<<rng.IntN(8)}, int64(at))
 				err = errors.Join(err, f.Close())
 			}
@@ -160,10 +126,9 @@ func (d *disks) spoil(node string, n int, rng *rand.Rand) error {
 // list returns the intact pieces, and with excuses also those that faults took.
 // It reads the nodes one by one, so it can miss a piece that is being moved.
 func (d *disks) list(excuses bool, into census) census {
-	var found []piece
-	for _, node := range d.nodes {
-		found = append(found, piecesOn(d.cluster, node)...)
-	}
+	d.moving.RLock()
+	defer d.moving.RUnlock()
+	found := d.piecesOn(d.nodes...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range found {
@@ -171,11 +136,16 @@ func (d *disks) list(excuses bool, into census) census {
 			d.excused.add(p)
 		}
 		if want, ok := d.spoiled[p]; ok { // a rollback may have restored it
-			if data, _ := os.ReadFile(p.path); sha256.Sum256(data) != want {
+			if data, _ := os.ReadFile(d.folders(p.node)[0] + p.path); sha256.Sum256(data) != want {
 				continue
 			}
 		}
 		into.add(p)
+	}
+	for host := range d.dropping {
+		for gen := range into {
+			d.excused.add(piece{node: host, gen: gen, index: anyIndex})
+		}
 	}
 	for _, pieces := range d.excused {
 		if excuses {
@@ -195,10 +165,10 @@ func (d *disks) repaired(whole []uint64, present census) {
 	maps.DeleteFunc(d.excused, func(gen uint64, _ map[piece]bool) bool { return present[gen] == nil })
 }
 
-// files returns the size of each file in a node's folder.
-func (d *disks) files(node string) map[string]int64 {
+// filesIn returns the size of each file under a folder.
+func filesIn(dir string) map[string]int64 {
 	sizes := map[string]int64{}
-	_ = filepath.WalkDir(d.cluster.NodeDir(node), func(path string, e fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
 		if err == nil && e.Type().IsRegular() {
 			if info, err := e.Info(); err == nil {
 				sizes[path] = info.Size()
@@ -214,8 +184,8 @@ func (d *disks) files(node string) map[string]int64 {
 func (d *disks) fullestStager() (most int64) {
 	for _, node := range d.cluster.Names("stager") {
 		var sum int64
-		first := d.files(node)
-		for path, size := range d.files(node) {
+		first := filesIn(d.cluster.NodeDir(node))
+		for path, size := range filesIn(d.cluster.NodeDir(node)) {
 			sum += min(size, first[path])
 		}
 		most = max(most, sum)
@@ -223,10 +193,18 @@ func (d *disks) fullestStager() (most int64) {
 	return most
 }
 
+// space is the bytes in the whole cluster's folder.
+func (d *disks) space() (sum int64) {
+	for _, size := range filesIn(d.cluster.Dir) {
+		sum += size
+	}
+	return sum
+}
+
 // leftovers lists the files of stagers and hosts that hold any bytes.
 func (d *disks) leftovers() (paths []string) {
 	for _, node := range d.nodes {
-		for path, size := range d.files(node) {
+		for path, size := range filesIn(d.cluster.NodeDir(node)) {
 			if size > 0 {
 				paths = append(paths, path)
 			}

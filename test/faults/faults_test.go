@@ -5,46 +5,67 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"granary/test/cluster"
 )
 
 var (
-	soakFaults   = flag.Int("faults", 0, "faults that TestSoak injects into each cluster")
-	soakClusters = flag.Int("clusters", 4, "clusters that TestSoak runs side by side")
+	soakStorms   = flag.Int("storms", 0, "storms that TestSoak gives each cluster")
+	soakClusters = flag.Int("clusters", 5, "clusters that TestSoak runs side by side")
 	soakSeed     = flag.Uint64("seed", 0, "the seed of TestSoak's first cluster (default: random)")
+	only         = flag.String("only", "", "narrow the runs to these parts, separated by commas: see Plan.Only")
 )
 
-func TestPromisesHoldUnderFaults(t *testing.T) { survive(t, Plan{Seed: 1, Faults: 2 * faultsInStorm}) }
+func parts() []string { return strings.FieldsFunc(*only, func(r rune) bool { return r == ',' }) }
+
+// Four storms have every mishap and trial.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	survive(t, Plan{Seed: 1, Storms: len(allMishaps) / mishapsInStorm})
+}
+
+func TestRestoreBringsBackWhatTheBackupHeld(t *testing.T) {
+	t.Parallel()
+	survive(t, Plan{Seed: 2, Storms: 1, Restore: true})
+}
 
 func TestSoak(t *testing.T) {
-	if *soakFaults == 0 {
+	if *soakStorms == 0 {
 		t.Skip("run `make soak`")
 	}
 	first := cmp.Or(*soakSeed, rand.Uint64N(1e6))
-	for i := range uint64(*soakClusters) {
-		t.Run(fmt.Sprint("seed-", first+i), func(t *testing.T) {
+	for seed := first; seed < first+uint64(*soakClusters); seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			plan := []Plan{{Heavy: true}, {}, {Domains: 5}, {}}[(first+i)%4]
-			plan.Seed, plan.Faults = first+i, *soakFaults
-			if plan.Heavy {
-				plan.Faults /= 3 // it needs far more time and space for each
+			plan := []Plan{{Heavy: true}, {}, {Domains: 5}, {}, {Restore: true}}[seed%5]
+			plan.Seed, plan.Storms = seed, *soakStorms
+			if !plan.Restore {
+				survive(t, plan)
+				return
 			}
-			survive(t, plan)
+			// A restore ends a run, so this cluster starts afresh every few storms.
+			const between = 3
+			for left := *soakStorms; left > 0 && !t.Failed(); left -= between {
+				plan.Storms = min(left, between)
+				t.Run(fmt.Sprint("restore-", plan.Seed), func(t *testing.T) { survive(t, plan) })
+				plan.Seed += 5
+			}
 		})
 	}
 }
 
 func survive(t *testing.T, plan Plan) {
+	plan.Only = parts()
 	result, err := Run(t.Context(), cluster.New(t, plan.Options()), plan, t.Logf)
 	for _, v := range result.Violations[:min(len(result.Violations), 10)] {
 		t.Error(v)
 	}
 	t.Logf("%d faults: %v", result.Injected(), result.Faults)
 	t.Logf("calls %v", result.Events)
-	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v, fullest stager %d MiB",
-		result.DiskChecks, result.Cleanups, result.Recovery, result.Staged>>20)
+	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
+		result.DiskChecks, result.Cleanups, result.Recovery, result.Staged>>20, result.Space>>20)
 	cluster.Must(t, err)
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")

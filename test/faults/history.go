@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,13 +26,18 @@ type Kind string
 // The kinds of event. A push is an Upload and then, unless it is abandoned, a Commit.
 const (
 	Create Kind = "create"
-	Delete Kind = "delete"
+	Point  Kind = "point"  // create a branch or tag at a commit
+	Delete Kind = "delete" // a repository, or else its Ref
+	Purge  Kind = "purge"  // ask to remove a file that a tag holds
 	Squash Kind = "squash" // deletes the history, and leaves the files of main
 	Upload Kind = "upload"
 	Commit Kind = "commit"
-	Head   Kind = "head"  // look up main
+	Head   Kind = "head"  // look up a ref
 	List   Kind = "list"  // list a commit's files
 	Fetch  Kind = "fetch" // download from a commit
+
+	Download Kind = "download" // a stock client downloads from main, and its disk is read
+	Peek     Kind = "peek"     // a guest tries a private repository
 )
 
 func (k Kind) deletes() bool { return k == Delete || k == Squash }
@@ -42,7 +48,7 @@ type Outcome string
 // The outcomes.
 const (
 	OK      Outcome = "ok"
-	Absent  Outcome = "absent"  // the hub said that the repository does not exist
+	Absent  Outcome = "absent"  // the hub said that the repository, or the Ref, does not exist
 	Refused Outcome = "refused" // any other final refusal
 	Unsent  Outcome = "unsent"  // the gateway took no connection
 	Unknown Outcome = "unknown" // a retryable error or none in time: it may yet take effect
@@ -60,6 +66,8 @@ const noMarker = "none"
 type Event struct {
 	Kind         Kind
 	Repo         string
+	Ref          string `json:",omitempty"` // a branch other than main, or a tag
+	Client       string `json:",omitempty"` // a stock client or a guest
 	Gateway      string
 	Call, Return int64 // Unix nanoseconds
 	Outcome      Outcome
@@ -70,15 +78,34 @@ type Event struct {
 	Parent string            `json:",omitempty"` // the head that a Commit insisted on
 	Marker string            `json:",omitempty"` // as sent or seen
 	Files  map[string]string `json:",omitempty"` // as sent or listed: SHA-256 or blob id, by path
+
+	HungUp  bool `json:",omitempty"` // the client of a Commit had left before the gateway could read it
+	Outage  bool `json:",omitempty"` // the gateway of a Download was dead or frozen for part of it
+	Allowed bool `json:",omitempty"` // the guest who made a Peek had the right to
 }
+
+// ref is a branch or tag of a repository. The empty name is main, which also stands
+// for the repository itself. One with other refs is deleted only after its last read.
+type ref struct{ repo, name string }
+
+func mainOf(repo string) ref { return ref{repo: repo} }
+
+func (e Event) ref() ref { return ref{e.Repo, e.Ref} }
+
+// event starts an Event on the ref.
+func (r ref) event(kind Kind) Event { return Event{Kind: kind, Repo: r.repo, Ref: r.name} }
+
+func (r ref) revision() string { return cmp.Or(r.name, "main") }
+
+func (r ref) String() string { return r.repo + "@" + r.revision() }
 
 func (e Event) String() string {
 	clock := func(ns int64) string { return time.Unix(0, ns).Format("15:04:05.000") }
 	return fmt.Sprintf("%s-%s %s %s via %s: %s commit=%.8s marker=%.8s parent=%.8s %s",
-		clock(e.Call), clock(e.Return), e.Kind, e.Repo, e.Gateway, e.Outcome, e.Commit, e.Marker, e.Parent, e.Error)
+		clock(e.Call), clock(e.Return), strings.TrimSpace(e.Client+" "+string(e.Kind)), e.ref(), e.Gateway, e.Outcome, e.Commit, e.Marker, e.Parent, e.Error)
 }
 
-func outcomeOf(err error) Outcome {
+func outcomeOf(e Event, err error) Outcome {
 	refusal, _ := errors.AsType[*hubclient.Error](err)
 	switch {
 	case err == nil:
@@ -91,6 +118,8 @@ func outcomeOf(err error) Outcome {
 		return Unknown
 	case refusal.Status == http.StatusNotFound && refusal.Code == "RepoNotFound":
 		return Absent
+	case refusal.Code == "RevisionNotFound" && e.Ref != "" && e.Kind != Point:
+		return Absent
 	}
 	return Refused
 }
@@ -102,7 +131,7 @@ type History struct {
 
 	mu       sync.Mutex
 	events   []Event
-	deleting map[string]int // deletions under way, by repository
+	deleting map[ref]int // deletions under way
 	err      error
 }
 
@@ -127,12 +156,12 @@ func now() int64 { return started.UnixNano() + int64(time.Since(started)) }
 // record runs call, which may fill in what it learns, and adds the event.
 func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) Event {
 	if e.Kind.deletes() {
-		h.countDeletion(e.Repo, +1)
-		defer h.countDeletion(e.Repo, -1)
+		h.countDeletion(e.ref(), +1)
+		defer h.countDeletion(e.ref(), -1)
 	}
 	e.Gateway, e.Call = c.Endpoint, now()
 	err := call(&e)
-	e.Return, e.Outcome, e.Status = now(), outcomeOf(err), hubclient.Status(err)
+	e.Return, e.Outcome, e.Status = now(), outcomeOf(e, err), hubclient.Status(err)
 	if err != nil {
 		e.Error = err.Error()
 	}
@@ -145,13 +174,13 @@ func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) 
 	return e
 }
 
-func (h *History) countDeletion(repo string, delta int) {
+func (h *History) countDeletion(r ref, delta int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.deleting == nil {
-		h.deleting = map[string]int{}
+		h.deleting = map[ref]int{}
 	}
-	h.deleting[repo] += delta
+	h.deleting[r] += delta
 }
 
 // Err is the first failure to write the Log.
@@ -168,35 +197,35 @@ func (h *History) Events() []Event {
 	return slices.Clip(h.events)
 }
 
-// Saved returns the acknowledged commits that no deletion may have removed.
+// Saved returns the acknowledged commits, branches and tags that no deletion may have removed.
 func (h *History) Saved() (commits []Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	deletions := deletionsIn(h.events)
 	for _, e := range h.events {
-		if e.Kind == Commit && e.Outcome == OK && h.deleting[e.Repo] == 0 && !deletions.between(e.Repo, e.Call, now()) {
+		if (e.Kind == Commit || e.Kind == Point) && e.Outcome == OK && h.deleting[e.ref()] == 0 && !deletions.between(e.ref(), e.Call, now()) {
 			commits = append(commits, e)
 		}
 	}
 	return commits
 }
 
-// deletions holds the deletions and squashes that took effect or may have, by repository.
-type deletions map[string][]Event
+// deletions holds the deletions and squashes that took effect or may have.
+type deletions map[ref][]Event
 
 func deletionsIn(events []Event) deletions {
 	d := deletions{}
 	for _, e := range events {
 		if e.Kind.deletes() && (e.Outcome == OK || e.Outcome == Unknown) {
-			d[e.Repo] = append(d[e.Repo], e)
+			d[e.ref()] = append(d[e.ref()], e)
 		}
 	}
 	return d
 }
 
-// between reports whether the repository may have been deleted between two times.
-func (d deletions) between(repo string, from, to int64) bool {
-	return slices.ContainsFunc(d[repo], func(e Event) bool { return e.Call <= to && (e.Outcome == Unknown || e.Return >= from) })
+// between reports whether the ref may have been deleted between two times.
+func (d deletions) between(r ref, from, to int64) bool {
+	return slices.ContainsFunc(d[r], func(e Event) bool { return e.Call <= to && (e.Outcome == Unknown || e.Return >= from) })
 }
 
 // Summary counts the events by kind and outcome.

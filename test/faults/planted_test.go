@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -14,6 +15,9 @@ import (
 )
 
 var plant = flag.Bool("planted", false, "run TestPlantedBugsAreCaught")
+
+// mostFaults is how many faults a planted bug may take to be caught.
+const mostFaults = 240
 
 // edit replaces the one occurrence of old in a file of the product.
 type edit struct{ file, old, new string }
@@ -56,7 +60,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			plan := Plan{Seed: 1, Faults: 40 * faultsInStorm}
+			plan := Plan{Seed: cmp.Or(*soakSeed, 1), Storms: mostFaults / faultsInRound, Only: parts()}
 			opts := plan.Options()
 			if opts.Binary = buildWith(t, bug.edits); testing.Short() {
 				t.Skip("the bug still builds")

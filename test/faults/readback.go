@@ -2,8 +2,6 @@ package faults
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// ReadBack looks up every repository on every gateway, and downloads every saved
+// ReadBack looks up every ref on every gateway, and downloads every saved
 // commit. It tries again after retryable errors until ctx ends. What it sees goes
 // into the History, for Check to judge.
 func (w *Workload) ReadBack(ctx context.Context) (commits int, violations []Violation) {
@@ -32,15 +30,15 @@ func (w *Workload) ReadBack(ctx context.Context) (commits int, violations []Viol
 			return nil
 		})
 	}
-	for _, repo := range w.History.repos() {
+	for _, at := range w.History.refs() {
 		for i := range w.Endpoints {
-			insist(Recovers, func(ctx context.Context) Event { return w.History.head(ctx, w.client(i), repo, 1) })
+			insist(Recovers, func(ctx context.Context) Event { return w.History.head(ctx, w.client(i, at.repo), at, 1) })
 		}
 	}
 	saved := w.History.Saved()
 	for _, e := range saved {
 		insist(Survives, func(ctx context.Context) Event {
-			return w.History.pull(ctx, w.client(int(turn.Add(1))%len(w.Endpoints)), e.Repo, e.Commit, false, &done)
+			return w.History.pull(ctx, w.client(int(turn.Add(1))%len(w.Endpoints), e.Repo), e.ref(), e.Commit, false, &done)
 		})
 	}
 	_ = g.Wait() // failures are in violations
@@ -60,13 +58,13 @@ func persist(ctx context.Context, call func(context.Context) Event) Event {
 	}
 }
 
-// repos lists every repository that may have been created.
-func (h *History) repos() []string {
-	set := map[string]bool{}
+// refs lists every repository, branch and tag that may have been created.
+func (h *History) refs() (refs []ref) {
+	seen := map[ref]bool{}
 	for _, e := range h.Events() {
-		if e.Kind == Create {
-			set[e.Repo] = true
+		if (e.Kind == Create || e.Kind == Point) && !seen[e.ref()] {
+			seen[e.ref()], refs = true, append(refs, e.ref())
 		}
 	}
-	return slices.Sorted(maps.Keys(set))
+	return refs
 }

@@ -166,3 +166,10 @@ func (w *watcher) dropCaches(ctx context.Context) {
 		cancel()
 	}
 }
+
+// forget drops what the catalog has said, for when it has been replaced.
+func (w *watcher) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.gens)
+}

@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,11 +38,17 @@ type Workload struct {
 	Size        int64         // of the largest checkpoint
 	Think       time.Duration // a client's mean pause between calls
 	History     *History
+	// Owners share the repositories, all of which are private. With none, User has them all.
+	Owners []string
+	Tokens map[string]string // by owner
+	// Keep, if set, bounds the bytes in the repositories: past it, clients delete where they would have pushed.
+	Keep int64
 
 	mu      sync.Mutex
 	slots   [slots]slot
 	recent  []version
-	givenUp []string // names
+	givenUp []string         // names
+	pushed  map[string]int64 // bytes, by repository, since its last deletion
 }
 
 // slot is a series of repositories. A name serves until its second deletion or squash.
@@ -63,18 +68,39 @@ func (w *Workload) Run(ctx context.Context) {
 	var clients sync.WaitGroup
 	for i := range w.Clients {
 		clients.Go(func() {
-			u := user{w, rand.New(rand.NewPCG(w.Seed, uint64(i))), &hubclient.Cache{}, i % len(w.Endpoints)}
+			u := w.newUser(uint64(i))
+			u.cache, u.home = &hubclient.Cache{}, i%len(w.Endpoints)
 			for ctx.Err() == nil {
 				u.act()
-				time.Sleep(time.Duration(u.rng.Int64N(2*int64(w.Think) + 1)))
+				u.think(w.Think)
 			}
 		})
 	}
 	clients.Wait()
 }
 
-func (w *Workload) client(gateway int) *hubclient.Client {
-	return &hubclient.Client{Endpoint: w.Endpoints[gateway], Token: w.Token, MaxPause: 200 * time.Millisecond}
+// client is the owner of a repository, at one gateway.
+func (w *Workload) client(gateway int, repo string) *hubclient.Client {
+	return &hubclient.Client{Endpoint: w.Endpoints[gateway], Token: w.token(repo), MaxPause: 200 * time.Millisecond}
+}
+
+func (w *Workload) token(repo string) string {
+	owner, _, _ := strings.Cut(repo, "/")
+	return cmp.Or(w.Tokens[owner], w.Token)
+}
+
+// repo names a repository of this run.
+func (w *Workload) repo(owner string, name any) string {
+	return fmt.Sprintf("%s/faults-%d-%v", owner, w.Seed, name)
+}
+
+// slotRepo is the repository that serves a slot now. The caller holds mu.
+func (w *Workload) slotRepo(i int) string {
+	owner := w.User
+	if len(w.Owners) > 0 {
+		owner = w.Owners[i%len(w.Owners)]
+	}
+	return w.repo(owner, fmt.Sprintf("%d-%d", i, w.slots[i].deletions/2))
 }
 
 type user struct {
@@ -84,72 +110,63 @@ type user struct {
 	home  int
 }
 
-func (u user) anyGateway() *hubclient.Client { return u.client(u.rng.IntN(len(u.Endpoints))) }
+// newUser returns a client with no cache, whose choices follow from the seed and the stream.
+func (w *Workload) newUser(stream uint64) user {
+	return user{Workload: w, rng: rand.New(rand.NewPCG(w.Seed, stream))}
+}
+
+func (u user) anyGateway(repo string) *hubclient.Client {
+	return u.client(u.rng.IntN(len(u.Endpoints)), repo)
+}
+
+// think pauses for the given time on average.
+func (u user) think(mean time.Duration) { time.Sleep(time.Duration(u.rng.Int64N(2*int64(mean) + 1))) }
 
 func (u user) act() {
-	c, patience := u.client(u.home), atHome
+	gateway, patience := u.home, atHome
 	if u.rng.IntN(5) == 0 {
-		c, patience = u.anyGateway(), time.Duration(u.rng.Int64N(int64(away)))
+		gateway, patience = u.rng.IntN(len(u.Endpoints)), time.Duration(u.rng.Int64N(int64(away)))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	i, p := checkpoint.DrawZipf(u.rng, slots), u.rng.IntN(100)
 	u.mu.Lock()
-	repo := fmt.Sprintf("%s/faults-%d-%d-%d", u.User, u.Seed, i, u.slots[i].deletions/2)
-	recent := u.recent
+	repo, recent := u.slotRepo(i), u.recent
 	u.mu.Unlock()
+	c := u.client(gateway, repo)
 	switch {
+	case p < 30 && u.crowded():
+		u.makeRoom(ctx, gateway)
 	case p < 30:
-		u.push(ctx, c, repo, u.nextVersion(i, recent))
+		u.push(ctx, c, repo, u.nextVersion(i, repo, recent))
 	case p < 33:
 		if i%4 != 1 || u.rng.IntN(8) == 0 { // a quarter of the repositories grow old
-			u.remove(ctx, c, i, repo)
+			u.remove(ctx, gateway, i, repo)
 		}
 	case p < 60:
-		u.History.head(ctx, c, repo, u.rng.IntN(3))
+		u.History.head(ctx, c, mainOf(repo), u.rng.IntN(3))
 	case p < 80 || len(recent) == 0:
-		if head := u.History.head(ctx, c, repo, 0); head.Outcome == OK {
-			u.History.pull(ctx, c, repo, head.Commit, u.rng.IntN(4) == 0, nil)
+		if head := u.History.head(ctx, c, mainOf(repo), 0); head.Outcome == OK {
+			u.History.pull(ctx, c, mainOf(repo), head.Commit, u.rng.IntN(4) == 0, nil)
 		}
 	case p < 90:
 		v := recent[u.rng.IntN(len(recent))]
-		u.History.pull(ctx, c, v.repo, v.commit, u.rng.IntN(4) == 0, nil)
+		u.History.pull(ctx, u.client(gateway, v.repo), mainOf(v.repo), v.commit, u.rng.IntN(4) == 0, nil)
 	default:
-		u.readRange(ctx, c, recent[u.rng.IntN(len(recent))])
+		v := recent[u.rng.IntN(len(recent))]
+		u.readRange(ctx, u.client(gateway, v.repo), v)
 	}
 }
 
-// remove deletes or squashes a repository. It also deletes those that were given
-// up longest ago, so that a long run needs no more space than a short one.
-func (u user) remove(ctx context.Context, c *hubclient.Client, i int, repo string) {
-	var e Event
-	if u.rng.IntN(3) == 0 {
-		e = u.History.record(c, Event{Kind: Squash, Repo: repo}, func(*Event) error { return c.Squash(ctx, repo) })
-	} else {
-		e = u.History.delete(ctx, c, repo)
-	}
-	u.mu.Lock()
-	s := &u.slots[i]
-	name := s.deletions / 2
-	// A deletion with no answer would excuse any later loss, so its name is given up.
-	if s.deletions += map[Outcome]int{OK: 1, Unknown: 2}[e.Outcome]; s.deletions/2 != name {
-		u.givenUp = append(u.givenUp, repo)
-	}
-	n := max(len(u.givenUp)-slots, 0)
-	stale := u.givenUp[:n]
-	u.givenUp = u.givenUp[n:]
-	u.mu.Unlock()
-	for _, repo := range stale {
-		u.History.delete(ctx, c, repo)
-	}
-}
-
-func (u user) nextVersion(i int, recent []version) *checkpoint.Checkpoint {
-	if len(recent) > 0 && u.rng.IntN(5) == 0 {
-		return recent[u.rng.IntN(len(recent))].Checkpoint
-	}
+// nextVersion chooses what to push to a slot's repository.
+func (u user) nextVersion(i int, repo string, recent []version) *checkpoint.Checkpoint {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if len(recent) > 0 && u.rng.IntN(5) == 0 {
+		again := recent[u.rng.IntN(len(recent))].Checkpoint
+		u.countPush(repo, again.Size(), again.Size())
+		return again
+	}
 	s := &u.slots[i]
 	switch {
 	case s.latest == nil:
@@ -157,17 +174,20 @@ func (u user) nextVersion(i int, recent []version) *checkpoint.Checkpoint {
 	case u.rng.IntN(8) > 0: // otherwise two clients may send the same new bundle at once
 		s.latest = s.latest.Next(checkpoint.DrawChange(u.rng))
 	}
+	u.countPush(repo, s.latest.Size(), s.latest.Changed)
 	return s.latest
 }
+
+func (u user) newMarker() []byte { return fmt.Appendf(nil, "%d %020d\n", now(), u.rng.Uint64()) }
 
 // push returns the Commit event, or the event at which it stopped.
 func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *checkpoint.Checkpoint) Event {
 	h := u.History
-	head := h.head(ctx, c, repo, 0)
+	head := h.head(ctx, c, mainOf(repo), 0)
 	if head.Outcome == Absent {
-		h.record(c, Event{Kind: Create, Repo: repo}, func(*Event) error { return c.CreateRepo(ctx, repo, true) })
+		h.create(ctx, c, repo)
 	}
-	marker := fmt.Appendf(nil, "%d %d\n", now(), u.rng.Uint64())
+	marker := u.newMarker()
 	sources := []hubclient.Source{hubclient.Bytes(markerPath, marker)}
 	for _, f := range cp.Files {
 		sources = append(sources, hubclient.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
@@ -197,7 +217,7 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(u.rng.Int64N(int64(away))))
 		defer cancel()
-		c = u.anyGateway()
+		c = u.anyGateway(repo)
 	}
 	files := map[string]string{markerPath: hubclient.BlobID(marker)}
 	for i, f := range cp.Files {
@@ -217,7 +237,7 @@ func (u user) push(ctx context.Context, c *hubclient.Client, repo string, cp *ch
 		u.mu.Unlock()
 		ctx, cancel := context.WithTimeout(ctx, away)
 		defer cancel()
-		h.head(ctx, u.anyGateway(), repo, u.rng.IntN(3))
+		h.head(ctx, u.anyGateway(repo), mainOf(repo), u.rng.IntN(3))
 	}
 	return e
 }
@@ -233,75 +253,5 @@ func (u user) readRange(ctx context.Context, c *hubclient.Client, v version) {
 			return fmt.Errorf("%w: %d at %d of %s", hubclient.ErrWrongBytes, len(want), off, f.Name)
 		}
 		return err
-	})
-}
-
-func (h *History) delete(ctx context.Context, c *hubclient.Client, repo string) Event {
-	return h.record(c, Event{Kind: Delete, Repo: repo}, func(*Event) error { return c.DeleteRepo(ctx, repo) })
-}
-
-// head looks main up by one of three routes: 0 for its commit, 1 for its tree, 2 for a file in it.
-func (h *History) head(ctx context.Context, c *hubclient.Client, repo string, route int) Event {
-	return h.record(c, Event{Kind: Head, Repo: repo}, func(e *Event) (err error) {
-		switch route {
-		case 0:
-			e.Commit, err = c.Revision(ctx, repo, "main")
-		case 1:
-			var files []hubclient.Entry
-			if files, err = c.Tree(ctx, repo, "main"); err == nil {
-				e.saw(files)
-			}
-		default:
-			var marker []byte
-			if marker, e.Commit, err = c.Read(ctx, repo, "main", markerPath, 0, 0); err == nil {
-				e.Marker = hubclient.BlobID(marker)
-			} else if refusal, ok := errors.AsType[*hubclient.Error](err); ok && refusal.Code == "EntryNotFound" {
-				e.Marker, err = noMarker, nil
-			}
-		}
-		return err
-	})
-}
-
-func (e *Event) saw(files []hubclient.Entry) {
-	e.Files = map[string]string{}
-	for _, f := range files {
-		if f.Path != ".gitattributes" {
-			e.Files[f.Path] = cmp.Or(f.LFS.OID, f.OID)
-		}
-	}
-	e.Marker = cmp.Or(e.Files[markerPath], noMarker)
-}
-
-// pull lists a commit and downloads its files, except those in done, to which
-// it adds. It returns its last event.
-func (h *History) pull(ctx context.Context, c *hubclient.Client, repo, commit string, plain bool, done *sync.Map) Event {
-	var snapshot *hubclient.Snapshot
-	e := h.record(c, Event{Kind: List, Repo: repo, Commit: commit}, func(e *Event) (err error) {
-		if snapshot, err = c.SnapshotAt(ctx, repo, commit); err == nil {
-			e.saw(snapshot.Files)
-		}
-		return err
-	})
-	if e.Outcome != OK {
-		return e
-	}
-	done = cmp.Or(done, &sync.Map{})
-	return h.record(c, Event{Kind: Fetch, Repo: repo, Commit: commit}, func(*Event) (err error) {
-		for _, f := range snapshot.Files {
-			if _, ok := done.Load(repo + f.OID); ok {
-				continue
-			}
-			if plain {
-				err = snapshot.DownloadPlain(ctx, f, io.Discard)
-			} else {
-				_, err = snapshot.Download(ctx, f, io.Discard)
-			}
-			if err != nil {
-				return err
-			}
-			done.Store(repo+f.OID, nil)
-		}
-		return nil
 	})
 }

@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// The promised redundancy. The product's own constants are not used, so that changing them is caught.
+const (
+	wantCopies = 3
+	wantShards = 30
+	copyIndex  = 0xff
+	anyIndex   = 0xfe // stands for a shard that a host may have acknowledged and dropped
+)
+
+// piece is a shard's or staged copy's file on one node. Its path starts at the node's folder.
+type piece struct {
+	node, path string
+	gen        uint64
+	index      uint8
+}
+
+// piecesIn lists the finished pieces in a node's folder, whose names are GENERATION-ATTEMPT-INDEX in hex.
+func piecesIn(dir, node string) (pieces []piece) {
+	folders, _ := filepath.Glob(filepath.Join(dir, "*", "[0-9a-f]*"))
+	for _, folder := range folders {
+		entries, _ := os.ReadDir(folder) // the node may be wiped meanwhile
+		for _, e := range entries {
+			if name := e.Name(); len(name) == 36 {
+				gen, err1 := strconv.ParseUint(name[:16], 16, 64)
+				index, err2 := strconv.ParseUint(name[34:], 16, 8)
+				if err1 == nil && err2 == nil {
+					pieces = append(pieces, piece{node, folder[len(dir):] + "/" + name, gen, uint8(index)})
+				}
+			}
+		}
+	}
+	return pieces
+}
+
+// census holds pieces by generation.
+type census map[uint64]map[piece]bool
+
+func (c census) add(pieces ...piece) {
+	for _, p := range pieces {
+		if c[p.gen] == nil {
+			c[p.gen] = map[piece]bool{}
+		}
+		c[p.gen][p] = true
+	}
+}
+
+// count returns on how many stagers a generation has a copy, and how many
+// different shards it has on as many different hosts.
+func (c census) count(gen uint64) (copies, shards int) {
+	stagers, holders := map[string]bool{}, map[uint8][]string{}
+	for p := range c[gen] {
+		switch p.index {
+		case copyIndex:
+			stagers[p.node] = true
+		case anyIndex:
+			for index := range uint8(wantShards) {
+				holders[index] = append(holders[index], p.node)
+			}
+		default:
+			holders[p.index] = append(holders[p.index], p.node)
+		}
+	}
+	// A host may hold strays beside its shard, so match shards to hosts by augmenting paths.
+	matched := map[string]uint8{}
+	var match func(index uint8, tried map[string]bool) bool
+	match = func(index uint8, tried map[string]bool) bool {
+		for _, host := range holders[index] {
+			if other, taken := matched[host]; !tried[host] {
+				if tried[host] = true; !taken || match(other, tried) {
+					matched[host] = index
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for index := range holders {
+		match(index, map[string]bool{})
+	}
+	return len(stagers), len(matched)
+}

@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"granary/internal/hubclient"
+)
+
+const (
+	weightsPath = "weights.bin"
+	weightsSize = 160 << 10
+)
+
+// model is a marker, and a large file that starts with it and follows from it. So either
+// file tells which commit it is of, and since all have one size, no length shows a mix of two.
+type model struct{ marker, weights []byte }
+
+func modelOf(marker []byte) model {
+	weights := make([]byte, weightsSize)
+	_, _ = rand.NewChaCha8(sha256.Sum256(marker)).Read(weights) // it cannot fail
+	copy(weights, marker)
+	return model{marker, weights}
+}
+
+// modelIn returns the model that a downloaded file says it is of.
+func modelIn(file []byte) model { return modelOf(file[:bytes.IndexByte(file, '\n')+1]) }
+
+func (m model) files() map[string][]byte {
+	return map[string][]byte{markerPath: m.marker, weightsPath: m.weights}
+}
+
+// commitEvent starts the Event of committing the model.
+func (m model) commitEvent(to ref) Event {
+	e := to.event(Commit)
+	e.Marker = hubclient.BlobID(m.marker)
+	e.Files = map[string]string{markerPath: e.Marker, weightsPath: fmt.Sprintf("%x", sha256.Sum256(m.weights))}
+	return e
+}
+
+// pushModel commits a new model. It returns the Commit event, or the event at which it stopped.
+func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event {
+	m, commit := modelOf(u.newMarker()), hubclient.Commit{Branch: to.name, Summary: "Push", Once: true}
+	e := u.History.record(c, to.event(Upload), func(*Event) (err error) {
+		commit.Add, err = c.Upload(ctx, to.repo, []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)})
+		return err
+	})
+	if e.Outcome != OK {
+		return e
+	}
+	return u.History.record(c, m.commitEvent(to), func(e *Event) (err error) {
+		e.Commit, err = c.Commit(ctx, to.repo, commit)
+		return err
+	})
+}
+
+// commitMarker commits a new marker alone, to a repository that holds nothing else.
+// That is one request, which needs no stager or host. The event e names the repository.
+func (u user) commitMarker(ctx context.Context, c *hubclient.Client, e Event) Event {
+	marker := u.newMarker()
+	e.Kind, e.Marker = Commit, hubclient.BlobID(marker)
+	e.Files = map[string]string{markerPath: e.Marker}
+	return u.History.record(c, e, func(e *Event) (err error) {
+		e.Commit, err = c.Commit(ctx, e.Repo, hubclient.Commit{Summary: "Mark", Once: true,
+			Add: []hubclient.Added{{Path: markerPath, Inline: true, Content: marker}}})
+		return err
+	})
+}

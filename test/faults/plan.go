@@ -1,0 +1,78 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"granary/test/cluster"
+)
+
+const (
+	drawnInStorm   = 12
+	mishapsInStorm = 4
+	// faultsInRound counts a storm and the two trials that follow it.
+	faultsInRound = drawnInStorm + mishapsInStorm + 2
+
+	stagingCap = 128 << 20
+)
+
+// Plan is the size of a run.
+type Plan struct {
+	Seed   uint64 // decides faults and traffic, but not their timing
+	Storms int
+	// Heavy makes pushes fewer and so large that they fill staging and overflow the caches.
+	Heavy bool
+	// Domains is the number of failure domains, or 0 for none.
+	Domains int
+	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
+	Restore bool
+	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
+	// "stock clients", "releases" and "guests". It is for finding the cause of a violation.
+	Only []string
+}
+
+func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains(p.Only, part) }
+
+// Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
+func (p Plan) Options() cluster.Options {
+	grace := time.Second
+	if p.Restore {
+		grace = 24 * time.Hour // a backup is good for as long as the grace
+	}
+	return cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", grace),
+		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
+}
+
+func (p Plan) workload(c *cluster.Cluster, h *History) *Workload {
+	w := &Workload{Endpoints: c.Gateways(), User: c.User, Token: c.Token, Seed: p.Seed,
+		Clients: 12, Size: 2 << 20, Think: 180 * time.Millisecond, History: h}
+	switch {
+	case p.Heavy:
+		w.Size, w.Think, w.Keep = 64<<20, time.Second, 768<<20
+	case p.Restore:
+		w.Size = 512 << 10 // nothing is freed
+	}
+	return w
+}
+
+// Result is what a run did and found.
+type Result struct {
+	Violations []Violation
+	Faults     map[string]int // by kind and role
+	Events     map[string]int // by kind and outcome
+	DiskChecks int
+	Cleanups   int
+	Staged     int64 // the most bytes seen on one stager
+	Space      int64 // the most bytes seen in the cluster's folder
+	// Recovery is the longest time from the end of a storm until everything was repaired.
+	Recovery time.Duration
+}
+
+// Injected is the number of faults.
+func (r Result) Injected() (n int) {
+	for _, count := range r.Faults {
+		n += count
+	}
+	return n
+}

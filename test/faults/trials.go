@@ -1,0 +1,115 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/bench/checkpoint"
+)
+
+// trial is a fault that shows little unless it is made exactly right, so it comes alone,
+// between two storms and under the same load. The hub is whole when it begins.
+type trial struct {
+	name string
+	run  func(*run, context.Context) error
+}
+
+// Each storm is followed by the next trial of each list.
+var allTrials = [][]trial{
+	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}},
+	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping}},
+}
+
+// deposeLeader freezes the leader, alone with one gateway, until the others have made a commit.
+// It then wakes in the belief that it still leads, with lookups of that repository waiting.
+func (r *run) deposeLeader(ctx context.Context) error {
+	c, u := r.cluster, r.nemesis.user
+	stranded := u.rng.IntN(len(u.Endpoints))
+	repo, other := u.markerRepo(stranded), (stranded+1)%len(u.Endpoints)
+	var leader string
+	r.await(ctx, "there is a leader", func(ctx context.Context) error {
+		if leader = r.watcher.leader(ctx); leader == "" {
+			return errors.New("none answers")
+		}
+		return nil
+	})
+	if r.broken() {
+		return nil
+	}
+	if err := errors.Join(c.Partition([]string{leader, c.Names("gateway")[stranded]}, nil, false), c.Pause(leader)); err != nil {
+		return err
+	}
+	r.await(ctx, "the other side commits", func(ctx context.Context) error {
+		return u.commitMarker(ctx, u.client(other, repo), Event{Repo: repo}).failure()
+	})
+	var lookups sync.WaitGroup
+	for route := range 3 {
+		lookups.Go(func() {
+			within(2*time.Second, func(ctx context.Context) { u.History.head(ctx, u.client(stranded, repo), mainOf(repo), route) })
+		})
+	}
+	err := c.Resume(leader)
+	lookups.Wait()
+	return errors.Join(err, c.Heal())
+}
+
+// spoilCache flips a byte in every file of a gateway's cache while it is down, and then
+// pulls through it what it had last taken in.
+func (r *run) spoilCache(ctx context.Context) error {
+	n, u := r.nemesis, r.nemesis.user
+	i := u.rng.IntN(len(u.Endpoints))
+	gateway := r.cluster.Names("gateway")[i : i+1]
+	cp := checkpoint.New(u.rng.Uint64(), 2<<20, 3)
+	var pushed Event
+	r.await(ctx, "a push works", func(ctx context.Context) error {
+		pushed = r.probe(ctx, i, cp)
+		return pushed.failure()
+	})
+	time.Sleep(200 * time.Millisecond) // pages go to the disk in the background
+	revive, err := n.destroy(gateway, func(node string) error {
+		_, err := r.cluster.Corrupt(node, 1<<30, n.rng)
+		return err
+	})
+	err = errors.Join(err, revive())
+	n.outages.end(gateway)
+	for _, plain := range []bool{false, true} {
+		r.await(ctx, "a pull works", func(ctx context.Context) error {
+			return u.History.pull(ctx, u.client(i, pushed.Repo), pushed.ref(), pushed.Commit, plain, nil).failure()
+		})
+	}
+	return err
+}
+
+// loseQuorum kills three control nodes for longer than a stock client waits for the answer to a HEAD.
+func (r *run) loseQuorum(context.Context) error {
+	const stockHeadTimeout = 10 * time.Second
+	controls := r.cluster.Names("control")
+	r.nemesis.rng.Shuffle(len(controls), func(i, j int) { controls[i], controls[j] = controls[j], controls[i] })
+	err := r.cluster.Kill(controls[:3]...)
+	time.Sleep(stockHeadTimeout + 3*time.Second)
+	return errors.Join(err, r.cluster.Revive(controls[:3]...))
+}
+
+func (r *run) keepDroppingWrites(ctx context.Context) error {
+	return r.workAround(ctx, r.nemesis.dropWrites)
+}
+
+func (r *run) keepFlapping(ctx context.Context) error { return r.workAround(ctx, r.nemesis.flap) }
+
+// workAround gives a fault to a few hosts, and does not end it until pushes have worked
+// and every file saved by then has 30 shards. There are enough other hosts for that.
+func (r *run) workAround(ctx context.Context, inject func(hosts []string) (undo func() error, err error)) error {
+	hosts := r.cluster.Names("host")
+	r.nemesis.rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	undo, err := inject(slices.Clip(hosts[:6]))
+	if err != nil {
+		return err
+	}
+	time.Sleep(2 * toTakeEffect)
+	r.awaitService(ctx)
+	r.awaitShards(ctx)
+	return undo()
+}
