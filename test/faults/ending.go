@@ -33,10 +33,7 @@ func (r *run) settle(ctx context.Context) error {
 func (r *run) badDay(ctx context.Context) error {
 	var nodes []string
 	for _, role := range []string{"control", "stager", "host"} {
-		all := r.cluster.Names(role)
-		for _, i := range r.nemesis.rng.Perm(len(all))[:mayLose[role]] {
-			nodes = append(nodes, all[i])
-		}
+		nodes = append(nodes, r.nemesis.shuffled(role)[:mayLose[role]]...)
 	}
 	r.logf("wipe %v", nodes)
 	revive, err := r.nemesis.wipe(nodes)

@@ -27,7 +27,7 @@ var allMishaps = []mishap{
 	{"drop writes", "host", []int{1, 8, 20}, true, (*nemesis).dropWrites},
 	{"flap", "host", []int{1, 3, 11}, false, (*nemesis).flap},
 	{"swap folders", "host", []int{2, 20, 40, 40}, false, (*nemesis).swapFolders},
-	{"swap folders", "stager", []int{2, 4}, false, (*nemesis).swapFolders},
+	{"swap folders", "stager", []int{2, 4, 4}, false, (*nemesis).swapFullStagers},
 	{"swap folders", "control", []int{2, 4}, false, (*nemesis).swapFolders},
 	{"clone", "stager", []int{1}, true, (*nemesis).clone},
 	{"clone", "control", []int{1}, true, (*nemesis).clone},
@@ -130,6 +130,19 @@ func (n *nemesis) swapFolders(nodes []string) (func() error, error) {
 	return func() error { return errors.Join(swap(), n.cluster.Revive(nodes...)) }, err
 }
 
+// swapFullStagers first stops placement, since stagers otherwise hold almost nothing.
+func (n *nemesis) swapFullStagers(stagers []string) (func() error, error) {
+	if len(stagers) < 2 {
+		return nil, errSkipped
+	}
+	if err := n.cluster.Partition([]string{"stager"}, []string{"host"}, false); err != nil {
+		return nil, err
+	}
+	time.Sleep(toTakeEffect)
+	swapBack, err := n.swapFolders(stagers)
+	return func() error { return errors.Join(swapBack(), n.cluster.Heal()) }, err
+}
+
 // clone runs a second process with a node's name. Whatever the hub gives it is lost with it,
 // so the node counts as one of those that may lose their disks.
 func (n *nemesis) clone(nodes []string) (func() error, error) {
@@ -162,7 +175,7 @@ func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
 	err := errors.Join(n.cluster.Kill(nodes...), n.disks.move(func() error { return each(n.cluster.GiveOwnDisk) }), n.cluster.Revive(nodes...))
 	n.outages.end(nodes)
 	time.Sleep(toTakeEffect)
-	defer time.Sleep(toTakeEffect)
+	defer time.Sleep(3 * toTakeEffect) // a database first uses up the room that it has set aside
 	return func() error { return each(n.cluster.FreeDisk) },
 		errors.Join(err, each(func(node string) error { return n.cluster.FillDisk(node, n.rng.Int64N(3)*(64<<10)) }))
 }

@@ -143,13 +143,18 @@ func (n *nemesis) busy(node string) bool {
 	return slices.Contains(n.away.nodes, node) || slices.ContainsFunc(n.active, func(a active) bool { return slices.Contains(a.nodes, node) })
 }
 
+func (n *nemesis) shuffled(role string) []string {
+	all := n.cluster.Names(role)
+	n.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
 // victims draws nodes that no other fault holds. The leader tends to come first.
 func (n *nemesis) victims(role string, f fault, sizes []int) (nodes []string) {
 	if role == "all" {
 		return slices.DeleteFunc(n.cluster.Names(""), n.busy)
 	}
-	all := n.cluster.Names(role)
-	n.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	all := n.shuffled(role)
 	if i := slices.Index(all, n.leader()); n.rng.IntN(3) > 0 && i > 0 {
 		all[0], all[i] = all[i], all[0]
 	}

@@ -95,14 +95,23 @@ func (r *run) awaitShards(ctx context.Context) int {
 
 // nodesAreBack fails while the hub takes a node for absent, as it might although the node calls itself ready.
 func (r *run) nodesAreBack(context.Context) error {
-	var status keeper.Status
-	err := r.cluster.JSON(&status, "status", "--json")
-	for _, n := range status.Nodes {
-		if n.State == keeper.Down || n.State == keeper.Lost {
-			err = errors.Join(err, fmt.Errorf("%s is %s at %s", n.Name, n.State, n.URL))
+	nodes, err := r.nodeStates()
+	for name, state := range nodes {
+		if state == keeper.Down || state == keeper.Lost {
+			err = errors.Join(err, fmt.Errorf("%s is %s", name, state))
 		}
 	}
 	return err
+}
+
+func (r *run) nodeStates() (map[string]keeper.NodeState, error) {
+	var status keeper.Status
+	err := r.cluster.JSON(&status, "status", "--json")
+	states := map[string]keeper.NodeState{}
+	for _, n := range status.Nodes {
+		states[n.Name] = n.State
+	}
+	return states, err
 }
 
 func (r *run) awaitStatus(ctx context.Context, what string, ok func(cluster.Status) bool) {

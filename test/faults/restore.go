@@ -16,7 +16,7 @@ type backup struct{ began, ended int64 }
 
 // backUpAndGoOn takes a backup under load, and then lets storms move and replace the pieces that it names.
 func (r *run) backUpAndGoOn(ctx context.Context) error {
-	cp := checkpoint.New(r.nemesis.rng.Uint64(), 1<<20, 1)
+	cp := checkpoint.New(r.nemesis.rng.Uint64(), 1<<20, 3)
 	push := func() {
 		r.await(ctx, "a push works", func(ctx context.Context) error { return r.probe(ctx, 0, cp).failure() })
 	}

@@ -3,11 +3,13 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/keeper"
 )
 
 // trial is a fault that shows little unless it is made exactly right, so it comes alone,
@@ -86,30 +88,46 @@ func (r *run) spoilCache(ctx context.Context) error {
 // loseQuorum kills three control nodes for longer than a stock client waits for the answer to a HEAD.
 func (r *run) loseQuorum(context.Context) error {
 	const stockHeadTimeout = 10 * time.Second
-	controls := r.cluster.Names("control")
-	r.nemesis.rng.Shuffle(len(controls), func(i, j int) { controls[i], controls[j] = controls[j], controls[i] })
-	err := r.cluster.Kill(controls[:3]...)
+	controls := r.nemesis.shuffled("control")[:3]
+	err := r.cluster.Kill(controls...)
 	time.Sleep(stockHeadTimeout + 3*time.Second)
-	return errors.Join(err, r.cluster.Revive(controls[:3]...))
+	return errors.Join(err, r.cluster.Revive(controls...))
 }
 
+// keepDroppingWrites also requires that the status stops calling each of those hosts up.
 func (r *run) keepDroppingWrites(ctx context.Context) error {
-	return r.workAround(ctx, r.nemesis.dropWrites)
+	hosts := r.fewHosts()
+	undo, err := r.nemesis.dropWrites(hosts)
+	if err != nil {
+		return err
+	}
+	r.await(ctx, "the hub has found out the hosts that drop writes", func(context.Context) error {
+		nodes, err := r.nodeStates()
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return err == nil && nodes[host] != keeper.Up })
+		if len(hosts) > 0 {
+			return fmt.Errorf("%v are up", hosts)
+		}
+		return nil
+	})
+	r.workAround(ctx)
+	return undo()
 }
 
-func (r *run) keepFlapping(ctx context.Context) error { return r.workAround(ctx, r.nemesis.flap) }
-
-// workAround gives a fault to a few hosts, and does not end it until pushes have worked
-// and every file saved by then has 30 shards. There are enough other hosts for that.
-func (r *run) workAround(ctx context.Context, inject func(hosts []string) (undo func() error, err error)) error {
-	hosts := r.cluster.Names("host")
-	r.nemesis.rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	undo, err := inject(slices.Clip(hosts[:6]))
+func (r *run) keepFlapping(ctx context.Context) error {
+	undo, err := r.nemesis.flap(r.fewHosts())
 	if err != nil {
 		return err
 	}
 	time.Sleep(2 * toTakeEffect)
+	r.workAround(ctx)
+	return undo()
+}
+
+// fewHosts draws so few that the others are enough for every shard.
+func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:6] }
+
+// workAround waits, while a fault lasts, until pushes have worked and every file saved by then has 30 shards.
+func (r *run) workAround(ctx context.Context) {
 	r.awaitService(ctx)
 	r.awaitShards(ctx)
-	return undo()
 }
