@@ -18,6 +18,16 @@ func TestCheck(t *testing.T) {
 	gone := Event{Kind: Fetch, Outcome: Refused, Commit: "id of a"}
 	onParent := commit("c", OK)
 	onParent.Parent = "id of a"
+	hungUp := commit("b", Unknown)
+	hungUp.HungUp = true
+	download := func(commit, marker string, outage bool) Event {
+		return Event{Kind: Download, Outcome: OK, Commit: "id of " + commit, Marker: marker, Outage: outage}
+	}
+	onTag := func(e Event) Event {
+		e.Ref = "v1"
+		return e
+	}
+	tag, squash := onTag(Event{Kind: Point, Outcome: OK, Commit: "id of a", Marker: "a"}), Event{Kind: Squash, Outcome: OK}
 
 	// Each history runs one call at a time, after a repository is created and "a" is committed.
 	for name, c := range map[string]struct {
@@ -40,6 +50,25 @@ func TestCheck(t *testing.T) {
 		"gone after a possible deletion": {[]Event{{Kind: Delete, Outcome: Unknown}, head("a"), gone}, nil},
 		"gone before a deletion":         {[]Event{gone, {Kind: Delete, Outcome: OK}}, []Promise{KeepsUsed}},
 		"back after a deletion":          {[]Event{{Kind: Delete, Outcome: OK}, head("a")}, []Promise{NeverOlder}},
+
+		"hung up, lands at once":           {[]Event{hungUp, head("b"), commit("c", OK)}, nil},
+		"hung up, lands on a later commit": {[]Event{hungUp, commit("c", OK), head("b")}, []Promise{NeverOlder}},
+
+		"a fresh download":                 {[]Event{commit("b", OK), download("b", "b", false)}, nil},
+		"a stale download":                 {[]Event{commit("b", OK), download("a", "a", false)}, []Promise{NeverOlder}},
+		"a stale download with no gateway": {[]Event{commit("b", OK), download("a", "a", true)}, nil},
+		"filed under another id":           {[]Event{commit("b", OK), download("a", "b", true)}, []Promise{RightBytes}},
+		"made to look absent":              {[]Event{{Kind: Download, Outcome: Refused}}, []Promise{RightBytes}},
+
+		"a tag stays where it is":         {[]Event{tag, commit("b", OK), onTag(head("a"))}, nil},
+		"a tag follows main":              {[]Event{tag, commit("b", OK), onTag(head("b"))}, []Promise{NeverOlder}},
+		"a tag is not there":              {[]Event{tag, onTag(Event{Kind: Head, Outcome: Absent})}, []Promise{NeverOlder}},
+		"a tag's file goes with a squash": {[]Event{tag, squash, gone, onTag(gone)}, []Promise{KeepsUsed}},
+		"a tag's file goes with the tag":  {[]Event{tag, onTag(Event{Kind: Delete, Outcome: OK}), onTag(gone)}, nil},
+
+		"a stranger gets in":     {[]Event{{Kind: Peek, Outcome: OK}}, []Promise{Private}},
+		"a stranger is kept out": {[]Event{{Kind: Peek, Outcome: Absent}}, nil},
+		"a member is kept out":   {[]Event{{Kind: Peek, Outcome: Absent, Allowed: true}}, []Promise{Private}},
 	} {
 		history := append([]Event{{Kind: Create, Outcome: OK}, commit("a", OK)}, c.history...)
 		for i := range history {
@@ -53,5 +82,22 @@ func TestCheck(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: want promises %v broken, got %v", name, c.want, violations)
 		}
+	}
+}
+
+func TestRewindKeepsWhatTheBackupMayHold(t *testing.T) {
+	h := &History{events: []Event{
+		{Kind: Commit, Outcome: OK, Call: 1, Return: 2, Marker: "before"},
+		{Kind: Commit, Outcome: OK, Call: 9, Return: 11, Marker: "during"},
+		{Kind: Commit, Outcome: Refused, Call: 12, Return: 13},
+		{Kind: Head, Outcome: OK, Call: 14, Return: 15},
+		{Kind: Delete, Outcome: OK, Call: 21, Return: 22},
+	}}
+	h.rewind(backup{began: 10, ended: 20})
+	if saved := h.Saved(); len(saved) != 1 || saved[0].Marker != "before" {
+		t.Errorf("saved %v", saved)
+	}
+	if left := h.Events(); len(left) != 2 || left[1].Outcome != Unknown {
+		t.Errorf("left %v", left)
 	}
 }

@@ -3,7 +3,14 @@
 import json
 import sys
 
-from huggingface_hub import CommitOperationAdd, HfApi, constants, errors, hf_hub_download, snapshot_download
+from huggingface_hub import (
+    CommitOperationAdd,
+    HfApi,
+    constants,
+    errors,
+    hf_hub_download,
+    snapshot_download,
+)
 
 # The client writes, and so resumes, in steps of 10 MiB. This lets a small file be resumed too.
 constants.DOWNLOAD_CHUNK_SIZE = 16 << 10
