@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // mishap is a rarer fault: bad memory, a bad disk, or an operator's mistake. Storms take
@@ -84,27 +87,28 @@ func (n *nemesis) dropWrites(hosts []string) (func() error, error) {
 
 // flap has hosts restart again and again, and mostly die before the hub has their inventory.
 func (n *nemesis) flap(hosts []string) (func() error, error) {
-	stop, stopped := make(chan struct{}), make(chan error)
-	go func() {
-		for {
-			err := n.cluster.Kill(hosts...)
-			time.Sleep(rand.N(time.Second))
-			if err = errors.Join(err, n.cluster.Revive(hosts...)); err != nil {
-				stopped <- err
-				return
-			}
-			select {
-			case <-stop:
-				stopped <- nil
-				return
-			case <-time.After(rand.N(400 * time.Millisecond)):
-			}
+	return repeat(func() error {
+		err := n.cluster.Kill(hosts...)
+		time.Sleep(rand.N(time.Second))
+		defer time.Sleep(rand.N(400 * time.Millisecond))
+		return errors.Join(err, n.cluster.Revive(hosts...))
+	}), nil
+}
+
+// repeat runs step again and again in the background, until it fails or stop is called.
+func repeat(step func() error) (stop func() error) {
+	var stopping atomic.Bool
+	var steps errgroup.Group
+	steps.Go(func() (err error) {
+		for err == nil && !stopping.Load() {
+			err = step()
 		}
-	}()
+		return err
+	})
 	return func() error {
-		close(stop)
-		return <-stopped
-	}, nil
+		stopping.Store(true)
+		return steps.Wait()
+	}
 }
 
 // swapFolders starts pairs of nodes on each other's folders. They may refuse, but must lose nothing.
@@ -163,7 +167,8 @@ func (n *nemesis) clone(nodes []string) (func() error, error) {
 }
 
 // fillDisk restarts nodes on small disks of their own, and fills those once the nodes are at work.
-// When there is room again, they must go on without another restart.
+// Whatever a node frees is taken too, as by another program. When there is room again,
+// the nodes must go on without another restart.
 func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
 	each := func(do func(node string) error) (err error) {
 		for _, node := range nodes {
@@ -175,9 +180,12 @@ func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
 	err := errors.Join(n.cluster.Kill(nodes...), n.disks.move(func() error { return each(n.cluster.GiveOwnDisk) }), n.cluster.Revive(nodes...))
 	n.outages.end(nodes)
 	time.Sleep(toTakeEffect)
-	defer time.Sleep(3 * toTakeEffect) // a database first uses up the room that it has set aside
-	return func() error { return each(n.cluster.FreeDisk) },
-		errors.Join(err, each(func(node string) error { return n.cluster.FillDisk(node, n.rng.Int64N(3)*(64<<10)) }))
+	stop := repeat(func() error {
+		defer time.Sleep(20 * time.Millisecond)
+		return each(n.cluster.FillDisk)
+	})
+	time.Sleep(2 * toTakeEffect)
+	return func() error { return errors.Join(stop(), each(n.cluster.FreeDisk)) }, err
 }
 
 func (n *nemesis) refuseWrites(nodes []string) (func() error, error) {

@@ -21,7 +21,7 @@ type trial struct {
 
 // Each storm is followed by the next trial of each list.
 var allTrials = [][]trial{
-	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}},
+	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}, {"leave no spare", (*run).leaveNoSpare}},
 	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping}},
 }
 
@@ -83,6 +83,13 @@ func (r *run) spoilCache(ctx context.Context) error {
 		})
 	}
 	return err
+}
+
+// leaveNoSpare makes placements end one shard short, with nothing else to hold up pushes.
+func (r *run) leaveNoSpare(context.Context) error {
+	undo, err := r.nemesis.leaveNoSpare(r.nemesis.shuffled("host")[wantShards-1:])
+	time.Sleep(2 * toTakeEffect)
+	return errors.Join(err, undo())
 }
 
 // loseQuorum kills three control nodes for longer than a stock client waits for the answer to a HEAD.
