@@ -1,0 +1,54 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"granary/test/cluster"
+)
+
+// fillDisk restarts nodes on small disks of their own, and fills those once the nodes are at work.
+// Whatever a node frees is taken too, as by another program. When there is room again,
+// the nodes must go on without another restart.
+func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
+	each := func(do func(node string) error) (err error) {
+		for _, node := range nodes {
+			err = errors.Join(err, do(node))
+		}
+		return err
+	}
+	n.outages.begin(nodes)
+	err := errors.Join(n.cluster.Kill(nodes...), n.disks.move(func() error { return each(n.cluster.GiveOwnDisk) }), n.cluster.Revive(nodes...))
+	n.outages.end(nodes)
+	time.Sleep(toTakeEffect)
+	stop := repeat(func() error {
+		defer time.Sleep(20 * time.Millisecond)
+		return each(n.cluster.FillDisk)
+	})
+	time.Sleep(2 * toTakeEffect)
+	free := func() error { return errors.Join(stop(), each(n.cluster.FreeDisk)) }
+	if n.rng.IntN(3) == 0 {
+		return free, err
+	}
+	// The last one also restarts. It may refuse to start with no room, but must not panic or hang.
+	last := nodes[len(nodes)-1:]
+	restart := func() error {
+		n.outages.begin(last)
+		return errors.Join(n.cluster.Kill(last...), n.cluster.Revive(last...))
+	}
+	tried := make(chan error, 1)
+	go func() { tried <- restart() }()
+	select {
+	case <-tried:
+		time.Sleep(toTakeEffect)
+	case <-time.After(cluster.Patience):
+		err = errors.Join(err, fmt.Errorf("%s neither listens nor ends on a full disk", last[0]), free())
+	}
+	return func() error { return errors.Join(free(), restart()) }, err
+}
+
+func (n *nemesis) refuseWrites(nodes []string) (func() error, error) {
+	defer time.Sleep(toTakeEffect)
+	return func() error { return n.cluster.AllowWrites(nodes...) }, n.cluster.RefuseWrites(nodes...)
+}
