@@ -23,12 +23,12 @@ func (n *nemesis) hangUp(gateways []string) (func() error, error) {
 	}
 	time.Sleep(100 * time.Millisecond) // a signal stops a process's threads one by one
 	within(200*time.Millisecond, func(ctx context.Context) {
-		u.commitMarker(ctx, u.client(frozen, repo), Event{Repo: repo, HungUp: true})
+		u.commitMarker(ctx, u.client(frozen, repo), repo)
 	})
 	var newer Event
 	for i := 1; i < len(u.Endpoints) && newer.Outcome != OK; i++ {
 		within(time.Second, func(ctx context.Context) {
-			newer = u.commitMarker(ctx, u.client((frozen+i)%len(u.Endpoints), repo), Event{Repo: repo})
+			newer = u.commitMarker(ctx, u.client((frozen+i)%len(u.Endpoints), repo), repo)
 		})
 	}
 	return func() error {

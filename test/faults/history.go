@@ -6,6 +6,7 @@ package faults
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ type Event struct {
 	Marker string            `json:",omitempty"` // as sent or seen
 	Files  map[string]string `json:",omitempty"` // as sent or listed: SHA-256 or blob id, by path
 
-	HungUp  bool `json:",omitempty"` // the client of a Commit had left before the gateway could read it
+	HungUp  bool `json:",omitempty"` // the client of a Commit lost patience and closed its connection to the gateway
 	Outage  bool `json:",omitempty"` // the gateway of a Download was dead or frozen for part of it
 	Allowed bool `json:",omitempty"` // the guest who made a Peek had the right to
 }
@@ -128,6 +129,8 @@ func outcomeOf(e Event, err error) Outcome {
 type History struct {
 	// Log, if set, gets every event as a line of JSON.
 	Log io.Writer
+	// Direct says that no proxy stands before the gateways, so they can see a client hang up.
+	Direct bool
 
 	mu       sync.Mutex
 	events   []Event
@@ -164,6 +167,7 @@ func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) 
 	e.Return, e.Outcome, e.Status = now(), outcomeOf(e, err), hubclient.Status(err)
 	if err != nil {
 		e.Error = err.Error()
+		e.HungUp = h.Direct && e.Kind == Commit && e.Client == "" && errors.Is(err, context.DeadlineExceeded)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -58,13 +58,13 @@ func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event 
 }
 
 // commitMarker commits a new marker alone, to a repository that holds nothing else.
-// That is one request, which needs no stager or host. The event e names the repository.
-func (u user) commitMarker(ctx context.Context, c *hubclient.Client, e Event) Event {
+// That is one request, which needs no stager or host.
+func (u user) commitMarker(ctx context.Context, c *hubclient.Client, repo string) Event {
 	marker := u.newMarker()
-	e.Kind, e.Marker = Commit, hubclient.BlobID(marker)
+	e := Event{Kind: Commit, Repo: repo, Marker: hubclient.BlobID(marker)}
 	e.Files = map[string]string{markerPath: e.Marker}
 	return u.History.record(c, e, func(e *Event) (err error) {
-		e.Commit, err = c.Commit(ctx, e.Repo, hubclient.Commit{Summary: "Mark", Once: true,
+		e.Commit, err = c.Commit(ctx, repo, hubclient.Commit{Summary: "Mark", Once: true,
 			Add: []hubclient.Added{{Path: markerPath, Inline: true, Content: marker}}})
 		return err
 	})

@@ -53,7 +53,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 		return Result{}, err
 	}
 	defer log.Close()
-	r := &run{plan: plan, cluster: c, workload: plan.workload(c, &History{Log: log}),
+	r := &run{plan: plan, cluster: c, workload: plan.workload(c, &History{Log: log, Direct: true}),
 		logf: func(format string, args ...any) { logf(time.Now().Format("15:04:05.000 ")+format, args...) }}
 	d := newDisks(c)
 	if r.watcher, err = newWatcher(c, r.workload, d); err != nil {
@@ -105,7 +105,7 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	for _, repo := range repos {
 		c := w.client(0, repo)
-		err = errors.Join(err, w.History.create(ctx, c, repo).failure(), r.nemesis.user.commitMarker(ctx, c, Event{Repo: repo}).failure())
+		err = errors.Join(err, w.History.create(ctx, c, repo).failure(), r.nemesis.user.commitMarker(ctx, c, repo).failure())
 	}
 	return err
 }

@@ -45,7 +45,7 @@ func (r *run) deposeLeader(ctx context.Context) error {
 		return err
 	}
 	r.await(ctx, "the other side commits", func(ctx context.Context) error {
-		return u.commitMarker(ctx, u.client(other, repo), Event{Repo: repo}).failure()
+		return u.commitMarker(ctx, u.client(other, repo), repo).failure()
 	})
 	var lookups sync.WaitGroup
 	for route := range 3 {
