@@ -1,5 +1,8 @@
 package faults
 
+// noChunkCheck leaves reads from shards without their last check. Cache files keep theirs.
+var noChunkCheck = edit{"t.table.Scan(off, piece, edge); err != nil {", "t.table.Scan(off, piece, edge); false {"}
+
 // plantedBugs are built into copies of the product, to show that each check can fail.
 var plantedBugs = []struct {
 	name    string
@@ -12,9 +15,10 @@ var plantedBugs = []struct {
 	{name: "a commit rests on two copies", breaks: Survives, edits: []edit{
 		{"Copies       = 3", "Copies       = 2"}}},
 	{name: "a shard that fails its check is used", breaks: RightBytes, edits: []edit{
-		{"if err != nil || sealed[0] != version", "if _ = err; sealed[0] != version"}}},
+		{"if err != nil || sealed[0] != s.version", "if _ = err; sealed[0] != s.version"}, noChunkCheck}},
+	{name: "bytes rebuilt from shards do not meet the chunk table", breaks: RightBytes, edits: []edit{noChunkCheck}},
 	{name: "cache files are not checked", breaks: RightBytes, edits: []edit{
-		{"if checksum(dst) != f.sum {", "if false {"}}},
+		{"err = check.run(p, f.edges)", "_ = check"}}},
 	{name: "a gateway reuses a confirmation for 20 ms", breaks: NeverOlder, edits: []edit{
 		{"func (c *Client) confirm(ctx", `var lastVersions, lastConfirmed = sync.Map{}, sync.Map{}
 
@@ -45,6 +49,10 @@ var plantedBugs = []struct {
 		{"\t\t\tidleBundles.delete(tx, hash[:])", "if row, _ := idleBundles.get(tx.View, hash[:]); !row.retired() { idleBundles.delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
 		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
+	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
+		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
+	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
+		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
 }
