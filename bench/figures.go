@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 // figures is a run's last line.

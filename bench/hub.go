@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 type hubCmd struct {

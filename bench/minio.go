@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"granary/internal/clock"
-	"granary/internal/sim"
+	"granary/internal/dev/sim"
 )
 
 // minioCmd runs MinIO with 8+8 coding on 16 one-drive nodes, each behind the

@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/clock"
-	"granary/internal/cluster"
-	"granary/internal/erasure"
-	"granary/internal/fleet"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
 	"granary/internal/rpc"
-	"granary/internal/store"
+	"granary/internal/shardio"
 )
 
 // placeCmd drives internal/fleet itself against a cluster's host processes. It
@@ -59,14 +59,14 @@ func (c *placeCmd) Run(ctx context.Context, out *figures) error {
 	})
 }
 
-func hostsUp(ctx context.Context, c *cluster.Client) (*cluster.Roster, error) {
+func hostsUp(ctx context.Context, c *remote.Client) (*remote.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for ; ; clock.Sleep(ctx, 100*time.Millisecond) {
 		if err := c.Refresh(ctx); err != nil {
 			return nil, err
 		}
-		if r := c.Roster(); !slices.ContainsFunc(r.WithRole(catalog.Host), func(m cluster.Member) bool { return !m.Up || m.Boot == 0 }) {
+		if r := c.Roster(); !slices.ContainsFunc(r.WithRole(catalog.Host), func(m remote.Member) bool { return !m.Up || m.Boot == 0 }) {
 			return r, nil
 		}
 	}
@@ -77,19 +77,19 @@ func hostsUp(ctx context.Context, c *cluster.Client) (*cluster.Roster, error) {
 type placer struct {
 	*placeCmd
 	secret            rpc.Secret
-	roster            *cluster.Roster
+	roster            *remote.Roster
 	rng               *rand.Rand
 	data              []byte
-	stagers, gateways []*fleet.Fleet
+	stagers, gateways []*shardio.Fleet
 	deletes           sync.WaitGroup
 }
 
 func (p *placer) runCase(ctx context.Context, t *target, condition string, out *figures) error {
 	client := rpc.NewClient(p.secret, "bench")
 	defer client.Close()
-	fleets := func(n int) (all []*fleet.Fleet) {
+	fleets := func(n int) (all []*shardio.Fleet) {
 		for range n {
-			all = append(all, fleet.NewWithRoster(client, func() *cluster.Roster { return p.roster }))
+			all = append(all, shardio.NewWithRoster(client, func() *remote.Roster { return p.roster }))
 		}
 		return all
 	}
@@ -97,7 +97,7 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 	for i, m := range p.roster.WithRole(catalog.Stager) {
 		p.stagers[i].Self = func() catalog.NodeID { return m.ID }
 	}
-	hosts := store.Client{RPC: client}
+	hosts := piece.Client{RPC: client}
 	if err := p.offer(ctx, hosts, 2*time.Second, &samples{}); err != nil { // so that the slowness comes as a surprise
 		return err
 	}
@@ -142,7 +142,7 @@ func (p *placer) ref() bundle.Ref {
 	return bundle.Ref{Gen: 1<<62 + p.rng.Uint64N(1<<16), BodyLen: uint32(p.Bundle)}
 }
 
-func (p *placer) offer(ctx context.Context, hosts store.Client, d time.Duration, s *samples) error {
+func (p *placer) offer(ctx context.Context, hosts piece.Client, d time.Duration, s *samples) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, next, end := 0, time.Now(), time.Now().Add(d); next.Before(end) && ctx.Err() == nil; i++ {
 		g, attempt := catalog.Generation{Ref: p.ref(), Shards: make(catalog.Pieces, erasure.Shards)}, 1<<62+p.rng.Uint64N(1<<62)
@@ -158,7 +158,7 @@ func (p *placer) offer(ctx context.Context, hosts store.Client, d time.Duration,
 var readBuffers sync.Pool
 
 // cycle places one bundle, reads it back and deletes it.
-func (p *placer) cycle(ctx context.Context, hosts store.Client, i int, g catalog.Generation, attempt uint64, stored []byte, s *samples) error {
+func (p *placer) cycle(ctx context.Context, hosts piece.Client, i int, g catalog.Generation, attempt uint64, stored []byte, s *samples) error {
 	start := time.Now()
 	placed, err := p.stagers[i%len(p.stagers)].Place(ctx, g, attempt, stored, nil)
 	if err != nil {
@@ -188,7 +188,7 @@ func (p *placer) cycle(ctx context.Context, hosts store.Client, i int, g catalog
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 			defer cancel()
 			// A stalled host deletes too: only its answer hangs.
-			_ = hosts.Delete(ctx, host.Peer(), []store.Name{{Gen: g.Ref.Gen, Attempt: attempt, Index: at.Index}})
+			_ = hosts.Delete(ctx, host.Peer(), []piece.Name{{Gen: g.Ref.Gen, Attempt: attempt, Index: at.Index}})
 		})
 	}
 	return nil

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/clock"
-	"granary/internal/cluster"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
 
 // asNode reaches the control nodes as a stager or gateway would.
-func (t *target) asNode() (*cluster.Client, rpc.Secret, error) {
+func (t *target) asNode() (*remote.Client, rpc.Secret, error) {
 	if t.cluster == nil {
 		return nil, rpc.Secret{}, errors.New("this needs the cluster's folder")
 	}
@@ -22,7 +22,7 @@ func (t *target) asNode() (*cluster.Client, rpc.Secret, error) {
 	if err != nil {
 		return nil, secret, err
 	}
-	return cluster.New(rpc.NewClient(secret, "bench"), controls), secret, nil
+	return remote.New(rpc.NewClient(secret, "bench"), controls), secret, nil
 }
 
 // watchPlacement samples as "staged_s" how long each bundle stays staged, by
@@ -45,7 +45,7 @@ func (t *target) watchPlacement(ctx context.Context, s *samples) {
 		for gen := range since {
 			q.Gens = append(q.Gens, gen)
 		}
-		all, _ := cluster.Read(ctx, control, q) // it fails only when ctx ends
+		all, _ := remote.Read(ctx, control, q) // it fails only when ctx ends
 		for _, g := range all {
 			gen := g.Ref.Gen
 			if gen == 0 {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/clock"
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 // crowd is a fleet that pulls one revision, all with one token.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"granary/bench/checkpoint"
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 type pushCmd struct {

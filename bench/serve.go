@@ -27,7 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/clock"
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 // serveCmd times one warm gateway, and nginx with the same ranges as files. The

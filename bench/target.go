@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/consensus"
+	"granary/internal/control/consensus"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 
 	"granary/internal/catalog"
-	"granary/internal/erasure"
+	"granary/internal/format/erasure"
+	"granary/internal/format/xet"
+	"granary/internal/piece"
 	"granary/internal/rpc"
-	"granary/internal/store"
-	"granary/internal/xet"
 )
 
 // standIns answer the leader's probes and inventories as 600 hosts would that held every shard.
@@ -32,8 +32,8 @@ func (s *standIns) handler() http.Handler {
 		rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 			return rpc.Health{Boot: s.boots[host].Load(), Capacity: 1 << 45}, nil
 		})
-		rpc.Method[store.Range, store.Page]("/v1/list").Handle(mux, func(_ context.Context, r store.Range) (store.Page, error) { return s.list(host, r), nil })
-		rpc.Method[[]store.Name, struct{}]("/v1/delete").Handle(mux, func(context.Context, []store.Name) (struct{}, error) { return struct{}{}, nil })
+		rpc.Method[piece.Range, piece.Page]("/v1/list").Handle(mux, func(_ context.Context, r piece.Range) (piece.Page, error) { return s.list(host, r), nil })
+		rpc.Method[[]piece.Name, struct{}]("/v1/delete").Handle(mux, func(context.Context, []piece.Name) (struct{}, error) { return struct{}{}, nil })
 		prefix := fmt.Sprint("/", host)
 		all.HandleFunc(prefix+"/", func(w http.ResponseWriter, r *http.Request) {
 			if s.boots[host].Load() == 0 {
@@ -52,15 +52,15 @@ func (s *standIns) add(gen uint64) {
 	s.added = slices.Insert(s.added, at, gen)
 }
 
-func (s *standIns) list(host int, r store.Range) store.Page {
-	page, size := store.Page{Boot: s.boots[host].Load()}, erasure.ShardLen(ref(0, xet.Hash{}))
+func (s *standIns) list(host int, r piece.Range) piece.Page {
+	page, size := piece.Page{Boot: s.boots[host].Load()}, erasure.ShardLen(ref(0, xet.Hash{}))
 	if r.After != nil {
 		r.FromGen = r.After.Gen + 1
 	}
 	offer := func(gen uint64) {
 		if d := (host - firstHost(gen) + hosts) % hosts; d%stride == 0 && d/stride < catalog.Shards && !page.More {
-			page.Pieces = append(page.Pieces, store.Info{Name: store.Name{Gen: gen, Attempt: gen, Index: uint8(d / stride)}, Size: size})
-			page.More = len(page.Pieces) == store.MaxBatch
+			page.Pieces = append(page.Pieces, piece.Info{Name: piece.Name{Gen: gen, Attempt: gen, Index: uint8(d / stride)}, Size: size})
+			page.More = len(page.Pieces) == piece.MaxBatch
 		}
 	}
 	for gen := max(r.FromGen, firstGen); gen < min(r.ToGen, firstGen+s.loaded) && !page.More; gen++ {

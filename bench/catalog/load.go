@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/backup"
 	"granary/internal/catalog"
-	"granary/internal/consensus"
-	"granary/internal/xet"
+	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
+	"granary/internal/format/xet"
 )
 
 // loadCmd runs every command through the state machine. One machine would take

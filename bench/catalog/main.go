@@ -13,9 +13,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/xet"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 func main() {

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/keeper"
-	"granary/internal/xet"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/xet"
 )
 
 type runCmd struct {
@@ -29,7 +29,7 @@ type runCmd struct {
 	Keep   bool          `help:"Keep the nodes' folders and logs."`
 
 	controls *controls
-	catalog  *cluster.Client
+	catalog  *remote.Client
 	hosts    *standIns
 
 	mu      sync.Mutex
@@ -56,8 +56,8 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		c.controls.stop()
 		fmt.Printf("peak_memory_gb=%.2f\n", float64(c.controls.peak)/1e9)
 	}()
-	c.catalog = cluster.New(c.controls.client, c.controls.peers)
-	if _, err := cluster.Do(ctx, c.catalog, hostNodes(server.URL, 0)); err != nil {
+	c.catalog = remote.New(c.controls.client, c.controls.peers)
+	if _, err := remote.Do(ctx, c.catalog, hostNodes(server.URL, 0)); err != nil {
 		return err
 	}
 	fmt.Printf("start: first_commit_s=%.2f\n", time.Since(start).Seconds())
@@ -88,7 +88,7 @@ var errFinished = errors.New("finished")
 func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) error {
 	for tick := time.Tick(every); ; <-tick {
 		i := c.Repos/100 + rand.IntN(c.Repos-c.Repos/100) // the first hundredth is for cleanup
-		repo, err := cluster.Read(ctx, c.catalog, catalog.GetRepo{Type: catalog.Model, Name: repoName(i)})
+		repo, err := remote.Read(ctx, c.catalog, catalog.GetRepo{Type: catalog.Model, Name: repoName(i)})
 		if err != nil {
 			return err
 		}
@@ -104,11 +104,11 @@ func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) er
 		err = uploads.Wait()
 		record, commit := checkpoint(repo.ID, 1<<32+rand.Uint64N(1<<50), hashes)
 		if err == nil {
-			_, err = cluster.Do(ctx, c.catalog, record)
+			_, err = remote.Do(ctx, c.catalog, record)
 		}
 		start := time.Now()
 		if err == nil {
-			_, err = cluster.Do(ctx, c.catalog, commit)
+			_, err = remote.Do(ctx, c.catalog, commit)
 		}
 		// While a host is out, a gateway would stage its bundles again. Here the refusal is only counted.
 		if e, ok := errors.AsType[*catalog.Error](err); err != nil && (!ok || e.Code != catalog.NotDurable) {
@@ -125,18 +125,18 @@ func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) er
 }
 
 func (c *runCmd) upload(ctx context.Context, hash xet.Hash) error {
-	open, err := cluster.Do(ctx, c.catalog, catalog.OpenUpload{Hash: hash})
+	open, err := remote.Do(ctx, c.catalog, catalog.OpenUpload{Hash: hash})
 	if err == nil {
 		c.hosts.add(open.Gen)
-		_, err = cluster.Do(ctx, c.catalog, upload(open.Gen, hash))
+		_, err = remote.Do(ctx, c.catalog, upload(open.Gen, hash))
 	}
 	return err
 }
 
-func (c *runCmd) awaitStatus(ctx context.Context, ok func(keeper.Status) bool) {
+func (c *runCmd) awaitStatus(ctx context.Context, ok func(upkeep.Status) bool) {
 	until(ctx, func() bool {
 		time.Sleep(200 * time.Millisecond)
-		st, err := cluster.Call(ctx, c.catalog, keeper.StatusMethod, struct{}{})
+		st, err := remote.Call(ctx, c.catalog, upkeep.StatusMethod, struct{}{})
 		return err == nil && ok(st)
 	})
 }
@@ -172,15 +172,15 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		start := time.Now()
-		_, _ = cluster.Do(ctx, c.catalog, catalog.CloseAttempts{})
+		_, _ = remote.Do(ctx, c.catalog, catalog.CloseAttempts{})
 		longest = max(longest, time.Since(start))
 	}
 	return longest
 }
 
 func (c *runCmd) cause(ctx context.Context, event string, leader int) (note string, err error) {
-	hostIs := func(state keeper.NodeState) func(keeper.Status) bool {
-		return func(st keeper.Status) bool { return st.Nodes[0].State == state }
+	hostIs := func(state upkeep.NodeState) func(upkeep.Status) bool {
+		return func(st upkeep.Status) bool { return st.Nodes[0].State == state }
 	}
 	switch event {
 	case "steady":
@@ -194,7 +194,7 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 				_ = c.controls.procs[leader].Process.Kill()
 			}
 			time.Sleep(5 * time.Millisecond) // for the signal to land
-			if _, err := cluster.Do(ctx, c.catalog, catalog.CloseAttempts{}); err != nil {
+			if _, err := remote.Do(ctx, c.catalog, catalog.CloseAttempts{}); err != nil {
 				return "", err
 			}
 			pauses = append(pauses, time.Since(start).Milliseconds())
@@ -211,15 +211,15 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 		c.controls.settle(ctx)
 	case "lose-host":
 		boot := c.hosts.boots[0].Swap(0)
-		c.awaitStatus(ctx, func(st keeper.Status) bool {
+		c.awaitStatus(ctx, func(st upkeep.Status) bool {
 			note = fmt.Sprint(" to_repair=", st.Repair.Waiting)
 			return st.Repair.Waiting > 0
 		})
 		c.hosts.boots[0].Store(boot)
 	case "restart-host":
-		_, err = cluster.Do(ctx, c.catalog, catalog.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
-		c.awaitStatus(ctx, hostIs(keeper.Verifying))
-		c.awaitStatus(ctx, hostIs(keeper.Up))
+		_, err = remote.Do(ctx, c.catalog, catalog.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
+		c.awaitStatus(ctx, hostIs(upkeep.Verifying))
+		c.awaitStatus(ctx, hostIs(upkeep.Up))
 	case "cleanup":
 		return c.cleanUp(ctx)
 	}
@@ -229,14 +229,14 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 // cleanUp deletes a hundredth of the repositories, and runs the passes that retire and then delete their bundles.
 func (c *runCmd) cleanUp(ctx context.Context) (string, error) {
 	for i := range c.Repos / 100 {
-		if _, err := cluster.Do(ctx, c.catalog, catalog.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
+		if _, err := remote.Do(ctx, c.catalog, catalog.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
 			return "", err
 		}
 	}
-	var report keeper.GCReport
+	var report upkeep.GCReport
 	for range 2 {
 		var err error
-		if report, err = cluster.CallLong(ctx, c.catalog, keeper.GCMethod, struct{}{}); err != nil {
+		if report, err = remote.CallLong(ctx, c.catalog, upkeep.GCMethod, struct{}{}); err != nil {
 			return "", err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/backup"
-	"granary/internal/cluster"
-	"granary/internal/consensus"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
 	"granary/internal/node"
 )
 
@@ -24,15 +24,15 @@ func (c *controlBackup) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := cluster.New(client, controls)
+	leader := remote.New(client, controls)
 	patience, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	stop := waiting(func() string { return "Backing up" })
 	if _, err := leader.Versions(patience); err != nil {
 		stop()
-		return fmt.Errorf("%w: `granary control status` says why", cluster.ErrUnavailable)
+		return fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
 	}
-	b, err := cluster.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
+	b, err := remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
 	stop()
 	return confirm(err, "Backup %d holds %s, as of %s.", b.ID, size(b.Bytes), b.Time.Format(time.RFC3339))
 }

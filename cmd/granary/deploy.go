@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/cluster"
-	"granary/internal/consensus"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/consensus"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
@@ -63,10 +63,10 @@ func (c *adminTokenCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	stop := waiting(func() string { return "Waiting for the control nodes" })
-	token, err := node.AdminToken(ctx, cluster.New(client, controls))
+	token, err := node.AdminToken(ctx, remote.New(client, controls))
 	stop()
-	if errors.Is(err, cluster.ErrUnavailable) {
-		return fmt.Errorf("%w: `granary control status` says why", cluster.ErrUnavailable)
+	if errors.Is(err, remote.ErrUnavailable) {
+		return fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
 	}
 	return confirm(err, "%s", token)
 }

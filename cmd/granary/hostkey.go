@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
@@ -30,12 +30,12 @@ func (c *hostKey) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := cluster.New(rpc.NewClient(secret, "operator"), controls)
+	leader := remote.New(rpc.NewClient(secret, "operator"), controls)
 	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	known, err := cluster.Read(asking, leader, catalog.ListNodes{})
+	known, err := remote.Read(asking, leader, catalog.ListNodes{})
 	if err != nil && c.Revoke {
-		return fmt.Errorf("--revoke needs the control nodes: %w", cluster.ErrUnavailable)
+		return fmt.Errorf("--revoke needs the control nodes: %w", remote.ErrUnavailable)
 	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "No control node leads. The cluster learns of each key when its host answers with it.")
 		leader = nil
@@ -51,7 +51,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 
 // issue writes one key, and then tells the leader, if there is one. In that order no
 // failure leaves a host with its old key refused and no new one.
-func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *cluster.Client, name string, added bool) error {
+func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.Client, name string, added bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	raise := catalog.RaiseHostKeys{Name: name}
@@ -60,7 +60,7 @@ func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *cluster.
 	case leader == nil:
 		raise.To.Issued = rpc.NextKey(0)
 	case upgraded:
-		last, err := cluster.Read(ctx, leader, catalog.GetHostKeys{Name: name})
+		last, err := remote.Read(ctx, leader, catalog.GetHostKeys{Name: name})
 		if err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *cluster.
 		raise.To.Least = raise.To.Issued
 	}
 	if err == nil && upgraded {
-		_, err = cluster.Do(ctx, leader, raise)
+		_, err = remote.Do(ctx, leader, raise)
 	}
 	if added && !c.Revoke {
 		return confirm(err, "Wrote %s. The earlier key is refused once %s has been restarted with this one.", path, name)

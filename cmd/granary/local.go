@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"granary/internal/local"
+	"granary/internal/dev/sim"
+	"granary/internal/dev/up"
 	"granary/internal/node"
-	"granary/internal/sim"
 )
 
 func init() {
-	addCommand(oneMachine, "up", "Run a whole cluster in the foreground, each node as a process.", &local.Options{})
+	addCommand(oneMachine, "up", "Run a whole cluster in the foreground, each node as a process.", &up.Options{})
 	addCommand(oneMachine, "sim", "Inject faults into a cluster started by 'up'.", &simCmd{})
 }
 
@@ -26,7 +26,7 @@ type simCmd struct {
 	Stats      simStats      `cmd:"" help:"Print what each live host has counted since it started, as JSON."`
 }
 
-func (c *simCmd) ProvideSim() (*local.Sim, error) { return local.OpenSim(c.Dir) }
+func (c *simCmd) ProvideSim() (*up.Sim, error) { return up.OpenSim(c.Dir) }
 
 type simNodes struct {
 	Nodes []string `arg:"" name:"node" help:"Names such as host-3. A role, such as host, stands for all its nodes."`
@@ -34,7 +34,7 @@ type simNodes struct {
 
 type simStart struct{ simNodes }
 
-func (c *simStart) Run(ctx context.Context, s *local.Sim) error { return s.Start(ctx, c.Nodes) }
+func (c *simStart) Run(ctx context.Context, s *up.Sim) error { return s.Start(ctx, c.Nodes) }
 
 type simSet struct {
 	simNodes
@@ -48,14 +48,14 @@ type simSet struct {
 	FlipMemory *float64 `placeholder:"P" help:"Share of a stager's jobs, or of a gateway's reads of shards, that get a bit flipped in memory."`
 }
 
-func (c *simSet) Run(ctx context.Context, s *local.Sim) error {
+func (c *simSet) Run(ctx context.Context, s *up.Sim) error {
 	return s.Set(ctx, c.Nodes, sim.Change{Latency: c.Latency, Bandwidth: (*int64)(c.Bandwidth),
 		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt, DropWrites: c.DropWrites, FlipMemory: c.FlipMemory})
 }
 
 type simReset struct{ simNodes }
 
-func (c *simReset) Run(ctx context.Context, s *local.Sim) error { return s.Reset(ctx, c.Nodes) }
+func (c *simReset) Run(ctx context.Context, s *up.Sim) error { return s.Reset(ctx, c.Nodes) }
 
 type simPartition struct {
 	simNodes
@@ -63,23 +63,23 @@ type simPartition struct {
 	OneWay bool     `help:"Lose only what the first nodes send."`
 }
 
-func (c *simPartition) Run(ctx context.Context, s *local.Sim) error {
+func (c *simPartition) Run(ctx context.Context, s *up.Sim) error {
 	return s.Partition(ctx, c.Nodes, c.From, c.OneWay)
 }
 
 type simHeal struct{}
 
-func (*simHeal) Run(ctx context.Context, s *local.Sim) error { return s.Heal(ctx) }
+func (*simHeal) Run(ctx context.Context, s *up.Sim) error { return s.Heal(ctx) }
 
 type simDropCaches struct{}
 
-func (*simDropCaches) Run(ctx context.Context, s *local.Sim) error { return s.DropCaches(ctx) }
+func (*simDropCaches) Run(ctx context.Context, s *up.Sim) error { return s.DropCaches(ctx) }
 
 type simStats struct {
 	JSON bool `hidden:""`
 }
 
-func (*simStats) Run(ctx context.Context, s *local.Sim) error {
+func (*simStats) Run(ctx context.Context, s *up.Sim) error {
 	hosts, err := s.Stats(ctx)
 	if err != nil {
 		return err

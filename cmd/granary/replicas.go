@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/consensus"
+	"granary/internal/control/consensus"
 	"granary/internal/rpc"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/consensus"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep"
 	"granary/internal/gateway/admin"
-	"granary/internal/keeper"
 )
 
 func init() {
@@ -43,7 +43,7 @@ func printData(t *table, st admin.Status) {
 	damage := fmt.Sprintf("%d degraded, %d lost", st.Bundles.Degraded, st.Bundles.Lost)
 	if st.Pending.Census {
 		damage = "degraded and lost not yet counted"
-	} else if st.Pending != (keeper.Pending{}) {
+	} else if st.Pending != (upkeep.Pending{}) {
 		damage += " so far"
 	}
 	line("Bundles", "%d placed, %d staged, %s", st.Bundles.Placed, st.Bundles.Staged, damage)
@@ -72,7 +72,7 @@ func printData(t *table, st admin.Status) {
 }
 
 // withinReach counts the pieces of a bundle that could be read now.
-func withinReach(b keeper.BundleInfo) string {
+func withinReach(b upkeep.BundleInfo) string {
 	switch {
 	case b.Reach == nil:
 		return "-"
@@ -108,9 +108,9 @@ func printNodes(t *table, st admin.Status) {
 			if n.Role != r.role {
 				continue
 			}
-			if all++; n.State == keeper.Unknown {
+			if all++; n.State == upkeep.Unknown {
 				unknown++
-			} else if n.State != keeper.Down && n.State != keeper.Lost {
+			} else if n.State != upkeep.Down && n.State != upkeep.Lost {
 				up, used, capacity = up+1, used+n.Used, capacity+n.Capacity
 			}
 			if note := st.Note(n); note != "" {

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"granary/internal/bundle"
-	"granary/internal/xet"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 // bundleRow ties a hash to its current generation.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 // idle marks a file or bundle that nothing references. Taking a reference

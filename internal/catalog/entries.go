@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 // EntryKind says what a tree entry is and where its bytes are.

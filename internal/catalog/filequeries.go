@@ -4,8 +4,8 @@ import (
 	"iter"
 	"slices"
 
-	"granary/internal/bundle"
-	"granary/internal/xet"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 func init() {

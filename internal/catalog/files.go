@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 // SHA256 is a digest in the usual byte order.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"granary/internal/bundle"
+	"granary/internal/format/bundle"
 )
 
 // The numbers that the durability promise rests on.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/quick"
 
-	"granary/internal/bundle"
+	"granary/internal/format/bundle"
 )
 
 func TestGenerationRowKeepsEveryField(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 var lastCleanup = newTable[time.Time](0x30)

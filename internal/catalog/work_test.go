@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"granary/internal/bundle"
-	"granary/internal/xet"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 const bundlesIn140GB = 2200

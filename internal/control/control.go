@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/backup"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/consensus"
-	"granary/internal/keeper"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep"
 	"granary/internal/rpc"
 )
 
@@ -30,16 +30,16 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 // Config describes a control node.
 type Config struct {
 	Raft   consensus.Config // Machine and AfterCensus are filled in
-	Keeper keeper.Settings
+	Keeper upkeep.Settings
 	Secret rpc.Secret // seals backups
 }
 
 // Node is one control node.
 type Node struct {
 	Raft    *consensus.Node
-	keeper  *keeper.Keeper
+	keeper  *upkeep.Keeper
 	backups *backup.Writer
-	client  *cluster.Client
+	client  *remote.Client
 	turns   *turns
 	callers sync.Map // name to lastCall
 }
@@ -51,12 +51,12 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := cluster.New(cfg.Raft.RPC, cfg.Raft.Peers)
+	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
-	n.keeper = keeper.New(keeper.Config{Name: cfg.Raft.Self, Cluster: client,
+	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
-		GCGrace: cmp.Or(cfg.Keeper.GCGrace, keeper.DefaultGCGrace)})
+		GCGrace: cmp.Or(cfg.Keeper.GCGrace, upkeep.DefaultGCGrace)})
 	return n, nil
 }
 
@@ -82,11 +82,11 @@ func (n *Node) Routes() http.Handler {
 	n.Raft.Register(mux)
 	n.keeper.Register(mux)
 	n.backups.Register(mux)
-	cluster.ProposeMethod.Handle(mux, n.propose)
-	cluster.QueryMethod.Handle(mux, n.query)
-	cluster.PeekMethod.Handle(mux, n.peek)
-	cluster.ClaimMethod.Handle(mux, n.claim)
-	cluster.UpgradeMethod.Handle(mux, n.upgrade)
+	remote.ProposeMethod.Handle(mux, n.propose)
+	remote.QueryMethod.Handle(mux, n.query)
+	remote.PeekMethod.Handle(mux, n.peek)
+	remote.ClaimMethod.Handle(mux, n.claim)
+	remote.UpgradeMethod.Handle(mux, n.upgrade)
 	return n.checkCallers(mux)
 }
 
@@ -104,9 +104,9 @@ func (n *Node) view(f func(*catalog.View) error) error {
 	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
-func (n *Node) claim(context.Context, struct{}) (cluster.Claim, error) {
+func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 	s := n.Raft.Status()
-	claim := cluster.Claim{Leading: s.Leader == s.Self, Term: s.Term}
+	claim := remote.Claim{Leading: s.Leader == s.Self, Term: s.Term}
 	for _, m := range s.Members {
 		claim.Controls = append(claim.Controls, m.Peer)
 	}
@@ -165,7 +165,7 @@ func elsewhere(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, consensus.ErrNotLeader):
-		return cluster.ErrNotLeader
+		return remote.ErrNotLeader
 	}
 	return rpc.Errorf(http.StatusServiceUnavailable, "%v", err)
 }

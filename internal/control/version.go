@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/clock"
-	"granary/internal/cluster"
 	"granary/internal/rpc"
 )
 
@@ -29,7 +29,7 @@ func (n *Node) checkCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		supports := rpc.CallerSupports(r)
 		n.callers.Store(rpc.Caller(r), lastCall{catalog.Version(supports), time.Now()})
-		if version := n.Raft.Version(); supports < version && r.URL.Path != string(cluster.ClaimMethod) {
+		if version := n.Raft.Version(); supports < version && r.URL.Path != string(remote.ClaimMethod) {
 			http.Error(w, fmt.Sprintf("the cluster is at version %d, and this release supports only %d: install a newer one", version, supports), http.StatusUpgradeRequired)
 			return
 		}
@@ -37,10 +37,10 @@ func (n *Node) checkCallers(next http.Handler) http.Handler {
 	})
 }
 
-func (n *Node) upgrade(context.Context, struct{}) (out cluster.Upgrade, err error) {
+func (n *Node) upgrade(context.Context, struct{}) (out remote.Upgrade, err error) {
 	status := n.Raft.Status()
 	if status.Leader != status.Self {
-		return out, cluster.ErrNotLeader
+		return out, remote.ErrNotLeader
 	}
 	check := func(name string) {
 		value, _ := n.callers.Load(name)
@@ -74,7 +74,7 @@ func (n *Node) raiseVersion(ctx context.Context) {
 			return
 		}
 		if err == nil && len(upgrade.Behind) == 0 {
-			if _, err := cluster.Do(ctx, n.client, catalog.RaiseVersion{To: catalog.Latest}); err == nil {
+			if _, err := remote.Do(ctx, n.client, catalog.RaiseVersion{To: catalog.Latest}); err == nil {
 				slog.Info("every node is upgraded", "version", catalog.Latest)
 			}
 		}

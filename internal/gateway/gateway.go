@@ -10,21 +10,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/cache"
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/fair"
-	"granary/internal/files"
-	"granary/internal/fleet"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cas"
+	"granary/internal/gateway/cache"
+	"granary/internal/gateway/filestore"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
-	"granary/internal/origin"
+	"granary/internal/gateway/xetapi"
 	"granary/internal/rpc"
-	"granary/internal/staging"
+	"granary/internal/shardio"
 )
 
 // DefaultPlacementWait is the default of --placement-wait.
@@ -38,7 +38,7 @@ type Config struct {
 	Self          catalog.Node // Name, Role and URL
 	Dir           string
 	Secret        rpc.Secret
-	Cluster       *cluster.Client
+	Cluster       *remote.Client
 	AnonymousRead bool
 	CacheSize     int64
 	Memory        int64
@@ -70,7 +70,7 @@ type Gateway struct {
 	http.Handler
 	cfg   Config
 	cache *cache.Cache
-	files *files.Store
+	files *filestore.Store
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -83,7 +83,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
-	reader := origin.New(cfg.Cluster, fleet.New(cfg.Cluster))
+	reader := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory,
 		Cluster: cfg.Cluster, Origin: reader})
 	if err != nil {
@@ -91,10 +91,10 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	store := files.New(files.Config{Cluster: cfg.Cluster, Staging: staging.New(cfg.Cluster, uploadMemory), Cache: g.cache,
+	store := filestore.New(filestore.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
-	xet := cas.New(store)
+	xet := xetapi.New(store)
 	xet.AnonymousRead = cfg.AnonymousRead
 	large := lfs.New(store, xet)
 
@@ -119,7 +119,7 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 			select {
 			case <-g.joined.Done():
 			case <-held.Done():
-				api.WriteError(w, r, cluster.ErrUnavailable)
+				api.WriteError(w, r, remote.ErrUnavailable)
 				return
 			}
 		}

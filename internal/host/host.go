@@ -2,14 +2,14 @@
 // nothing and calls nobody, so it is a piece store and no more.
 package host
 
-import "granary/internal/store"
+import "granary/internal/piece"
 
 // Host serves the shards in one folder. Register adds its routes.
-type Host struct{ *store.Store }
+type Host struct{ *piece.Store }
 
 // New opens the host's folder. A capacity of 0 means the whole disk.
-func New(folder store.Folder, capacity int64) (*Host, error) {
-	s, err := store.OpenFolder(folder, capacity)
+func New(folder piece.Folder, capacity int64) (*Host, error) {
+	s, err := piece.OpenFolder(folder, capacity)
 	if err != nil {
 		return nil, err
 	}

@@ -13,11 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/consensus"
+	"granary/internal/catalog/remote"
 	"granary/internal/control"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
-	"granary/internal/keeper"
 	"granary/internal/rpc"
 )
 
@@ -62,7 +62,7 @@ func (f *Control) build() (service, error) {
 		Secret: secret,
 		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
 			RPC: rpc.NewClient(secret, f.Name), CacheSize: int64(f.Memory) / 4},
-		Keeper: keeper.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
+		Keeper: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
 			StagerLostAfter: f.StagerLostAfter, AuditEvery: f.AuditEvery, RepairBandwidth: int64(f.RepairBandwidth)},
 	})
 	if err != nil {
@@ -86,14 +86,14 @@ func (f *Control) build() (service, error) {
 }
 
 // AdminToken returns a new token of Admin, and makes that account in a new cluster.
-func AdminToken(ctx context.Context, c *cluster.Client) (string, error) {
+func AdminToken(ctx context.Context, c *remote.Client) (string, error) {
 	token := api.NewToken()
-	if founded, err := cluster.Do(ctx, c, catalog.Found{Token: catalog.HashToken(token)}); founded || err != nil {
+	if founded, err := remote.Do(ctx, c, catalog.Found{Token: catalog.HashToken(token)}); founded || err != nil {
 		return token, err
 	}
-	admin, err := cluster.Read(ctx, c, catalog.GetAccount{Name: Admin})
+	admin, err := remote.Read(ctx, c, catalog.GetAccount{Name: Admin})
 	if err == nil {
-		_, err = cluster.Do(ctx, c, catalog.CreateToken{By: admin.ID, User: Admin, Hash: catalog.HashToken(token), Name: "admin-token"})
+		_, err = remote.Do(ctx, c, catalog.CreateToken{By: admin.ID, User: Admin, Hash: catalog.HashToken(token), Name: "admin-token"})
 	}
 	return token, err
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"granary/internal/clock"
+	"granary/internal/piece"
 	"granary/internal/rpc"
-	"granary/internal/store"
 )
 
 // contents names what each role keeps in its folder. It is all that gives away
@@ -19,18 +19,18 @@ import (
 var contents = map[string]string{"control": "db", "gateway": "pages-v1", "stager": "pieces-v1", "host": "pieces-v1"}
 
 // folder returns the node's folder, unless it is another's.
-func (c Common) folder(role string, id rpc.Identity) (store.Folder, error) {
+func (c Common) folder(role string, id rpc.Identity) (piece.Folder, error) {
 	cluster, err := id.Cluster()
 	if err != nil {
-		return store.Folder{}, err
+		return piece.Folder{}, err
 	}
-	folder := store.NewFolder(c.Dir, store.Owner{Cluster: cluster, Node: c.Name})
+	folder := piece.NewFolder(c.Dir, piece.Owner{Cluster: cluster, Node: c.Name})
 	if disk, err := folder.Disk(); disk != 0 || err != nil || c.holds(contents[role]) {
 		return folder, err
 	}
 	for _, name := range contents {
 		if c.holds(name) {
-			return folder, fmt.Errorf("%w: %s has %s, which no %s writes. Give %s its own folder back, or an empty one", store.ErrForeign, c.Dir, name, role, c.Name)
+			return folder, fmt.Errorf("%w: %s has %s, which no %s writes. Give %s its own folder back, or an empty one", piece.ErrForeign, c.Dir, name, role, c.Name)
 		}
 	}
 	return folder, nil
@@ -68,14 +68,14 @@ func (c Common) guarded(role string, access Access, build func() (service, error
 }
 
 // watchFolder ends the process if the folder becomes another's. An orderly stop would write to it.
-func watchFolder(ctx context.Context, folder store.Folder, ready func(context.Context) error) {
+func watchFolder(ctx context.Context, folder piece.Folder, ready func(context.Context) error) {
 	for stamped := false; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
 		disk, err := folder.Disk()
 		// Once there has been a stamp, a folder without one is not what the node has open.
 		if stamped = stamped || disk != 0; !stamped && err == nil && ready(ctx) == nil {
 			_, err = folder.Stamp() // if this fails, as on a full disk, the next round tries again
 		}
-		if errors.Is(err, store.ErrForeign) {
+		if errors.Is(err, piece.ErrForeign) {
 			slog.Error("stopping at once", "error", err)
 			os.Exit(1)
 		}

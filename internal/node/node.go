@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
+	"granary/internal/dev/sim"
 	"granary/internal/rpc"
-	"granary/internal/sim"
 )
 
 // Common holds the flags of every role.
@@ -59,7 +59,7 @@ func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler
 // member is a stager's or gateway's link to the cluster.
 type member struct {
 	secret rpc.Secret
-	client *cluster.Client
+	client *remote.Client
 	self   catalog.Node
 }
 
@@ -77,7 +77,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 	if err != nil {
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
-	client := cluster.New(rpc.NewClient(secret, c.Name), controls)
+	client := remote.New(rpc.NewClient(secret, c.Name), controls)
 	return member{secret, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
@@ -88,7 +88,7 @@ const Refresh rpc.Method[struct{}, struct{}] = "/v1/node/refresh"
 func (m member) service(c Common, register func(*http.ServeMux), work func(context.Context) error) service {
 	mux := http.NewServeMux()
 	register(mux)
-	cluster.RegisterProcess(mux)
+	remote.RegisterProcess(mux)
 	Refresh.Handle(mux, func(ctx context.Context, none struct{}) (struct{}, error) {
 		if err := m.ready(ctx); err != nil {
 			return none, err
@@ -116,7 +116,7 @@ func (m member) ready(ctx context.Context) error {
 		return errors.New("the cluster does not use this process: its log says why")
 	}
 	if _, err := m.client.Versions(ctx); err != nil {
-		return cluster.ErrUnavailable // without the addresses in err, as clients can ask
+		return remote.ErrUnavailable // without the addresses in err, as clients can ask
 	}
 	return nil
 }

@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/bulk"
 	"granary/internal/fair"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/bulksend"
 	"granary/internal/rpc"
 )
 
@@ -169,11 +169,11 @@ func listen(addr string, handler http.Handler, config *tls.Config) (*http.Server
 	if err != nil {
 		return nil, err
 	}
-	l = bulk.Listener{Listener: l}
+	l = bulksend.Listener{Listener: l}
 	if config != nil {
 		l = tls.NewListener(l, config)
 	}
-	srv := &http.Server{Handler: handler, ConnContext: bulk.ConnContext, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
+	srv := &http.Server{Handler: handler, ConnContext: bulksend.ConnContext, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute,
 		MaxHeaderBytes: 64 << 10, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)}
 	go func() {
 		if err := srv.Serve(l); !errors.Is(err, http.ErrServerClosed) {

@@ -10,13 +10,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/clock"
-	"granary/internal/erasure"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/erasure"
+	"granary/internal/shardio"
 )
 
 // check reads the job's pieces, and if it is asked to, compares the shards with the bundle.
-func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Result) error {
+func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Result) error {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	shards := map[catalog.Location]erasure.Fingerprints{} // those that authenticate
@@ -53,14 +53,14 @@ func (s *Stager) check(ctx context.Context, job keeper.Job, result *keeper.Resul
 }
 
 // compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
-func (s *Stager) compare(ctx context.Context, job keeper.Job, shards map[catalog.Location]erasure.Fingerprints, result *keeper.Result) error {
+func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog.Location]erasure.Fingerprints, result *upkeep.Result) error {
 	g := job.Generation
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
 	stored, release := borrow(g.Ref.Len())
 	defer release()
 	err := s.origin.Stored(ctx, g.Ref, stored)
-	if result.Broken = errors.Is(err, fleet.ErrWrongBytes); result.Broken {
+	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
 		for at := range g.Pieces() {
 			if at.Index != catalog.CopyIndex {
 				result.Wrong = append(result.Wrong, at)
@@ -86,7 +86,7 @@ func (s *Stager) compare(ctx context.Context, job keeper.Job, shards map[catalog
 
 // judge reads a piece until it is good, has been bad twice, or has had four
 // tries. So a byte flipped on the way condemns nothing.
-func (s *Stager) judge(ctx context.Context, job keeper.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
+func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
 	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
 		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
 		if got, err = s.readPiece(ctx, job, at); damaged(err) {
@@ -98,7 +98,7 @@ func (s *Stager) judge(ctx context.Context, job keeper.Job, at catalog.Location)
 	return got, err
 }
 
-func (s *Stager) readPiece(ctx context.Context, job keeper.Job, at catalog.Location) (erasure.Fingerprints, error) {
+func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Location) (erasure.Fingerprints, error) {
 	switch {
 	case at.Index == catalog.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
@@ -108,7 +108,7 @@ func (s *Stager) readPiece(ctx context.Context, job keeper.Job, at catalog.Locat
 	return s.fleet.Check(ctx, job.Generation, int(at.Index))
 }
 
-func (s *Stager) checkCopy(ctx context.Context, job keeper.Job, at catalog.Location) error {
+func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Location) error {
 	g := job.Generation
 	m, ok := s.Cluster.Roster().Member(at.Node)
 	if !ok {
@@ -116,7 +116,7 @@ func (s *Stager) checkCopy(ctx context.Context, job keeper.Job, at catalog.Locat
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
-	body, err := s.stores.Get(ctx, m.Peer(), keeper.PieceName(at), 0, g.Ref.Len())
+	body, err := s.stores.Get(ctx, m.Peer(), upkeep.PieceName(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
-	"granary/internal/store"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/bundle"
+	"granary/internal/piece"
+	"granary/internal/shardio"
 )
 
 // buffers has four sizes to each doubling, so a buffer is at most a quarter too long.
@@ -33,12 +33,12 @@ func borrow(n int64) (buf []byte, release func()) {
 }
 
 // load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
-func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *keeper.Result) error {
+func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *upkeep.Result) error {
 	for at := range g.Pieces() {
 		if at.Node != s.Cluster.Self().ID {
 			continue
 		}
-		f, err := s.store.Open(keeper.PieceName(at))
+		f, err := s.store.Open(upkeep.PieceName(at))
 		if err == nil {
 			err = readCopy(f, g.Ref, stored)
 		}
@@ -70,5 +70,5 @@ func verify(ref bundle.Ref, stored []byte) error {
 }
 
 func damaged(err error) bool {
-	return fleet.Damaged(err) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrShort)
+	return shardio.Damaged(err) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort)
 }

@@ -17,13 +17,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/clock"
-	"granary/internal/cluster"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
-	"granary/internal/origin"
-	"granary/internal/store"
+	"granary/internal/control/upkeep"
+	"granary/internal/piece"
+	"granary/internal/shardio"
 )
 
 var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_job_seconds",
@@ -32,19 +32,19 @@ var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granar
 // Config describes one stager.
 type Config struct {
 	Name, URL string
-	Folder    store.Folder
+	Folder    piece.Folder
 	Capacity  int64 // of staging; 0 means the whole disk
 	Memory    int64 // for jobs; 0 means 2 GiB
-	Cluster   *cluster.Client
+	Cluster   *remote.Client
 }
 
 // Stager serves the staged copies in one folder, and works for the leader.
 type Stager struct {
 	Config
-	store  *store.Store
-	stores store.Client
-	fleet  *fleet.Fleet
-	origin *origin.Reader
+	store  *piece.Store
+	stores piece.Client
+	fleet  *shardio.Fleet
+	origin *bundleread.Reader
 
 	// room bounds the bundles held in memory, even if two leaders hand out jobs.
 	// It is half of Memory: the rest is for their parity shards.
@@ -54,18 +54,18 @@ type Stager struct {
 
 	mu      sync.Mutex
 	reached time.Time // when a host last answered
-	running map[uint64]keeper.Ticket
+	running map[uint64]upkeep.Ticket
 }
 
 // New opens the stager's folder.
 func New(cfg Config) (*Stager, error) {
-	st, err := store.OpenFolder(cfg.Folder, cfg.Capacity)
+	st, err := piece.OpenFolder(cfg.Folder, cfg.Capacity)
 	if err != nil {
 		return nil, err
 	}
-	f, room := fleet.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
-	return &Stager{Config: cfg, store: st, stores: store.Client{RPC: cfg.Cluster.RPC}, fleet: f, origin: origin.New(cfg.Cluster, f),
-		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]keeper.Ticket{}}, nil
+	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
+	return &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, origin: bundleread.New(cfg.Cluster, f),
+		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]upkeep.Ticket{}}, nil
 }
 
 // Register adds the store's routes.
@@ -127,7 +127,7 @@ const cutOffAfter = 2500 * time.Millisecond
 // this stager alone is cut off from them, and a job would take minutes to fail.
 func (s *Stager) watchHosts(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, cutOffAfter/10) {
-		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(catalog.Host), func(m cluster.Member) bool { return !m.Up })
+		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(catalog.Host), func(m remote.Member) bool { return !m.Up })
 		if len(hosts) == 0 {
 			continue
 		}
@@ -147,9 +147,9 @@ func (s *Stager) watchHosts(ctx context.Context) {
 func (s *Stager) poll(ctx context.Context) error {
 	self := s.Cluster.Self().ID
 	s.mu.Lock()
-	poll := keeper.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
+	poll := upkeep.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
 	s.mu.Unlock()
-	jobs, err := cluster.Call(ctx, s.Cluster, keeper.PollMethod, poll)
+	jobs, err := remote.Call(ctx, s.Cluster, upkeep.PollMethod, poll)
 	if err != nil {
 		return err
 	}
@@ -159,13 +159,13 @@ func (s *Stager) poll(ctx context.Context) error {
 		s.running[job.ID] = job.Ticket
 		s.work.Go(func() {
 			began := time.Now()
-			result := keeper.Result{Stager: self, ID: job.ID}
+			result := upkeep.Result{Stager: self, ID: job.ID}
 			if err := s.run(ctx, job, &result); err != nil {
 				result.Error = err.Error()
 			}
 			jobSeconds.WithLabelValues(job.Kind.String()).Observe(time.Since(began).Seconds())
 			// If this fails, the next poll shows the leader that the job has ended.
-			_, _ = cluster.Call(ctx, s.Cluster, keeper.DoneMethod, result)
+			_, _ = remote.Call(ctx, s.Cluster, upkeep.DoneMethod, result)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(s.running, job.ID)

@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/erasure"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
-	"granary/internal/sim/flip"
-	"granary/internal/store"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
+	"granary/internal/dev/sim/flip"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+	"granary/internal/shardio"
 )
 
 var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_stager_memory_faults_total",
@@ -25,13 +25,13 @@ var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_sta
 const deleteTime = 10 * time.Second // the leader's inventories find what is left after that
 
 // patience is how long a job may read and write. What it has stored by then is kept.
-func patience(job keeper.Job) time.Duration {
+func patience(job upkeep.Job) time.Duration {
 	const slowest = 512 << 10 // bytes a second
 	return 30*time.Second + time.Duration(job.Generation.Ref.Len()/slowest)*time.Second
 }
 
 // run does one job, and fills in what it finds even if it fails.
-func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result) error {
+func (s *Stager) run(ctx context.Context, job upkeep.Job, result *upkeep.Result) error {
 	memory := min(job.Memory, s.roomSize)
 	if err := s.room.Acquire(ctx, memory); err != nil {
 		return err
@@ -41,7 +41,7 @@ func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result)
 		return s.check(ctx, job, result)
 	}
 
-	opened, err := cluster.Do(ctx, s.Cluster, catalog.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
+	opened, err := remote.Do(ctx, s.Cluster, catalog.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
 	if err != nil || len(opened) == 0 {
 		return err
 	}
@@ -51,14 +51,14 @@ func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result)
 	cancel()
 	// The two records came from the leader apart, so a bit cannot have flipped in both. With a wrong key, all 30 shards would be lost.
 	if g.Key != job.Generation.Key || g.Ref != job.Generation.Ref {
-		wrote, failure = fleet.Placement{}, erasure.ErrMemory
+		wrote, failure = shardio.Placement{}, erasure.ErrMemory
 	}
 	if errors.Is(failure, erasure.ErrMemory) {
 		memoryFaults.Inc()
 	}
 	result.Unkept = wrote.Unkept
 
-	recorded, err := cluster.Do(ctx, s.Cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
+	recorded, err := remote.Do(ctx, s.Cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result)
 	}
 	s.delete(ctx, recorded[0].Condemned)
 	if len(wrote.Strays) > 0 {
-		strays, _ := cluster.Read(ctx, s.Cluster, catalog.FilterCondemned{Pieces: wrote.Strays})
+		strays, _ := remote.Read(ctx, s.Cluster, catalog.FilterCondemned{Pieces: wrote.Strays})
 		s.delete(ctx, strays)
 	}
 	if result.Stored < len(wrote.Receipts) || failure != nil {
@@ -81,8 +81,8 @@ func (s *Stager) run(ctx context.Context, job keeper.Job, result *keeper.Result)
 }
 
 // write stores the job's pieces under the attempt's name.
-func (s *Stager) write(ctx context.Context, job keeper.Job, g catalog.Generation, attempt uint64, result *keeper.Result) (fleet.Placement, error) {
-	if job.Kind != keeper.Copy && len(job.Write) == 0 {
+func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation, attempt uint64, result *upkeep.Result) (shardio.Placement, error) {
+	if job.Kind != upkeep.Copy && len(job.Write) == 0 {
 		return s.move(ctx, g, attempt, job.Move, result)
 	}
 	// Another job may have done some of the work since this one was planned.
@@ -92,27 +92,27 @@ func (s *Stager) write(ctx context.Context, job keeper.Job, g catalog.Generation
 			indexes = append(indexes, int(i))
 		}
 	}
-	if job.Kind == keeper.Copy && len(g.Copies) == 0 || job.Kind != keeper.Copy && len(indexes) == 0 {
-		return fleet.Placement{}, nil
+	if job.Kind == upkeep.Copy && len(g.Copies) == 0 || job.Kind != upkeep.Copy && len(indexes) == 0 {
+		return shardio.Placement{}, nil
 	}
 	stored, release := borrow(g.Ref.Len())
 	defer release()
 	if err := s.load(ctx, g, stored, result); err != nil {
-		return fleet.Placement{}, err
+		return shardio.Placement{}, err
 	}
-	if job.Kind != keeper.Copy {
+	if job.Kind != upkeep.Copy {
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)
 	}
 	flip.Draw(flip.Checked).At(flip.Checked, stored)
-	name := store.Name{Gen: g.Ref.Gen, Attempt: attempt, Index: store.Copy}
-	receipt, err := s.store.Put(store.Put{Name: name, Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
+	name := piece.Name{Gen: g.Ref.Gen, Attempt: attempt, Index: piece.Copy}
+	receipt, err := s.store.Put(piece.Put{Name: name, Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
 	if err != nil {
-		return fleet.Placement{}, err
+		return shardio.Placement{}, err
 	}
 	if verify(g.Ref, stored) != nil { // it changed on its way to the disk
-		return fleet.Placement{}, erasure.ErrMemory
+		return shardio.Placement{}, erasure.ErrMemory
 	}
-	return fleet.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil
+	return shardio.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil
 }
 
 func attemptOf(g catalog.Generation, index uint8) uint64 {
@@ -123,11 +123,11 @@ func attemptOf(g catalog.Generation, index uint8) uint64 {
 }
 
 // move copies shards off draining hosts, one at a time so that no two go to one host.
-func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *keeper.Result) (all fleet.Placement, failure error) {
+func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *upkeep.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
 		from := g.Shards[i]
 		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
-		if failure = errors.Join(failure, err); fleet.Damaged(err) {
+		if failure = errors.Join(failure, err); shardio.Damaged(err) {
 			result.Bad = append(result.Bad, catalog.Location{Node: from.Node, Gen: g.Ref.Gen, Attempt: from.Attempt, Index: i})
 		}
 		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
@@ -147,7 +147,7 @@ func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
 			s.work.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, deleteTime)
 				defer cancel()
-				_ = s.stores.Delete(ctx, m.Peer(), []store.Name{keeper.PieceName(at)})
+				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{upkeep.PieceName(at)})
 			})
 		}
 	}

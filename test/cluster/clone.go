@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"granary/internal/local"
+	"granary/internal/dev/up"
 )
 
 // Clone is a second process with the name and key of a node, as when a machine's image is started twice.
@@ -17,7 +17,7 @@ type Clone struct {
 	Dir string // its folder
 
 	process *exec.Cmd
-	ports   local.Reservation
+	ports   up.Reservation
 }
 
 // StartClone runs a copy of a node's configuration on other ports. Its folder is a copy
@@ -59,7 +59,7 @@ func (c *Clone) configure(original string) (string, error) {
 		return "", err
 	}
 	ports := []*int{new(0), new(0), new(0)}
-	if c.ports, err = local.Reserve(ports); err != nil {
+	if c.ports, err = up.Reserve(ports); err != nil {
 		return "", err
 	}
 	for i, flag := range []string{"listen", "ops-listen", "public-listen"} {

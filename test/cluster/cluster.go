@@ -18,14 +18,14 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/local"
+	"granary/internal/dev/up"
 )
 
 // Patience bounds every wait. It is long because it must hold on a loaded machine.
 const Patience = 5 * time.Minute
 
 // Node is one process of the cluster.
-type Node = local.Node
+type Node = up.Node
 
 // Options shape a cluster. A zero count takes the default of `granary up`.
 type Options struct {
@@ -74,7 +74,7 @@ func Start(opts Options) (c *Cluster, err error) {
 
 // Attach uses a cluster that is already running in opts.Dir. Close leaves it running.
 func Attach(opts Options) (*Cluster, error) {
-	info, err := local.ReadInfo(opts.Dir)
+	info, err := up.ReadInfo(opts.Dir)
 	if err == nil && opts.Binary == "" {
 		opts.Binary, err = Binary()
 	}
@@ -98,19 +98,19 @@ func (c *Cluster) Restart() error {
 	}
 	_ = os.Remove(filepath.Join(c.Dir, "cluster.json")) // left behind by a crash
 	var output bytes.Buffer
-	up, exited := exec.Command(c.opts.Binary, append(args, c.opts.Args...)...), make(chan struct{})
-	up.Stdout, up.Stderr = &output, &output
-	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := up.Start(); err != nil {
+	cmd, exited := exec.Command(c.opts.Binary, append(args, c.opts.Args...)...), make(chan struct{})
+	cmd.Stdout, cmd.Stderr = &output, &output
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
 		return err
 	}
-	c.up, c.exited = up, exited
+	c.up, c.exited = cmd, exited
 	go func() {
-		_ = up.Wait() // Stop reads the exit status
+		_ = cmd.Wait() // Stop reads the exit status
 		close(exited)
 	}()
 	for deadline := time.After(Patience); ; {
-		if info, err := local.ReadInfo(c.Dir); err == nil {
+		if info, err := up.ReadInfo(c.Dir); err == nil {
 			c.Endpoint, c.User, c.Token = info.Endpoint, info.User, info.Token
 			return nil
 		}
@@ -128,15 +128,15 @@ func (c *Cluster) Restart() error {
 
 // Stop ends the cluster as Ctrl-C does, and keeps its folder.
 func (c *Cluster) Stop() error {
-	up := c.up
-	if up == nil {
+	cmd := c.up
+	if cmd == nil {
 		return nil
 	}
 	c.up = nil
-	_ = up.Process.Signal(os.Interrupt) // it may have ended already
+	_ = cmd.Process.Signal(os.Interrupt) // it may have ended already
 	<-c.exited
-	if !up.ProcessState.Success() {
-		return fmt.Errorf("granary up: %v", up.ProcessState)
+	if !cmd.ProcessState.Success() {
+		return fmt.Errorf("granary up: %v", cmd.ProcessState)
 	}
 	return nil
 }
@@ -162,7 +162,7 @@ func (c *Cluster) Close() error {
 
 // Nodes lists the nodes of one role, or all for "", with their latest pids.
 func (c *Cluster) Nodes(role string) (nodes []Node) {
-	info, _ := local.ReadInfo(c.Dir) // a stopped cluster has none
+	info, _ := up.ReadInfo(c.Dir) // a stopped cluster has none
 	for _, n := range info.Nodes {
 		if role == "" || n.Role == role {
 			nodes = append(nodes, n)

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

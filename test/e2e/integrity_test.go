@@ -9,14 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
-	hub "granary/internal/cluster"
-	"granary/internal/erasure/erasuretest"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
+	hub "granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/node"
-	"granary/internal/origin"
 	"granary/internal/rpc"
+	"granary/internal/shardio"
 	"granary/test/cluster"
 )
 
@@ -58,9 +58,9 @@ func (w weights) pull() {
 	}
 }
 
-func (w weights) bundle() keeper.BundleInfo {
+func (w weights) bundle() upkeep.BundleInfo {
 	w.t.Helper()
-	var f struct{ Bundles []keeper.BundleInfo }
+	var f struct{ Bundles []upkeep.BundleInfo }
 	must(w.t, w.c.JSON(&f, "inspect", repo, w.name, "--json"))
 	return f.Bundles[0]
 }
@@ -76,12 +76,12 @@ func (w weights) sealWrongly(first, end int) {
 	found, err := hub.Read(ctx, client, catalog.GetGenerations{Gens: []uint64{w.bundle().Generation}})
 	must(t, err)
 	g, stored := found[0], make([]byte, found[0].Ref.Len())
-	must(t, origin.New(client, fleet.New(client)).Stored(ctx, g.Ref, stored))
+	must(t, bundleread.New(client, shardio.New(client)).Stored(ctx, g.Ref, stored))
 	wrong := erasuretest.Flipped(g.Ref, g.Key, stored, 1000)
 	for at := range g.Pieces() {
 		if int(at.Index) >= first && int(at.Index) < end {
 			host, _ := client.Roster().Member(at.Node)
-			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", keeper.PieceName(at).String()))
+			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", upkeep.PieceName(at).String()))
 			must(t, err)
 			must(t, os.WriteFile(paths[0], wrong[at.Index], 0o600))
 		}
@@ -116,13 +116,13 @@ func TestShardsThatWereSealedWronglyAreFoundAndHealed(t *testing.T) {
 	must(t, c.Sim(append([]string{"set", "--latency", "300ms"}, w.bundle().Hosts[10:]...)...))
 	w.pull()
 	must(t, c.Sim("reset", "host"))
-	awaitStatus(t, c, func(s keeper.Status) bool { return s.Repair.ShardsRebuilt == 1 && s.Bundles.Degraded == 0 })
+	awaitStatus(t, c, func(s upkeep.Status) bool { return s.Repair.ShardsRebuilt == 1 && s.Bundles.Degraded == 0 })
 
 	// Wrong parity is seldom read, so only an audit can be relied on to find it.
 	w.sealWrongly(10, 30)
 	granary(t, c, "fsck", "--deep")
-	st := awaitStatus(t, c, func(s keeper.Status) bool { return s.Repair.ShardsRebuilt == 21 && s.Bundles.Degraded == 0 })
-	if sick := nodesIn(st, keeper.Sick); len(sick) > 0 {
+	st := awaitStatus(t, c, func(s upkeep.Status) bool { return s.Repair.ShardsRebuilt == 21 && s.Bundles.Degraded == 0 })
+	if sick := nodesIn(st, upkeep.Sick); len(sick) > 0 {
 		t.Errorf("%v are blamed for what a stager did", sick)
 	}
 	sound(t, c)
@@ -156,7 +156,7 @@ func TestHostsThatKeepNothingGetNoShards(t *testing.T) {
 	if hosts := w.bundle().Hosts; len(hosts) != 30 || anyOf(hosts, dropping) {
 		t.Fatalf("the staged copies were freed for shards on %v", hosts)
 	}
-	sick := nodesIn(awaitStatus(t, c, func(s keeper.Status) bool { return len(nodesIn(s, keeper.Sick)) > 0 }), keeper.Sick)
+	sick := nodesIn(awaitStatus(t, c, func(s upkeep.Status) bool { return len(nodesIn(s, upkeep.Sick)) > 0 }), upkeep.Sick)
 	if text := granary(t, c, "status"); !strings.Contains(text, "sick") || slices.ContainsFunc(sick, func(name string) bool { return !slices.Contains(dropping, name) }) {
 		t.Fatalf("%v are sick, and status says %s", sick, text)
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

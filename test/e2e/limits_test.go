@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 	"granary/test/cluster"
 )
 

@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

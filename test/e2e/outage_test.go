@@ -10,7 +10,7 @@ import (
 	"net/url"
 	"testing"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

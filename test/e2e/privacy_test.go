@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/hubclient"
-	"granary/internal/xet"
+	"granary/internal/dev/hubclient"
+	"granary/internal/format/xet"
 	"granary/test/cluster"
 )
 

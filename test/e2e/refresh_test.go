@@ -16,8 +16,8 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/hubclient"
-	"granary/internal/xet"
+	"granary/internal/dev/hubclient"
+	"granary/internal/format/xet"
 	"granary/test/cluster"
 )
 

@@ -23,7 +23,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/local"
+	"granary/internal/dev/up"
 	"granary/test/cluster"
 )
 
@@ -84,7 +84,7 @@ func (s *site) machine(name string) *machine {
 	defer s.mu.Unlock()
 	if s.nodes[name] == nil {
 		m := &machine{}
-		ports, err := local.Reserve([]*int{&m.port, &m.ops, &m.public})
+		ports, err := up.Reserve([]*int{&m.port, &m.ops, &m.public})
 		must(s, err)
 		s.Cleanup(ports.Release)
 		s.nodes[name] = m

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/dev/hubclient"
 	"granary/internal/gateway/admin"
-	"granary/internal/hubclient"
 )
 
 // organisation owns some repositories. Guests join it and leave.

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 // Kind is what a client did.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 const (

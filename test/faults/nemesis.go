@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/keeper"
+	"granary/internal/control/upkeep"
 	"granary/test/cluster"
 )
 
@@ -52,7 +52,7 @@ type fault struct {
 var errSkipped = errors.New("this fault cannot be made now")
 
 // longEnough is how long nodes must be away for a local cluster to give them up as lost.
-var longEnough = keeper.Local.HostLostAfter + 3*time.Second
+var longEnough = upkeep.Local.HostLostAfter + 3*time.Second
 
 var longFaults = []fault{
 	{"kill for long", 1, "host host host stager control gateway", false, (*nemesis).kill},

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/hubclient"
-	"granary/internal/keeper"
+	"granary/internal/control/upkeep"
+	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 
@@ -97,17 +97,17 @@ func (r *run) awaitShards(ctx context.Context) int {
 func (r *run) nodesAreBack(context.Context) error {
 	nodes, err := r.nodeStates()
 	for name, state := range nodes {
-		if state == keeper.Down || state == keeper.Lost {
+		if state == upkeep.Down || state == upkeep.Lost {
 			err = errors.Join(err, fmt.Errorf("%s is %s", name, state))
 		}
 	}
 	return err
 }
 
-func (r *run) nodeStates() (map[string]keeper.NodeState, error) {
-	var status keeper.Status
+func (r *run) nodeStates() (map[string]upkeep.NodeState, error) {
+	var status upkeep.Status
 	err := r.cluster.JSON(&status, "status", "--json")
-	states := map[string]keeper.NodeState{}
+	states := map[string]upkeep.NodeState{}
 	for _, n := range status.Nodes {
 		states[n.Name] = n.State
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 const (

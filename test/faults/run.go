@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	controls "granary/internal/cluster"
-	"granary/internal/keeper"
+	controls "granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
 	"granary/test/cluster"
 )
 
@@ -185,7 +185,7 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		}
 	})
 	every(time.Second, func() {
-		if _, err := controls.CallLong(ctx, r.watcher.catalog, keeper.GCMethod, struct{}{}); err == nil { // faults make it fail
+		if _, err := controls.CallLong(ctx, r.watcher.catalog, upkeep.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	controls "granary/internal/cluster"
+	controls "granary/internal/catalog/remote"
 	"granary/internal/gateway"
 	"granary/internal/node"
 	"granary/internal/rpc"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/hubclient"
+	"granary/internal/dev/hubclient"
 )
 
 const (

@@ -3,8 +3,8 @@ package interleave
 import (
 	"slices"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
+	"granary/internal/format/bundle"
 )
 
 // These are the steps that gateways, stagers and the leader take. Each is one

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/catalog"
-	"granary/internal/xet"
+	"granary/internal/format/xet"
 )
 
 type (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
 )
 
@@ -62,7 +62,7 @@ func describeToken(user string, t catalog.Token, secret string) Token {
 
 func (s *Server) registerAccounts() {
 	AddAccountRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Account) (Account, error) {
-		_, err := cluster.Do(r.Context(), s.cluster, catalog.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
+		_, err := remote.Do(r.Context(), s.cluster, catalog.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
 		return in, err
 	})
 	ListAccountsRoute.handle(s, observer, s.listAccounts)
@@ -71,17 +71,17 @@ func (s *Server) registerAccounts() {
 		if !ok {
 			return struct{}{}, api.Errorf(http.StatusBadRequest, "the role must be read, write, admin or none")
 		}
-		return cluster.Do(r.Context(), s.cluster, catalog.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+		return remote.Do(r.Context(), s.cluster, catalog.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
 	ListMembersRoute.handle(s, anyone, s.listMembers)
 	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 		secret := api.NewToken()
-		t, err := cluster.Do(r.Context(), s.cluster, catalog.CreateToken{By: c.ID, User: in.User,
+		t, err := remote.Do(r.Context(), s.cluster, catalog.CreateToken{By: c.ID, User: in.User,
 			Hash: catalog.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
 		return describeToken(in.User, t, secret), err
 	})
 	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
-		tokens, err := cluster.Read(r.Context(), s.cluster, catalog.ListTokens{By: c.ID, User: user})
+		tokens, err := remote.Read(r.Context(), s.cluster, catalog.ListTokens{By: c.ID, User: user})
 		out := []Token{}
 		for _, t := range tokens {
 			out = append(out, describeToken(user, t, ""))
@@ -89,13 +89,13 @@ func (s *Server) registerAccounts() {
 		return out, err
 	})
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
-		return cluster.Do(r.Context(), s.cluster, catalog.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
+		return remote.Do(r.Context(), s.cluster, catalog.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
 	})
 }
 
 func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []Account, _ error) {
 	for q := (catalog.ListAccounts{}); ; {
-		page, err := cluster.Read(r.Context(), s.cluster, q)
+		page, err := remote.Read(r.Context(), s.cluster, q)
 		for _, a := range page {
 			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator}), a.Name
 		}
@@ -106,7 +106,7 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 }
 
 func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
-	org, err := cluster.Read(r.Context(), s.cluster, catalog.GetAccount{Name: name})
+	org, err := remote.Read(r.Context(), s.cluster, catalog.GetAccount{Name: name})
 	switch {
 	case err != nil:
 		return nil, err

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/keeper"
-	"granary/internal/xet"
 )
 
 // InspectRoute is for operators, and for whoever can read the repository.
@@ -31,20 +31,20 @@ type File struct {
 	NewBytes int64  `json:"new_bytes"` // of Size, how much its first upload had to send
 	// CopyOf is the path under which the repository first had these bytes, if that is another. A copy stores nothing.
 	CopyOf  string              `json:"copy_of,omitempty"`
-	Bundles []keeper.BundleInfo `json:"bundles"`
+	Bundles []upkeep.BundleInfo `json:"bundles"`
 }
 
 func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, error) {
 	ctx := r.Context()
 	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
 	if c.Operator {
-		repo, err = cluster.Read(ctx, s.cluster, catalog.GetRepo{Type: in.Type, Name: in.Repo})
+		repo, err = remote.Read(ctx, s.cluster, catalog.GetRepo{Type: in.Type, Name: in.Repo})
 	}
 	if err != nil {
 		return File{}, err
 	}
 	rev := cmp.Or(in.Revision, "main")
-	found, err := cluster.Read(ctx, s.cluster, catalog.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
+	found, err := remote.Read(ctx, s.cluster, catalog.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
 	switch {
 	case err != nil:
 		return File{}, err
@@ -58,17 +58,17 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 
 // Inspect locates a committed file. The caller checks access.
 func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.TreeEntry) (File, error) {
-	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []keeper.BundleInfo{}}
+	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []upkeep.BundleInfo{}}
 	if e.Xet == (xet.Hash{}) {
 		return out, nil
 	}
-	file, err := cluster.Read(ctx, s.cluster, catalog.GetFile{Repo: repo, SHA256: e.SHA256})
+	file, err := remote.Read(ctx, s.cluster, catalog.GetFile{Repo: repo, SHA256: e.SHA256})
 	if err != nil {
 		return out, err
 	}
 	out.NewBytes = file.NewBytes
 	if s.cluster.Version() >= catalog.V2 {
-		first, err := cluster.Read(ctx, s.cluster, catalog.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+		first, err := remote.Read(ctx, s.cluster, catalog.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
 		if err != nil {
 			return out, err
 		}
@@ -77,7 +77,7 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.Tre
 		}
 	}
 	for hashes := range slices.Chunk(file.Bundles, 1000) {
-		bundles, err := cluster.Call(ctx, s.cluster, keeper.InspectMethod, hashes)
+		bundles, err := remote.Call(ctx, s.cluster, upkeep.InspectMethod, hashes)
 		if err != nil {
 			return out, err
 		}

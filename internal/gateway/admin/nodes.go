@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
-	"granary/internal/keeper"
 )
 
 // The operators' routes for the members. Stagers and gateways add themselves.
@@ -46,7 +46,7 @@ func (s *Server) registerNodes() {
 }
 
 func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none struct{}, _ error) {
-	known, err := cluster.Read(r.Context(), s.cluster, catalog.ListNodes{})
+	known, err := remote.Read(r.Context(), s.cluster, catalog.ListNodes{})
 	if err != nil {
 		return none, err
 	}
@@ -69,7 +69,7 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 		}
 		add.Nodes = append(add.Nodes, catalog.Node{Name: h.Name, Role: catalog.Host, URL: h.URL, Domain: domain})
 	}
-	_, err = cluster.Do(r.Context(), s.cluster, add)
+	_, err = remote.Do(r.Context(), s.cluster, add)
 	return none, err
 }
 
@@ -81,7 +81,7 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 	}
 	others := 0
 	for _, o := range all {
-		if o.Role == n.Role && o.Name != n.Name && !o.Draining && o.State != keeper.Lost {
+		if o.Role == n.Role && o.Name != n.Name && !o.Draining && o.State != upkeep.Lost {
 			others++
 		}
 	}
@@ -92,7 +92,7 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 	case !in.Cancel && others < need:
 		return none, api.Errorf(http.StatusConflict, "that would leave %d %ss, and a bundle needs %d: add one first", others, n.Role, need)
 	}
-	_, err = cluster.Do(r.Context(), s.cluster, catalog.DrainNode{Name: in.Name, Draining: !in.Cancel})
+	_, err = remote.Do(r.Context(), s.cluster, catalog.DrainNode{Name: in.Name, Draining: !in.Cancel})
 	return none, err
 }
 
@@ -102,22 +102,22 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 	case err != nil:
 		return none, err
 	case in.Force:
-	case n.State == keeper.WrongFolder:
+	case n.State == upkeep.WrongFolder:
 		return none, api.Errorf(http.StatusConflict, "the folder of %s may hold another's data: put it back where it belongs, or empty it, first", n.Name)
-	case n.Role == catalog.Gateway && n.State != keeper.Down && n.State != keeper.Lost:
+	case n.Role == catalog.Gateway && n.State != upkeep.Down && n.State != upkeep.Lost:
 		return none, api.Errorf(http.StatusConflict, "%s is running: stop it first", n.Name)
 	case n.Role != catalog.Gateway && (!n.Draining || n.PiecesLeft != 0):
 		return none, api.Errorf(http.StatusConflict, "%s may still hold data: run `granary drain %[1]s` first, which works on a dead node too", n.Name)
 	}
-	return cluster.Do(r.Context(), s.cluster, catalog.RemoveNode{Name: in.Name})
+	return remote.Do(r.Context(), s.cluster, catalog.RemoveNode{Name: in.Name})
 }
 
-func (s *Server) findNode(r *http.Request, name string) (n keeper.NodeStatus, all []keeper.NodeStatus, _ error) {
-	st, err := cluster.Call(r.Context(), s.cluster, keeper.StatusMethod, struct{}{})
+func (s *Server) findNode(r *http.Request, name string) (n upkeep.NodeStatus, all []upkeep.NodeStatus, _ error) {
+	st, err := remote.Call(r.Context(), s.cluster, upkeep.StatusMethod, struct{}{})
 	if err != nil {
 		return n, nil, err
 	}
-	i := slices.IndexFunc(st.Nodes, func(n keeper.NodeStatus) bool { return n.Name == name })
+	i := slices.IndexFunc(st.Nodes, func(n upkeep.NodeStatus) bool { return n.Name == name })
 	if i < 0 {
 		return n, nil, api.Errorf(http.StatusNotFound, "no host, stager or gateway is named %.100q", name)
 	}

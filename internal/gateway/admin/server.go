@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"granary/internal/cluster"
-	"granary/internal/consensus"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/consensus"
 	"granary/internal/gateway/api"
 	"granary/internal/rpc"
 )
@@ -18,7 +18,7 @@ const leaderWait = 15 * time.Second
 // Server serves every path under Prefix.
 type Server struct {
 	auth    *api.Auth
-	cluster *cluster.Client
+	cluster *remote.Client
 	mux     *http.ServeMux
 }
 
@@ -57,10 +57,10 @@ func (s *Server) AwaitLeader(ctx context.Context, wait time.Duration) error {
 // explain says why there is no leader, if that is the error. No token can be
 // checked then, so anyone may hear it; it gives names but no addresses.
 func (s *Server) explain(ctx context.Context, err error) error {
-	if status := rpc.Status(err); status >= 400 && status < 500 && status != http.StatusUnauthorized && !errors.Is(err, cluster.ErrUnavailable) {
+	if status := rpc.Status(err); status >= 400 && status < 500 && status != http.StatusUnauthorized && !errors.Is(err, remote.ErrUnavailable) {
 		return api.Errorf(status, "%v", err)
 	}
-	if !errors.Is(err, cluster.ErrUnavailable) {
+	if !errors.Is(err, remote.ErrUnavailable) {
 		return err
 	}
 	why := "This gateway reaches no control node."

@@ -10,12 +10,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"granary/internal/cache"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/consensus"
-	"granary/internal/fleet"
-	"granary/internal/keeper"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep"
+	"granary/internal/gateway/cache"
+	"granary/internal/shardio"
 )
 
 // StatusRoute is for operators.
@@ -29,8 +29,8 @@ const slowAt = 4
 
 // Status is the keeper's view, with what the other nodes report.
 type Status struct {
-	keeper.Status
-	cluster.Upgrade
+	upkeep.Status
+	remote.Upgrade
 	Controls  []consensus.Member `json:"controls"`
 	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
 	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
@@ -47,7 +47,7 @@ type SlowHost struct {
 
 // Status asks the leader. The caller checks access.
 func (s *Server) Status(ctx context.Context) (st Status, err error) {
-	if st.Status, err = cluster.Call(ctx, s.cluster, keeper.StatusMethod, struct{}{}); err != nil {
+	if st.Status, err = remote.Call(ctx, s.cluster, upkeep.StatusMethod, struct{}{}); err != nil {
 		return st, err
 	}
 	if st.Upgrade, err = s.cluster.Upgrade(ctx); err != nil {
@@ -57,7 +57,7 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 		st.Warnings = append(st.Warnings, fmt.Sprintf("The upgrade waits for %s, which run an older release or are silent. Upgrade or remove them.",
 			strings.Join(st.Behind, ", ")))
 	}
-	group, err := cluster.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
+	group, err := remote.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
 	st.Controls = group.Members
 	st.addReports()
 	return st, err
@@ -65,9 +65,9 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 
 // addReports skips a report that does not decode: a node may lack it.
 func (st *Status) addReports() {
-	worst := map[string]fleet.HostScore{}
+	worst := map[string]shardio.HostScore{}
 	for _, n := range st.Nodes {
-		if n.State == keeper.Down || n.State == keeper.Lost {
+		if n.State == upkeep.Down || n.State == upkeep.Lost {
 			continue
 		}
 		var c cache.Stats
@@ -77,8 +77,8 @@ func (st *Status) addReports() {
 			sum.Served, sum.ToPeers = sum.Served+c.Served, sum.ToPeers+c.ToPeers
 			sum.FromDisk, sum.FromPeers, sum.FromOrigin = sum.FromDisk+c.FromDisk, sum.FromPeers+c.FromPeers, sum.FromOrigin+c.FromOrigin
 		}
-		var scores fleet.Scores
-		if catalog.Unmarshal(n.Reports[fleet.ScoresReport], &scores) == nil {
+		var scores shardio.Scores
+		if catalog.Unmarshal(n.Reports[shardio.ScoresReport], &scores) == nil {
 			for _, h := range scores.Slow {
 				if (h.Failing || h.Slowness >= slowAt) && h.Slowness >= worst[h.Name].Slowness {
 					worst[h.Name] = h
@@ -165,20 +165,20 @@ func (st Status) Safety() (safe bool, why string) {
 }
 
 // Note says what is the matter with a node, or is empty.
-func (st Status) Note(n keeper.NodeStatus) string {
+func (st Status) Note(n upkeep.NodeStatus) string {
 	var notes []string
 	add := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }
-	silent := n.State == keeper.Down || n.State == keeper.Lost
+	silent := n.State == upkeep.Down || n.State == upkeep.Lost
 	if silent {
 		add("silent for %v (%.240s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
-	} else if n.State == keeper.Unknown {
+	} else if n.State == upkeep.Unknown {
 		add("no answer yet, after %v", time.Duration(n.SilentSeconds)*time.Second)
-	} else if n.State == keeper.Verifying {
+	} else if n.State == upkeep.Verifying {
 		add("restarted; its inventory is not done")
-	} else if n.State == keeper.WrongFolder {
+	} else if n.State == upkeep.WrongFolder {
 		add("its folder does not match the catalog, and is left alone")
 	}
-	if n.State == keeper.Sick {
+	if n.State == upkeep.Sick {
 		add("sick: it loses or damages shards, and gets none while 30 other hosts can take them")
 	}
 	if n.BadPieces > 0 {

@@ -6,13 +6,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/bundle"
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
-	"granary/internal/xet"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/memory"
 )
 
 // Warming is open to whoever can read the repository, as a download would have
@@ -46,7 +46,7 @@ type Slice struct {
 }
 
 // ServeWarm adds the routes that load store's cache.
-func (s *Server) ServeWarm(store *files.Store) {
+func (s *Server) ServeWarm(store *filestore.Store) {
 	ReleaseRoute.handle(s, anyone, s.release)
 	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
 		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
@@ -62,7 +62,7 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	if err != nil {
 		return out, err
 	}
-	commit, err := cluster.Fresh(r.Context(), s.cluster, catalog.Resolve{Repo: repo.ID, Rev: in.Revision})
+	commit, err := remote.Fresh(r.Context(), s.cluster, catalog.Resolve{Repo: repo.ID, Rev: in.Revision})
 	if err != nil {
 		return out, err
 	}
@@ -73,7 +73,7 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	out.Commit = commit.ID.String()
 	seen := map[catalog.SHA256]bool{}
 	for page := (catalog.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
-		list, err := cluster.Forever(r.Context(), s.cluster, page)
+		list, err := remote.Forever(r.Context(), s.cluster, page)
 		for _, e := range list.Entries {
 			if e.Xet != (xet.Hash{}) && !seen[e.SHA256] {
 				seen[e.SHA256] = true
@@ -87,8 +87,8 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 }
 
 // warm loads the terms that start within the slice, each at its owner.
-func warm(ctx context.Context, store *files.Store, repo catalog.RepoID, in Slice) error {
-	file, err := cluster.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
+func warm(ctx context.Context, store *filestore.Store, repo catalog.RepoID, in Slice) error {
+	file, err := remote.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func warm(ctx context.Context, store *files.Store, repo catalog.RepoID, in Slice
 	return g.Wait()
 }
 
-func warmTerm(ctx context.Context, store *files.Store, ref bundle.Ref, t catalog.Term) error {
+func warmTerm(ctx context.Context, store *filestore.Store, ref bundle.Ref, t catalog.Term) error {
 	table, err := store.Cache.Table(ctx, ref)
 	if err != nil {
 		return err

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"granary/internal/catalog"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // TextMemory is the most that a user's text takes on its way into a JSON answer or a

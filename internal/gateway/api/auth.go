@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a
 // state at least as new as its arrival, so a revocation holds everywhere at once.
 type Auth struct {
-	Cluster *cluster.Client
+	Cluster *remote.Client
 	// AnonymousRead lets callers with no token read public repositories.
 	AnonymousRead bool
 }
@@ -65,7 +65,7 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 	if token == "" {
 		return r, Caller{}, nil
 	}
-	bearer, err := cluster.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)})
+	bearer, err := remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)})
 	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
 		return r, Caller{}, errBadToken
 	}
@@ -141,7 +141,7 @@ func (a *Auth) Repo(r *http.Request, c Caller, t catalog.RepoType, name string, 
 	}
 	ctx, cancel := Hold(r)
 	defer cancel()
-	repo, err := cluster.Fresh(ctx, a.Cluster, catalog.GetRepo{Type: t, Name: name})
+	repo, err := remote.Fresh(ctx, a.Cluster, catalog.GetRepo{Type: t, Name: name})
 	if err == nil {
 		err = c.Require(repo, catalog.Read)
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/bulk"
+	"granary/internal/gateway/bulksend"
 )
 
 // stallLimit is how long a client may take over one write of a download, which
@@ -34,19 +34,19 @@ func (d *Download) Start() {
 }
 
 func (d *Download) Write(p []byte) (int, error) {
-	if err := d.Send(p, bulk.Extent{}); err != nil {
+	if err := d.Send(p, bulksend.Extent{}); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
 // Send is Write for bytes that may also lie in a file.
-func (d *Download) Send(p []byte, in bulk.Extent) error {
+func (d *Download) Send(p []byte, in bulksend.Extent) error {
 	d.Start()
 	if err := http.NewResponseController(d.W).SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
 		return err
 	}
-	return bulk.Send(d.R.Context(), d.W, p, in)
+	return bulksend.Send(d.R.Context(), d.W, p, in)
 }
 
 // Finish returns err, or breaks the connection if it is too late for a refusal.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 )
 
 // Error is a refusal as the client sees it.
@@ -70,10 +70,10 @@ func Explain(err error) *Error {
 	if e, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d bytes", e.Limit)
 	}
-	if errors.Is(err, cluster.ErrUnavailable) {
+	if errors.Is(err, remote.ErrUnavailable) {
 		// Not err itself, which holds addresses: no token has been checked.
 		return &Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,
-			Message: "the hub is unavailable, because " + cluster.ErrUnavailable.Error() + "; try again"}
+			Message: "the hub is unavailable, because " + remote.ErrUnavailable.Error() + "; try again"}
 	}
 	return Errorf(http.StatusServiceUnavailable, "the hub could not finish the request; try again: %v", err)
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 )
 
 // The headers of each kind of caller, as name and value in turn.
@@ -44,7 +44,7 @@ func TestAPassingFailureSendsOnlyTheStockClientsLookupsRoundAgain(t *testing.T) 
 		"GET /a/b/resolve/main/x": false, "POST /api/models/a/b/commit/main": false,
 		"GET /api/models/a/b/xet-read-token/main": false, "HEAD //elsewhere/a/resolve/main/x": false,
 	}
-	failures := []error{fmt.Errorf("%w (10.0.0.1)", cluster.ErrUnavailable), errors.New("anything"),
+	failures := []error{fmt.Errorf("%w (10.0.0.1)", remote.ErrUnavailable), errors.New("anything"),
 		&catalog.Error{Code: catalog.Upgrading}, Errorf(http.StatusTooManyRequests, "busy")}
 	synctest.Test(t, func(t *testing.T) {
 		for request, isLookup := range lookups {
@@ -72,7 +72,7 @@ func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 				<-held.Done()
 				cancel()
 			}
-			return cluster.ErrUnavailable
+			return remote.ErrUnavailable
 		}, "HEAD /a/b/resolve/main/x", newDownload...)
 		if took := time.Since(began); took != turnTime {
 			t.Errorf("the HEAD took %v", took)
@@ -84,7 +84,7 @@ func TestAnOldClientsHeadIsEndedAfterAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cookie, began := "", time.Now()
 		for range 100 {
-			got := serveOnce(refusing(cluster.ErrUnavailable), "HEAD /a/b/resolve/main/x", append([]string{"Cookie", cookie}, oldClient...)...)
+			got := serveOnce(refusing(remote.ErrUnavailable), "HEAD /a/b/resolve/main/x", append([]string{"Cookie", cookie}, oldClient...)...)
 			if cookie, _, _ = strings.Cut(got.Header.Get("Set-Cookie"), ";"); got.Header.Get("Location") == "" {
 				break
 			}

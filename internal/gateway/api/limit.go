@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/fair"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // How long a request waits for memory. A change waits as long as an upload does

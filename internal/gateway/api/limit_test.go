@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"granary/internal/fair"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // onePipe is a listener with one connection, which unlike a socket follows a test's simulated clock.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 )
 
 // Pass is a caller's admission to one repository, to be signed into a Xet token
@@ -36,7 +36,7 @@ func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
 // Check confirms that the holder can still read the repository, which is also
 // all that uploading needs: the commit checks the right to write. Cached reads
 // under the returned request's context share the confirmation.
-func (p Pass) Check(r *http.Request, c *cluster.Client) (*http.Request, error) {
+func (p Pass) Check(r *http.Request, c *remote.Client) (*http.Request, error) {
 	ctx, cancel := Hold(r)
 	defer cancel()
 	ctx, err := c.Confirm(ctx)
@@ -47,9 +47,9 @@ func (p Pass) Check(r *http.Request, c *cluster.Client) (*http.Request, error) {
 }
 
 // Holds is Check for a caller that has made the confirmation.
-func (p Pass) Holds(ctx context.Context, c *cluster.Client) error {
+func (p Pass) Holds(ctx context.Context, c *remote.Client) error {
 	if p.User != 0 {
-		bearer, err := cluster.Granted(ctx, c, catalog.Identify{Hash: p.Token})
+		bearer, err := remote.Granted(ctx, c, catalog.Identify{Hash: p.Token})
 		if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
 			return errBadToken
 		} else if err != nil {
@@ -58,9 +58,9 @@ func (p Pass) Holds(ctx context.Context, c *cluster.Client) error {
 	}
 	admit(ctx, p.User)
 	query := catalog.GetAccess{User: p.User, Repo: p.Repo}
-	access, err := cluster.Granted(ctx, c, query)
+	access, err := remote.Granted(ctx, c, query)
 	if err == nil && access < catalog.Read {
-		access, err = cluster.Fresh(ctx, c, query) // the role may have been given since
+		access, err = remote.Fresh(ctx, c, query) // the role may have been given since
 	}
 	if err == nil && access < catalog.Read {
 		return catalog.ErrNoRepo

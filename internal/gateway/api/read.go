@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"os"
 
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // Limits of a JSON or form body. Its length alone says little about what it

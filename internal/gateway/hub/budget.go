@@ -5,7 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // What a listing's entry takes in memory and as JSON, apart from its path.

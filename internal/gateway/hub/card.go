@@ -16,7 +16,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 const (

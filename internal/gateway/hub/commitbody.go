@@ -16,9 +16,9 @@ import (
 	"unicode/utf8"
 
 	"granary/internal/catalog"
-	"granary/internal/files"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/memory"
 )
 
 // Limits of a commit's body.
@@ -40,7 +40,7 @@ func commitMemory(length int64) int64 {
 	}
 	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(catalog.MaxChanges, maxCommitPaths+catalog.MaxInlineSum))
 	if length > catalog.MaxInline {
-		most += files.PutMemory(min(length, storeEvery+maxRegular))
+		most += filestore.PutMemory(min(length, storeEvery+maxRegular))
 	}
 	return most
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
 )
 
@@ -65,5 +65,5 @@ func (c *call) abandonCopy(id catalog.RepoID) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Request.Context()), 10*time.Second)
 	defer cancel()
-	_, _ = cluster.Do(ctx, c.Cluster, catalog.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
+	_, _ = remote.Do(ctx, c.Cluster, catalog.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // A ref holds a file if its newest commit has it. History does not count, since to

@@ -12,19 +12,19 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/files"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cas"
+	"granary/internal/gateway/filestore"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/xetapi"
 )
 
 // Files is what the hub needs of a files.Store.
 type Files interface {
-	Expect(to files.Target, sizes []int64)
-	PutBytes(ctx context.Context, to files.Target, contents ...[]byte) ([]catalog.FileInfo, error)
-	Find(ctx context.Context, to files.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
-	Copy(ctx context.Context, to files.Target, from ...catalog.Located) error
-	MakeDurable(ctx context.Context, to files.Target, sums []catalog.SHA256) error
+	Expect(to filestore.Target, sizes []int64)
+	PutBytes(ctx context.Context, to filestore.Target, contents ...[]byte) ([]catalog.FileInfo, error)
+	Find(ctx context.Context, to filestore.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
+	Copy(ctx context.Context, to filestore.Target, from ...catalog.Located) error
+	MakeDurable(ctx context.Context, to filestore.Target, sums []catalog.SHA256) error
 	Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error
 }
 
@@ -32,7 +32,7 @@ type Files interface {
 type Config struct {
 	Auth  *api.Auth
 	Files Files
-	CAS   *cas.Server
+	CAS   *xetapi.Server
 	LFS   *lfs.Server
 	// Fallback, if set, gets every request that is not for the API.
 	Fallback http.Handler
@@ -218,8 +218,8 @@ func (c *call) rev() string            { return c.Request.PathValue("rev") }
 func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
 func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
 
-func (c *call) target() files.Target {
-	return files.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
+func (c *call) target() filestore.Target {
+	return filestore.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
 }
 
 // revision is the commit that the URL names.

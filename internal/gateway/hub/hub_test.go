@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
-	"granary/internal/files"
-	"granary/internal/files/filestest"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/filestore/filestoretest"
 	"granary/internal/must"
 	"granary/internal/rpc"
 )
@@ -25,8 +25,8 @@ import (
 func TestRefusals(t *testing.T) {
 	r := newRig(t)
 	r.User("bob")
-	filestest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("reader"), ReadOnly: true})
-	filestest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("expired"), Lifetime: 1})
+	filestoretest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("reader"), ReadOnly: true})
+	filestoretest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("expired"), Lifetime: 1})
 	for _, c := range []struct {
 		token, request string
 		status         int
@@ -104,7 +104,7 @@ func TestAnotherGatewayIsNeverBehind(t *testing.T) {
 }
 
 func TestCutOffGatewayGivesNoAnswerThatPassesForOne(t *testing.T) {
-	nowhere := cluster.New(rpc.NewClient(rpc.NewSecret(), "gateway-0"), nil)
+	nowhere := remote.New(rpc.NewClient(rpc.NewSecret(), "gateway-0"), nil)
 	for agent, want := range map[string]int{"hf_hub/2.9.0": 307, "curl/8.0": 503} {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", model, nil)
@@ -119,9 +119,9 @@ func TestCutOffGatewayGivesNoAnswerThatPassesForOne(t *testing.T) {
 
 func TestBadCommitsChangeNothing(t *testing.T) {
 	r := newRig(t)
-	weights := filestest.Noise(1, 1000)
+	weights := filestoretest.Noise(1, 1000)
 	sum := must.Get(r.PutBytes(t.Context(), r.ann, weights))[0].SHA256.String()
-	secret := r.Push(r.User("bob"), filestest.Noise(2, 1000)).SHA256.String()
+	secret := r.Push(r.User("bob"), filestoretest.Noise(2, 1000)).SHA256.String()
 	before, good := r.commit(file("dir/f", nil)), header+file("new", []byte("x"))
 	for body, status := range map[string]int{
 		"": 400, "{": 400, file("f", nil): 400, header + header: 400,
@@ -169,28 +169,28 @@ func TestConcurrentCommitsQueue(t *testing.T) {
 // incurable says that it has staged bundles again, but has not.
 type incurable struct{ Files }
 
-func (incurable) MakeDurable(context.Context, files.Target, []catalog.SHA256) error { return nil }
+func (incurable) MakeDurable(context.Context, filestore.Target, []catalog.SHA256) error { return nil }
 
 func TestCommitWaitsForDurableBundles(t *testing.T) {
 	r := newRig(t)
-	content := filestest.Noise(1, 100_000)
+	content := filestoretest.Noise(1, 100_000)
 	f := r.Push(r.ann, content)
 	var holder catalog.NodeID
 	r.Control.View(func(v *catalog.View) { g, _ := v.Generation(f.Refs[0].Gen); holder = g.Copies[0].Node })
-	filestest.Do(r.Rig, catalog.NodesLost{IDs: []catalog.NodeID{holder}})
+	filestoretest.Do(r.Rig, catalog.NodesLost{IDs: []catalog.NodeID{holder}})
 	add := line("lfsFile", object{"path": "copy", "oid": f.SHA256.String()})
 	r.hub.Files = incurable{r.Store}
 	r.want(503, "ann", "POST "+model+"/commit/main", header+add)
 	r.hub.Files = r.Store
 	r.commit(add)
-	if weak := filestest.Get(r.Rig, catalog.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
+	if weak := filestoretest.Get(r.Rig, catalog.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
 		t.Error("the commit rests on a weak bundle")
 	}
 }
 
 func TestRangesOfEveryKindOfFile(t *testing.T) {
 	r := newRig(t)
-	contents := map[string][]byte{"tiny": filestest.Noise(1, 100), "regular": filestest.Noise(2, 300_000), "file-0": filestest.Noise(3, 300_000)}
+	contents := map[string][]byte{"tiny": filestoretest.Noise(1, 100), "regular": filestoretest.Noise(2, 300_000), "file-0": filestoretest.Noise(3, 300_000)}
 	r.Push(r.ann, contents["file-0"])
 	r.commit(file("tiny", contents["tiny"]), file("regular", contents["regular"]), file("empty", nil))
 	for name, content := range contents {
@@ -234,7 +234,7 @@ func (f failing) Read(_ context.Context, w io.Writer, _ catalog.Located, _, _ in
 
 func TestFailedReadIsNeverASuccess(t *testing.T) {
 	r := newRig(t)
-	r.Push(r.ann, filestest.Noise(1, 300_000))
+	r.Push(r.ann, filestoretest.Noise(1, 300_000))
 	r.hub.Files = failing{r.Store, 0}
 	if h := r.want(503, "ann", "GET /ann/model/resolve/main/file-0", "").Header; h.Get("ETag") != "" {
 		t.Errorf("the refusal has the file's headers: %v", h)
@@ -274,7 +274,7 @@ func TestPagesHoldStillWhileThingsChange(t *testing.T) {
 
 func TestPurgedFileIsGoneFromOldRevisions(t *testing.T) {
 	r := newRig(t)
-	f := r.Push(r.ann, filestest.Noise(1, 300_000))
+	f := r.Push(r.ann, filestoretest.Noise(1, 300_000))
 	r.want(200, "ann", "GET /ann/model/resolve/main/file-0", "")
 	freed := r.want(200, "ann", "POST "+model+"/lfs-files/batch", fmt.Sprintf(`{"deletions":{"sha":[%q],"rewriteHistory":false}}`, f.SHA256))
 	if got := decode[struct{ FreedBytes, FreedStoredBytes int64 }](freed); got.FreedBytes != f.Size || got.FreedStoredBytes < f.Size {
@@ -301,7 +301,7 @@ func TestDeviceLogin(t *testing.T) {
 			return got
 		}
 		poll(400, "error", "authorization_pending")
-		filestest.Do(r.Rig, catalog.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
+		filestoretest.Do(r.Rig, catalog.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
 		if deny {
 			poll(400, "error", "access_denied")
 			continue

@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // Limits of the text that one patch compares. Other files are only named.

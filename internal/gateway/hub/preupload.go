@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
 )
 
@@ -127,7 +127,7 @@ func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, 
 		return nil, nil
 	}
 	lost := map[catalog.SHA256]bool{}
-	return lost, cluster.InHalves(sums, func(some []catalog.SHA256) error {
+	return lost, remote.InHalves(sums, func(some []catalog.SHA256) error {
 		found, err := api.Read(c.Lookup, catalog.LostFiles{Repo: c.repo.ID, SHA256s: some})
 		maps.Copy(lost, found)
 		return err

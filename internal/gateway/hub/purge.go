@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/xet"
 )
 
 func (c *call) largeFiles() (err error) {

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/files"
-	"granary/internal/files/filestest"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cas"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/filestore/filestoretest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/xetapi"
 	"granary/internal/must"
 )
 
@@ -20,22 +20,22 @@ const model = "/api/models/ann/model"
 
 // rig is a gateway on which ann, whose token is her name, has a private repository.
 type rig struct {
-	*filestest.Rig
+	*filestoretest.Rig
 	auth *api.Auth
 	hub  *Server
 	url  string
-	ann  files.Target
+	ann  filestore.Target
 }
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := serve(filestest.New(t))
+	r := serve(filestoretest.New(t))
 	r.ann = r.User("ann")
 	return r
 }
 
-func serve(base *filestest.Rig) *rig {
-	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, cas.New(base.Store)
+func serve(base *filestoretest.Rig) *rig {
+	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, xetapi.New(base.Store)
 	r.hub = New(Config{Auth: r.auth, Files: r.Store, CAS: xet, LFS: lfs.New(r.Store, xet)})
 	server := httptest.NewServer(r.hub)
 	r.T.Cleanup(server.Close)

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
 )
 
@@ -33,7 +33,7 @@ func Search(ctx context.Context, auth *api.Auth, caller api.Caller, f Filter) (o
 		return nil, invalid("a search can have at most 64 words and tags")
 	}
 	for q := (catalog.ListRepos{}); ; {
-		page, err := cluster.Fresh(ctx, auth.Cluster, q)
+		page, err := remote.Fresh(ctx, auth.Cluster, q)
 		if err != nil {
 			return nil, err
 		}

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/files"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cas"
+	"granary/internal/gateway/filestore"
 	"granary/internal/gateway/signed"
+	"granary/internal/gateway/xetapi"
 )
 
 const (
@@ -31,13 +31,13 @@ const (
 
 // Server is the LFS API of one gateway.
 type Server struct {
-	files   *files.Store
-	xet     *cas.Server
+	files   *filestore.Store
+	xet     *xetapi.Server
 	tickets signed.Codec[ticket]
 }
 
 // New returns a server that stores through store, and sends clients that speak Xet to xet.
-func New(store *files.Store, xet *cas.Server) *Server {
+func New(store *filestore.Store, xet *xetapi.Server) *Server {
 	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
 }
 
@@ -92,8 +92,8 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		if o.Size < 0 || o.Size > files.MaxFileSize {
-			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", files.MaxFileSize, o.Size)
+		if o.Size < 0 || o.Size > filestore.MaxFileSize {
+			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", filestore.MaxFileSize, o.Size)
 		}
 		sums, total = append(sums, sum), total+o.Size
 	}

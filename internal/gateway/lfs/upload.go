@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/files"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/filestore"
 )
 
 // The ticket travels in the query, which is kept out of logs.
@@ -28,8 +28,8 @@ type ticket struct {
 	Expires  int64
 }
 
-func (t ticket) target() files.Target {
-	return files.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
+func (t ticket) target() filestore.Target {
+	return filestore.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
 }
 
 func (t ticket) parts() int {
@@ -67,7 +67,7 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
-	src := files.Source{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
+	src := filestore.Source{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
 	if t.PartSize > 0 {
 		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
 		if n < 1 || n > t.parts() {

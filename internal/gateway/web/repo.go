@@ -10,7 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
-	"granary/internal/memory"
+	"granary/internal/gateway/memory"
 )
 
 // What a page takes, apart from the catalog's large answers.

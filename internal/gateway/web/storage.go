@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"granary/internal/catalog"
-	"granary/internal/keeper"
+	"granary/internal/control/upkeep"
 )
 
 // storageLine describes those of a file's bundles that are in one condition.
@@ -22,7 +22,7 @@ const (
 	conditions
 )
 
-func conditionOf(b keeper.BundleInfo) int {
+func conditionOf(b upkeep.BundleInfo) int {
 	switch {
 	case b.State == "lost":
 		return lost
@@ -43,7 +43,7 @@ func conditionOf(b keeper.BundleInfo) int {
 }
 
 // describeStorage says how a file's bundles are, the worst first, and whether all can be read now.
-func describeStorage(bundles []keeper.BundleInfo) (lines []storageLine, readable bool) {
+func describeStorage(bundles []upkeep.BundleInfo) (lines []storageLine, readable bool) {
 	var counts [conditions]int
 	fewest := catalog.Shards // of a degraded bundle
 	for _, b := range bundles {

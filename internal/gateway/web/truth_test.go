@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/files/filestest"
-	"granary/internal/keeper"
+	"granary/internal/control/upkeep"
+	"granary/internal/gateway/filestore/filestoretest"
 )
 
 var secretPattern = regexp.MustCompile(`hf_\w{20,}`)
@@ -56,7 +56,7 @@ func TestTheDevicePageReportsWhatHappened(t *testing.T) {
 		return b.visit(status, "ann", "/login/device", "user_code="+code+"&answer="+answer)
 	}
 	collect := func(code string) bool {
-		return filestest.Do(b.Rig, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(code)})
+		return filestoretest.Do(b.Rig, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(code)})
 	}
 	answer(400, "short", "approve")
 	approved := answer(303, "aaaabbbbcccc", "approve")
@@ -80,11 +80,11 @@ func TestEveryTabKeepsTheRevision(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	for _, card := range []string{"The release", "Work in progress"} {
-		filestest.Do(b.Rig, catalog.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []catalog.Change{
+		filestoretest.Do(b.Rig, catalog.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []catalog.Change{
 			{Path: "README.md", Kind: catalog.Inline, Content: []byte(card)},
 		}})
 		if card == "The release" {
-			filestest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
+			filestoretest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
 		}
 	}
 	w := b.visit(200, "ann", "/ann/model/tree/v%2F1+a", "")
@@ -100,28 +100,28 @@ func TestAFolderMarksPurgedFiles(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	f := b.Push(ann, []byte("weights"))
-	filestest.Do(b.Rig, catalog.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
+	filestoretest.Do(b.Rig, catalog.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
 	b.says(b.visit(200, "ann", "/ann/model/tree/main", ""), ">deleted<")
 }
 
 func TestStorageSaysHowMuchIsLeft(t *testing.T) {
-	whole := keeper.BundleInfo{State: "placed", Reach: &keeper.Reach{Shards: 30}}
+	whole := upkeep.BundleInfo{State: "placed", Reach: &upkeep.Reach{Shards: 30}}
 	for _, c := range []struct {
 		state    string
-		reach    *keeper.Reach
+		reach    *upkeep.Reach
 		says     string
 		readable bool
 	}{
-		{"degraded", &keeper.Reach{Shards: 29}, "can lose 19 more", true},
-		{"degraded", &keeper.Reach{Shards: 10}, "can lose 0 more", true},
-		{"degraded", &keeper.Reach{Shards: 9}, "cannot be read", false},
+		{"degraded", &upkeep.Reach{Shards: 29}, "can lose 19 more", true},
+		{"degraded", &upkeep.Reach{Shards: 10}, "can lose 0 more", true},
+		{"degraded", &upkeep.Reach{Shards: 9}, "cannot be read", false},
 		{"degraded", nil, "one or more shards", true},
-		{"staged", &keeper.Reach{Copies: 3}, "on their way", true},
-		{"staged", &keeper.Reach{Copies: 1}, "fewer than 3 copies", true},
-		{"staged", &keeper.Reach{}, "cannot be read", false},
-		{"lost", &keeper.Reach{}, "cannot be rebuilt", false},
+		{"staged", &upkeep.Reach{Copies: 3}, "on their way", true},
+		{"staged", &upkeep.Reach{Copies: 1}, "fewer than 3 copies", true},
+		{"staged", &upkeep.Reach{}, "cannot be read", false},
+		{"lost", &upkeep.Reach{}, "cannot be rebuilt", false},
 	} {
-		lines, readable := describeStorage([]keeper.BundleInfo{whole, {State: c.state, Reach: c.reach}})
+		lines, readable := describeStorage([]upkeep.BundleInfo{whole, {State: c.state, Reach: c.reach}})
 		if len(lines) != 2 || !strings.Contains(lines[0].Text, c.says) || readable != c.readable {
 			t.Errorf("%s with %v within reach: %s", c.state, c.reach, fmt.Sprint(lines, readable))
 		}

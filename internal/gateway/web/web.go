@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/cluster"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -134,7 +134,7 @@ func (p *page) fail(err error) {
 		p.write(e.Status, "login")
 		return
 	}
-	if errors.Is(err, cluster.ErrUnavailable) {
+	if errors.Is(err, remote.ErrUnavailable) {
 		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
 	p.Title, p.Data = http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)}

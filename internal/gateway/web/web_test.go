@@ -12,18 +12,18 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/files/filestest"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/filestore/filestoretest"
 )
 
 type browser struct {
-	*filestest.Rig
+	*filestoretest.Rig
 	site http.Handler
 }
 
 func newBrowser(t *testing.T) browser {
-	r := filestest.New(t)
+	r := filestoretest.New(t)
 	auth := &api.Auth{Cluster: r.Cluster}
 	return browser{r, New(auth, r.Store, admin.New(auth))}
 }
@@ -60,10 +60,10 @@ func TestPagesKeepTextAsTextAndSecretsSecret(t *testing.T) {
 		{Path: name + "/" + name, Kind: catalog.Inline, Content: []byte(markup)},
 	}}
 	commit.NewPull = true
-	filestest.Do(b.Rig, commit)
+	filestoretest.Do(b.Rig, commit)
 	commit.NewPull = false
-	id := filestest.Do(b.Rig, commit).ID
-	filestest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
+	id := filestoretest.Do(b.Rig, commit).ID
+	filestoretest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
 	for _, path := range []string{
 		"", "/tree/main", "/tree/refs%2Fpr%2F1/", "/tree/main/" + url.PathEscape(name), "/commits/main", "/commit/" + id.String(),
 		"/refs", "/discussions", "/discussions/1",
@@ -105,7 +105,7 @@ func TestSessionsAndTokens(t *testing.T) {
 
 	create := func(by, form string) (string, catalog.Token) {
 		secret := secretPattern.FindString(b.follow(by, b.visit(303, by, "/settings/tokens", form)).Body.String())
-		return secret, filestest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
+		return secret, filestoretest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
 	}
 	brief, _ := create("ann", "name=brief&access=write&days=1")
 	reader, token := create(brief, "name=reader&access=read&days=0")

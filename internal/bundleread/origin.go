@@ -1,0 +1,190 @@
+// Package bundleread reads a generation from where it is stored: a staged copy or
+// any ten shards. Every byte that it hands over has been checked against the chunk table.
+package bundleread
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/upkeep"
+	"granary/internal/format/bundle"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+var (
+	// ErrGone means that cleanup has deleted the generation or an upload has replaced it. It never returns.
+	ErrGone = errors.New("this version of the bundle is gone")
+	// ErrUnreadable means that too few of the generation's pieces can be read now.
+	// It comes with fleet.ErrWrongBytes if there are enough shards, and they are wrong.
+	ErrUnreadable = errors.New("the bundle cannot be read now")
+)
+
+// Reader reads generations. It is safe for concurrent use.
+type Reader struct {
+	cluster *remote.Client
+	store   piece.Client
+	fleet   *shardio.Fleet
+	telling chan struct{} // bounds the reports under way
+	records *expirable.LRU[uint64, catalog.Generation]
+	tables  *expirable.LRU[bundle.Ref, bundle.Table]
+}
+
+const (
+	recordsKept = 4096
+	tablesKept  = 64
+	keptFor     = 5 * time.Second
+	// maxLookups bounds one read's tries: the remembered record, then each move of the pieces.
+	maxLookups = 4
+)
+
+// New returns a Reader.
+func New(c *remote.Client, f *shardio.Fleet) *Reader {
+	return &Reader{
+		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
+		records: expirable.NewLRU[uint64, catalog.Generation](recordsKept, nil, keptFor),
+		tables:  expirable.NewLRU[bundle.Ref, bundle.Table](tablesKept, nil, keptFor),
+	}
+}
+
+// Drop forgets the tables and records that recent reads have left.
+func (r *Reader) Drop() {
+	r.tables.Purge()
+	r.records.Purge()
+}
+
+// Table reads ref's chunk table. Callers share it and must not modify it.
+func (r *Reader) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
+	if t, ok := r.tables.Get(ref); ok {
+		return t, nil
+	}
+	t := make(bundle.Table, ref.TableLen)
+	if err := r.read(ctx, ref, tableTarget(ref, t)); err != nil {
+		return nil, err
+	}
+	r.tables.Add(ref, t)
+	return t, nil
+}
+
+// Read fills the buffers of dst, none of them empty, with the body's bytes from off, and checks
+// them against its table. If done is not nil it is called as each buffer in turn becomes final,
+// by one goroutine at a time. A final buffer is never written again, and none is after Read returns.
+func (r *Reader) Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
+	end := off
+	for _, b := range dst {
+		end += len(b)
+	}
+	if off < 0 || end > int(ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", ref.Gen, off, end)
+	}
+	if off == end {
+		return nil
+	}
+	return r.read(ctx, ref, bodyTarget(ref, table, off, end, dst, done))
+}
+
+// Stored fills dst, of ref.Len() bytes, with the checked body and then the table.
+func (r *Reader) Stored(ctx context.Context, ref bundle.Ref, dst []byte) error {
+	table := dst[ref.BodyLen:]
+	if err := r.read(ctx, ref, tableTarget(ref, table)); err != nil {
+		return err
+	}
+	return r.Read(ctx, ref, table, 0, [][]byte{dst[:ref.BodyLen]}, nil)
+}
+
+// read tries the generation's pieces, and again whenever a failure turns out
+// to come from a record that has changed since.
+func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
+	var failure error
+	tried, ok := r.records.Get(ref.Gen)
+	if ok && tried.Ref == ref {
+		if failure = r.try(ctx, tried, t); failure == nil {
+			return nil
+		}
+	}
+	for i := range maxLookups {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		g, err := r.lookUp(ctx, ref)
+		if err != nil {
+			return err
+		}
+		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) {
+			break
+		}
+		if failure = r.try(ctx, g, t); failure == nil {
+			return nil
+		}
+		tried = g
+	}
+	slog.Warn("cannot read a bundle", "generation", ref.Gen, "error", failure)
+	if errors.Is(failure, shardio.ErrWrongBytes) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, failure)
+	}
+	return fmt.Errorf("generation %d: %w: %v", ref.Gen, ErrUnreadable, failure.Error())
+}
+
+func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (catalog.Generation, error) {
+	found, err := remote.Read(ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{ref.Gen}})
+	if err != nil {
+		return catalog.Generation{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	g := found[0]
+	if g.Ref != ref {
+		r.records.Remove(ref.Gen)
+		return g, fmt.Errorf("generation %d: %w", ref.Gen, ErrGone)
+	}
+	for _, p := range g.Pieces() {
+		if _, known := r.cluster.Roster().Member(p.Node); !known {
+			_ = r.cluster.Refresh(ctx) // without it, the read makes do with the nodes it knows
+			break
+		}
+	}
+	r.records.Add(ref.Gen, g)
+	return g, nil
+}
+
+// try reads from staging first, which is nearer and costs the hosts nothing.
+func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error {
+	if t.end() == t.checked {
+		return nil
+	}
+	hasShards := g.Placed || len(g.Shards) > 0
+	err := errors.New("it has no pieces")
+	if len(g.Copies) > 0 {
+		if err = r.fromCopies(ctx, g, t); err == nil {
+			return nil
+		}
+	}
+	if !hasShards {
+		return err
+	}
+	return r.fromShards(ctx, g, t)
+}
+
+// report tells the leader of pieces that are absent or corrupt. A report that
+// is dropped only leaves them to the next reader or audit.
+func (r *Reader) report(bad []catalog.Location) {
+	select {
+	case r.telling <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-r.telling }()
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		if _, err := remote.Call(ctx, r.cluster, upkeep.SuspectMethod, bad); err != nil {
+			slog.Warn("cannot report damaged pieces", "generation", bad[0].Gen, "error", err)
+		}
+	}()
+}

@@ -1,0 +1,102 @@
+package bundleread
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+)
+
+var wrongRebuilds = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_wrong_rebuilds_total",
+	Help: "Chunks that came out of authentic shards wrong, because of a wrongly sealed shard or this node's memory."})
+
+// fromShards fills the rest of the target from the hosts.
+//
+// The head, the caller's parts and the tail are read side by side, each by a read
+// of its own. A head or tail is short, so it costs a block or two from the hosts
+// that hold those bytes, where one longer read would take ten more at each end.
+func (r *Reader) fromShards(ctx context.Context, g catalog.Generation, t *target) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer cancel()
+
+	type section struct {
+		end    int64
+		filled atomic.Int64 // up to here
+		failed chan error
+	}
+	var sections []*section
+	moved, from := make(chan struct{}, 1), t.checked
+	for _, end := range []int64{t.starts[1], t.starts[len(t.parts)-1], t.end()} {
+		if end <= from {
+			continue
+		}
+		s, start := &section{end: end, failed: make(chan error, 1)}, from
+		s.filled.Store(start)
+		sections, from = append(sections, s), end
+		var dst [][]byte
+		for _, piece := range t.between(start, end) {
+			dst = append(dst, piece)
+		}
+		reads.Go(func() {
+			bad, err := r.fleet.ReadParts(ctx, g, start, dst, func(n int) {
+				s.filled.Store(start + int64(n))
+				select {
+				case moved <- struct{}{}:
+				default:
+				}
+			})
+			if len(bad) > 0 {
+				r.report(bad)
+			}
+			if err != nil {
+				s.failed <- err
+			}
+		})
+	}
+
+	for _, s := range sections {
+		for {
+			filled := s.filled.Load()
+			if err := r.checkOrSalvage(ctx, g, t, filled); err != nil {
+				return err
+			}
+			if filled == s.end {
+				break
+			}
+			select {
+			case <-moved:
+			case err := <-s.failed:
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkOrSalvage checks the frames that end by byte filled, and rebuilds wrong ones from other shards.
+func (r *Reader) checkOrSalvage(ctx context.Context, g catalog.Generation, t *target, filled int64) error {
+	for t.checkUpTo(filled) != nil {
+		wrongRebuilds.Inc()
+		off, frame := t.checked, make([]byte, t.frameEnd()-t.checked)
+		err := r.fleet.Salvage(ctx, g, off, frame, func() error { return t.put(off, frame) })
+		slog.Warn("a chunk came out of its shards wrong, so others were tried", "generation", g.Ref.Gen, "offset", off, "error", err)
+		// Only the whole bundle shows which shards are wrong, so a stager compares them all with it.
+		var suspects []catalog.Location
+		for at := range g.Pieces() {
+			if at.Index != catalog.CopyIndex {
+				suspects = append(suspects, at)
+			}
+		}
+		if r.report(suspects); err != nil {
+			return err
+		}
+	}
+	return nil
+}

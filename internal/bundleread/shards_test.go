@@ -1,0 +1,76 @@
+package bundleread
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/erasure/erasuretest"
+	"granary/internal/must"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+// placeWrongly moves the bundle to the hosts as the first release did after a flip at off,
+// which the shards below index wrong have. Only the first few shards are kept.
+func (r *rig) placeWrongly(off, wrong, kept int) {
+	g, stored := r.generation(), make([]byte, r.ref.Len())
+	must.Do(r.Stored(r.ctx, r.ref, stored))
+	shards, flipped := erasuretest.Shards(g.Ref, g.Key, stored), erasuretest.Flipped(g.Ref, g.Key, stored, off)
+	copy(shards[:], flipped[:wrong])
+	attempt := must.Get(remote.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0].Attempt
+	outcome := catalog.Outcome{Attempt: attempt, Gen: r.ref.Gen}
+	for i, shard := range shards {
+		at := catalog.Location{Node: catalog.NodeID(catalog.Copies + 1 + i), Gen: r.ref.Gen, Attempt: attempt, Index: uint8(i)}
+		disk := r.holders[at.Node].store
+		receipt := must.Get(disk.Put(piece.Put{Name: nameOf(at), Len: int64(len(shard))}, bytes.NewReader(shard)))
+		outcome.Receipts = append(outcome.Receipts, catalog.Receipt{Node: at.Node, Boot: receipt.Boot, Index: at.Index})
+		if i >= kept {
+			must.Do(disk.Delete(nameOf(at)))
+		}
+	}
+	must.Get(remote.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))
+	r.Drop()
+}
+
+func TestReadGetsRoundWronglySealedShards(t *testing.T) {
+	for _, inTable := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			r, off := newRig(t, catalog.Shards), 700_000
+			if inTable {
+				off = len(r.body) + 100
+			}
+			r.placeWrongly(off, 28, 30)
+			r.readRanges()
+			must.Do(r.read(700_000, 1))
+			must.Do(r.read(700_001, 1)) // right, but in a frame that is not
+			for told := false; !told; time.Sleep(time.Millisecond) {
+				must.Do(r.ctx.Err())
+				_, told = r.suspects.Load(r.copies()[15])
+			}
+		})
+	}
+}
+
+func TestWrongBytesAreRefusedAndTheRestIsServed(t *testing.T) {
+	r := newRig(t, catalog.Shards)
+	r.placeWrongly(700_000, 30, 30)
+	for _, span := range [][2]int{{0, len(r.body)}, {700_000, 1}, {699_999, 1}, {700_001, 1}} {
+		if err := r.read(span[0], span[1]); !errors.Is(err, ErrUnreadable) || !errors.Is(err, shardio.ErrWrongBytes) {
+			t.Fatalf("%d bytes at %d gave %v", span[1], span[0], err)
+		}
+	}
+	must.Do(r.read(0, 500_000))
+	must.Do(r.read(900_000, 500_000))
+}
+
+func TestTooFewShardsAreNotCalledWrong(t *testing.T) {
+	r := newRig(t, catalog.Shards)
+	r.placeWrongly(700_000, 30, catalog.ShardsNeeded-1)
+	if err := r.read(700_000, 1); !errors.Is(err, ErrUnreadable) || errors.Is(err, shardio.ErrWrongBytes) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,107 @@
+package bundleread
+
+import (
+	"iter"
+
+	"granary/internal/format/bundle"
+)
+
+// target is the memory that a read fills. It covers whole frames, or else the whole
+// table, and its bytes are checked where they lie, so no copy follows the check.
+type target struct {
+	ref   bundle.Ref
+	table bundle.Table // nil when the table is what is being read
+
+	// parts are the caller's buffers, between a head and a tail that complete the
+	// frames which the caller's range cuts. Those two may be empty.
+	parts   [][]byte
+	starts  []int64  // of each part in the stored bundle, and then the end of the last
+	edges   []uint32 // at the same places
+	checked int64    // the bytes before it are final
+	next    int      // the first of the caller's parts that done has not been told of
+	done    func(bundle.Edges)
+}
+
+func tableTarget(ref bundle.Ref, dst []byte) *target {
+	return newTarget(&target{ref: ref}, int64(ref.BodyLen), nil, dst, nil)
+}
+
+func bodyTarget(ref bundle.Ref, table bundle.Table, off, end int, dst [][]byte, done func(bundle.Edges)) *target {
+	first, last := table.Offset(table.ChunkAt(off)), table.Offset(table.ChunkAt(end-1)+1)
+	parts := append(append([][]byte{make([]byte, off-first)}, dst...), make([]byte, last-end))
+	return newTarget(&target{ref: ref, table: table, done: done}, int64(first), parts...)
+}
+
+func newTarget(t *target, off int64, parts ...[]byte) *target {
+	t.parts, t.starts, t.edges, t.checked, t.next = parts, []int64{off}, make([]uint32, len(parts)+1), off, 1
+	for _, part := range parts {
+		off += int64(len(part))
+		t.starts = append(t.starts, off)
+	}
+	return t
+}
+
+func (t *target) end() int64 { return t.starts[len(t.parts)] }
+
+// between yields the memory for bytes [from, to), with the number of the part that each piece is in.
+func (t *target) between(from, to int64) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for i, part := range t.parts {
+			start := t.starts[i]
+			if a, b := max(from, start), min(to, t.starts[i+1]); a < b && !yield(i, part[a-start:b-start]) {
+				return
+			}
+		}
+	}
+}
+
+// frameEnd is the end of the first frame that is not checked yet.
+func (t *target) frameEnd() int64 {
+	if t.table == nil {
+		return t.end()
+	}
+	return int64(t.table.Offset(t.table.ChunkAt(int(t.checked)) + 1))
+}
+
+// checkUpTo checks the frames that end by byte filled. It stops at a wrong one, which may be filled again.
+func (t *target) checkUpTo(filled int64) error {
+	for t.checked < t.end() && t.frameEnd() <= filled {
+		if err := t.checkFrame(); err != nil {
+			return err
+		}
+		for t.checked = t.frameEnd(); t.next < len(t.parts)-1 && t.starts[t.next+1] <= t.checked; t.next++ {
+			if t.done != nil {
+				t.done(bundle.Edges{Start: t.edges[t.next], End: t.edges[t.next+1]})
+			}
+		}
+	}
+	return nil
+}
+
+func (t *target) checkFrame() (err error) {
+	if t.table == nil {
+		_, err = bundle.ParseTable(t.ref, t.parts[1])
+		return err
+	}
+	off, edge := int(t.checked), uint32(0)
+	for i, piece := range t.between(t.checked, t.frameEnd()) {
+		if edge, err = t.table.Scan(off, piece, edge); err != nil {
+			return err
+		}
+		off, t.edges[i+1] = off+len(piece), edge
+	}
+	return nil
+}
+
+// put takes what it lacks of the whole frames b, which lie at off, and checks them.
+func (t *target) put(off int64, b []byte) error {
+	end := off + int64(len(b))
+	if t.checked >= end {
+		return nil
+	}
+	b = b[t.checked-off:]
+	for _, piece := range t.between(t.checked, end) {
+		b = b[copy(piece, b):]
+	}
+	return t.checkUpTo(end)
+}

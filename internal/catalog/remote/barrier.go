@@ -1,0 +1,83 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// barrier batches confirmations. At most one is under way, and a caller always
+// waits for the next: the one under way may have been answered already, before
+// a commit that the caller is entitled to see.
+type barrier struct {
+	mu      sync.Mutex
+	next    *flight
+	running bool
+}
+
+// barrierGap is the least time from the start of one confirmation to the next.
+const barrierGap = time.Millisecond
+
+type confirmedKey struct{}
+
+// Confirm makes one confirmation serve all the cached reads of a request: those
+// under the returned context see a state at least as new as this call. Use a
+// plain Read to see what the request has itself changed since.
+func (c *Client) Confirm(ctx context.Context) (context.Context, error) {
+	v, err := c.confirm(ctx)
+	if err != nil {
+		return ctx, err
+	}
+	return context.WithValue(ctx, confirmedKey{}, v), nil
+}
+
+// Versions returns the catalog's versions as of this call or of Confirm, or later.
+func (c *Client) Versions(ctx context.Context) (catalog.Versions, error) {
+	if v, ok := ctx.Value(confirmedKey{}).(catalog.Versions); ok {
+		return v, nil
+	}
+	return c.confirm(ctx)
+}
+
+func (c *Client) confirm(ctx context.Context) (catalog.Versions, error) {
+	for b := &c.barrier; ; {
+		b.mu.Lock()
+		if b.next == nil {
+			b.next = &flight{done: make(chan struct{})}
+		}
+		f := b.next
+		if !b.running {
+			b.running = true
+			go c.runBarrier()
+		}
+		b.mu.Unlock()
+		if err := f.wait(ctx); err != nil {
+			return catalog.Versions{}, err
+		}
+		if !errors.Is(f.err, ErrUnavailable) {
+			return f.value.(catalog.Versions), f.err
+		}
+	}
+}
+
+func (c *Client) runBarrier() {
+	for b := &c.barrier; ; {
+		b.mu.Lock()
+		f := b.next
+		b.next, b.running = nil, f != nil
+		b.mu.Unlock()
+		if f == nil {
+			return
+		}
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
+		reply, err := c.query(ctx, catalog.NewRequest(catalog.GetEpoch{}))
+		cancel()
+		f.value, f.err = reply.Versions, err
+		close(f.done)
+		time.Sleep(barrierGap - time.Since(began))
+	}
+}

@@ -1,0 +1,157 @@
+package remote
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/catalog"
+)
+
+// Fresh is Read for a query whose answer changes only with Versions.Names. It
+// is just as linearizable, but however many callers there are, the leader sees
+// one confirmation at a time and each distinct query once per change.
+//
+// Callers share the result and must not modify it; so too for Stable and Forever.
+func Fresh[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	v, err := c.Versions(ctx)
+	if err != nil {
+		return out, err
+	}
+	return cached(ctx, c, q, v.Names, v.Names)
+}
+
+// Stable is Fresh for a query whose answer, once it has one, changes only with Versions.Data.
+func Stable[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	v, err := c.Versions(ctx)
+	if err != nil {
+		return out, err
+	}
+	return cached(ctx, c, q, v.Data, v.Step)
+}
+
+// Forever is Read for a query whose answer never changes once it has one, such
+// as a commit's tree. A hit costs no call, so check access some other way.
+func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, error) {
+	return cached(ctx, c, q, 0, math.MaxUint64)
+}
+
+// sharedFor bounds a call that outlives the caller who started it.
+const sharedFor = 30 * time.Second
+
+// flight is one call that many callers wait for.
+type flight struct {
+	done  chan struct{}
+	value any
+	err   error
+	step  uint64 // of the state that was read
+	read  bool   // false if the call failed
+	size  int
+}
+
+func (f *flight) wait(ctx context.Context) error {
+	select {
+	case <-f.done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+}
+
+// answers holds query results, finished or not, within a budget of encoded bytes.
+type answers struct {
+	mu    sync.Mutex
+	byKey *simplelru.LRU[[32]byte, *flight]
+	bytes int
+	most  int
+	era   uint64
+}
+
+const answerBytes = 96 << 20
+
+func newAnswers() *answers {
+	a := &answers{most: answerBytes}
+	a.byKey, _ = simplelru.NewLRU(1<<17, func(_ [32]byte, f *flight) { a.bytes -= f.size })
+	return a
+}
+
+// LimitCache lowers the encoded size of the answers that are kept. Decoded, they take up to 2.5 times as much.
+func (c *Client) LimitCache(bytes int) {
+	c.answers.mu.Lock()
+	defer c.answers.mu.Unlock()
+	c.answers.most = min(bytes, answerBytes)
+}
+
+// enter forgets everything when the era changes. If disks were lost or old, the
+// catalog has gone back, and answers from its lost future would pass for current.
+func (a *answers) enter(era uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if era != a.era {
+		a.era = era
+		a.byKey.Purge()
+	}
+}
+
+// cached returns a value read at step valueSince or later, a refusal read at
+// step refusalSince or later, or whatever a call begun after this one brings.
+func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], valueSince, refusalSince uint64) (out R, _ error) {
+	req := catalog.NewRequest(q)
+	id := sha256.Sum256(append([]byte(req.Op), req.Args...))
+	a := c.answers
+	for stale := (*flight)(nil); ; {
+		a.mu.Lock()
+		f, ok := a.byKey.Get(id)
+		mine := !ok || f == stale
+		if mine {
+			a.byKey.Remove(id)
+			f = &flight{done: make(chan struct{})}
+			a.byKey.Add(id, f)
+			go fetch[R](c, req, id, f)
+		}
+		a.mu.Unlock()
+		if err := f.wait(ctx); err != nil {
+			return out, err
+		}
+		need := valueSince
+		if f.err != nil {
+			need = refusalSince
+		}
+		// A flight that replaced a stale one began after this call did.
+		if f.read && (mine || stale != nil || f.step >= need) {
+			return f.value.(R), f.err
+		}
+		if !f.read && mine && !errors.Is(f.err, ErrUnavailable) {
+			return out, f.err
+		}
+		stale = f
+	}
+}
+
+func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
+	defer close(f.done)
+	ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
+	defer cancel()
+	reply, err := c.query(ctx, req)
+	if f.err = err; err != nil {
+		return
+	}
+	f.value, f.err = catalog.Result[R](reply)
+	f.step, f.read = reply.Versions.Step, true
+
+	a := c.answers
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if held, _ := a.byKey.Peek(id); held == f {
+		f.size = len(reply.Value)
+		for a.bytes += f.size; a.bytes > a.most; {
+			a.byKey.RemoveOldest()
+		}
+	}
+}

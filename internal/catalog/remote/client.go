@@ -1,0 +1,132 @@
+// Package remote is how stagers and gateways reach the control nodes: commands
+// and queries on the catalog, and the roster of nodes. Calls are held and
+// retried through elections until their context ends.
+package remote
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+)
+
+// The control nodes' routes for the catalog.
+const (
+	ProposeMethod rpc.Method[catalog.Entry, catalog.Reply]   = "/v1/catalog/propose"
+	QueryMethod   rpc.Method[catalog.Request, catalog.Reply] = "/v1/catalog/query"
+	PeekMethod    rpc.Method[catalog.Request, catalog.Reply] = "/v1/catalog/peek"
+)
+
+// ErrNotLeader is what a control node's handler returns to send the caller elsewhere.
+var ErrNotLeader = rpc.Errorf(http.StatusMisdirectedRequest, "this control node is not the leader")
+
+// Client talks to the control nodes on behalf of one node.
+type Client struct {
+	// RPC reaches every other node too.
+	RPC *rpc.Client
+
+	leaders  *leaders
+	step     atomic.Uint64 // the latest catalog step heard of
+	lastStep atomic.Uint64 // that of the last reply, which falls if the catalog has lost steps
+	version  atomic.Int64  // the cluster's, as last heard
+	barrier  barrier
+	answers  *answers
+
+	self    atomic.Pointer[catalog.Node]
+	roster  atomic.Pointer[Roster]
+	reports sync.Map // name to func() any
+}
+
+// New returns a client that starts from these control nodes and learns of others.
+func New(client *rpc.Client, controls []rpc.Peer) *Client {
+	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers()}
+	c.roster.Store(NewRoster(nil, 0))
+	return c
+}
+
+// Do runs a command exactly once. If ctx ends first, it may or may not have run.
+// A refusal is a *catalog.Error. See ForClient for a command that a client asked for.
+func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, err error) {
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd)}
+	if _, raises := any(cmd).(catalog.RaiseVersion); !raises {
+		if err := c.require(ctx, entry.Needs); err != nil {
+			return out, err
+		}
+	}
+	var reply catalog.Reply
+	if hungUp, _ := ctx.Value(hungUpKey{}).(func() bool); hungUp != nil {
+		reply, err = c.proposeForClient(ctx, entry, hungUp)
+	} else {
+		reply, err = c.propose(ctx, entry)
+	}
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+// propose sends the entry under a new ID, until a leader answers.
+func (c *Client) propose(ctx context.Context, entry catalog.Entry) (catalog.Reply, error) {
+	rand.Read(entry.ID[:])
+	entry.After = c.step.Load()
+	if !c.leaders.heardLately() {
+		versions, err := c.confirm(ctx)
+		if err != nil {
+			return catalog.Reply{}, err
+		}
+		entry.After = versions.Step
+	}
+	reply, err := Call(ctx, c, ProposeMethod, entry)
+	if err == nil {
+		c.saw(reply)
+	}
+	return reply, err
+}
+
+// Read runs a query on a state at least as new as when it was called.
+func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	reply, err := c.query(ctx, catalog.NewRequest(q))
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+// Peek is Read without the leader's round of confirmation, so the state may be
+// old. Use it only where acting on an old answer costs nothing but efficiency.
+func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
+	req := catalog.NewRequest(q)
+	if err := c.require(ctx, req.Needs); err != nil {
+		return out, err
+	}
+	reply, err := Call(ctx, c, PeekMethod, req)
+	if err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	if err := c.require(ctx, req.Needs); err != nil {
+		return catalog.Reply{}, err
+	}
+	reply, err := Call(ctx, c, QueryMethod, req)
+	if err == nil {
+		c.saw(reply)
+		c.answers.enter(reply.Era)
+	}
+	return reply, err
+}
+
+func (c *Client) saw(reply catalog.Reply) {
+	c.leaders.heard()
+	c.version.Store(int64(reply.Version))
+	c.lastStep.Store(reply.Versions.Step)
+	for old := c.step.Load(); old < reply.Versions.Step && !c.step.CompareAndSwap(old, reply.Versions.Step); {
+		old = c.step.Load()
+	}
+}

@@ -1,0 +1,176 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/rpc"
+)
+
+// Claim is a control node's view of the group.
+type Claim struct {
+	Leading  bool
+	Term     uint64
+	Controls []rpc.Peer
+}
+
+// ClaimMethod is served by every control node.
+const ClaimMethod rpc.Method[struct{}, Claim] = "/v1/catalog/claim"
+
+// ErrUnavailable wraps the error of a call that found no leader in time.
+var ErrUnavailable = errors.New("the control nodes are not answering")
+
+const (
+	searchEvery = 50 * time.Millisecond  // while calls are failing
+	doubtAfter  = 250 * time.Millisecond // of silence, before asking whether the leader has changed
+	firstTry    = 4 * time.Second        // doubled for each try that runs out
+)
+
+// leaders tracks which control node leads. It is only a hint: a node that has
+// been deposed cannot commit or confirm anything.
+type leaders struct {
+	rpc       *rpc.Client
+	lastHeard atomic.Int64
+
+	mu       sync.Mutex
+	known    []rpc.Peer // all that were ever heard of
+	members  []rpc.Peer // as the leader last listed them
+	leader   rpc.Peer
+	term     uint64
+	changed  chan struct{} // closed when leader changes
+	searched time.Time
+	asking   map[rpc.Peer]bool
+}
+
+func newLeaders(client *rpc.Client, controls []rpc.Peer) *leaders {
+	return &leaders{rpc: client, known: slices.Clone(controls), members: controls,
+		changed: make(chan struct{}), asking: map[rpc.Peer]bool{}}
+}
+
+func (l *leaders) heard() { l.lastHeard.Store(time.Now().UnixNano()) }
+
+func (l *leaders) heardLately() bool {
+	return time.Since(time.Unix(0, l.lastHeard.Load())).Abs() < 2*time.Second
+}
+
+func (l *leaders) current() (rpc.Peer, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.leader, l.changed
+}
+
+// search asks every control node whether it leads, without waiting for the answers.
+func (l *leaders) search() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.searched) < searchEvery {
+		return
+	}
+	l.searched = time.Now()
+	for _, peer := range l.known {
+		if !l.asking[peer] {
+			l.asking[peer] = true
+			go l.ask(peer)
+		}
+	}
+}
+
+func (l *leaders) ask(peer rpc.Peer) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	claim, err := ClaimMethod.Call(ctx, l.rpc, peer, struct{}{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.asking, peer)
+	if peer == l.leader {
+		l.term = 0
+	}
+	for _, p := range claim.Controls { // a follower may be the only one we know to name a new leader
+		if !slices.Contains(l.known, p) {
+			l.known = append(l.known, p)
+		}
+	}
+	if err != nil || !claim.Leading || claim.Term < l.term {
+		return
+	}
+	l.term, l.members = claim.Term, claim.Controls
+	if peer != l.leader {
+		l.leader = peer
+		close(l.changed)
+		l.changed = make(chan struct{})
+	}
+}
+
+// Leader is the control node that was last seen to lead.
+func (c *Client) Leader() rpc.Peer {
+	leader, _ := c.leaders.current()
+	return leader
+}
+
+// Controls lists the control nodes as the leader last did.
+func (c *Client) Controls() []rpc.Peer {
+	c.leaders.mu.Lock()
+	defer c.leaders.mu.Unlock()
+	return c.leaders.members
+}
+
+// Call calls the leader, again and again until one answers or ctx ends, so the
+// method must be safe to repeat and should answer within two seconds.
+func Call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req) (Resp, error) {
+	return call(ctx, c, m, in, firstTry)
+}
+
+// CallLong is Call for a method that may take as long as it likes.
+func CallLong[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req) (Resp, error) {
+	return call(ctx, c, m, in, 1000*time.Hour)
+}
+
+func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req, limit time.Duration) (out Resp, err error) {
+	for err = errors.New("no leader"); ; {
+		leader, changed := c.leaders.current()
+		if leader.URL != "" {
+			try, stop := c.leaders.watch(ctx, changed, limit)
+			out, err = m.Call(try, c.RPC, leader, in)
+			if errors.Is(try.Err(), context.DeadlineExceeded) && limit < time.Minute {
+				limit *= 2
+			}
+			stop()
+			if s := rpc.Status(err); err == nil || s != 0 && s != http.StatusMisdirectedRequest && s != http.StatusServiceUnavailable {
+				return out, err
+			}
+		}
+		c.leaders.search()
+		select {
+		case <-changed:
+		case <-time.After(searchEvery):
+		case <-ctx.Done():
+			return out, fmt.Errorf("%w (%v): %w", ErrUnavailable, err.Error(), ctx.Err())
+		}
+	}
+}
+
+// watch returns the context of one try. It ends early if another node takes
+// over, since a leader that is paused or cut off never says so itself.
+func (l *leaders) watch(ctx context.Context, changed <-chan struct{}, limit time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	doubt := time.AfterFunc(doubtAfter, func() {
+		for {
+			l.search()
+			select {
+			case <-changed:
+				cancel()
+				return
+			case <-ctx.Done():
+				return
+			case <-time.After(doubtAfter):
+			}
+		}
+	})
+	return ctx, func() { doubt.Stop(); cancel() }
+}

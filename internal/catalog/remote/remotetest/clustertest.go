@@ -1,0 +1,101 @@
+// Package remotetest serves a real catalog from memory, without Raft, to tests
+// of the packages that call it.
+package remotetest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/rpc"
+)
+
+// Control stands for the control nodes. It reports every node as up.
+type Control struct {
+	Secret rpc.Secret
+	Mux    *http.ServeMux
+
+	mu sync.Mutex
+	db *pebble.DB
+}
+
+// New returns an empty catalog of the latest version, which lasts as long as the test.
+func New(t testing.TB) *Control { return NewAt(t, catalog.Latest) }
+
+// NewAt is New for a cluster whose upgrade has got no further than the given version.
+func NewAt(t testing.TB, version catalog.Version) *Control {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Control{Secret: rpc.NewSecret(), Mux: http.NewServeMux(), db: db}
+	if version > catalog.V1 {
+		if _, err := c.propose(t.Context(), catalog.Entry{Request: catalog.NewRequest(catalog.RaiseVersion{To: version})}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	remote.ProposeMethod.Handle(c.Mux, c.propose)
+	query := func(_ context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+		c.View(func(v *catalog.View) { reply = catalog.Answer(v, req) })
+		return reply, nil
+	}
+	remote.QueryMethod.Handle(c.Mux, query)
+	remote.PeekMethod.Handle(c.Mux, query)
+	remote.ClaimMethod.Handle(c.Mux, func(context.Context, struct{}) (remote.Claim, error) {
+		return remote.Claim{Leading: true}, nil
+	})
+	remote.HeartbeatMethod.Handle(c.Mux, func(_ context.Context, beat remote.Heartbeat) (r remote.Roster, err error) {
+		var nodes []catalog.Node
+		c.View(func(v *catalog.View) { nodes, err = catalog.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
+		for _, n := range nodes {
+			r.Members = append(r.Members, remote.Member{Node: n, Up: true, Capacity: 1 << 40})
+		}
+		return remote.Stamped(r.Members, r.DomainCap).For(beat), err
+	})
+	return c
+}
+
+// Serve puts a handler on a socket, guarded as the named node.
+func (c *Control) Serve(t testing.TB, name string, h http.Handler) rpc.Peer {
+	server := httptest.NewServer(c.Secret.Identity(name).Guard(h))
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return rpc.Peer{Name: name, URL: server.URL}
+}
+
+// Client returns a client of the catalog for the named node.
+func (c *Control) Client(t testing.TB, name string) *remote.Client {
+	return remote.New(rpc.NewClient(c.Secret, name), []rpc.Peer{c.Serve(t, "control-0", c.Mux)})
+}
+
+// View runs f on the current state.
+func (c *Control) View(f func(*catalog.View)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(catalog.NewView(c.db))
+}
+
+func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Reply, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := catalog.NewView(c.db)
+	if err := e.Admit(v.Version()); err != nil {
+		return v.Reply(nil, err), nil
+	}
+	e.Time = time.Now()
+	b := c.db.NewIndexedBatch()
+	raw := catalog.Machine{}.Apply(b, 0, catalog.Marshal(e))
+	err = errors.Join(b.Commit(nil), catalog.Unmarshal(raw, &reply))
+	return reply, err
+}

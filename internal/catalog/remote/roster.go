@@ -1,0 +1,168 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/rpc"
+)
+
+// Member is a node's record and what the leader's probes last found.
+type Member struct {
+	catalog.Node
+	Up             bool
+	Used, Capacity int64
+}
+
+// Roster lists the stagers, gateways and hosts. It guides choices and may be
+// out of date, so nothing's safety rests on it. It is never modified.
+type Roster struct {
+	Members   []Member
+	DomainCap int
+	// Stamp is a digest of the hosts, their room aside. Hosts are most of a
+	// roster and seldom change, so a node that has them is not sent them again.
+	Stamp uint64
+	byID  map[catalog.NodeID]int
+}
+
+// NewRoster indexes members.
+func NewRoster(members []Member, domainCap int) *Roster {
+	r := &Roster{Members: members, DomainCap: domainCap, byID: make(map[catalog.NodeID]int, len(members))}
+	for i, m := range members {
+		r.byID[m.ID] = i
+	}
+	return r
+}
+
+// Stamped is NewRoster for the leader, which sends it with For.
+func Stamped(members []Member, domainCap int) *Roster {
+	r := NewRoster(members, domainCap)
+	var h maphash.Hash
+	h.SetSeed(stampSeed)
+	for _, m := range r.WithRole(catalog.Host) {
+		m.Used, m.Capacity = 0, 0
+		maphash.WriteComparable(&h, m)
+	}
+	r.Stamp = h.Sum64() | 1
+	return r
+}
+
+var stampSeed = maphash.MakeSeed()
+
+// For is the answer to a heartbeat. It leaves out the hosts if the sender has them.
+func (r *Roster) For(beat Heartbeat) Roster {
+	reply := *r
+	if beat.Stamp == r.Stamp {
+		reply.Members = append(r.WithRole(catalog.Stager), r.WithRole(catalog.Gateway)...)
+	}
+	return reply
+}
+
+// Member finds a node by id.
+func (r *Roster) Member(id catalog.NodeID) (Member, bool) {
+	i, ok := r.byID[id]
+	if !ok {
+		return Member{}, false
+	}
+	return r.Members[i], true
+}
+
+// WithRole returns a new list of the members that have the role.
+func (r *Roster) WithRole(role catalog.Role) (members []Member) {
+	for _, m := range r.Members {
+		if m.Role == role {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// Heartbeat is what a stager or gateway tells the leader. It stays out of the log.
+type Heartbeat struct {
+	Node    catalog.NodeID
+	Stamp   uint64                     // of the roster that it has, or zero to be sent all
+	Reports map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
+}
+
+// HeartbeatMethod is served by the leader.
+const HeartbeatMethod rpc.Method[Heartbeat, Roster] = "/v1/heartbeat"
+
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// searchBeats is how often a node asks after the control nodes even though
+	// the leader answers, so that it knows of replacements before it needs them.
+	searchBeats = 4
+	// wholeBeats is how often it asks for the hosts anyway, to learn their room.
+	wholeBeats = 10
+)
+
+// Self is this node's record as of Join, or zero before it.
+func (c *Client) Self() catalog.Node {
+	if n := c.self.Load(); n != nil {
+		return *n
+	}
+	return catalog.Node{}
+}
+
+// Roster returns the latest roster, at once.
+func (c *Client) Roster() *Roster { return c.roster.Load() }
+
+// Report sends what value returns with every heartbeat.
+func (c *Client) Report(name string, value func() any) { c.reports.Store(name, value) }
+
+// Refresh sends one heartbeat and takes the roster that comes back.
+func (c *Client) Refresh(ctx context.Context) error { return c.beat(ctx, &Roster{}) }
+
+func (c *Client) beat(ctx context.Context, have *Roster) error {
+	beat := Heartbeat{c.Self().ID, have.Stamp, map[string]cbor.RawMessage{}}
+	for name, value := range c.reports.Range {
+		beat.Reports[name.(string)] = catalog.Marshal(value.(func() any)())
+	}
+	r, err := Call(ctx, c, HeartbeatMethod, beat)
+	if err != nil {
+		return err
+	}
+	if r.Stamp != 0 && r.Stamp == have.Stamp {
+		r.Members = append(r.Members, have.WithRole(catalog.Host)...)
+		slices.SortFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	now := NewRoster(r.Members, r.DomainCap)
+	now.Stamp = r.Stamp
+	c.roster.Store(now)
+	return nil
+}
+
+// Run keeps the roster current, and this node's address in it, until ctx ends.
+func (c *Client) Run(ctx context.Context) error {
+	var claim nameClaim
+	for beat := 1; ; beat++ {
+		if beat%searchBeats == 0 {
+			c.leaders.search()
+		}
+		have := c.Roster()
+		if beat%wholeBeats == 0 {
+			have = &Roster{}
+		}
+		err := c.beat(ctx, have)
+		if err == nil {
+			err = claim.renew(ctx, c)
+		}
+		if err == nil && c.Version() < catalog.Latest {
+			_, err = c.confirm(ctx) // so that an idle node learns that the version has risen
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("heartbeat failed", "error", err)
+		}
+		if clock.Sleep(ctx, heartbeatEvery) != nil {
+			return nil
+		}
+	}
+}

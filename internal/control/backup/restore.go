@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/consensus"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+	"granary/internal/shardio"
+)
+
+// Restore rebuilds one control node's folder from the hosts. The pieces that were
+// written after the backup are for the leader to find: see catalog.Gap.
+type Restore struct {
+	Dir    string
+	Secret rpc.Secret
+	// Hosts needs one that holds a backup. They are added to the catalog, or moved to these addresses.
+	Hosts    []rpc.Peer
+	ID       uint64 // of the backup; 0 for the newest
+	Progress func(format string, args ...any)
+}
+
+// Run leaves the folder as it was if it fails. It changes nothing on other nodes.
+func (r Restore) Run(ctx context.Context) (catalog.Backup, error) {
+	client := rpc.NewClient(r.Secret, "restore")
+	defer client.Close()
+	s := newSurvey(piece.Client{RPC: client}, r.Secret)
+	hosts := r.findHosts(ctx, s)
+	x, err := r.choose(s)
+	if err != nil {
+		return x.Backup, err
+	}
+	r.Progress("Restoring backup %d, taken at %s.", x.ID, x.Time.Format(time.RFC3339))
+
+	state, w := io.Pipe()
+	var download sync.WaitGroup
+	defer download.Wait()
+	defer state.Close()
+	download.Go(func() { w.CloseWithError(r.download(ctx, s, hosts, x, w)) })
+	floor := floorFor(x.ID, time.Now())
+	return x.Backup, consensus.Restore(r.Dir, catalog.Machine{}, consensus.ReadState(state), floor, func(db *pebble.DB) error {
+		return r.amend(db, x.Backup, hosts, floor)
+	})
+}
+
+// amend makes the copy a catalog of this release that knows it has lost commands, and that has the newest list of hosts.
+func (r Restore) amend(db *pebble.DB, b catalog.Backup, hosts []catalog.Node, floor uint64) error {
+	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
+		return err
+	}
+	if _, err := Apply(db, catalog.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().Step+idGap)}); err != nil {
+		return err
+	}
+	var add catalog.AddNodes
+	for _, n := range hosts {
+		add.Nodes = append(add.Nodes, catalog.Node{Name: n.Name, Role: catalog.Host, URL: n.URL, Domain: n.Domain})
+	}
+	_, err := Apply(db, add)
+	return err
+}
+
+// Apply runs a command on a catalog that no node is serving yet.
+func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().Step, Time: time.Now().UTC()}
+	rand.Read(entry.ID[:])
+	b := db.NewIndexedBatch()
+	defer b.Close()
+	var reply catalog.Reply
+	if err := cmp.Or(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(entry)), &reply), b.Commit(pebble.NoSync)); err != nil {
+		return out, err
+	}
+	return catalog.Result[R](reply)
+}
+
+// idGap is more steps than a catalog takes in years.
+const idGap = 1 << 36
+
+// floorFor is above every step and log entry since the backup. The clock's part
+// covers an earlier restore of the same backup, which left no other trace.
+func floorFor(id uint64, now time.Time) uint64 {
+	seconds := max(now.Unix()-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), 0)
+	return max(id+idGap, uint64(seconds)<<20)
+}
+
+// findHosts asks the given hosts for their backups, and then all the hosts that
+// the newest one names. It returns those hosts, under numbers of its own.
+func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []catalog.Node) {
+	var named []catalog.Node
+	for _, p := range r.Hosts {
+		named = append(named, catalog.Node{Name: p.Name, URL: p.URL})
+	}
+	for {
+		asked := len(hosts)
+		for _, n := range named {
+			if i := slices.IndexFunc(hosts, func(h catalog.Node) bool { return h.Name == n.Name }); i >= 0 {
+				hosts[i].Domain = n.Domain
+			} else {
+				n.ID, n.Role, n.Lost = catalog.NodeID(len(hosts)+1), catalog.Host, false
+				hosts = append(hosts, n)
+			}
+		}
+		if len(hosts) == asked {
+			return hosts
+		}
+		s.ask(ctx, hosts[asked:])
+		s.openIndexes(ctx)
+		if ids := s.ids(); len(ids) > 0 {
+			named = s.indexes[ids[len(ids)-1]].Hosts
+		}
+	}
+}
+
+func (r Restore) choose(s *survey) (x index, _ error) {
+	ids := s.ids()
+	if len(ids) == 0 {
+		return x, errors.Join(errors.New("found no backup on those hosts; name more of them, and check the key"), s.lastErr)
+	}
+	for _, id := range ids {
+		r.Progress("The hosts have backup %d, taken at %s.", id, s.indexes[id].Time.Format(time.RFC3339))
+	}
+	x, ok := s.indexes[cmp.Or(r.ID, ids[len(ids)-1])]
+	if !ok {
+		return x, fmt.Errorf("there is no backup %d; the hosts have %v", r.ID, ids)
+	}
+	return x, nil
+}
+
+func (r Restore) download(ctx context.Context, s *survey, hosts []catalog.Node, x index, w io.Writer) error {
+	var members []remote.Member
+	for _, n := range hosts {
+		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
+	}
+	roster := remote.NewRoster(members, catalog.Shards)
+	reader := shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
+	buf := make([]byte, min(x.Bytes, segmentSize))
+	for i := range x.Segments {
+		data, err := s.read(ctx, reader, x, i, buf)
+		if err != nil {
+			return fmt.Errorf("reading part %d of the backup: %w; start more hosts, name more with --hosts, or choose another backup with --backup", i+1, err)
+		}
+		r.Progress("Read part %d of %d.", i+1, len(x.Segments))
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

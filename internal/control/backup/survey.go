@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// survey is what hosts say they hold of backups. Shards are found this way and
+// not through an index, because they are rebuilt elsewhere when hosts are lost.
+type survey struct {
+	store  piece.Client
+	secret rpc.Secret
+
+	asked    map[string]bool // by name; true if it answered
+	holdings map[piece.Name][]holding
+	indexes  map[uint64]index // those opened so far
+	lastErr  error
+}
+
+// holding is one host's claim to have a piece.
+type holding struct {
+	host catalog.Node
+	size int64
+}
+
+func newSurvey(c piece.Client, secret rpc.Secret) *survey {
+	return &survey{store: c, secret: secret, asked: map[string]bool{}, holdings: map[piece.Name][]holding{}, indexes: map[uint64]index{}}
+}
+
+// ask adds what these hosts hold, and returns how many answered.
+func (s *survey) ask(ctx context.Context, hosts []catalog.Node) (answered int) {
+	lists, errs := make([][]piece.Info, len(hosts)), make([]error, len(hosts))
+	each(hosts, func(i int, host catalog.Node) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		errs[i] = persist(ctx, func() (err error) {
+			lists[i], err = list(ctx, s.store, host.Peer(), allBackups)
+			return err
+		})
+	})
+	for i, host := range hosts {
+		if s.asked[host.Name] = errs[i] == nil; errs[i] != nil {
+			s.lastErr = errs[i]
+			continue
+		}
+		answered++
+		for _, p := range lists[i] {
+			s.holdings[p.Name] = append(s.holdings[p.Name], holding{host, p.Size})
+		}
+	}
+	return answered
+}
+
+// openIndexes reads one good copy of each backup's index. A host is passed over
+// after a few bad ones, so one that lies costs little. It returns the backups
+// whose index no host would give.
+func (s *survey) openIndexes(ctx context.Context) (unread []uint64) {
+	const chances = 3
+	failures := map[string]int{}
+	for name, holders := range s.holdings {
+		id := name.Gen &^ Reserved
+		if name != indexName(id) || s.indexes[id].ID != 0 {
+			continue
+		}
+		for _, i := range rand.Perm(len(holders)) {
+			h := holders[i]
+			if failures[h.host.Name] == chances {
+				continue
+			}
+			x, err := s.fetchIndex(ctx, name, h)
+			if err == nil && x.ID == id {
+				s.indexes[id] = x
+				break
+			}
+			failures[h.host.Name]++
+			s.lastErr = cmp.Or(err, s.lastErr)
+		}
+		if s.indexes[id].ID == 0 {
+			unread = append(unread, id)
+		}
+	}
+	return unread
+}
+
+func (s *survey) fetchIndex(ctx context.Context, name piece.Name, h holding) (x index, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var sealed []byte
+	err = persist(ctx, func() error {
+		body, err := s.store.Get(ctx, h.host.Peer(), name, 0, min(h.size, maxIndex))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		sealed, err = io.ReadAll(body)
+		return err
+	})
+	if err != nil {
+		return x, err
+	}
+	return openIndex(s.secret, sealed)
+}
+
+// ids lists the backups whose indexes have been opened, oldest first.
+func (s *survey) ids() []uint64 { return slices.Sorted(maps.Keys(s.indexes)) }
+
+func shardName(id uint64, segment, shard int) piece.Name {
+	return piece.Name{Gen: Reserved | id, Attempt: segmentAttempt(segment), Index: uint8(shard)}
+}
+
+// locate returns a segment with a host for each shard that one claims. No host
+// gets two, and one that is draining gets only a shard that no other has.
+func (s *survey) locate(x index, segment int) catalog.Generation {
+	g, used := x.Segments[segment], map[catalog.NodeID]bool{}
+	g.Shards = make(catalog.Pieces, catalog.Shards)
+	for _, draining := range []bool{false, true} {
+		for i := range g.Shards {
+			holders := s.holdings[shardName(x.ID, segment, i)]
+			for _, j := range rand.Perm(len(holders)) {
+				if host := holders[j].host; g.Shards[i].Node == 0 && !used[host.ID] && host.Draining == draining {
+					g.Shards[i], used[host.ID] = catalog.Piece{Node: host.ID, Attempt: segmentAttempt(segment), Life: host.Life}, true
+				}
+			}
+		}
+	}
+	return g
+}
+
+// disbelieve forgets claims that a read has shown to be false.
+func (s *survey) disbelieve(damaged []catalog.Location) {
+	for _, at := range damaged {
+		name := piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
+		s.holdings[name] = slices.DeleteFunc(s.holdings[name], func(h holding) bool { return h.host.ID == at.Node })
+	}
+}
+
+// segmentReader is the part of fleet.Fleet that reads.
+type segmentReader interface {
+	Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(int)) ([]catalog.Location, error)
+}
+
+// read returns a segment's checked bytes in buf, trying other holders as long as some turn out to lie.
+func (s *survey) read(ctx context.Context, hosts segmentReader, x index, segment int, buf []byte) ([]byte, error) {
+	data := buf[:x.Segments[segment].Ref.BodyLen]
+	return data, persist(ctx, func() error {
+		for {
+			damaged, err := hosts.Read(ctx, s.locate(x, segment), 0, data, nil)
+			if err == nil && segment < len(x.Sums) && sha256.Sum256(data) != x.Sums[segment] {
+				err = errors.New("the shards do not make what was backed up")
+			}
+			if s.disbelieve(damaged); err == nil || len(damaged) == 0 {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,271 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/control/consensus"
+	"granary/internal/format/bundle"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+	"granary/internal/shardio"
+)
+
+// TakeMethod has the leader take a backup now. Call it with cluster.CallLong.
+const TakeMethod rpc.Method[struct{}, catalog.Backup] = "/v1/backup"
+
+// RenewMethod has the leader replace backups that have outlived the grace, so
+// that cleanup can free what they need. Call it with cluster.CallLong.
+const RenewMethod rpc.Method[struct{}, struct{}] = "/v1/backup/renew"
+
+const (
+	usualPeriod = time.Hour
+	retryAfter  = 10 * time.Minute // at most; also the age at which a new cluster takes its first
+)
+
+var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_timestamp_seconds",
+	Help: "When the newest catalog backup was taken, as far as this node saw while leading."})
+
+// Config connects a Writer to its control node.
+type Config struct {
+	Secret  rpc.Secret
+	Cluster *remote.Client
+	View    func(func(pebble.Reader) error) error
+	// GCGrace is how long backups are kept.
+	GCGrace time.Duration
+}
+
+// Writer takes backups on the leader.
+type Writer struct {
+	cfg    Config
+	fleet  *shardio.Fleet
+	store  piece.Client
+	taking sync.Mutex
+}
+
+// NewWriter returns a Writer that takes none by itself outside Lead.
+func NewWriter(cfg Config) *Writer {
+	return &Writer{cfg: cfg, fleet: shardio.NewWithRoster(cfg.Cluster.RPC, cfg.Cluster.Roster), store: piece.Client{RPC: cfg.Cluster.RPC}}
+}
+
+// Register adds TakeMethod and RenewMethod.
+func (w *Writer) Register(mux *http.ServeMux) {
+	TakeMethod.Handle(mux, func(ctx context.Context, _ struct{}) (catalog.Backup, error) {
+		b, err := w.Take(ctx)
+		return b, conflict(err)
+	})
+	RenewMethod.Handle(mux, w.renew)
+}
+
+// conflict keeps the caller from sending a failed request again.
+func conflict(err error) error {
+	if err != nil {
+		err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
+	}
+	return err
+}
+
+// local reads the list of backups and the hosts from this node's catalog.
+func (w *Writer) local() (state catalog.Backups, hosts []catalog.Node, err error) {
+	err = w.cfg.View(func(r pebble.Reader) (err error) {
+		v := catalog.NewView(r)
+		if state = v.Backups(); len(state.Kept) > 0 {
+			hosts, err = catalog.ListNodes{}.Run(v)
+		}
+		return err
+	})
+	return state, slices.DeleteFunc(hosts, func(n catalog.Node) bool { return n.Role != catalog.Host }), err
+}
+
+// Lead takes backups and looks after them until ctx ends.
+func (w *Writer) Lead(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { w.tend(ctx) })
+	w.takeOnSchedule(ctx)
+}
+
+// takeOnSchedule returns at once if the grace is only minutes: backups would expire as soon as taken.
+func (w *Writer) takeOnSchedule(ctx context.Context) {
+	period := min(usualPeriod, w.cfg.GCGrace/4)
+	if period < time.Minute {
+		return
+	}
+	first, retry := time.Now().Add(min(period, retryAfter)), time.Duration(0)
+	for {
+		state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
+		due := first
+		if n := len(state.Kept); n > 0 {
+			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
+			due = state.Kept[n-1].Time.Add(period)
+		}
+		wait := min(time.Until(due), period)
+		if err == nil && (wait <= 0 || state.Restored) {
+			_, err = w.Take(ctx)
+			wait = 0
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Error("catalog backup failed", "err", err)
+			retry = min(max(2*retry, 5*time.Second), period, retryAfter)
+			wait = retry
+		} else {
+			retry = 0
+		}
+		if clock.Sleep(ctx, wait) != nil {
+			return
+		}
+	}
+}
+
+// Take writes a backup that holds everything committed before the call.
+func (w *Writer) Take(ctx context.Context) (catalog.Backup, error) {
+	w.taking.Lock()
+	defer w.taking.Unlock()
+	if _, err := w.settle(ctx); err != nil {
+		return catalog.Backup{}, err
+	}
+	return w.take(ctx)
+}
+
+// take is Take for a caller that holds w.taking and has run settle.
+func (w *Writer) take(ctx context.Context) (catalog.Backup, error) {
+	state, err := remote.Do(ctx, w.cfg.Cluster, catalog.BeginBackup{KeepFor: w.cfg.GCGrace})
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	defer func() { w.prune(ctx, state) }()
+	x := index{Backup: catalog.Backup{ID: state.Latest, Time: time.Now().UTC().Truncate(time.Second)}}
+	err = w.cfg.View(func(r pebble.Reader) error {
+		v := catalog.NewView(r)
+		if v.Backups().Latest != x.ID {
+			return consensus.ErrNotLeader
+		}
+		if v.Version() >= catalog.V2 {
+			x.LastID = v.Meta().LastID
+		}
+		out := bufio.NewWriterSize(&segments{ctx, w, &x}, segmentSize)
+		return cmp.Or(consensus.WriteState(out, r), out.Flush())
+	})
+	if err != nil {
+		return x.Backup, err
+	}
+	var up []catalog.Node
+	x.Hosts, up = w.hosts()
+	if n := w.spread(ctx, x, up); n < catalog.Shards {
+		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, catalog.Shards)
+	}
+	if state, err = remote.Do(ctx, w.cfg.Cluster, catalog.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
+		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", time.Since(x.Time))
+		lastBackup.Set(float64(x.Time.Unix()))
+	}
+	return x.Backup, err
+}
+
+// segments places what is written to it, and notes each segment in the index.
+type segments struct {
+	ctx context.Context
+	w   *Writer
+	x   *index
+}
+
+func (s *segments) Write(p []byte) (n int, err error) {
+	for n < len(p) {
+		part := p[n:min(n+segmentSize, len(p))]
+		if err := s.place(part); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
+}
+
+func (s *segments) place(data []byte) error {
+	g := catalog.Generation{Ref: bundle.Ref{Gen: Reserved | s.x.ID, BodyLen: uint32(len(data))}, Shards: make(catalog.Pieces, catalog.Shards)}
+	rand.Read(g.Key[:])
+	s.x.Sums = append(s.x.Sums, sha256.Sum256(data))
+	attempt := segmentAttempt(len(s.x.Segments))
+	err := persist(s.ctx, func() error {
+		if err := s.w.cfg.Cluster.Refresh(s.ctx); err != nil {
+			return err
+		}
+		var open []int
+		for i, p := range g.Shards {
+			if p.Node == 0 {
+				open = append(open, i)
+			}
+		}
+		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
+		for _, r := range placed.Receipts {
+			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
+			g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt, Life: host.Life}
+		}
+		return err
+	})
+	s.x.Segments = append(s.x.Segments, g)
+	s.x.Bytes += int64(len(data))
+	return err
+}
+
+// hosts lists all hosts, and those that answer.
+func (w *Writer) hosts() (all, up []catalog.Node) {
+	for _, m := range w.cfg.Cluster.Roster().WithRole(catalog.Host) {
+		if all = append(all, m.Node); m.Up {
+			up = append(up, m.Node)
+		}
+	}
+	return all, up
+}
+
+// spread gives hosts the index, so that a restore can start from any, and returns how many took it.
+func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int64 {
+	sealed := x.seal(w.cfg.Secret)
+	var stored atomic.Int64
+	each(hosts, func(_ int, host catalog.Node) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		err := persist(ctx, func() error {
+			_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(x.ID), Len: int64(len(sealed)), Repair: true},
+				func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
+			return err
+		})
+		if err == nil {
+			stored.Add(1)
+		}
+	})
+	return stored.Load()
+}
+
+// prune deletes condemned backups. A host that misses it catches up at the next.
+func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
+	_, up := w.hosts()
+	each(up, func(_ int, host catalog.Node) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		pieces, _ := list(ctx, w.store, host.Peer(), allBackups)
+		var names []piece.Name
+		for _, p := range pieces {
+			if id := p.Name.Gen &^ Reserved; id > host.Unexplained && state.Condemned(id) {
+				names = append(names, p.Name)
+			}
+		}
+		_ = w.store.Delete(ctx, host.Peer(), names)
+	})
+}

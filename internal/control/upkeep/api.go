@@ -1,0 +1,181 @@
+package upkeep
+
+import (
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+	"granary/internal/rpc"
+)
+
+// The leader's routes for operators and readers. Call GCMethod and FsckMethod
+// with cluster.CallLong, and the others with cluster.Call.
+const (
+	StatusMethod  rpc.Method[struct{}, Status]         = "/v1/keeper/status"
+	InspectMethod rpc.Method[[]xet.Hash, []BundleInfo] = "/v1/keeper/inspect"
+	// GCMethod returns when one cleanup pass and its deletes are done.
+	GCMethod   rpc.Method[struct{}, GCReport]      = "/v1/keeper/gc"
+	FsckMethod rpc.Method[FsckRequest, FsckReport] = "/v1/keeper/fsck"
+	// SuspectMethod names pieces that a reader found absent or corrupt. A stager
+	// checks them before they stop counting, so a false alarm is harmless.
+	SuspectMethod rpc.Method[[]catalog.Location, struct{}] = "/v1/keeper/suspect"
+)
+
+// LoadReport names the heartbeat report in which a gateway counts, as a uint64,
+// the reads it has served. Repair and audits yield while the count grows.
+const LoadReport = "load"
+
+// Status answers "is my data safe, and why is it slow?".
+type Status struct {
+	Leader       string        `json:"leader"`
+	Bundles      BundleCounts  `json:"bundles"`
+	Pending      Pending       `json:"pending"`
+	Staging      StagingStatus `json:"staging"`
+	LogicalBytes int64         `json:"logical_bytes"`
+	UniqueBytes  int64         `json:"unique_bytes"`
+	// ShardsLeft counts placed bundles by how many of their shards are within reach.
+	ShardsLeft [catalog.Shards + 1]int64 `json:"shards_left"`
+	// CensusAgeSeconds is the age of Degraded, Lost and ShardsLeft, which take a while to count in a large catalog.
+	CensusAgeSeconds float64      `json:"census_age_seconds"`
+	Repair           RepairStatus `json:"repair"`
+	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
+	LastBackup       time.Time    `json:"last_backup,omitzero"`
+	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
+	VitalDomains []string `json:"vital_domains,omitempty"`
+	// Warnings say, in sentences, what holds placement or repair back.
+	Warnings []string     `json:"warnings"`
+	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// BundleCounts counts bundles. One bundle can be in several of the counts.
+type BundleCounts struct {
+	Total    int64 `json:"total"`
+	Staged   int64 `json:"staged"`   // still depend on staging
+	Placed   int64 `json:"placed"`   // have had 30 shards on 30 hosts
+	Degraded int64 `json:"degraded"` // placed, and now miss a shard, if only because its host is down
+	Exposed  int64 `json:"exposed"`  // staged, with fewer than 3 copies within reach
+	Lost     int64 `json:"lost"`     // committed, and cannot be rebuilt unless lost nodes or pieces return
+}
+
+// Pending is what the counts do not cover yet. Unless it is zero, Degraded, Exposed and Lost may be too low.
+type Pending struct {
+	Census bool `json:"census"` // this leader has not finished its first count
+	// Nodes whose pieces were counted, but which are Unknown or have since gone out of reach.
+	Hosts   int `json:"hosts"`
+	Stagers int `json:"stagers"`
+}
+
+// StagingStatus sums the stagers that are not lost.
+type StagingStatus struct {
+	Used              int64   `json:"used_bytes"` // every copy
+	Capacity          int64   `json:"capacity_bytes"`
+	BacklogBytes      int64   `json:"backlog_bytes"` // each bundle once
+	BacklogAgeSeconds float64 `json:"backlog_age_seconds"`
+	Placing           int     `json:"placing"`
+}
+
+// RepairStatus is the progress of repair. Its totals start when the leader does.
+type RepairStatus struct {
+	Waiting        int64 `json:"waiting"` // bundles that need repair
+	WaitingBytes   int64 `json:"waiting_bytes"`
+	Running        int   `json:"running"`
+	Checking       int   `json:"checking"` // audits and rechecks under way
+	ShardsRebuilt  int64 `json:"shards_rebuilt"`
+	BundlesAudited int64 `json:"bundles_audited"`
+	BadPieces      int64 `json:"bad_pieces"`       // found absent or corrupt
+	BytesPerSecond int64 `json:"bytes_per_second"` // the budget now
+}
+
+// NodeState is one word for how a node is.
+type NodeState string
+
+// The states of a node.
+const (
+	Up        NodeState = "up"
+	Unknown   NodeState = "unknown"   // it has yet to answer this leader, or its answer is late
+	Verifying NodeState = "verifying" // it restarted, and its inventory is not done
+	Sick      NodeState = "sick"      // it answers, but has lately returned bad pieces
+	Down      NodeState = "down"      // it is silent, but its pieces still count
+	Lost      NodeState = "lost"      // it was silent for too long, and its pieces are being replaced
+	// WrongFolder means that its folder has no stamp and does not match the catalog. Nothing in it counts or is changed.
+	WrongFolder NodeState = "wrong-folder"
+)
+
+// NodeStatus is one stager, gateway or host.
+type NodeStatus struct {
+	Name     string       `json:"name"`
+	Role     catalog.Role `json:"role"`
+	URL      string       `json:"url"`
+	Domain   string       `json:"domain,omitempty"`
+	State    NodeState    `json:"state"`
+	Draining bool         `json:"draining"`
+	// PiecesLeft is how many pieces a draining node still holds, or -1 until they
+	// have been counted. At zero it can be removed.
+	PiecesLeft int64 `json:"pieces_left"`
+	// PiecesStuck is how many of those cannot move: their bundle cannot be read, or no host may take them.
+	PiecesStuck   int64   `json:"pieces_stuck,omitempty"`
+	Used          int64   `json:"used_bytes"`
+	Capacity      int64   `json:"capacity_bytes"`
+	ProbeSeconds  float64 `json:"probe_seconds"`
+	SilentSeconds float64 `json:"silent_seconds,omitempty"`
+	BadPieces     int64   `json:"bad_pieces,omitempty"`
+	Error         string  `json:"error,omitempty"` // of the last probe; a host chooses the text
+	// Reports is the node's last heartbeat, by the name given to cluster.Client.Report.
+	Reports map[string]cbor.RawMessage `json:"-" cbor:"reports"`
+}
+
+// BundleInfo says where one bundle lies. It lists only pieces that are not known to be lost.
+type BundleInfo struct {
+	Hash       string   `json:"hash"`
+	State      string   `json:"state"` // staged, placed, degraded or lost
+	Generation uint64   `json:"generation"`
+	Size       int64    `json:"size"`
+	Stagers    []string `json:"stagers"`
+	Hosts      []string `json:"hosts"`
+	Reach      *Reach   `json:"within_reach,omitempty"` // nil from a leader of the first release
+}
+
+// GCReport is what one cleanup pass did.
+type GCReport struct {
+	RetiredFiles   int   `json:"retired_files"`
+	RetiredBundles int   `json:"retired_bundles"`
+	DeletedFiles   int   `json:"deleted_files"`
+	DeletedBundles int   `json:"deleted_bundles"`
+	DeletedBytes   int64 `json:"deleted_bytes"` // as uploaded
+	StrayPieces    int   `json:"stray_pieces"`
+	// BytesForBackups is the size, as uploaded, of deleted and replaced bundles that stay while a backup needs them.
+	BytesForBackups int64 `json:"bytes_for_backups"`
+	// Unreached nodes keep their condemned pieces until they answer again.
+	Unreached []string `json:"unreached"`
+}
+
+// FsckRequest asks for a check of every committed file.
+type FsckRequest struct {
+	// Deep reads every piece and rebuilds every bundle. Otherwise nodes only list what they hold.
+	Deep bool
+}
+
+// FsckReport is the outcome of a check. Pieces on unreached nodes do not count in it.
+type FsckReport struct {
+	Files     int64 `json:"files"`
+	Bundles   int64 `json:"bundles"`
+	BadPieces int64 `json:"bad_pieces"` // newly found absent or corrupt
+	AtRisk    int64 `json:"at_risk"`    // files that can be rebuilt, but are short of pieces
+	Lost      int64 `json:"lost"`       // files that cannot be rebuilt; the check passes if there are none
+	// Problems names up to 1,000 of those files, the worst first.
+	Problems  []FileProblem `json:"problems"`
+	Unreached []string      `json:"unreached"`
+}
+
+// FileProblem is a file and its weakest bundle.
+type FileProblem struct {
+	Repo   string `json:"repo"`
+	Path   string `json:"path"` // under which it was first committed
+	SHA256 string `json:"sha256"`
+	Lost   bool   `json:"lost"`
+	Bundle string `json:"bundle"`
+	Shards int    `json:"shards"`
+	Copies int    `json:"copies"`
+}

@@ -1,0 +1,96 @@
+package upkeep
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/must"
+)
+
+// check stands for a stager that finds pieces good or bad. read counts its reads of each.
+func (r *rig) check(t *testing.T, bad func(catalog.Location) bool) (read func() map[catalog.Location]int) {
+	ctx, stop := context.WithCancel(r.ctx)
+	reads := map[catalog.Location]int{}
+	var stager sync.WaitGroup
+	r.began = time.Time{}
+	stager.Go(func() {
+		for ctx.Err() == nil {
+			jobs, _ := r.poll(ctx, Poll{Stager: 1, Memory: 1 << 30})
+			for _, job := range jobs {
+				result := Result{Stager: 1, ID: job.ID}
+				for _, at := range job.Check {
+					if reads[at]++; bad(at) {
+						result.Bad = append(result.Bad, at)
+					} else {
+						result.Good = append(result.Good, at)
+					}
+				}
+				if _, err := r.done(r.ctx, result); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	})
+	return func() map[catalog.Location]int { stop(); stager.Wait(); return reads }
+}
+
+func (r *rig) missing() (pieces []catalog.Location) {
+	r.control.View(func(v *catalog.View) {
+		for g := range v.Generations(0) {
+			for at, p := range g.Pieces() {
+				if p.Missing {
+					pieces = append(pieces, at)
+				}
+			}
+		}
+	})
+	return pieces
+}
+
+func inOrder(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
+
+func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
+	r := newRig(t, 30, 1)
+	var shards []catalog.Location
+	for range 20 {
+		shards = append(shards, r.place(inOrder)...)
+	}
+	read := r.check(t, func(at catalog.Location) bool { return at == shards[11] })
+	r.AuditEvery = time.Nanosecond
+	step := r.auditor()
+	if r.noteBusy(); step() != nil || r.audited.Load() != 0 {
+		t.Error("audits ran at full pace beside users")
+	}
+	r.mu.Lock()
+	r.busyAt = time.Time{}
+	r.mu.Unlock()
+	for range 2 { // from a random start to the end, and then from the first
+		must.Do(step())
+	}
+	if reads, missing := read(), r.missing(); len(reads) != 20*30 || !slices.Equal(missing, shards[11:12]) {
+		t.Fatalf("%d shards were read, and %v are missing", len(reads), missing)
+	}
+}
+
+func TestOneBadShardLeadsToTheOthersOnItsHost(t *testing.T) {
+	r := newRig(t, 30, 1)
+	var shards []catalog.Location
+	for range 150 {
+		shards = append(shards, r.place(inOrder)...)
+	}
+	// The search starts near the end, wraps round, and stops after a long clean run.
+	bad := []catalog.Location{shards[3], shards[30], shards[140], shards[149]}
+	read := r.check(t, func(at catalog.Location) bool { return slices.Contains(bad, at) })
+	must.Get(r.suspect(r.ctx, []catalog.Location{shards[140], shards[141], {Node: 4, Gen: 1 << 40}}))
+	for deadline := time.Now().Add(time.Minute); len(r.missing()) < len(bad) && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		must.Do(r.auditSuspects())
+	}
+	r.work.Wait()
+	if reads, missing := read(), r.missing(); len(reads) > 120 || !slices.Equal(missing, bad) {
+		t.Fatalf("%d shards were read, and %v are missing", len(reads), missing)
+	}
+}

@@ -1,0 +1,198 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// census is one walk over every generation, judged by one picture.
+type census struct {
+	step  uint64
+	by    *picture
+	marks int64
+	began time.Time
+	took  time.Duration
+
+	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
+	spoilt         int64                 // lost, but no committed file uses them
+	exposed, lost  int64
+	waiting, bytes int64                    // for repair, whether or not it can start
+	stuck          int64                    // of those, how many have no host to go to
+	draining       map[catalog.NodeID]int64 // pieces left
+	unmovable      map[catalog.NodeID]int64 // of those, how many no job can move now
+	vital          map[string]bool          // failure domains that some bundle cannot do without
+}
+
+func (c *census) degraded() (n int64) {
+	for _, bundles := range c.short {
+		n += bundles
+	}
+	return n
+}
+
+// survey is a census under way. It keeps the most urgent repairs, in bounded memory.
+type survey struct {
+	*census
+	p        *picture
+	repairs  []*task
+	rechecks []*task
+}
+
+func newSurvey(p *picture) *survey {
+	c := &census{by: p, draining: map[catalog.NodeID]int64{}, unmovable: map[catalog.NodeID]int64{}, vital: map[string]bool{}}
+	for _, n := range p.nodes {
+		if n.Draining {
+			c.draining[n.ID] = 0
+		}
+	}
+	return &survey{census: c, p: p}
+}
+
+func (c *survey) add(v *catalog.View, g *catalog.Generation) {
+	p := c.p
+	_, moving := p.crowded(g)
+	if len(c.draining) > 0 && c.countDraining(g) {
+		moving = true
+	}
+	near := health(g, p.reaches)
+	if domain := p.vitalDomain(g, near, moving); domain != "" {
+		c.vital[domain] = true
+	}
+	if near.Shards == catalog.Shards && !moving {
+		return
+	}
+	current := !v.Superseded(g.Ref.Gen) // the others are repaired, but no file of this catalog rests on them
+	if current && g.Placed && near.Shards < catalog.Shards {
+		c.short[near.Shards]++
+	}
+	if current && !g.Placed && !near.Durable() {
+		c.exposed++
+	}
+	if !health(g, p.remains).Readable() {
+		if current && v.Referenced(g.Ref.Hash) {
+			c.lost++
+		} else {
+			c.spoilt++
+		}
+		if job, ok := p.plan(g, Recheck); ok && len(c.rechecks) < maxWaiting/2 {
+			c.rechecks = append(c.rechecks, p.task(job))
+		}
+		if job, ok := p.plan(g, Repair); ok {
+			c.addRepair(job)
+		}
+		return
+	}
+	if len(g.Copies) > 0 || health(g, p.holds).Shards == catalog.Shards && !moving {
+		return
+	}
+	c.waiting++
+	c.bytes += g.Ref.Len()
+	if job, ok := p.plan(g, Repair); ok {
+		c.addRepair(job)
+	} else if p.room(g) == 0 {
+		c.stuck++
+	}
+}
+
+// countDraining counts g's pieces on draining nodes, and reports whether there are any.
+func (c *survey) countDraining(g *catalog.Generation) (found bool) {
+	p := c.p
+	for at, piece := range g.Pieces() {
+		// The wrong shards of a lost bundle still give all its chunks but a few.
+		if !p.node(at.Node).Draining || piece.Missing && (!piece.Wrong || health(g, p.holds).Readable()) {
+			continue
+		}
+		found = true
+		c.draining[at.Node]++
+		_, placing := p.plan(g, Place)
+		_, repairing := p.plan(g, Repair)
+		if !placing && !repairing {
+			c.unmovable[at.Node]++
+		}
+	}
+	return found
+}
+
+func (c *survey) addRepair(job Job) {
+	if c.repairs = append(c.repairs, c.p.task(job)); len(c.repairs) == 2*maxWaiting {
+		c.trim()
+	}
+}
+
+func (c *survey) trim() {
+	if len(c.repairs) > maxWaiting {
+		slices.SortFunc(c.repairs, func(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) })
+		c.repairs = slices.Delete(c.repairs, maxWaiting, len(c.repairs))
+	}
+}
+
+// walkGens is how many generations are read from one snapshot.
+const walkGens = 1 << 14
+
+// walk calls visit, which must not block, for up to limit generations from the
+// given one. It returns where to go on, or 0 at the end.
+func (s *spell) walk(from uint64, limit int, visit func(*catalog.View, *catalog.Generation)) (next uint64, err error) {
+	err = s.read(func(v *catalog.View) {
+		for g := range v.Generations(from) {
+			if limit--; limit < 0 {
+				next = g.Ref.Gen
+				return
+			}
+			visit(v, &g)
+		}
+	})
+	return next, err
+}
+
+// quickCensus is how long a census may take and still be run whenever it could differ.
+const quickCensus = 200 * time.Millisecond
+
+// recount takes a census if the last may be out of date, and refills the repair
+// queue from it. A healthy hub takes none: new bundles are whole when placed.
+func (s *spell) recount(ctx context.Context) (*census, error) {
+	if err := acquire(ctx, s.counting); err != nil {
+		return nil, err
+	}
+	defer func() { <-s.counting }()
+	marks, p := s.marks.Load(), s.picture.Load()
+	meta, err := s.meta()
+	if err != nil {
+		return nil, err
+	}
+	if old := s.census.Load(); old != nil {
+		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm() || p.lopsided() && (len(old.vital) == 0) == (meta.Placed > 0)
+		if old.by.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
+			current := *old
+			current.began = time.Now()
+			s.census.Store(&current)
+			return &current, nil
+		}
+		if old.took > quickCensus && time.Since(old.began) < 2*old.took {
+			return old, nil
+		}
+	}
+	c := newSurvey(p)
+	c.step, c.marks, c.began = meta.Step, marks, time.Now()
+	for from := uint64(1); from != 0; {
+		if from, err = s.walk(from, walkGens, c.add); err != nil || ctx.Err() != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+	}
+	c.trim()
+	c.took = time.Since(c.began)
+	s.mu.Lock()
+	s.queue.replace(Repair, c.repairs)
+	s.mu.Unlock()
+	s.offer(c.rechecks...)
+	s.census.Store(c.census)
+	return c.census, nil
+}
+
+// calm reports whether every node whose new pieces could count is within reach.
+func (p *picture) calm() bool {
+	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.Boot != 0 && !n.Lost && !n.up })
+}

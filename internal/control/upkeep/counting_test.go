@@ -1,0 +1,65 @@
+package upkeep
+
+import (
+	"slices"
+	"testing"
+
+	"granary/internal/catalog"
+)
+
+// Whatever a host has been through, a shard that commits refuse is replaced, and so
+// is one that keeps a bundle in staging. A shard that counts costs no repair.
+func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
+	for _, sameDisk := range []bool{false, true} {
+		for _, fate := range []string{"dies", "will not list"} {
+			w := newWatch(40, 0)
+			w.pass(1)
+			host := &w.records[0]
+			if host.Life, host.Verified = 2, false; sameDisk {
+				host.Carried = 2
+			}
+			placed, staged := placedOn(1, 1), placedOn(1, 1)
+			staged.Copies = stagedOn(41, 42, 43).Copies
+			if _, early := w.picture().plan(placed, Repair); early {
+				t.Errorf("same disk %v: repair does not wait for an inventory that is under way", sameDisk)
+			}
+			if w.silent[1] = fate == "dies"; !w.silent[1] {
+				w.nodes[1].unlistable = w.now
+			}
+			w.pass(12)
+			p := w.picture()
+			_, repairs := p.plan(placed, Repair)
+			job, _ := p.plan(staged, Place)
+			if counts := host.Counts(placed.Shards[0]); host.Lost || counts != sameDisk || repairs == counts || !slices.Equal(job.Write, []uint8{0}) {
+				t.Errorf("same disk %v, %s: counts %v, repaired %v, and placing writes %v", sameDisk, fate, counts, repairs, job.Write)
+			}
+		}
+	}
+}
+
+func TestHostThatKeepsCrashingBeforeItsInventoryIsLost(t *testing.T) {
+	w := newWatch(40, 0)
+	for range 20 {
+		if host := &w.records[8]; !host.Lost {
+			host.Life, host.Carried, host.Verified = host.Life+1, host.Life+1, false
+		}
+		for _, w.silent[9] = range []bool{false, true} {
+			if lost := w.pass(5); slices.Equal(lost, []catalog.NodeID{9}) {
+				return
+			}
+		}
+	}
+	t.Fatal("its shards count for ever, and nobody has seen them")
+}
+
+func TestDomainIsVitalOnceTooFewShardsAreOutsideIt(t *testing.T) {
+	w := newWatch(40, 2)
+	w.cap = 18
+	for lost, want := range []bool{false, false, false, false, false, false, true} {
+		c := newSurvey(w.picture())
+		if c.add(nil, placedOn(1, 1)); c.vital["0"] != want || c.vital["1"] {
+			t.Fatalf("with %d of the other domain's 15 shards lost, the vital domains are %v", lost, c.vital)
+		}
+		w.records[2*lost+1].Lost = true
+	}
+}

@@ -1,0 +1,63 @@
+package upkeep
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+)
+
+// respellDomains joins the failure domains that the first release stored under several spellings.
+func (s *spell) respellDomains() error {
+	rename := catalog.RenameDomains{To: map[string]string{}}
+	for _, n := range s.picture.Load().nodes {
+		if n.Domain != n.site {
+			rename.To[n.Domain] = n.site
+		}
+	}
+	m, err := s.meta()
+	if err == nil && len(rename.To) > 0 && m.Version >= catalog.V2 {
+		_, err = remote.Do(s.ctx, s.Cluster, rename)
+	}
+	return err
+}
+
+// lopsided reports whether a bundle can be placed with too many shards in one failure domain to survive its loss.
+func (p *picture) lopsided() bool { return p.largestShare > catalog.Shards-catalog.ShardsNeeded }
+
+// mostInOneDomain is the most shards of a bundle that placement may give to one
+// failure domain. The catalog applies its cap to each spelling of a name.
+func (p *picture) mostInOneDomain() (most int) {
+	hosts, shards := map[string]int{}, map[string]int{}
+	for _, n := range p.nodes {
+		if hosts[n.Domain]++; n.site != "" && hosts[n.Domain] <= p.domainCap {
+			shards[n.site]++
+			most = max(most, shards[n.site])
+		}
+	}
+	return most
+}
+
+// vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one.
+// The caller passes what it knows already, which settles nearly every bundle without counting.
+func (p *picture) vitalDomain(g *catalog.Generation, near catalog.Health, crowded bool) (vital string) {
+	withinCap := !crowded && len(p.targets) > 1
+	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= catalog.ShardsNeeded {
+		return ""
+	}
+	total, most := 0, 0
+	inDomain := make(map[string]int, 8)
+	for _, piece := range g.Shards {
+		if !p.remains(piece) {
+			continue
+		}
+		total++
+		if site := p.node(piece.Node).site; site != "" {
+			if inDomain[site]++; inDomain[site] > most {
+				vital, most = site, inDomain[site]
+			}
+		}
+	}
+	if total < catalog.ShardsNeeded || total-most >= catalog.ShardsNeeded {
+		return ""
+	}
+	return vital
+}

@@ -1,0 +1,207 @@
+package upkeep
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+// The rig's hosts know nothing of stamps, like those of the first release.
+
+func atEachVersion(t *testing.T, test func(*testing.T, *rig)) {
+	for version := catalog.V1; version <= catalog.Latest; version++ {
+		t.Run(fmt.Sprint("V", version), func(t *testing.T) { test(t, newRigAt(t, version, 32, 32)) })
+	}
+}
+
+// seal places a bundle of real shards, and returns its generation.
+func (r *rig) seal() (g catalog.Generation) {
+	data := []byte(strings.Repeat(rand.Text(), 100))
+	g.Ref = bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}
+	g.Ref.Gen = must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: g.Ref.Hash})).Gen
+	rand.Read(g.Key[:])
+	var indexes []int
+	for i := range catalog.Shards {
+		indexes = append(indexes, i)
+	}
+	hosts := shardio.NewWithRoster(r.Cluster.RPC, func() *remote.Roster { return r.picture.Load().roster })
+	placed := must.Get(hosts.Place(r.ctx, g, g.Ref.Gen, data, indexes))
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: g.Ref, Key: g.Key, Receipts: placed.Receipts}))
+	r.control.View(func(v *catalog.View) { g, _ = v.Generation(g.Ref.Gen) })
+	return g
+}
+
+func (r *rig) held(ids ...catalog.NodeID) (n int) {
+	for _, id := range ids {
+		n += len(must.Get(r.disks[id].List(piece.Range{ToGen: math.MaxUint64})).Pieces)
+	}
+	return n
+}
+
+func (r *rig) counting(gen uint64) (shards int) {
+	r.control.View(func(v *catalog.View) { g, _ := v.Generation(gen); shards = v.Health(g).Shards })
+	return shards
+}
+
+// takeStock is what the leader does once the hosts have restarted. It returns the warnings.
+func (r *rig) takeStock(ids ...catalog.NodeID) string {
+	var nodes []catalog.Node
+	for _, id := range ids {
+		nodes = append(nodes, r.restart(id))
+	}
+	must.Get(r.inventory(r.ctx, catalog.Host, nodes))
+	must.Do(r.refresh())
+	return strings.Join(r.live.folderWarnings(), " ")
+}
+
+func holdersOf(g catalog.Generation) (ids []catalog.NodeID) {
+	for _, shard := range g.Shards {
+		ids = append(ids, shard.Node)
+	}
+	return ids
+}
+
+func TestSwappedFoldersWithoutStampsAreLeftAlone(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		g := r.seal()
+		hosts := holdersOf(g)
+		swap := func() {
+			for pair := range slices.Chunk(hosts, 2) {
+				r.dirs[pair[0]], r.dirs[pair[1]] = r.dirs[pair[1]], r.dirs[pair[0]]
+			}
+		}
+		before := r.held(hosts...)
+		swap()
+		// The leader hears of one host before the other of its pair.
+		r.disks[hosts[1]] = must.Get(piece.Open(r.dirs[hosts[1]], 0))
+		for _, heard := range [][]catalog.NodeID{hosts[:1], hosts} {
+			if said := r.takeStock(heard...); r.held(hosts...) != before || !strings.Contains(said, "its pieces are listed on node-") {
+				t.Fatalf("%d of %d pieces are left, and the operator is told %q", r.held(hosts...), before, said)
+			}
+		}
+		if p := r.picture.Load(); r.counting(g.Ref.Gen) != 0 || p.hosts != 2 {
+			t.Fatalf("%d shards count, and %d hosts take more", r.counting(g.Ref.Gen), p.hosts)
+		}
+		swap()
+		if said := r.takeStock(hosts...); r.counting(g.Ref.Gen) != catalog.Shards || said != "" {
+			t.Fatalf("after swapping back %d shards count, with %q", r.counting(g.Ref.Gen), said)
+		}
+	})
+}
+
+func TestAnotherClustersFolderIsNeverSwept(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		// Its twin has given the same numbers to a bundle of the same size.
+		twin := newRig(t, 32, 32)
+		ours, theirs := r.seal(), twin.seal()
+		for i, host := range holdersOf(ours)[:2] { // first with the very name that is listed there, then with another host's
+			r.dirs[host] = twin.dirs[theirs.Shards[2*i].Node]
+			r.disks[host] = must.Get(piece.Open(r.dirs[host], 0))
+			before := r.held(host)
+			r.takeStock(host)
+			must.Get(r.gc(r.ctx, struct{}{}))
+			if r.held(host) != before || i > 0 && r.picture.Load().node(host).state() != WrongFolder {
+				t.Fatalf("case %d: %d of %d pieces are left, on a host that is %s", i, r.held(host), before, r.picture.Load().node(host).state())
+			}
+		}
+	})
+}
+
+func TestPiecesOfUnknownOriginOutliveLaterWrites(t *testing.T) {
+	r := newRig(t, 30, 30)
+	gone := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.CloseAttempts{IDs: []uint64{gone}}))
+	r.put(catalog.Location{Node: 4, Gen: gone, Attempt: gone}, 9)
+	if said := r.takeStock(4); r.picture.Load().node(4).state() != Up || !strings.Contains(said, "node-4 (1)") {
+		t.Fatalf("the host is %s, with %q", r.picture.Load().node(4).state(), said)
+	}
+	for range 2 * convincing {
+		r.seal()
+	}
+	later := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.CloseAttempts{IDs: []uint64{later}}))
+	r.put(catalog.Location{Node: 4, Gen: later, Attempt: later}, 9)
+	if r.takeStock(4); r.held(4) != 2*convincing+1 {
+		t.Fatalf("it holds %d pieces, want its shards and the unknown one", r.held(4))
+	}
+}
+
+func TestHostThatIsAddedWithPiecesIsNotTakenForEmpty(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		r.seal()
+		known := r.picture.Load().node(4).Node
+		r.put(catalog.Location{Node: 4, Gen: 1, Attempt: 1, Index: 31}, 9)
+		r.put(catalog.Location{Node: 4, Gen: 1, Attempt: 1, Index: 32}, 9)
+		before := r.held(4)
+		must.Get(remote.Do(r.ctx, r.Cluster, catalog.RemoveNode{Name: known.Name}))
+		id := must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: known.Name, Role: catalog.Host, URL: known.URL}}}))[0].ID
+		for range 3 {
+			must.Get(r.gc(r.ctx, struct{}{}))
+		}
+		if r.held(4) != before || r.picture.Load().node(id).state() != WrongFolder {
+			t.Fatalf("%d of %d pieces are left, on a host that is %s", r.held(4), before, r.picture.Load().node(id).state())
+		}
+	})
+}
+
+func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		g := r.seal()
+		hosts := holdersOf(g)
+		sweep := func() int {
+			return must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.picture.Load().node(hosts[0]).Node})).strays
+		}
+		listed := catalog.Location{Node: hosts[1], Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: 1}
+		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(PieceName(listed))).Name()))
+		write := func(host catalog.NodeID) {
+			must.Get(r.disks[host].Put(piece.Put{Name: PieceName(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
+		}
+		sweep() // of any spare that the placement left
+		write(hosts[0])
+		must.Do(r.disks[listed.Node].Delete(PieceName(listed)))
+		if sweep() != 0 || len(r.live.folderWarnings()) == 0 {
+			t.Fatal("a shard that was moved to another host was swept, or kept in silence")
+		}
+		write(listed.Node)
+		must.Get(remote.Do(r.ctx, r.Cluster, catalog.NodesLost{IDs: hosts[9:]}))
+		if must.Do(r.refresh()); sweep() != 0 {
+			t.Fatal("a shard of a lost bundle was swept")
+		}
+		if r.takeStock(hosts[9:]...); sweep() != 1 || len(r.live.folderWarnings()) != 0 {
+			t.Fatal("a spare was kept for a bundle that is whole")
+		}
+	})
+}
+
+func TestSpellingsThatWereStoredAreOneDomain(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		hosts := r.picture.Load().reachable(catalog.Host)
+		for i := range hosts {
+			hosts[i].Domain = []string{"provider-a", "Provider-A ", "PROVIDER-A", " provider-a"}[i%4]
+		}
+		must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: hosts}))
+		must.Do(r.refresh())
+		must.Get(r.recount(r.ctx))
+		r.seal()
+		must.Do(r.respellDomains())
+		must.Do(r.refresh())
+		must.Get(r.recount(r.ctx))
+		st, want := must.Get(r.describe()), map[catalog.Version]int{catalog.V1: 4, catalog.V2: 1}[r.Cluster.Version()]
+		if !slices.Equal(st.VitalDomains, []string{"provider-a"}) || len(r.picture.Load().targets) != want {
+			t.Fatalf("the vital domains are %q, of %v", st.VitalDomains, r.picture.Load().targets)
+		}
+	})
+}

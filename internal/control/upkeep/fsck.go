@@ -1,0 +1,165 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/rpc"
+)
+
+const (
+	maxProblems = 1000
+	walkFiles   = 1 << 10 // read from one snapshot
+)
+
+// checkup is what an fsck has learnt that the catalog does not say.
+type checkup struct {
+	unreached map[catalog.NodeID]bool
+	silent    map[catalog.Location]bool // pieces that a deep check could not read
+	broken    map[uint64]bool           // generations whose shards do not make the bundle
+}
+
+// fsck brings the catalog up to date with what nodes hold, and then judges each file by its weakest bundle.
+func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err error) {
+	if err := s.confirm(ctx); err != nil {
+		return r, err
+	}
+	bad, c := s.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
+	if _, c.unreached, err = s.inventoryAll(ctx); err != nil {
+		return r, err
+	}
+	for from := uint64(1); req.Deep && from != 0; {
+		var tasks []*task
+		p := s.picture.Load()
+		if from, err = s.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
+			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), rebuilt))
+		}); err != nil {
+			return r, err
+		}
+		for _, n := range p.nodes {
+			if !n.up && n.ID != 0 && n.Role != catalog.Gateway {
+				c.unreached[n.ID] = true
+			}
+		}
+		if err := s.auditDeeply(ctx, tasks, c); err != nil {
+			return r, err
+		}
+	}
+	if err := s.confirm(ctx); err != nil {
+		return r, err
+	}
+	p := s.picture.Load()
+	r = FsckReport{Bundles: p.bundles, BadPieces: s.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
+	return r, s.judgeFiles(ctx, c, &r)
+}
+
+// auditDeeply runs the tasks, and again those whose stager could read enough shards and still gave no verdict.
+func (s *spell) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
+	const tries = 4
+	var failure string
+	for range tries {
+		var again []*task
+		s.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
+			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
+				t.failedOn = append(t.failedOn, r.Stager)
+				again, failure = append(again, t), r.Error
+			}
+		})
+		if tasks = again; len(tasks) == 0 || ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return rpc.Errorf(http.StatusConflict, "%d bundles could not be checked: %s", len(tasks), failure)
+}
+
+func (c checkup) note(t *task, r Result) {
+	for _, at := range r.Silent {
+		if len(c.silent) < windowPieces {
+			c.silent[at] = true
+		} else {
+			c.unreached[at.Node] = true
+		}
+	}
+	if r.Broken {
+		c.broken[t.Gen] = true
+	}
+}
+
+func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
+	for at, piece := range g.Pieces() {
+		switch {
+		case !p.reaches(*piece) || c.unreached[at.Node] || c.silent[at]:
+		case at.Index == catalog.CopyIndex:
+			h.Copies++
+		case !c.broken[at.Gen]:
+			h.Shards++
+		}
+	}
+	return h
+}
+
+// slack is how many more losses a bundle can take, which is negative once it has had too many.
+func slack(shards, copies int) int {
+	if copies == 0 {
+		return shards - catalog.ShardsNeeded
+	}
+	return copies + max(shards-catalog.ShardsNeeded, -1)
+}
+
+type weakFile struct {
+	FileProblem
+	repo catalog.RepoID
+	sum  catalog.SHA256
+}
+
+func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error {
+	var weak []weakFile
+	var repo catalog.RepoID
+	var from catalog.SHA256
+	for more := true; more; {
+		more = false
+		p, n := s.picture.Load(), 0
+		if err := cmp.Or(ctx.Err(), s.read(func(v *catalog.View) {
+			for id, info := range v.CommittedFiles(0, repo, from) {
+				if n++; n > walkFiles {
+					repo, from, more = id, info.SHA256, true
+					return
+				}
+				if _, exists := v.Repo(id); !exists {
+					continue // deleted, and not yet released
+				}
+				r.Files++
+				if problem, ok := c.weakest(p, v, id, info.SHA256); ok {
+					if weak = append(weak, weakFile{problem, id, info.SHA256}); problem.Lost {
+						r.Lost++
+					} else {
+						r.AtRisk++
+					}
+				}
+			}
+		})); err != nil {
+			return err
+		}
+		slices.SortStableFunc(weak, func(a, b weakFile) int { return slack(a.Shards, a.Copies) - slack(b.Shards, b.Copies) })
+		weak = weak[:min(len(weak), maxProblems)]
+	}
+	return s.read(func(v *catalog.View) {
+		for _, f := range weak {
+			f.Repo, f.Path = v.NameFile(f.repo, f.sum)
+			r.Problems = append(r.Problems, f.FileProblem)
+		}
+	})
+}
+
+// weakest finds the file's weakest bundle, if any is short of pieces.
+func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst FileProblem, found bool) {
+	for hash, g := range v.FileGenerations(repo, sum) {
+		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.Shards, h.Copies) < slack(worst.Shards, worst.Copies)) {
+			worst, found = FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
+		}
+	}
+	return worst, found
+}

@@ -1,0 +1,190 @@
+package upkeep
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+)
+
+// rig is a leader with none of its loops running, a real catalog, and real stores.
+type rig struct {
+	*spell
+	control *remotetest.Control
+	disks   map[catalog.NodeID]*piece.Store
+	dirs    map[catalog.NodeID]string
+	boots   map[catalog.NodeID]uint64
+}
+
+// newRig has stagers 1 to 3, and then the hosts. Only the first few hosts really exist.
+func newRig(t testing.TB, hosts, real int) *rig { return newRigAt(t, catalog.Latest, hosts, real) }
+
+func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
+	r := &rig{control: remotetest.NewAt(t, version), disks: map[catalog.NodeID]*piece.Store{}, dirs: map[catalog.NodeID]string{}, boots: map[catalog.NodeID]uint64{}}
+	r.spell = newSpell(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Settings: Settings{}.withDefaults(),
+		View: func(f func(*catalog.View) error) (err error) {
+			r.control.View(func(v *catalog.View) { err = f(v) })
+			return err
+		}})
+	var nodes []catalog.Node
+	for i := range 3 + hosts {
+		id, n := catalog.NodeID(i+1), catalog.Node{Name: fmt.Sprint("node-", i+1), Role: catalog.Host, URL: "http://127.0.0.1:1", Boot: 1}
+		if i < 3 {
+			n.Role = catalog.Stager
+		} else if i < 3+real {
+			r.dirs[id] = t.TempDir()
+			r.disks[id] = must.Get(piece.Open(r.dirs[id], 0))
+			n.Boot = must.Get(r.disks[id].Health()).Boot
+			n.URL = r.control.Serve(t, n.Name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+				mux := http.NewServeMux()
+				r.disks[id].Register(mux)
+				mux.ServeHTTP(w, req)
+			})).URL
+		}
+		nodes, r.boots[id] = append(nodes, n), n.Boot
+	}
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: nodes}))
+	must.Do(r.refresh())
+	return r
+}
+
+// place records a bundle whose shard i is on host(i), and returns the shards on hosts that exist.
+func (r *rig) place(host func(i int) catalog.NodeID) (shards []catalog.Location) {
+	hash := xet.ChunkHash(fmt.Append(nil, rand.Uint64()))
+	ref := bundle.Ref{Gen: must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
+	var receipts []catalog.Receipt
+	for id := range catalog.NodeID(3) {
+		receipts = append(receipts, catalog.Receipt{Node: id + 1, Boot: 1, Index: catalog.CopyIndex})
+	}
+	for i := range catalog.Shards {
+		at := catalog.Location{Node: host(i), Gen: ref.Gen, Attempt: ref.Gen, Index: uint8(i)}
+		receipts = append(receipts, catalog.Receipt{Node: at.Node, Boot: r.boots[at.Node], Index: at.Index})
+		if r.disks[at.Node] != nil {
+			r.put(at, pieceLen(ref, at))
+			shards = append(shards, at)
+		}
+	}
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: ref, Receipts: receipts}))
+	return shards
+}
+
+func (r *rig) put(at catalog.Location, size int64) {
+	must.Get(r.disks[at.Node].Put(piece.Put{Name: PieceName(at), Len: size}, bytes.NewReader(make([]byte, size))))
+}
+
+func (r *rig) restart(id catalog.NodeID) catalog.Node {
+	r.disks[id] = must.Get(piece.Open(r.dirs[id], 0))
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.NodesBooted{Boots: map[catalog.NodeID]uint64{id: must.Get(r.disks[id].Health()).Boot}}))
+	must.Do(r.refresh())
+	return r.picture.Load().node(id).Node
+}
+
+func TestInventoryOverManyWindows(t *testing.T) {
+	defer func(n int) { windowPieces = n }(windowPieces)
+	windowPieces = 7
+	r, rng := newRig(t, 30, 3), rand.New(rand.NewPCG(1, 1))
+	good, kept, strays := map[catalog.Location]bool{}, 0, 0
+	for range 40 {
+		for _, at := range r.place(inOrder) {
+			switch good[at] = false; rng.IntN(5) {
+			case 0:
+				must.Do(r.disks[at.Node].Delete(PieceName(at)))
+			case 1:
+				r.put(at, 3) // truncated, but listed, so not a stray
+				kept++
+			case 2:
+				at.Index++
+				r.put(at, 3)
+				at.Index--
+				strays++
+				fallthrough
+			default:
+				good[at] = true
+				kept++
+			}
+		}
+	}
+	// Neither a piece of an open attempt nor one from the catalog's future may be touched.
+	open := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
+	r.put(catalog.Location{Node: 4, Gen: open, Attempt: open}, 3)
+	r.put(catalog.Location{Node: 4, Gen: 1, Attempt: open + 1}, 3)
+	kept += 2
+
+	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(4), r.restart(5), r.restart(6)}))
+	if len(found.failed) > 0 || found.strays != strays {
+		t.Fatalf("found %+v, want %d strays", found, strays)
+	}
+	r.control.View(func(v *catalog.View) {
+		for at, want := range good {
+			if p, _ := v.Piece(at); v.Node(at.Node).Counts(p) != want {
+				t.Errorf("whether %+v counts should be %v", at, want)
+			}
+		}
+	})
+	for _, disk := range r.disks {
+		kept -= len(must.Get(disk.List(piece.Range{ToGen: math.MaxUint64})).Pieces)
+	}
+	if kept != 0 {
+		t.Fatalf("%d more pieces should have been kept", kept)
+	}
+}
+
+func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
+	r := newRig(t, 30, 1)
+	r.place(inOrder)
+	n := r.restart(4)
+	r.disks[4] = must.Get(piece.Open(r.dirs[4], 0))
+	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{n}))
+	must.Do(r.refresh())
+	if !errors.Is(found.failed[4], errRestarted) || r.picture.Load().node(4).Verified {
+		t.Fatalf("found %+v", found)
+	}
+}
+
+// BenchmarkWalks times the leader's walks for each bundle, with 2,000 hosts of which a tenth are lost.
+func BenchmarkWalks(b *testing.B) {
+	const bundles, hosts = 50_000, 2000
+	r := newRig(b, hosts, 0)
+	for range bundles {
+		first, stride := rand.IntN(hosts), 1+rand.IntN(60)
+		r.place(func(i int) catalog.NodeID { return catalog.NodeID(4 + (first+i*stride)%hosts) })
+	}
+	run := func(name string, walk func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				walk()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/bundles, "ns/bundle")
+		})
+	}
+	count := func() { r.marks.Add(1); r.census.Store(nil); must.Get(r.recount(r.ctx)) }
+	window := func(nodes []catalog.Node) func() {
+		return func() {
+			for w := (window{}); !w.last; {
+				r.control.View(func(v *catalog.View) { w = readWindow(v, catalog.Host, nodes, w.to) })
+			}
+		}
+	}
+	all := r.picture.Load().reachable(catalog.Host)
+	run("census", count)
+	run("inventory-of-one", window(all[:1]))
+	run("inventory-of-all", window(all))
+	var lost catalog.NodesLost
+	for _, i := range rand.Perm(hosts)[:hosts/10] {
+		lost.IDs = append(lost.IDs, all[i].ID)
+	}
+	must.Get(remote.Do(r.ctx, r.Cluster, lost))
+	must.Do(r.refresh())
+	run("census-after-loss", count)
+}

@@ -1,0 +1,109 @@
+package upkeep
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// The leader's routes for stagers.
+const (
+	// PollMethod answers as soon as there are jobs, or after a second with none.
+	PollMethod rpc.Method[Poll, []Job]      = "/v1/keeper/poll"
+	DoneMethod rpc.Method[Result, struct{}] = "/v1/keeper/done"
+)
+
+// Kind is what a job does. The kinds are in the order in which they get a stager's room.
+type Kind uint8
+
+// The kinds of job.
+const (
+	Copy    Kind = iota // take one more staged copy
+	Place               // write the missing shards of a bundle that is staged
+	Repair              // the same for one that is not, and move shards off draining hosts
+	Recheck             // read pieces that are in doubt
+	Audit               // read pieces for a scrub
+	kinds
+)
+
+func (k Kind) String() string { return [...]string{"copy", "place", "repair", "recheck", "audit"}[k] }
+
+// Writes reports whether the job needs an attempt.
+func (k Kind) Writes() bool { return k <= Repair }
+
+// depth is how thoroughly a task checks its pieces.
+type depth uint8
+
+const (
+	wholePiece depth = iota // each is read and authenticated
+	lastBlock               // only the end of each is
+	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
+)
+
+// Ticket identifies a job.
+type Ticket struct {
+	ID     uint64
+	Kind   Kind
+	Gen    uint64
+	Memory int64 // what it may use on the stager
+}
+
+// Job is work on one generation. Running one twice, or late, is harmless.
+type Job struct {
+	Ticket
+	Generation catalog.Generation
+	Write      []uint8            // shards to code and place
+	Move       []uint8            // shards to copy to other hosts
+	Check      []catalog.Location // pieces to read in full
+	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
+	Spot       bool               // read only the last block of each, and report only the Bad
+}
+
+// Poll asks for jobs, and shows that the stager is alive.
+type Poll struct {
+	Stager  catalog.NodeID
+	Memory  int64
+	CutOff  bool     // no host has answered it lately
+	Running []Ticket // every job whose Result the leader has not yet taken
+}
+
+// Result ends a job.
+type Result struct {
+	Stager catalog.NodeID
+	ID     uint64
+	Error  string
+	Stored int // pieces that the catalog accepted
+
+	Good   []catalog.Location
+	Bad    []catalog.Location // absent or corrupt on every try
+	Silent []catalog.Location // their nodes gave no answer
+
+	// The outcome of a Rebuild. Right are among the Good, and Wrong are not.
+	Right, Wrong []catalog.Location
+	// Broken means that enough shards could be read, but do not make the bundle. All are then Wrong.
+	Broken bool
+
+	Written []catalog.Location // the shards among the Stored
+	Unkept  []catalog.Location // shards that were acknowledged and could not be read back, and so were not recorded
+}
+
+// PieceName is what a piece is called on its node.
+func PieceName(at catalog.Location) piece.Name {
+	return piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
+}
+
+func locate(node catalog.NodeID, names []piece.Name) (pieces []catalog.Location) {
+	for _, n := range names {
+		pieces = append(pieces, catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
+	}
+	return pieces
+}
+
+func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
+	if at.Index == catalog.CopyIndex {
+		return ref.Len()
+	}
+	return erasure.ShardLen(ref)
+}

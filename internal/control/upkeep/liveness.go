@@ -1,0 +1,284 @@
+package upkeep
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+const (
+	probeTries  = 3                // failures in a row that make a node down
+	hostPatient = 10 * time.Second // a slow host takes seconds to answer, and is not down
+	hubPatient  = 2 * time.Second
+	sickAt      = 3 // bad pieces
+)
+
+// vitals is what this leader has seen of one node.
+type vitals struct {
+	catalog.Node
+	health    rpc.Health
+	healthIn  uint32 // the Life in which the probe that brought health began
+	probed    bool   // it has answered or failed at least once
+	probing   bool
+	probeAt   time.Time // when the next probe is due
+	heard     time.Time // when the last good probe began, or else when the node was first seen
+	excused   time.Time // silence before this does not count towards being lost
+	doubted   time.Time // the value of heard when its pieces last stopped counting
+	took      time.Duration
+	failures  int
+	inherited bool // it has been silent since before this leader
+	err       string
+
+	reports map[string]cbor.RawMessage
+	load    uint64
+
+	listing    bool      // an inventory is under way
+	listAt     time.Time // the earliest time for the next
+	owesList   bool      // it was away, and may have missed deletes
+	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
+
+	listedIn  uint32 // the Life in which it last had an inventory of its own
+	strange   string // why its folder does not match the catalog, in this life
+	spared    int    // unlisted pieces that its last inventory left alone
+	site      string // its failure domain's canonical name
+	answersTo uint64 // the serial of the key with which it last answered
+
+	bad       int64 // pieces, this spell
+	strikes   int   // bad pieces in the present run of them
+	badAt     time.Time
+	searching bool
+	badGen    uint64 // where to start looking for more, or 0
+}
+
+func (n *vitals) up() bool { return n.failures < probeTries && (n.probed || !n.Lost) }
+
+// unconfirmed reports whether the node is up only for want of proof that it is not.
+func (n *vitals) unconfirmed(now time.Time) bool {
+	return n.up() && (!n.probed || n.failures > 0 || now.Sub(n.probeAt) > hubPatient)
+}
+
+func (n *vitals) patience() time.Duration {
+	if n.Role == catalog.Host {
+		return hostPatient
+	}
+	return hubPatient
+}
+
+// liveness turns probes into judgements: up, down, lost, or "the fault is ours".
+//
+// A node is lost once it has been silent for its delay. But when more than two
+// thirds of the hosts are silent at once, the hub is more likely cut off than
+// the hosts gone, and no repair could help if they were. Then none is declared
+// lost, and each gets its whole delay again from the moment that ends. Their
+// pieces do stop counting, so that no upload rests on them.
+type liveness struct {
+	settings Settings
+	version  catalog.Version // the cluster's
+	nodes    map[catalog.NodeID]*vitals
+	cutOff   bool
+	cutOffAt time.Time // when it was last true
+	synced   time.Time
+	settled  bool      // every host has answered this leader, or been found down by it
+	notedAt  time.Time // when the catalog was last told of silences
+}
+
+func newLiveness(s Settings) *liveness {
+	return &liveness{settings: s, nodes: map[catalog.NodeID]*vitals{}}
+}
+
+func (l *liveness) delay(n *vitals) time.Duration {
+	if n.Role == catalog.Host {
+		return l.settings.HostLostAfter
+	}
+	return l.settings.StagerLostAfter
+}
+
+// sync takes the catalog's list of nodes. A node is up until a probe says otherwise.
+func (l *liveness) sync(records []catalog.Node, now time.Time) {
+	old, gap := l.nodes, now.Sub(l.synced)
+	l.synced = now
+	l.nodes = make(map[catalog.NodeID]*vitals, len(records))
+	for _, r := range records {
+		n := old[r.ID]
+		if n == nil {
+			n = &vitals{heard: now, excused: now}
+		} else if r.Life != n.Life || r.URL != n.URL {
+			n.probeAt, n.listAt = now, now
+			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.strange == "" {
+				n.unlistable = now // it may claim a new incarnation at every probe
+			}
+			n.strange = ""
+		}
+		if r.Domain != n.Domain {
+			n.site = catalog.CanonicalDomain(r.Domain)
+		}
+		if gap > hubPatient { // the leader stalled, so that much of the silence may be its own
+			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
+		}
+		if r.Verified || n.strange != "" || !n.up() && (r.Lost || l.cutOff) {
+			n.unlistable = time.Time{}
+		} else if !n.up() && !n.unlistable.IsZero() {
+			// The clock only stands still, or a node that keeps crashing before its inventory would count for ever.
+			n.unlistable = n.unlistable.Add(gap)
+		}
+		n.Node, l.nodes[r.ID] = r, n
+	}
+}
+
+// observe takes the outcome of a probe that began in the given life of the node.
+func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint32, began, now time.Time) {
+	n := l.nodes[id]
+	if n == nil || began.Before(n.heard) && n.probed {
+		return
+	}
+	n.probed, n.took = true, now.Sub(began)
+	n.probeAt = now.Add(l.probeEvery(n))
+	if err == nil {
+		n.owesList, n.inherited = n.owesList || !n.up(), false
+		n.health, n.healthIn, n.heard, n.failures, n.err = h, life, began, 0, ""
+		return
+	}
+	n.err = err.Error()
+	if n.failures++; n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
+		n.failures = max(n.failures, probeTries)
+	}
+	if n.failures < probeTries {
+		n.probeAt = now
+	}
+}
+
+// probeEvery holds the leader to about 300 probes of hosts a second.
+func (l *liveness) probeEvery(n *vitals) time.Duration {
+	if n.Role == catalog.Host {
+		return max(4*tick, time.Duration(len(l.nodes))*3*time.Millisecond)
+	}
+	return 2 * tick
+}
+
+// strike notes a bad piece, and returns how many its node has had lately.
+func (l *liveness) strike(at catalog.Location, now time.Time) int {
+	n := l.nodes[at.Node]
+	if n == nil {
+		return 0
+	}
+	if now.Sub(n.badAt) > 2*l.delay(n) {
+		n.strikes, n.badGen = 0, at.Gen
+	}
+	n.bad++
+	n.strikes++
+	n.badAt = now
+	return n.strikes
+}
+
+// changes returns what the catalog should be told.
+func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, lost []catalog.NodeID) {
+	booted = map[catalog.NodeID]uint64{}
+	for id, n := range l.nodes {
+		delay := l.delay(n)
+		// A node that answers probes but will not say what it holds is as good as gone, for a while.
+		shunned := !n.unlistable.IsZero() && now.Sub(n.unlistable) > delay
+		if shunned && now.Sub(n.unlistable) > 5*delay {
+			shunned, n.unlistable = false, time.Time{}
+		}
+		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= hubPatient && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
+		switch {
+		case silent || shunned:
+			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {
+				lost = append(lost, id)
+			}
+		case n.failures == 0 && n.health.Boot != 0 && n.healthIn == n.Life && (n.health.Boot != n.Boot || n.Lost || l.disk(n) != n.Disk):
+			booted[id] = n.health.Boot
+		}
+	}
+	return booted, lost
+}
+
+// disk is the id that the catalog should have for the node's disk.
+func (l *liveness) disk(n *vitals) uint64 {
+	if l.version < catalog.V2 {
+		return 0
+	}
+	return n.health.Disk
+}
+
+// awaited reports whether repair should wait for the node's inventory before it
+// replaces pieces that do not count. It waits only while that inventory is making
+// progress, or for the short time in which hosts come back after the hub was cut off.
+func (l *liveness) awaited(n *vitals, now time.Time) bool {
+	switch {
+	case n.Verified || n.Lost || n.strange != "":
+		return false
+	case !n.up():
+		return n.Role == catalog.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
+	}
+	return n.unlistable.IsZero() || now.Sub(n.unlistable) < n.patience()
+}
+
+// doubts returns the hosts that would be lost by now if the hub were not cut off
+// and whose pieces still count, with when each was last heard.
+func (l *liveness) doubts(now time.Time) map[catalog.NodeID]time.Time {
+	since := map[catalog.NodeID]time.Time{}
+	for id, n := range l.nodes {
+		if l.cutOff && n.Role == catalog.Host && !n.Lost && n.Boot != 0 && l.overdue(n, now) && !n.doubted.Equal(n.heard) {
+			since[id] = n.heard
+		}
+	}
+	return since
+}
+
+func (l *liveness) overdue(n *vitals, now time.Time) bool {
+	return !n.up() && !l.unseen(n) && now.Sub(n.heard) > l.delay(n)
+}
+
+// look judges every node.
+func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time) *picture {
+	l.sync(records, now)
+	hosts, silent, well, settled := 0, 0, 0, true
+	for _, n := range l.nodes {
+		if n.Role == catalog.Host && !n.Lost && n.Boot != 0 {
+			hosts++
+			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
+			if !n.up() {
+				silent++
+			} else if !n.Draining && n.strange == "" && !l.sick(n, now) {
+				well++
+			}
+		}
+	}
+	l.cutOff, l.settled = 3*silent > 2*hosts, l.settled || settled
+	if l.version = meta.Version; l.cutOff {
+		l.cutOffAt = now
+	}
+
+	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
+	for _, r := range records {
+		n := l.nodes[r.ID]
+		if l.cutOff && n.Role == catalog.Host {
+			n.excused = now
+		}
+		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
+		st.awaited, st.stranger, st.site = l.awaited(n, now), n.strange != "", n.site
+		m := remote.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
+		if n.health.Boot == 0 {
+			m.Capacity = 1 << 40 // not known yet, which must not read as full
+		}
+		// Stagers may reach hosts that the leader cannot, and a sick host beats none.
+		m.Up = !r.Lost && !st.stranger && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
+		st.target = m.Up && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
+		p.add(st, m)
+	}
+	p.largestShare = p.mostInOneDomain()
+	p.roster = remote.Stamped(p.members, p.domainCap)
+	return p
+}
+
+func (l *liveness) sick(n *vitals, now time.Time) bool {
+	return n.Role == catalog.Host && n.strikes >= sickAt && now.Sub(n.badAt) < 2*l.delay(n)
+}

@@ -1,0 +1,75 @@
+package upkeep
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+)
+
+var (
+	jobsDone = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "granary_jobs_total", Help: "Jobs that stagers have ended."}, []string{"kind", "outcome"})
+	piecesMissing = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "granary_bad_pieces_total", Help: "Shards and staged copies found absent or corrupt."})
+	piecesDeleted = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "granary_swept_pieces_total", Help: "Condemned pieces that the leader has deleted."})
+
+	// Only the leader has values for these.
+	bundlesGauge = gauge("granary_bundles", "Bundles by state.", "state")
+	shardsGauge  = gauge("granary_bundles_by_shards_left", "Placed bundles by the shards within reach.", "shards")
+	nodesGauge   = gauge("granary_nodes", "Nodes by role and state.", "role", "state")
+	bytesGauge   = gauge("granary_hub_bytes", "Sizes over the whole hub.", "of")
+	backlogGauge = gauge("granary_backlog_age_seconds", "How long the oldest staged bundle has waited.")
+	cleanupGauge = gauge("granary_last_cleanup_timestamp_seconds", "When the last cleanup pass ended.")
+)
+
+func gauge(name, help string, labels ...string) *prometheus.GaugeVec {
+	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, labels)
+}
+
+func (s *spell) publishMetrics() error {
+	st, err := s.describe()
+	if err != nil {
+		return err
+	}
+	for state, n := range map[string]int64{"staged": st.Bundles.Staged, "placed": st.Bundles.Placed, "degraded": st.Bundles.Degraded,
+		"exposed": st.Bundles.Exposed, "lost": st.Bundles.Lost} {
+		bundlesGauge.WithLabelValues(state).Set(float64(n))
+	}
+	for shards, n := range st.ShardsLeft {
+		shardsGauge.WithLabelValues(strconv.Itoa(shards)).Set(float64(n))
+	}
+	var used, capacity int64
+	for _, n := range st.Nodes {
+		if n.Role == catalog.Host && n.State != Lost {
+			used, capacity = used+n.Used, capacity+n.Capacity
+		}
+	}
+	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "staging_used": st.Staging.Used,
+		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes,
+		"hosts_used": used, "hosts_capacity": capacity} {
+		bytesGauge.WithLabelValues(of).Set(float64(n))
+	}
+	nodes := map[[2]string]float64{}
+	for _, n := range st.Nodes {
+		for _, state := range []NodeState{Up, Unknown, Verifying, Sick, Down, Lost} {
+			nodes[[2]string{string(n.Role), string(state)}] += 0
+		}
+		nodes[[2]string{string(n.Role), string(n.State)}]++
+	}
+	for labels, n := range nodes {
+		nodesGauge.WithLabelValues(labels[:]...).Set(n)
+	}
+	backlogGauge.WithLabelValues().Set(st.Staging.BacklogAgeSeconds)
+	cleanupGauge.WithLabelValues().Set(float64(max(st.LastCleanup.Unix(), 0)))
+	return nil
+}
+
+func clearMetrics() {
+	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, bytesGauge, backlogGauge, cleanupGauge} {
+		g.Reset()
+	}
+}

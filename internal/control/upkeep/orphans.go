@@ -1,0 +1,276 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/shardio"
+)
+
+const (
+	orphansPerNode = 1 << 12 // in memory; another inventory finds the rest
+	orphansAtOnce  = 32      // being read
+	orphanFailures = 4       // after which a node's other orphans wait for the next round
+)
+
+// orphans holds the pieces that inventories have found and that lost commands
+// wrote: see catalog.Gap. Nothing here is needed for safety, since the catalog
+// never condemns an orphan by itself.
+type orphans struct {
+	adopting chan struct{} // held during a round
+	copying  sync.Mutex    // held while a staged copy is in memory
+
+	mu    sync.Mutex
+	nodes map[catalog.NodeID]*search
+}
+
+// search is how far this leader has got with one node.
+type search struct {
+	compared   bool                        // it has had an inventory, so what it lacks is marked
+	life       uint32                      // in which it had that
+	overflowed bool                        // an orphan found no room in waiting since
+	waiting    map[catalog.Location]bool   // to be adopted, or to turn out spare
+	damaged    map[catalog.Location]uint32 // the life in which each was read
+}
+
+func newOrphans() *orphans {
+	return &orphans{adopting: make(chan struct{}, 1), nodes: map[catalog.NodeID]*search{}}
+}
+
+// on needs o.mu.
+func (o *orphans) on(id catalog.NodeID) *search {
+	if o.nodes[id] == nil {
+		o.nodes[id] = &search{waiting: map[catalog.Location]bool{}, damaged: map[catalog.Location]uint32{}}
+	}
+	return o.nodes[id]
+}
+
+// whole reports whether all of g's shards are within reach, and have been seen since the last gap. It needs o.mu.
+func (o *orphans) whole(v *catalog.View, p *picture, g *catalog.Generation) bool {
+	return health(g, func(piece catalog.Piece) bool {
+		return p.reaches(piece) && v.Node(piece.Node).Counts(piece) && (o.on(piece.Node).compared || v.Searched(piece.Node))
+	}).Shards == catalog.Shards
+}
+
+// noteOrphan takes a piece that a node holds and that is not condemned.
+func (s *spell) noteOrphan(v *catalog.View, at catalog.Location) {
+	if !v.Orphan(at) {
+		return
+	}
+	o := s.orphans
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	g, _ := v.Generation(at.Gen)
+	switch n := o.on(at.Node); {
+	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, s.picture.Load(), &g):
+	case len(n.waiting) < orphansPerNode:
+		n.waiting[at] = true
+	default:
+		n.overflowed = true
+	}
+}
+
+// paced makes a step rest for four times as long as it last took.
+func paced(step func() error) func() error {
+	var next time.Time
+	return func() error {
+		began := time.Now()
+		if began.Before(next) {
+			return nil
+		}
+		defer func() { next = time.Now().Add(4 * time.Since(began)) }()
+		return step()
+	}
+}
+
+// searchForOrphans gives each node of a role an inventory after a gap, whenever
+// it first answers. The catalog is told once none of the node's orphans waits
+// any more, so a new leader goes on where this one stops.
+func (s *spell) searchForOrphans(role catalog.Role) error {
+	var due, fresh []catalog.Node
+	var done catalog.NodesSearched
+	if err := s.read(func(v *catalog.View) {
+		if done.Gap = v.LastGap().To; done.Gap != 0 {
+			due = slices.DeleteFunc(s.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
+		}
+	}); err != nil {
+		return err
+	}
+	o := s.orphans
+	o.mu.Lock()
+	for _, node := range due {
+		switch n := o.on(node.ID); {
+		case !n.compared || n.life != node.Life || n.overflowed && len(n.waiting) < orphansPerNode/2:
+			fresh, n.overflowed = append(fresh, node), false
+		case len(n.waiting) == 0:
+			done.IDs = append(done.IDs, node.ID)
+		}
+	}
+	o.mu.Unlock()
+	found, err := s.inventory(s.ctx, role, fresh)
+	o.mu.Lock()
+	for _, node := range fresh {
+		n := o.on(node.ID)
+		n.compared, n.life = err == nil && found.failed[node.ID] == nil, node.Life
+	}
+	o.mu.Unlock()
+	if err == nil && len(done.IDs) > 0 {
+		_, err = remote.Do(s.ctx, s.Cluster, done)
+	}
+	return err
+}
+
+// adoptOrphans reads each waiting orphan that its generation has a use for, and
+// has the good ones listed. One that has no use yet waits until its generation
+// is whole, since the piece in its place may yet be found missing.
+func (s *spell) adoptOrphans(ctx context.Context) error {
+	o := s.orphans
+	if err := acquire(ctx, o.adopting); err != nil {
+		return err
+	}
+	defer func() { <-o.adopting }()
+	var waiting []catalog.Location
+	o.mu.Lock()
+	for _, n := range o.nodes {
+		waiting = slices.AppendSeq(waiting, maps.Keys(n.waiting))
+	}
+	o.mu.Unlock()
+	slices.SortFunc(waiting, func(a, b catalog.Location) int { return cmp.Compare(a.Gen, b.Gen) })
+	total, failures := 0, map[catalog.NodeID]int{}
+	for batch := range slices.Chunk(waiting, stepPieces) {
+		cmd, wanted, err := s.sortOrphans(batch)
+		if err != nil {
+			return err
+		}
+		if cmd.Found = s.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
+			continue
+		}
+		adopted, err := remote.Do(ctx, s.Cluster, cmd)
+		s.marks.Add(1)
+		if total += adopted; err != nil {
+			return err
+		}
+	}
+	if total > 0 {
+		slog.Info("adopted pieces that lost commands wrote", "pieces", total)
+	}
+	return ctx.Err()
+}
+
+// sortOrphans forgets those that need no more thought. It returns the command
+// for the rest, and those that must be read first, with their generations.
+func (s *spell) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
+	cmd.Lives, wanted = map[catalog.NodeID]uint32{}, map[catalog.Location]catalog.Generation{}
+	err = s.read(func(v *catalog.View) {
+		p, o := s.picture.Load(), s.orphans
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		for _, at := range batch {
+			g, _ := v.Generation(at.Gen)
+			n, node, whole := o.on(at.Node), v.Node(at.Node), o.whole(v, p, &g)
+			life, damaged := n.damaged[at]
+			switch {
+			case !v.Orphan(at) || node.ID == 0 || whole && at.Index != catalog.CopyIndex:
+				delete(n.waiting, at)
+				delete(n.damaged, at)
+			case whole:
+				cmd.Spare = append(cmd.Spare, at)
+			case p.node(at.Node).up && v.WantsOrphan(at) && (!damaged || life != node.Life):
+				wanted[at], cmd.Lives[at.Node] = g, node.Life
+			}
+		}
+	})
+	return cmd, wanted, err
+}
+
+// goodOrphans reads the pieces. It counts failures by node, so that one bad host holds up no others.
+func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
+	p, o := s.picture.Load(), s.orphans
+	hosts := shardio.NewWithRoster(s.Cluster.RPC, func() *remote.Roster { return p.roster })
+	var reads errgroup.Group
+	reads.SetLimit(orphansAtOnce)
+	for at, g := range pieces {
+		o.mu.Lock()
+		skip := failures[at.Node] >= orphanFailures
+		o.mu.Unlock()
+		if skip {
+			continue
+		}
+		reads.Go(func() error {
+			err := s.checkOrphan(ctx, hosts, g, at)
+			if shardio.Damaged(err) { // a byte may have flipped on the way
+				err = s.checkOrphan(ctx, hosts, g, at)
+			}
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if err == nil {
+				good = append(good, at)
+			} else if failures[at.Node]++; shardio.Damaged(err) {
+				o.on(at.Node).damaged[at] = lives[at.Node]
+				slog.Warn("a piece that lost commands wrote is damaged, and is left alone", "on", p.node(at.Node).Name, "piece", PieceName(at).String())
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // no read returns an error
+	return good
+}
+
+// checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
+func (s *spell) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
+	if at.Index != catalog.CopyIndex {
+		g.Shards = make(catalog.Pieces, catalog.Shards)
+		g.Shards[at.Index] = catalog.Piece{Node: at.Node, Attempt: at.Attempt}
+		_, err := hosts.Check(ctx, g, int(at.Index))
+		return err
+	}
+	s.orphans.copying.Lock()
+	defer s.orphans.copying.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	body, err := s.stores.Get(ctx, s.picture.Load().node(at.Node).Peer(), PieceName(at), 0, g.Ref.Len())
+	if err != nil {
+		return err
+	}
+	stored := make([]byte, g.Ref.Len())
+	_, err = io.ReadFull(body, stored)
+	if err := errors.Join(err, body.Close()); err != nil {
+		return err
+	}
+	table, err := bundle.ParseTable(g.Ref, stored[g.Ref.BodyLen:])
+	if err != nil {
+		return err
+	}
+	return table.Check(0, table.Chunks(), stored[:g.Ref.BodyLen])
+}
+
+// orphanWarnings tells the operator that bundles which look lost may yet be found.
+func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
+	gap, left := v.LastGap(), 0
+	if gap.To == 0 || c.lost == 0 {
+		return nil
+	}
+	for _, n := range p.nodes {
+		if n.ID != 0 && n.Role != catalog.Gateway && !v.Searched(n.ID) {
+			left++
+		}
+	}
+	advice := "If `granary nodes` lacks a host, `granary host add` it."
+	if left > 0 {
+		advice = fmt.Sprintf("%d hosts and stagers have yet to be searched for them: start any that are down. %s", left, advice)
+	}
+	return []string{fmt.Sprintf("The catalog may not know of pieces that were written before it started again at %s. %s", gap.Time.Format(time.RFC3339), advice)}
+}

@@ -1,0 +1,53 @@
+package upkeep
+
+import (
+	"bytes"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+)
+
+func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
+	r := newRig(t, 33, 3)
+	body, hash := make([]byte, 100), xet.Hash{1}
+	table := bundle.Table(nil).Append(hash, body, body)
+	g := catalog.RecordUpload{Ref: table.Ref(must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: hash})).Gen, hash)}
+	for i := range uint8(catalog.Shards) {
+		g.Receipts = append(g.Receipts, catalog.Receipt{Node: 7 + catalog.NodeID(i), Boot: 1, Index: i})
+	}
+	must.Get(remote.Do(r.ctx, r.Cluster, g))
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.LeaveGap{Era: 1}))
+
+	// Lost commands moved three shards. Host 5 has damaged its own, and the old place of host 6's is not known to be empty.
+	encoder := must.Get(erasure.NewCoder(g.Ref, g.Key).NewEncoder(append(body, table...), []int{0, 1, 2}, g.Ref.Gen+1))
+	var moved, old []catalog.Location
+	for i := range uint8(3) {
+		at := catalog.Location{Node: 4 + catalog.NodeID(i), Gen: g.Ref.Gen, Attempt: g.Ref.Gen + 1, Index: i}
+		var shard bytes.Buffer
+		must.Do(encoder.WriteShard(&shard, int(i)))
+		shard.Bytes()[shard.Len()-1] ^= i & 1
+		must.Get(r.disks[at.Node].Put(piece.Put{Name: PieceName(at), Len: int64(shard.Len())}, &shard))
+		moved, old = append(moved, at), append(old, catalog.Location{Node: at.Node + 3, Gen: at.Gen, Attempt: at.Gen, Index: i})
+	}
+	expect := func(want ...bool) {
+		t.Helper()
+		must.Get(r.inventory(r.ctx, catalog.Host, r.picture.Load().reachable(catalog.Host)[:3]))
+		must.Do(r.adoptOrphans(r.ctx))
+		for i, at := range moved {
+			must.Do(must.Get(r.disks[at.Node].Open(PieceName(at))).Close())
+			if got := len(must.Get(r.listed([]catalog.Location{at}, false))) == 1; got != want[i] {
+				t.Errorf("whether %+v is listed should be %v", at, want[i])
+			}
+		}
+	}
+	must.Get(r.markMissing(r.ctx, old[:2]))
+	expect(true, false, false)
+	must.Get(r.markMissing(r.ctx, old[2:]))
+	expect(true, false, true)
+}

@@ -1,0 +1,264 @@
+package upkeep
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+)
+
+// standing is a node's record and the leader's judgement of it.
+type standing struct {
+	catalog.Node
+	up     bool
+	sick   bool
+	gone   bool // lost, or due to be but for the hub being cut off
+	target bool // it can take a new piece
+
+	awaited  bool   // an inventory will soon say which of its pieces count
+	stranger bool   // its folder does not match the catalog, and is left alone
+	site     string // its failure domain, however that is spelt
+}
+
+func (n *standing) state() NodeState {
+	switch {
+	case n.Lost:
+		return Lost
+	case !n.up || n.Boot == 0:
+		return Down
+	case n.stranger:
+		return WrongFolder
+	case !n.Verified:
+		return Verifying
+	case n.sick:
+		return Sick
+	}
+	return Up
+}
+
+// picture is every node's standing at one moment. It is never modified once published.
+type picture struct {
+	nodes        []standing // by id; zero for a removed node
+	members      []remote.Member
+	roster       *remote.Roster
+	domainCap    int
+	largestShare int // see mostInOneDomain
+	cutOff       bool
+	bundles      int64
+	version      int // changes when any standing does
+
+	hosts   int              // that are targets
+	targets map[string]int   // the same, by domain
+	stagers []catalog.NodeID // that are targets
+}
+
+func (p *picture) add(n standing, m remote.Member) {
+	p.nodes[n.ID], p.members = n, append(p.members, m)
+	switch {
+	case n.target && n.Role == catalog.Host:
+		p.hosts++
+		p.targets[n.Domain]++
+	case n.target && n.Role == catalog.Stager:
+		p.stagers = append(p.stagers, n.ID)
+	}
+}
+
+// newcomer stands for a node that joined after the picture was taken.
+var newcomer = standing{Node: catalog.Node{ID: ^catalog.NodeID(0), Verified: true}, up: true}
+
+func (p *picture) node(id catalog.NodeID) *standing {
+	if int(id) >= len(p.nodes) {
+		return &newcomer
+	}
+	return &p.nodes[id]
+}
+
+// holds reports whether a piece needs no replacing: it counts, or its node's inventory is about to decide that.
+func (p *picture) holds(piece catalog.Piece) bool {
+	n := p.node(piece.Node)
+	return n.Counts(piece) || n.awaited && !piece.Missing
+}
+
+// remains is holds, less what the operator should be told is gone.
+func (p *picture) remains(piece catalog.Piece) bool {
+	return p.holds(piece) && !p.node(piece.Node).gone
+}
+
+// reaches reports whether a piece counts and could be read now.
+func (p *picture) reaches(piece catalog.Piece) bool {
+	n := p.node(piece.Node)
+	return n.up && n.Proves(piece)
+}
+
+// health counts the pieces that pass a test.
+func health(g *catalog.Generation, test func(catalog.Piece) bool) catalog.Health {
+	count := func(pieces catalog.Pieces) (n int) {
+		for _, piece := range pieces {
+			if test(piece) {
+				n++
+			}
+		}
+		return n
+	}
+	return catalog.Health{Copies: count(g.Copies), Shards: count(g.Shards)}
+}
+
+// room is how many more of g's shards the targets could take, one to a host and within the domain cap.
+func (p *picture) room(g *catalog.Generation) (room int) {
+	taken, held := map[string]int{}, map[string]int{}
+	for _, piece := range g.Shards {
+		n := p.node(piece.Node)
+		if n.target && !piece.Missing {
+			taken[n.Domain]++
+		}
+		if !n.Draining && p.keeps(g, piece) {
+			held[n.Domain]++
+		}
+	}
+	for domain, targets := range p.targets {
+		free := targets - taken[domain]
+		if domain != "" {
+			free = min(free, max(p.domainCap-held[domain], 0))
+		}
+		room += free
+	}
+	return room
+}
+
+// plan returns the job of one kind that g needs, if it needs one that could succeed now.
+func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
+	job = Job{Ticket: Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
+	held, near := health(g, p.holds), health(g, p.reaches)
+	staged := len(g.Copies) > 0
+	switch {
+	case g.Ref.Gen == 0:
+	case kind == Copy:
+		ok = staged && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
+			return !slices.Contains(p.holders(g), id)
+		})
+	case kind == Place && staged && health(g, p.proves).Shards == catalog.Shards:
+		// Nothing to write, but a record frees the copies once every shard is within reach.
+		ok = near.Shards == catalog.Shards
+	case kind == Place && staged, kind == Repair && !staged && !p.cutOff:
+		if near.Readable() {
+			job.Write, job.Move = p.shortfall(g)
+		} else {
+			job.Move = p.rescues(g)
+		}
+		ok = len(job.Write)+len(job.Move) > 0
+	case kind == Recheck && !held.Readable():
+		// Its only hope is that pieces written off have come good.
+		for at, piece := range g.Pieces() {
+			if n := p.node(at.Node); piece.Missing && n.up && !n.Lost {
+				job.Check = append(job.Check, at)
+			}
+		}
+		job.Rebuild, ok = true, len(job.Check) > 0
+	}
+	return job, ok
+}
+
+// crowded lists shards beyond their domain's cap. They come about because the
+// cap loosens while a domain is lost, and tightens when one returns or is added.
+func (p *picture) crowded(g *catalog.Generation) (excess [catalog.Shards]bool, any bool) {
+	if len(p.targets) < 2 {
+		return excess, false
+	}
+	var domains [catalog.Shards]string
+	for i, piece := range g.Shards {
+		if n := p.node(piece.Node); n.Domain != "" && p.reaches(piece) && !n.Draining {
+			domains[i] = n.Domain
+			earlier := 0
+			for _, d := range domains[:i] {
+				if d == n.Domain {
+					earlier++
+				}
+			}
+			excess[i] = earlier >= p.domainCap
+			any = any || excess[i]
+		}
+	}
+	return excess, any
+}
+
+// shortfall lists the shards to write and to move, as far as there are hosts for them.
+func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
+	excess, _ := p.crowded(g)
+	for i := range uint8(catalog.Shards) {
+		if len(g.Shards) == 0 {
+			write = append(write, i)
+			continue
+		}
+		switch n := p.node(g.Shards[i].Node); {
+		case g.Shards[i].Missing && n.awaited && len(g.Copies) == 0: // its disk may be back
+		case g.Shards[i].Missing && n.target:
+			write = slices.Insert(write, 0, i) // first, since its host can take no other
+		case !p.keeps(g, g.Shards[i]) || n.Draining && !n.up:
+			write = append(write, i)
+		case n.Draining || excess[i]:
+			move = append(move, i)
+		}
+	}
+	if len(write)+len(move) == 0 {
+		return nil, nil
+	}
+	room := p.room(g)
+	write = write[:min(len(write), room)]
+	return write, move[:min(len(move), room-len(write))]
+}
+
+// rescues lists the shards that can be copied off draining hosts although their bundle
+// cannot be rebuilt now. Any of them may be needed once other hosts return.
+func (p *picture) rescues(g *catalog.Generation) (move []uint8) {
+	for i, piece := range g.Shards {
+		if p.reaches(piece) && p.node(piece.Node).Draining {
+			move = append(move, uint8(i))
+		}
+	}
+	if len(move) == 0 {
+		return nil
+	}
+	return move[:min(len(move), p.room(g))]
+}
+
+// suits reports whether the catalog would accept a stager's work on a kind of job.
+func (p *picture) suits(stager catalog.NodeID, kind Kind) bool {
+	n := p.node(stager)
+	return n.ID != 0 && !n.Lost && (kind != Copy || n.target)
+}
+
+// holders lists the stagers that hold a copy of g.
+func (p *picture) holders(g *catalog.Generation) (ids []catalog.NodeID) {
+	for _, piece := range g.Copies {
+		if p.holds(piece) {
+			ids = append(ids, piece.Node)
+		}
+	}
+	return ids
+}
+
+// task turns a job into an entry for the queue.
+func (p *picture) task(job Job) *task {
+	g := &job.Generation
+	t := &task{Ticket: job.Ticket, holders: p.holders(g)}
+	shard := g.Ref.Len() / catalog.ShardsNeeded
+	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
+	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == Copy || len(g.Copies) > 0 {
+		t.Memory = g.Ref.Len()
+	}
+	if len(job.Write) > 0 || job.Rebuild {
+		t.traffic += g.Ref.Len()
+	}
+	t.Memory = max(t.Memory, t.traffic/4, leastMemory) // a check streams, but it too must not crowd the hosts
+	// The rank is how many more losses the bundle can take.
+	switch near := health(g, p.reaches); job.Kind {
+	case Copy, Place:
+		t.rank = near.Copies - 1
+	case Repair:
+		t.rank = near.Shards - catalog.ShardsNeeded
+	}
+	return t
+}
+
+// leastMemory is charged even to a tiny job, which still holds 30 connections.
+const leastMemory = 8 << 20

@@ -1,0 +1,227 @@
+package upkeep
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/rpc"
+)
+
+// refresh publishes a new picture.
+func (s *spell) refresh() error {
+	s.refreshing.Lock()
+	defer s.refreshing.Unlock()
+	var records []catalog.Node
+	var meta catalog.Meta
+	var noted map[catalog.NodeID]catalog.Silence
+	first := s.picture.Load() == nil
+	if err := s.View(func(v *catalog.View) (err error) {
+		if meta = *v.Meta(); first {
+			noted = v.Silences()
+		}
+		records, err = catalog.ListNodes{}.Run(v)
+		return err
+	}); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	now := time.Now()
+	if first {
+		s.live.sync(records, now)
+		s.live.inherit(noted, now)
+	}
+	p := s.live.look(records, meta, now)
+	s.mu.Unlock()
+	if old := s.picture.Load(); old != nil {
+		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
+			p.version++
+		}
+		if p.cutOff && !old.cutOff {
+			slog.Warn("most hosts are silent: none will be declared lost until that ends")
+		}
+	}
+	s.picture.Store(p)
+	return nil
+}
+
+func (s *spell) startProbes() error {
+	if err := s.refresh(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, n := range s.live.nodes {
+		if !n.probing && !now.Before(n.probeAt) {
+			n.probing = true
+			node, patience := n.Node, n.patience()
+			s.work.Go(func() {
+				s.probe(s.ctx, node, patience)
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				n.probing = false
+			})
+		}
+	}
+	return nil
+}
+
+// probe says nothing about the node if ctx ends first.
+func (s *spell) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
+	began := time.Now()
+	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return s.probeWithKeys(ctx, n) })
+	if ctx.Err() == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.live.observe(n.ID, h, err, n.Life, began, time.Now())
+	}
+}
+
+// keepAsking returns the first outcome, and asks again several times while there
+// is none. A host that hangs on half its requests is slow, not lost.
+func keepAsking(ctx context.Context, patience time.Duration, ask func(context.Context) (rpc.Health, error)) (rpc.Health, error) {
+	const asks = 8
+	type outcome struct {
+		rpc.Health
+		err error
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	outcomes := make(chan outcome, 1)
+	for {
+		go func() {
+			h, err := ask(ctx)
+			select {
+			case outcomes <- outcome{h, err}:
+			default:
+			}
+		}()
+		select {
+		case o := <-outcomes:
+			return o.Health, o.err
+		case <-time.After(patience / asks):
+		}
+	}
+}
+
+// probeNow probes the chosen nodes out of turn, and waits for at most the given time.
+func (s *spell) probeNow(ctx context.Context, wait time.Duration, choose func(*vitals) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	var probes sync.WaitGroup
+	s.mu.Lock()
+	for _, n := range s.live.nodes {
+		if choose(n) {
+			node, patience := n.Node, n.patience()
+			probes.Go(func() { s.probe(ctx, node, patience) })
+		}
+	}
+	s.mu.Unlock()
+	probes.Wait()
+	return s.refresh()
+}
+
+// recordNodes tells the catalog which nodes have restarted, returned, stayed silent or been lost.
+func (s *spell) recordNodes() error {
+	if err := s.noteSilences(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	booted, lost := s.live.changes(time.Now())
+	doubted, boots := s.live.doubts(time.Now()), s.live.bootsCommand(booted)
+	s.mu.Unlock()
+	if len(booted)+len(lost)+len(doubted) == 0 {
+		return nil
+	}
+	if len(doubted) > 0 {
+		if _, err := remote.Do(s.ctx, s.Cluster, catalog.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		for id, n := range s.live.nodes {
+			if heard, ok := doubted[id]; ok {
+				n.doubted = heard
+			}
+		}
+		s.mu.Unlock()
+	}
+	if len(booted) > 0 {
+		if _, err := remote.Do(s.ctx, s.Cluster, boots); err != nil {
+			return err
+		}
+	}
+	if len(lost) > 0 {
+		if _, err := remote.Do(s.ctx, s.Cluster, catalog.NodesLost{IDs: lost}); err != nil {
+			return err
+		}
+		for _, id := range lost {
+			slog.Warn("node is lost", "name", s.picture.Load().node(id).Name)
+		}
+	}
+	return s.refresh()
+}
+
+// bootsCommand adds the disks to the incarnations that probes found.
+func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesBooted {
+	c := catalog.NodesBooted{Boots: booted}
+	for id := range booted {
+		n := l.nodes[id]
+		if n.Boot == 0 && n.health.Disk == 0 && n.health.Used > 0 {
+			// The catalog takes a node's first incarnation to hold nothing, and verifies it
+			// unseen. This one holds something, so it is recorded as the second.
+			booted[id] = n.health.Boot%2 + 1
+		} else if disk := l.disk(n); disk != 0 {
+			if c.Disks == nil { // an empty map would count as a field of the next version
+				c.Disks = map[catalog.NodeID]uint64{}
+			}
+			c.Disks[id] = disk
+		}
+	}
+	return c
+}
+
+func (s *spell) noteSilences() error {
+	var noted map[catalog.NodeID]catalog.Silence
+	err := s.read(func(v *catalog.View) { noted = v.Silences() })
+	s.mu.Lock()
+	hosts, due := s.live.silences(noted, time.Now())
+	s.mu.Unlock()
+	if err == nil && due {
+		_, err = remote.Do(s.ctx, s.Cluster, catalog.NoteSilences{Hosts: hosts})
+	}
+	return err
+}
+
+// moved reports whether the picture has an old address for the node, which would tell it that it has lost its name.
+func (s *spell) moved(id catalog.NodeID) (moved bool) {
+	_ = s.read(func(v *catalog.View) { moved = v.Node(id).URL != s.picture.Load().node(id).URL }) // the next picture is right anyway
+	return moved
+}
+
+func (s *spell) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Roster, error) {
+	if int(beat.Node) >= len(s.picture.Load().nodes) || beat.Node != 0 && s.moved(beat.Node) {
+		if err := s.refresh(); err != nil {
+			return remote.Roster{}, err
+		}
+	}
+	var load uint64
+	_ = catalog.Unmarshal(beat.Reports[LoadReport], &load) // a stager sends none
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := s.live.nodes[beat.Node]; n != nil {
+		if load != n.load {
+			s.busyAt = time.Now()
+		}
+		if n.Role == catalog.Gateway { // nothing rests on reaching one
+			n.excused = time.Now()
+		}
+		n.reports, n.load = beat.Reports, load
+	}
+	return s.picture.Load().roster.For(beat), nil
+}

@@ -1,0 +1,320 @@
+package upkeep
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+const (
+	maxWaiting = 1 << 15 // tasks of one kind; the catalog remembers the rest
+	pollHold   = time.Second
+	// A stager that has not polled for this long loses its jobs.
+	pollLapse = pollHold + 1500*time.Millisecond
+	// A repair with this few losses to spare does not yield to pushes and pulls. Half the
+	// margin is gone, so whatever took it could take the rest.
+	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
+)
+
+// task is a job that waits or runs.
+type task struct {
+	Ticket
+	rank    int              // the lowest goes first, and then the oldest generation
+	traffic int64            // bytes to and from hosts
+	holders []catalog.NodeID // stagers with a copy
+
+	// Only for checks of given pieces. Other jobs are planned afresh when they are handed out.
+	check  []catalog.Location
+	depth  depth
+	report func(Result)
+
+	notBefore time.Time
+	failures  int
+	failedOn  []catalog.NodeID // the last few
+	worker    *worker
+	sent      bool
+	lives     map[catalog.NodeID]uint32 // of the nodes to be checked, when it was sent
+}
+
+type taskKey struct {
+	kind Kind
+	gen  uint64
+}
+
+// worker is a stager that polls.
+type worker struct {
+	id       catalog.NodeID
+	memory   int64
+	tasks    map[uint64]*task
+	used     [kinds]int64
+	lapses   time.Time
+	hungUp   bool
+	cutOff   bool
+	cutOffAt time.Time // when it last said so
+	failedAt time.Time
+	wake     chan struct{} // of its latest poll
+}
+
+// limits bounds the jobs that run at once, and the rate of those that can wait.
+type limits struct {
+	memory [kinds]int64 // over all stagers
+	rate   int64        // bytes a second
+	suits  func(catalog.NodeID, Kind) bool
+}
+
+// queue decides which stager runs which job, and when.
+type queue struct {
+	waiting    [kinds][]*task
+	unsorted   [kinds]bool
+	unique     map[taskKey]*task // all but audits
+	running    [kinds]int
+	used       [kinds]int64
+	workers    map[catalog.NodeID]*worker
+	someReach  bool // a stager has been reaching the hosts for a while
+	maxBackoff time.Duration
+	credit     float64 // bytes; a job may start if it is not negative
+	creditAt   time.Time
+
+	writes recentWrites // that wait to become spot checks
+}
+
+func newQueue(maxBackoff time.Duration) *queue {
+	return &queue{unique: map[taskKey]*task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff}
+}
+
+// offer adds a task, or refreshes its twin. It reports whether the queue has the task now.
+func (q *queue) offer(t *task) bool {
+	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
+		if old.worker == nil {
+			q.unsorted[t.Kind] = q.unsorted[t.Kind] || old.rank != t.rank
+			old.rank, old.traffic, old.Memory, old.holders = t.rank, t.traffic, t.Memory, t.holders
+			for _, at := range t.check {
+				if !slices.Contains(old.check, at) {
+					old.check = append(old.check, at)
+				}
+			}
+		}
+		return true
+	}
+	if len(q.waiting[t.Kind]) >= maxWaiting {
+		return false
+	}
+	q.wait(t)
+	return true
+}
+
+// replace makes these the waiting tasks of their kind, so that urgent ones displace the rest.
+func (q *queue) replace(kind Kind, tasks []*task) {
+	keep := make(map[uint64]bool, len(tasks))
+	for _, t := range tasks {
+		keep[t.Gen] = true
+	}
+	q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool {
+		if !keep[t.Gen] {
+			delete(q.unique, taskKey{kind, t.Gen})
+		}
+		return !keep[t.Gen]
+	})
+	for _, t := range tasks {
+		q.offer(t)
+	}
+}
+
+func (q *queue) wait(t *task) {
+	if t.Kind != Audit {
+		q.unique[taskKey{t.Kind, t.Gen}] = t
+	}
+	q.waiting[t.Kind], q.unsorted[t.Kind] = append(q.waiting[t.Kind], t), true
+}
+
+func (q *queue) start(t *task, w *worker) {
+	t.worker, w.tasks[t.ID] = w, t
+	w.used[t.Kind] += t.Memory
+	q.used[t.Kind] += t.Memory
+	q.running[t.Kind]++
+}
+
+// end takes a task from its stager and forgets it. It reports false if that has happened already.
+func (q *queue) end(t *task, id uint64) bool {
+	w := t.worker
+	if w == nil || t.ID != id {
+		return false
+	}
+	delete(w.tasks, t.ID)
+	delete(q.unique, taskKey{t.Kind, t.Gen})
+	w.used[t.Kind] -= t.Memory
+	q.used[t.Kind] -= t.Memory
+	q.running[t.Kind]--
+	t.worker, t.sent = nil, false
+	return true
+}
+
+// retry queues next, the work that remains after stager by ran last, with a delay that grows until there is progress.
+func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now time.Time) {
+	if !progress {
+		next.failures, next.failedOn = last.failures+1, append(last.failedOn[max(len(last.failedOn)-7, 0):], by)
+		longest := q.maxBackoff
+		if next.Kind <= Place {
+			longest = 2 * time.Second
+		}
+		next.notBefore = now.Add(min(tick<<min(last.failures, 20), longest))
+		if w := q.workers[by]; w != nil && next.Kind.Writes() {
+			w.failedAt = now
+		}
+	}
+	q.offer(next)
+}
+
+// arrive notes a poll, and settles any difference over which jobs the stager has.
+func (q *queue) arrive(p Poll, now time.Time) *worker {
+	w := q.workers[p.Stager]
+	if w == nil {
+		w = &worker{id: p.Stager, tasks: map[uint64]*task{}}
+		q.workers[w.id] = w
+		for _, ticket := range p.Running {
+			q.adopt(ticket, w)
+		}
+	}
+	w.memory, w.lapses, w.hungUp = p.Memory, now.Add(pollLapse), false
+	if w.cutOff = p.CutOff; w.cutOff {
+		w.cutOffAt = now
+	}
+	running := make(map[uint64]bool, len(p.Running))
+	for _, ticket := range p.Running {
+		running[ticket.ID] = true
+	}
+	for id, t := range w.tasks {
+		if t.sent && !running[id] { // the answer was lost, or the stager restarted
+			q.end(t, id)
+			q.wait(t)
+		}
+	}
+	w.signal()
+	w.wake = make(chan struct{}, 1)
+	return w
+}
+
+// adopt takes over a job that an earlier leader handed out.
+func (q *queue) adopt(ticket Ticket, w *worker) {
+	key := taskKey{ticket.Kind, ticket.Gen}
+	old := q.unique[key]
+	if !ticket.Kind.Writes() || old != nil && old.worker != nil {
+		return
+	}
+	q.waiting[key.kind] = slices.DeleteFunc(q.waiting[key.kind], func(t *task) bool { return t == old })
+	q.unique[key] = &task{Ticket: ticket, sent: true}
+	q.start(q.unique[key], w)
+}
+
+func (w *worker) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts
+// while another can. Giving away every late job instead would double the load on
+// a fleet that is merely slow.
+func (q *queue) reclaim(now time.Time) {
+	q.someReach = false
+	for _, w := range q.workers {
+		q.someReach = q.someReach || now.Sub(w.cutOffAt) > pollLapse && !now.After(w.lapses)
+	}
+	for id, w := range q.workers {
+		lapsed := now.After(w.lapses)
+		for _, t := range w.tasks {
+			if lapsed || q.stranded(w, t) {
+				q.end(t, t.ID)
+				q.wait(t)
+			}
+		}
+		if lapsed {
+			delete(q.workers, id)
+		}
+	}
+}
+
+func (q *queue) stranded(w *worker, t *task) bool { return w.cutOff && q.someReach && t.Kind != Copy }
+
+// assign gives out all the jobs that the limits allow.
+func (q *queue) assign(lim limits, now time.Time) {
+	q.reclaim(now)
+	q.credit = min(q.credit+now.Sub(q.creditAt).Seconds()*float64(lim.rate), float64(lim.rate))
+	q.creditAt = now
+	for kind := range kinds {
+		if q.unsorted[kind] {
+			q.unsorted[kind] = false
+			slices.SortFunc(q.waiting[kind], func(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) })
+		}
+		if q.assignKind(kind, lim, now) {
+			q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool { return t.worker != nil })
+		}
+	}
+}
+
+func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
+	for _, t := range q.waiting[kind] {
+		if now.Before(t.notBefore) {
+			continue
+		}
+		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > Place && q.credit < 0 {
+			break
+		}
+		w := q.choose(t, lim, now)
+		if w == nil && kind == Copy {
+			continue // it may be only this one that no stager suits
+		} else if w == nil {
+			break
+		}
+		if kind > Place {
+			q.credit -= float64(t.traffic)
+		}
+		t.ID, any = rand.Uint64(), true
+		q.start(t, w)
+		w.signal()
+	}
+	return any
+}
+
+// choose picks the least loaded stager with room, favouring one that has the
+// bundle on its own disk and has not just failed.
+func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
+	var least float64
+	for _, w := range q.workers {
+		var used int64
+		for _, n := range w.used {
+			used += n
+		}
+		holds := slices.Contains(t.holders, w.id)
+		// No kind may take a whole stager, or stalled hosts would hold up every other.
+		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
+		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
+			continue
+		}
+		cost := float64(used) / float64(w.memory)
+		if !holds {
+			cost++
+		}
+		for i, id := range t.failedOn {
+			if id == w.id {
+				cost += float64(4 * (i + 1))
+			}
+		}
+		if now.Sub(w.failedAt) < 10*time.Second {
+			cost += 2
+		}
+		if best == nil || cost < least {
+			best, least = w, cost
+		}
+	}
+	return best
+}
+
+// urgent reports whether a bundle that is close to loss waits for repair.
+func (q *queue) urgent() bool {
+	return len(q.waiting[Repair]) > 0 && q.waiting[Repair][0].rank <= urgentRank
+}

@@ -1,0 +1,40 @@
+package upkeep
+
+import (
+	"cmp"
+	"time"
+)
+
+// DefaultGCGrace outlasts the longest upload and the oldest catalog backup.
+const DefaultGCGrace = 7 * 24 * time.Hour
+
+const defaultAuditEvery = 90 * 24 * time.Hour
+
+// Settings are the operator's choices. A zero field means its production default.
+type Settings struct {
+	// GCGrace is how long unreferenced data stays retired before a pass may delete it.
+	GCGrace time.Duration
+	// GCEvery is the time between cleanup passes. The default is a day.
+	GCEvery time.Duration
+	// HostLostAfter is how long a host is silent before its shards are rebuilt. The default is an hour.
+	HostLostAfter time.Duration
+	// StagerLostAfter is the same for stagers and gateways. The default is 15 seconds.
+	StagerLostAfter time.Duration
+	// AuditEvery is the time in which every shard is read once. The default is 90 days.
+	AuditEvery time.Duration
+	// RepairBandwidth caps repair and audits, in bytes a second over all hosts.
+	// The default is 3 MB/s for each host that is up.
+	RepairBandwidth int64
+}
+
+// Local suits a cluster on one machine, whose nodes are back in seconds or not at all.
+var Local = Settings{HostLostAfter: 15 * time.Second, StagerLostAfter: 5 * time.Second, AuditEvery: 5 * time.Minute, RepairBandwidth: 2e9}
+
+func (s Settings) withDefaults() Settings {
+	s.GCGrace = cmp.Or(s.GCGrace, DefaultGCGrace)
+	s.GCEvery = cmp.Or(s.GCEvery, 24*time.Hour)
+	s.HostLostAfter = cmp.Or(s.HostLostAfter, time.Hour)
+	s.StagerLostAfter = cmp.Or(s.StagerLostAfter, 15*time.Second)
+	s.AuditEvery = cmp.Or(s.AuditEvery, defaultAuditEvery)
+	return s
+}

@@ -1,0 +1,45 @@
+package upkeep
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// inherit starts the clocks of silent hosts where the last leader left them. They are down
+// until they answer, but none is given up before this leader has seen for itself: see unseen.
+func (l *liveness) inherit(noted map[catalog.NodeID]catalog.Silence, now time.Time) {
+	for id, silence := range noted {
+		if n := l.nodes[id]; n != nil && !n.Lost {
+			n.heard, n.excused = now.Add(-silence.Total), now.Add(-silence.Counted)
+			n.inherited, n.failures, n.err = true, probeTries, "it did not answer the last leader"
+		}
+	}
+}
+
+// unseen reports whether n's silence is inherited and the first probes are not all in.
+// Until they are, n may be back, or the hub may prove to be cut off.
+func (l *liveness) unseen(n *vitals) bool { return n.inherited && !l.settled }
+
+// silences returns what the catalog should note, and whether that differs enough from what it
+// has. One step covers every host: a few a minute while any is silent, and never two a second.
+func (l *liveness) silences(noted map[catalog.NodeID]catalog.Silence, now time.Time) (hosts map[catalog.NodeID]catalog.Silence, due bool) {
+	if !l.settled || now.Sub(l.synced) > hubPatient || now.Sub(l.notedAt) < time.Second {
+		return nil, false
+	}
+	hosts, grain := map[catalog.NodeID]catalog.Silence{}, min(hostPatient, l.settings.HostLostAfter/15)
+	for id, n := range l.nodes {
+		if total := now.Sub(n.heard); n.Role == catalog.Host && !n.Lost && n.Boot != 0 && !n.up() && total >= grain {
+			hosts[id] = catalog.Silence{Total: total, Counted: min(total, now.Sub(n.excused))}
+			due = due || total-noted[id].Total >= grain
+		}
+	}
+	for id, old := range noted {
+		silence, still := hosts[id]
+		due = due || !still || old.Counted-silence.Counted >= grain
+	}
+	if due {
+		l.notedAt = now
+	}
+	return hosts, due
+}

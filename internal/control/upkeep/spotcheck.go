@@ -1,0 +1,70 @@
+package upkeep
+
+import (
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// recentWrites remembers the first and the latest shard that each host has been given
+// since its last spot check.
+//
+// A stager reads every shard's end back before it records the shard, but a host could
+// answer from memory and drop the shard later, and still list it. So a while after a write,
+// the host is asked again. One bad answer starts a search of its other shards.
+type recentWrites struct {
+	mu    sync.Mutex
+	hosts map[catalog.NodeID][]write
+}
+
+type write struct {
+	shard catalog.Location
+	at    time.Time
+}
+
+func (r *recentWrites) add(shards []catalog.Location, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hosts == nil {
+		r.hosts = map[catalog.NodeID][]write{}
+	}
+	for _, shard := range shards {
+		writes := r.hosts[shard.Node]
+		r.hosts[shard.Node] = append(writes[:min(len(writes), 1)], write{shard, now})
+	}
+}
+
+// takeOlder removes and returns, by generation, at most one shard of each host that was written before the given time.
+func (r *recentWrites) takeOlder(than time.Time) map[uint64][]catalog.Location {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due := map[uint64][]catalog.Location{}
+	for host, writes := range r.hosts {
+		if first := writes[0]; first.at.Before(than) {
+			due[first.shard.Gen] = append(due[first.shard.Gen], first.shard)
+			if r.hosts[host] = writes[1:]; len(writes) == 1 {
+				delete(r.hosts, host)
+			}
+		}
+	}
+	return due
+}
+
+// spotCheck asks hosts for the end of a shard that they were given a while ago: five minutes, by default.
+func (s *spell) spotCheck(now time.Time) error {
+	var tasks []*task
+	p, due := s.picture.Load(), s.queue.writes.takeOlder(now.Add(-s.HostLostAfter/12))
+	err := s.read(func(v *catalog.View) {
+		for gen, shards := range due {
+			g, _ := v.Generation(gen)
+			t := p.task(Job{Ticket: Ticket{Kind: Audit, Gen: gen}, Generation: g})
+			t.check, t.depth, t.rank = shards, lastBlock, forSickHost
+			tasks = append(tasks, t)
+		}
+	})
+	if len(tasks) > 0 {
+		s.offer(tasks...)
+	}
+	return err
+}

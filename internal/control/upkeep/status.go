@@ -1,0 +1,171 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+)
+
+func (s *spell) status(ctx context.Context, _ struct{}) (Status, error) {
+	if err := s.lookAround(ctx, 3*tick); err != nil {
+		return Status{}, err
+	}
+	if c := s.census.Load(); s.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
+		if _, err := s.recount(ctx); err != nil {
+			return Status{}, err
+		}
+	}
+	return s.describe()
+}
+
+// smallFleet is the most nodes that are all probed for each status.
+const smallFleet = 128
+
+// lookAround brings the picture up to date before an answer, so that whoever has
+// just killed or restarted a node is not told that all is well.
+func (s *spell) lookAround(ctx context.Context, wait time.Duration) error {
+	if err := s.confirm(ctx); err != nil {
+		return err
+	}
+	if err := s.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+		return err
+	}
+	// A dead host refuses at once, and a slow one must not hold up every answer.
+	small := len(s.picture.Load().members) <= smallFleet
+	if err := s.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
+		return err
+	}
+	return s.recordNodes()
+}
+
+// describe puts together what is known, without waiting for anything.
+func (s *spell) describe() (Status, error) {
+	out := Status{Leader: s.Name, Warnings: []string{}}
+	now, p, c := time.Now(), s.picture.Load(), s.census.Load()
+	if c == nil {
+		c, out.Pending.Census = &census{by: p, began: s.began}, true
+	}
+	if err := s.read(func(v *catalog.View) {
+		m := v.Meta()
+		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.exposed, m.Staged), min(c.lost, m.Bundles)}
+		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
+		out.LastCleanup = v.LastCleanup()
+		if b, _ := (catalog.GetBackups{}).Run(v); len(b.Kept) > 0 {
+			out.LastBackup = b.Kept[len(b.Kept)-1].Time
+		}
+		n := 0
+		out.Warnings = append(out.Warnings, orphanWarnings(v, p, c)...)
+		for gen, since := range v.Staged(0) {
+			if v.Superseded(gen) {
+				continue
+			}
+			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
+			if n++; n == walkGens { // the oldest are among the first
+				break
+			}
+		}
+	}); err != nil {
+		return out, err
+	}
+	copy(out.ShardsLeft[:], c.short[:])
+	out.ShardsLeft[catalog.Shards] = out.Bundles.Placed - out.Bundles.Degraded
+	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	out.Staging.Placing = s.queue.running[Place]
+	out.Repair = RepairStatus{c.waiting, c.bytes, s.queue.running[Repair], s.queue.running[Recheck] + s.queue.running[Audit],
+		s.rebuilt.Load(), s.audited.Load(), s.badPieces.Load(), s.limits(now).rate}
+	for _, st := range p.nodes {
+		n := s.live.nodes[st.ID]
+		if n == nil {
+			continue
+		}
+		node := NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
+			Used: n.health.Used, Capacity: n.health.Capacity, ProbeSeconds: n.took.Seconds(), BadPieces: n.bad, Error: n.err, Reports: n.reports}
+		// A node can be found down between one picture and the next.
+		if st.up && node.State != Down && node.State != Lost && (n.unconfirmed(now) || !n.up()) {
+			node.State = Unknown
+		}
+		then := c.by.node(st.ID).state()
+		if node.State == Unknown || (then == Up || then == Sick) && node.State != Up && node.State != Sick {
+			switch st.Role {
+			case catalog.Host:
+				out.Pending.Hosts++
+			case catalog.Stager:
+				out.Pending.Stagers++
+			}
+		}
+		if !st.up || node.State == Unknown {
+			node.SilentSeconds = now.Sub(n.heard).Seconds()
+		}
+		if left, counted := c.draining[st.ID]; counted {
+			node.PiecesLeft, node.PiecesStuck = left, c.unmovable[st.ID]
+		} else if st.Draining {
+			node.PiecesLeft = -1
+		}
+		if st.Role == catalog.Stager && !st.Lost {
+			out.Staging.Used += node.Used
+			out.Staging.Capacity += node.Capacity
+		}
+		out.Nodes = append(out.Nodes, node)
+	}
+	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), s.live.folderWarnings())...)
+	return out, nil
+}
+
+func warnings(p *picture, c *census) (all []string) {
+	warn := func(when bool, format string, args ...any) {
+		if when {
+			all = append(all, fmt.Sprintf(format, args...))
+		}
+	}
+	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
+	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
+	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
+		"If they are gone for good, `granary remove --force` each and upload their files again.")
+	hosts := p.answeringTargets()
+	warn(hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, catalog.Shards)
+	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
+	warn(len(c.vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
+		catalog.ShardsNeeded, slices.Sorted(maps.Keys(c.vital)))
+	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
+	return all
+}
+
+func (s *spell) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
+	if err := s.lookAround(ctx, 3*tick); err != nil {
+		return nil, err
+	}
+	p, out := s.picture.Load(), make([]BundleInfo, len(hashes))
+	return out, s.read(func(v *catalog.View) {
+		for i, hash := range hashes {
+			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
+			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}, new(Reach(health(&g, p.reaches)))}
+			for at, piece := range g.Pieces() {
+				switch name := p.node(at.Node).Name; {
+				case !p.remains(*piece):
+				case at.Index == catalog.CopyIndex:
+					b.Stagers = append(b.Stagers, name)
+				default:
+					b.Hosts = append(b.Hosts, name)
+				}
+			}
+			switch {
+			case !health(&g, p.remains).Readable():
+				b.State = "lost"
+			case len(g.Copies) > 0:
+				b.State = "staged"
+			case health(&g, p.reaches).Shards < catalog.Shards:
+				b.State = "degraded"
+			}
+			out[i] = b
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package upkeep
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/must"
+)
+
+func TestStatusKnowsOfAKillAtOnce(t *testing.T) {
+	r := newRig(t, 30, 29) // nothing listens for the last
+	r.place(inOrder)
+	for _, n := range r.live.nodes {
+		n.probed = true // and found up, a moment ago
+	}
+	must.Do(r.lookAround(r.ctx, time.Minute))
+	must.Get(r.recount(r.ctx))
+	if st := must.Get(r.describe()); st.Bundles.Degraded != 1 {
+		t.Fatalf("the status has %+v", st.Bundles)
+	}
+}
+
+func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
+	r := newRig(t, 1, 0)
+	noisy := r.control.Serve(t, "node-4", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "\xff\xfe", http.StatusBadGateway)
+	}))
+	host := must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: noisy.Name, Role: catalog.Host, URL: noisy.URL}}}))[0]
+	r.probe(r.ctx, host, time.Minute)
+
+	k := &Keeper{}
+	k.current.Store(r.spell)
+	handle(k, r.control.Mux, StatusMethod, (*spell).status)
+	st, err := StatusMethod.Call(r.ctx, r.Cluster.RPC, r.Cluster.Leader(), struct{}{})
+	if err != nil || st.Nodes[3].Error == "" {
+		t.Fatalf("got %+v, %v", st.Nodes, err)
+	}
+}
+
+func TestRepairYieldsToUsersUnlessABundleIsNearLoss(t *testing.T) {
+	r := newRig(t, 40, 0)
+	r.noteBusy()
+	idle, busy := r.limits(r.busyAt.Add(busyFor)), r.limits(r.busyAt)
+	if busy.rate*4 != idle.rate || busy.memory[Repair]*4 != idle.memory[Repair] || busy.memory[Place] != idle.memory[Place] {
+		t.Errorf("beside users the limits are %+v, and without them %+v", busy, idle)
+	}
+	r.queue.offer(&task{Ticket: Ticket{Kind: Repair, Gen: 1}, rank: urgentRank})
+	if urgent := r.limits(r.busyAt); urgent.rate != idle.rate || urgent.memory != idle.memory {
+		t.Errorf("an urgent repair has the limits %+v", urgent)
+	}
+}
+
+func TestNewLeaderNeitherSkipsNorRepeatsCleanup(t *testing.T) {
+	r := newRig(t, 0, 0)
+	passesAfterElection := func(every time.Duration) uint64 {
+		cfg := r.Config
+		cfg.GCEvery = every
+		s := newSpell(r.ctx, cfg)
+		must.Do(s.refresh())
+		must.Do(s.cleanIfDue())
+		return must.Get(s.meta()).Pass
+	}
+	must.Get(remote.Do(r.ctx, r.Cluster, catalog.Sweep{})) // its leader died part-way
+	if n := passesAfterElection(time.Hour); n != 2 {
+		t.Fatalf("%d passes began, so the unfinished one was not made up for", n)
+	}
+	if n := passesAfterElection(time.Hour); n != 2 {
+		t.Fatalf("%d passes began, so an election started one early", n)
+	}
+	if n := passesAfterElection(-time.Hour); n != 3 {
+		t.Fatalf("%d passes began, so an election put off one that was due", n)
+	}
+}

@@ -1,0 +1,112 @@
+package up
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/control/upkeep"
+	"granary/internal/node"
+)
+
+const keyFile = "cluster.key"
+
+// Options are the flags of `granary up`.
+type Options struct {
+	Dir  string `required:"" type:"path" help:"Folder for the whole cluster. Started again on it, the cluster has all its data and the same ports."`
+	Port *int   `placeholder:"8080" help:"The first gateway's port; 0 picks a free one."`
+
+	Controls int `placeholder:"5" help:"Control nodes."`
+	Stagers  int `placeholder:"5" help:"Stagers. A restart keeps the nodes that there are, and adds more if asked."`
+	Gateways int `placeholder:"2" help:"Gateways."`
+	Hosts    int `placeholder:"40" help:"Hosts."`
+	Domains  int `placeholder:"N" help:"Deal new hosts into this many failure domains (default: each is its own)."`
+
+	StagingSize   node.Size     `default:"16GiB" help:"Cap of each stager."`
+	CacheSize     node.Size     `default:"8GiB" help:"Cap of each gateway's cache, memory and disk together."`
+	GatewayMemory node.Size     `placeholder:"SIZE" help:"Memory for each gateway to stay within (default: its part of a third of the machine's, up to 8GiB)."`
+	StagerMemory  node.Size     `placeholder:"SIZE" help:"The same for each stager (up to 4GiB)."`
+	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
+	GCGrace       time.Duration `name:"gc-grace" default:"168h" help:"How long unreferenced data is kept before cleanup may take it."`
+	HostLatency   time.Duration `placeholder:"TIME" help:"Delay added to each request to a host."`
+	HostBandwidth node.Size     `placeholder:"SIZE" help:"Bytes a second for each host, each way (default: no cap)."`
+	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
+	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Of the nodes' logs. With debug they show every request."`
+}
+
+// minStaging holds a full bundle, beside the share that is kept back for repair.
+const minStaging = 96 << 20
+
+// Validate refuses a cluster that could not store a bundle.
+func (o *Options) Validate() error {
+	for _, n := range []struct {
+		flag             string
+		got, least, most int
+	}{{"controls", o.Controls, 1, 9}, {"stagers", o.Stagers, catalog.Copies, 256}, {"gateways", o.Gateways, 1, 256},
+		{"hosts", o.Hosts, catalog.Shards, 5000}, {"domains", o.Domains, 1, 5000}} {
+		if n.got != 0 && (n.got < n.least || n.got > n.most) {
+			return fmt.Errorf("--%s must be from %d to %d", n.flag, n.least, n.most)
+		}
+	}
+	switch {
+	case o.Port != nil && (*o.Port < 0 || *o.Port > 65535):
+		return fmt.Errorf("--port %d is not a port", *o.Port)
+	case o.StagingSize < minStaging:
+		return fmt.Errorf("--staging-size must be at least %dMiB, to hold one bundle", minStaging>>20)
+	case min(o.PlacementWait, o.GCGrace, o.HostLatency) < 0:
+		return fmt.Errorf("a time cannot be negative")
+	}
+	return nil
+}
+
+// memoryShare divides a third of the machine's memory between the nodes of a role.
+func (s *supervisor) memoryShare(role string, most node.Size) node.Size {
+	var info syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&info) // it fails only on a bad pointer
+	share := node.Size(info.Totalram) * node.Size(info.Unit) / 3 / node.Size(len(s.layout.role(role)))
+	return min(max(share, node.MinGatewayMemory), most)
+}
+
+func (s *supervisor) hostKey(m *member) string { return filepath.Join(s.Dir, "config", m.Name+".key") }
+
+// writeConfig writes the flags of a node, and returns the file's path.
+func (s *supervisor) writeConfig(m *member) (string, error) {
+	size := func(n node.Size) string { return strconv.FormatInt(int64(n), 10) }
+	base := filepath.Join(s.Dir, "config", m.Name)
+	flags := map[string]any{"name": m.Name, "dir": s.nodeDir(m), "key": filepath.Join(s.Dir, keyFile),
+		"listen": loopback(m.Port), "ops-listen": loopback(m.Ops), "log-level": s.LogLevel, "sim": true}
+	switch m.Role {
+	case "control":
+		flags["gc-grace"] = max(s.GCGrace, time.Nanosecond).String() // zero would mean the default
+		flags["host-lost-after"] = upkeep.Local.HostLostAfter.String()
+		flags["stager-lost-after"] = upkeep.Local.StagerLostAfter.String()
+		flags["audit-every"] = upkeep.Local.AuditEvery.String()
+		flags["repair-bandwidth"] = size(node.Size(upkeep.Local.RepairBandwidth))
+	case "stager":
+		flags["staging-size"] = size(s.StagingSize)
+		flags["memory"] = size(cmp.Or(s.StagerMemory, s.memoryShare(m.Role, 4<<30)))
+	case "gateway":
+		flags["public-listen"] = loopback(m.Public)
+		flags["cache-size"] = size(s.CacheSize)
+		flags["memory"] = size(cmp.Or(s.GatewayMemory, s.memoryShare(m.Role, 8<<30)))
+		flags["placement-wait"] = s.PlacementWait.String()
+		flags["anonymous-read"] = s.AnonymousRead
+		flags["stop-notice"] = "0s"
+	case "host":
+		flags["key"] = s.hostKey(m)
+		flags["sim-latency"] = s.HostLatency.String()
+		flags["sim-bandwidth"] = size(s.HostBandwidth)
+		if _, err := os.Stat(s.hostKey(m)); err == nil {
+			break // the operator may have put a later key there
+		}
+		if err := writeJSON(s.hostKey(m), node.HostKey(s.secret, m.Name), os.O_SYNC); err != nil {
+			return "", err
+		}
+	}
+	return base + ".json", writeJSON(base+".json", flags, 0)
+}

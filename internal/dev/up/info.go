@@ -1,0 +1,52 @@
+// Package up runs a whole cluster on one machine, and injects faults into it.
+//
+// The cluster's folder holds:
+//
+//	cluster.json   addresses, pids and the admin token, while the cluster is up
+//	cluster.key    the cluster's secret
+//	layout.json    the nodes and their ports, kept across restarts
+//	config/NAME.*  each node's flags, and each host's key
+//	logs/NAME.log  each node's log
+//	nodes/NAME     each node's own state, and nothing else
+package up
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+)
+
+// Info is the content of cluster.json.
+type Info struct {
+	Endpoint   string `json:"endpoint"`
+	User       string `json:"user"`
+	Token      string `json:"token"`
+	Nodes      []Node `json:"nodes"`
+	Supervisor string `json:"supervisor"` // where `sim` finds `up`
+}
+
+// Node is one process of the cluster. A gateway's URL is its public one.
+type Node struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	URL     string `json:"url"`
+	PeerURL string `json:"peer_url"` // where other nodes call it
+	Ops     string `json:"ops"`      // serves /metrics, /healthz, /readyz and /debug/pprof
+	PID     int    `json:"pid"`      // of the last process started, which may have ended
+	Dir     string `json:"dir"`
+	Domain  string `json:"domain,omitempty"`
+}
+
+// ReadInfo reads the cluster.json of the cluster running in dir.
+func ReadInfo(dir string) (info Info, err error) {
+	err = readJSON(filepath.Join(dir, "cluster.json"), &info)
+	return info, err
+}
+
+func readJSON(path string, v any) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(b, v)
+}

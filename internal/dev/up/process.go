@@ -1,0 +1,129 @@
+package up
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// process is one run of a node.
+type process struct {
+	*member
+	cmd    *exec.Cmd
+	log    string
+	exited chan struct{}
+	queue  chan struct{} // closed once every call given to inOrder has ended
+}
+
+// spawn starts a node that dies with this process, even when paused. It has its own
+// process group, so that Ctrl-C reaches only the supervisor.
+func spawn(m *member, binary, config, log string) (*process, error) {
+	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	cmd := exec.Command(binary, "node", m.Role, "--config", config)
+	cmd.Stdout, cmd.Stderr = out, out
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if m.Role == "host" {
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // thousands share this machine
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &process{m, cmd, log, make(chan struct{}), make(chan struct{})}
+	close(p.queue)
+	go func() {
+		_ = cmd.Wait() // nodes are killed on purpose
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+// endsWithin waits for the process to end, and reports whether it did.
+func (p *process) endsWithin(d time.Duration) bool {
+	select {
+	case <-p.exited:
+		return true
+	case <-time.After(d):
+		return false
+	}
+}
+
+// ended reports whether the process is gone. It waits for one that is on its way
+// out, as a script may ask right after sending the signal.
+func (p *process) ended() (bool, error) {
+	if p.endsWithin(200 * time.Millisecond) {
+		return true, nil
+	}
+	client := http.Client{Timeout: 2 * time.Second}
+	if resp, err := client.Get(loopbackURL(p.Ops) + "/healthz"); err == nil {
+		defer resp.Body.Close()
+		if body, _ := io.ReadAll(resp.Body); string(body) == "ok\n" {
+			return false, nil
+		}
+	}
+	if p.endsWithin(30 * time.Second) {
+		return true, nil
+	}
+	return false, fmt.Errorf("%s (pid %d) is paused or still stopping", p.Name, p.cmd.Process.Pid)
+}
+
+// inOrder runs call after those given before, so that a paused node gets them in
+// order when it wakes. The caller holds the supervisor's lock.
+func (p *process) inOrder(call func()) (done chan struct{}) {
+	previous, done := p.queue, make(chan struct{})
+	p.queue = done
+	go func() {
+		defer close(done)
+		<-previous
+		call()
+	}()
+	return done
+}
+
+// listening waits for the node's last listener to open.
+func (p *process) listening(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if conn, err := net.Dial("tcp", loopback(p.Ops)); err == nil {
+			return conn.Close()
+		}
+		if p.endsWithin(10 * time.Millisecond) {
+			return p.failure()
+		}
+	}
+	return ctx.Err()
+}
+
+// failure explains why the process has ended.
+func (p *process) failure() error {
+	log, _ := os.ReadFile(p.log)
+	text := strings.TrimSpace(string(log))
+	return fmt.Errorf("%s ended (%v); the last line of %s is:\n%s", p.Name, p.cmd.ProcessState, p.log,
+		text[strings.LastIndexByte(text, '\n')+1:])
+}
+
+// stopAll lets the processes shut down for a while, then kills those that are left.
+func stopAll(procs []*process, grace time.Duration) {
+	for _, p := range procs {
+		_ = p.cmd.Process.Signal(syscall.SIGTERM) // fails only if it has ended
+		_ = p.cmd.Process.Signal(syscall.SIGCONT)
+	}
+	deadline := time.Now().Add(grace)
+	for _, p := range procs {
+		if !p.endsWithin(time.Until(deadline)) {
+			_ = p.cmd.Process.Kill()
+		}
+	}
+	for _, p := range procs {
+		<-p.exited
+	}
+}

@@ -1,0 +1,236 @@
+package up
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/consensus"
+	"granary/internal/control/upkeep"
+	"granary/internal/dev/sim"
+	"granary/internal/node"
+	"granary/internal/rpc"
+)
+
+// Run runs the cluster until ctx ends.
+func (o *Options) Run(ctx context.Context) error {
+	lock, err := node.LockDir(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	info := filepath.Join(o.Dir, "cluster.json")
+	if err := os.RemoveAll(info); err != nil {
+		return err
+	}
+	defer os.Remove(info)
+
+	s := &supervisor{Options: *o, procs: map[string]*process{}, cuts: map[string][]sim.Cut{}}
+	if s.layout, err = openLayout(*o); err != nil {
+		return err
+	}
+	ports, err := Reserve(s.layout.ports())
+	// The nodes of an `up` that was just killed take a moment to die.
+	for try := 0; errors.Is(err, syscall.EADDRINUSE) && s.layout.Token != "" && try < 50; try++ {
+		time.Sleep(100 * time.Millisecond)
+		ports, err = Reserve(s.layout.ports())
+	}
+	if err != nil {
+		return err
+	}
+	defer ports.Release()
+	if err := s.prepare(); err != nil {
+		return err
+	}
+	defer s.stop()
+	if err := s.boot(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l, err := net.Listen("tcp", loopback(s.layout.Supervisor))
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	go func() { _ = http.Serve(l, s.routes()) }() // until l closes
+	if err := s.publish(); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Ready. Logs are in %s, and Ctrl-C stops every node. To point hf at it:\n", filepath.Join(o.Dir, "logs"))
+	fmt.Printf("export HF_ENDPOINT=%s\nexport HF_TOKEN=%s\n", loopbackURL(s.layout.role("gateway")[0].Public), s.layout.Token)
+	<-ctx.Done()
+	return nil
+}
+
+// prepare writes what the nodes need. Only a cluster that has never been ready,
+// and so has never held data, gets a new secret and may be founded.
+func (s *supervisor) prepare() (err error) {
+	if s.binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if err := s.layout.save(s.Dir); err != nil {
+		return err
+	}
+	for _, dir := range []string{"config", "logs"} {
+		if err := os.MkdirAll(filepath.Join(s.Dir, dir), 0o700); err != nil {
+			return err
+		}
+	}
+	key := filepath.Join(s.Dir, keyFile)
+	if s.layout.Token == "" {
+		for _, m := range s.layout.Members { // whose stamps and keys are of the secret that an unfinished start made
+			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.hostKey(m))); err != nil {
+				return err
+			}
+		}
+		for _, m := range s.layout.role("control") {
+			dir := s.nodeDir(m)
+			if err := errors.Join(os.MkdirAll(dir, 0o700),
+				os.WriteFile(filepath.Join(dir, node.BootstrapFile), nil, 0o600)); err != nil {
+				return err
+			}
+		}
+		if err := writeJSON(key, node.ClusterKey(rpc.NewSecret(), s.controls()), os.O_SYNC); err != nil {
+			return err
+		}
+	}
+	s.secret, _, err = node.Access{Key: key}.Open()
+	s.rpc = rpc.NewClient(s.secret, supervisorName)
+	return err
+}
+
+func (s *supervisor) controls() (peers node.Peers) {
+	for _, m := range s.layout.role("control") {
+		peers = append(peers, m.peer())
+	}
+	return peers
+}
+
+// boot starts every node, and returns once uploads can succeed. Hosts go first, so
+// that a leader never sees them absent.
+func (s *supervisor) boot(ctx context.Context) (err error) {
+	l := s.layout
+	fmt.Fprintf(os.Stderr, "Starting %d control nodes, %d stagers, %d gateways and %d hosts in %s\n",
+		len(l.role("control")), len(l.role("stager")), len(l.role("gateway")), len(l.role("host")), s.Dir)
+	if err := s.startAll(ctx, slices.Concat(l.role("host"), l.role("control"), l.role("stager"), l.role("gateway"))); err != nil {
+		return err
+	}
+	if err := s.await(ctx, s.controlsVote); err != nil {
+		return err
+	}
+	client := remote.New(s.rpc, s.controls())
+	if err := s.addHosts(ctx, client); err != nil {
+		return err
+	}
+	if l.Token == "" {
+		if l.Token, err = node.AdminToken(ctx, client); err != nil {
+			return err
+		}
+		if err := l.save(s.Dir); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	if err := s.await(ctx, func(ctx context.Context) error { return upgraded(ctx, client, time.Since(start)) }); err != nil {
+		return err
+	}
+	return s.await(ctx, func(ctx context.Context) error { return s.membersAnswer(ctx, client, time.Since(start)) })
+}
+
+// upgraded passes once the cluster is at this release's version. It waits only a
+// while, since a node that was added by hand and has stopped holds the version back.
+func upgraded(ctx context.Context, client *remote.Client, waited time.Duration) error {
+	if _, err := client.Versions(ctx); err != nil || waited > 10*time.Second {
+		return err
+	}
+	return client.Version().Allows(catalog.Latest)
+}
+
+func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error {
+	known, err := remote.Read(ctx, client, catalog.ListNodes{})
+	if err != nil {
+		return err
+	}
+	var add catalog.AddNodes
+	for _, m := range s.layout.role("host") {
+		if !slices.ContainsFunc(known, func(n catalog.Node) bool { return n.Name == m.Name }) {
+			add.Nodes = append(add.Nodes, catalog.Node{Name: m.Name, Role: catalog.Host, URL: m.peer().URL, Domain: m.Domain})
+		}
+	}
+	_, err = remote.Do(ctx, client, add)
+	return err
+}
+
+// await polls until check passes, and now and then prints why it does not.
+func (s *supervisor) await(ctx context.Context, check func(context.Context) error) error {
+	for said := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		try, cancel := context.WithTimeout(ctx, 10*time.Second)
+		err := check(try)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, p := range s.procs { // nothing starts nodes until the cluster is ready
+			select {
+			case <-p.exited:
+				return p.failure()
+			default:
+			}
+		}
+		if time.Since(said) > 5*time.Second {
+			said = time.Now()
+			fmt.Fprintln(os.Stderr, "Waiting:", err)
+		}
+	}
+}
+
+// controlsVote passes once all of them do, since a script may kill two at once.
+func (s *supervisor) controlsVote(ctx context.Context) error {
+	for _, peer := range s.controls() {
+		st, err := consensus.ReadStatus.Call(ctx, s.rpc, peer, struct{}{})
+		if err != nil {
+			return err
+		}
+		if !st.Voting {
+			return fmt.Errorf("%s does not vote yet. %s", peer.Name, st.Waiting)
+		}
+	}
+	return nil
+}
+
+// membersAnswer passes once the leader hears from every other node, and the gateways
+// know it. It waits only a while for inventories, which take long with much data.
+func (s *supervisor) membersAnswer(ctx context.Context, client *remote.Client, waited time.Duration) error {
+	st, err := remote.Call(ctx, client, upkeep.StatusMethod, struct{}{})
+	if err != nil {
+		return err
+	}
+	states := map[string]upkeep.NodeState{}
+	for _, n := range st.Nodes {
+		states[n.Name] = n.State
+	}
+	for _, m := range s.layout.Members {
+		switch state := states[m.Name]; {
+		case m.Role == "control", state == upkeep.Up, state == upkeep.Sick:
+		case (state == upkeep.Verifying || state == upkeep.Unknown || state == upkeep.WrongFolder) && waited > 10*time.Second:
+		default:
+			return fmt.Errorf("%s is not up yet", m.Name)
+		}
+	}
+	for _, m := range slices.Concat(s.layout.role("stager"), s.layout.role("gateway")) {
+		if _, err := node.Refresh.Call(ctx, s.rpc, m.peer(), struct{}{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

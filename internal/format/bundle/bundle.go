@@ -1,0 +1,127 @@
+// Package bundle describes a stored bundle: the body that was uploaded, followed
+// by a table of its chunks. The catalog holds the table's digest and the table
+// holds a checksum of every chunk, so any part can be checked without the rest.
+package bundle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/zeebo/blake3"
+
+	"granary/internal/format/xet"
+)
+
+// ErrCorrupt means that bytes do not match their checksum.
+var ErrCorrupt = errors.New("bundle data is corrupt")
+
+// Ref names one generation of a bundle and is enough to check its bytes. It never changes.
+type Ref struct {
+	_        struct{} `cbor:",toarray"`
+	Gen      uint64
+	Hash     xet.Hash
+	BodyLen  uint32
+	TableLen uint32
+	TableSum [16]byte
+}
+
+// Len is the stored length: the body, then the table.
+func (r Ref) Len() int64 { return int64(r.BodyLen) + int64(r.TableLen) }
+
+// A table is a 4-byte version, then for each chunk its hash, the end of its
+// frame in the body, its end after decoding, its frame's CRC-32C, and its lead.
+const (
+	tableVersion = 1
+	headerLen    = 4
+	entryLen     = 32 + 3*4 + leadLen
+	leadLen      = 8
+
+	// MaxTableLen is the table length of a bundle with the most chunks.
+	MaxTableLen = headerLen + 8192*entryLen
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Table is a chunk table in its stored form. A frame is a chunk as it lies in
+// the body: an 8-byte header and the compressed bytes.
+type Table []byte
+
+// TableLen is the length of the table of a bundle with that many chunks.
+func TableLen(chunks int) int { return headerLen + chunks*entryLen }
+
+// ParseTable checks raw against ref and returns it as a Table, without copying.
+func ParseTable(ref Ref, raw []byte) (Table, error) {
+	t := Table(raw)
+	if len(t) < headerLen || t.sum() != ref.TableSum {
+		return nil, fmt.Errorf("chunk table of generation %d: %w", ref.Gen, ErrCorrupt)
+	}
+	if v := le.Uint32(t); v != tableVersion {
+		return nil, fmt.Errorf("chunk table has version %d, which this release cannot read", v)
+	}
+	return t, nil
+}
+
+// Append returns t with one more chunk, given as stored and as decoded. A nil Table is empty.
+func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
+	if len(t) == 0 {
+		t = le.AppendUint32(t, tableVersion)
+	}
+	n := t.Chunks()
+	stored, decoded := t.Offset(n)+len(frame), t.DecodedOffset(n)+len(chunk)
+	t = append(t, hash[:]...)
+	t = le.AppendUint32(t, uint32(stored))
+	t = le.AppendUint32(t, uint32(decoded))
+	t = le.AppendUint32(t, crc32.Checksum(frame, castagnoli))
+	var lead [leadLen]byte
+	copy(lead[:], chunk)
+	return append(t, lead[:]...)
+}
+
+// Ref describes the bundle with this table, stored as generation gen.
+func (t Table) Ref(gen uint64, hash xet.Hash) Ref {
+	return Ref{Gen: gen, Hash: hash, BodyLen: uint32(t.Offset(t.Chunks())), TableLen: uint32(len(t)), TableSum: t.sum()}
+}
+
+// Chunks is the number of chunks.
+func (t Table) Chunks() int { return max(len(t)-headerLen, 0) / entryLen }
+
+// Hash is chunk i's hash.
+func (t Table) Hash(i int) xet.Hash { return xet.Hash(t.entry(i)) }
+
+// Lead is chunk i's first bytes. A chunk that was edited further on keeps the lead of the one it replaces.
+func (t Table) Lead(i int) uint64 { return le.Uint64(t.entry(i)[entryLen-leadLen:]) }
+
+// Offset is where frame i starts in the body. Offset(Chunks()) is the body's length.
+func (t Table) Offset(i int) int { return t.end(i, 32) }
+
+// DecodedOffset is the decoded length of the chunks before i.
+func (t Table) DecodedOffset(i int) int { return t.end(i, 36) }
+
+// Check verifies that frames holds exactly the frames of chunks [from, to).
+func (t Table) Check(from, to int, frames []byte) error {
+	if len(frames) != t.Offset(to)-t.Offset(from) {
+		return fmt.Errorf("chunks %d to %d have the wrong length: %w", from, to, ErrCorrupt)
+	}
+	return t.CheckRun(t.Offset(from), frames, Edges{})
+}
+
+func (t Table) frameSum(i int) uint32 { return le.Uint32(t.entry(i)[40:]) }
+
+func (t Table) entry(i int) []byte { return t[headerLen+i*entryLen:][:entryLen] }
+
+func (t Table) end(i, field int) int {
+	if i == 0 {
+		return 0
+	}
+	return int(le.Uint32(t.entry(i - 1)[field:]))
+}
+
+func (t Table) sum() [16]byte {
+	sum := blake3.Sum256(t)
+	return [16]byte(sum[:])
+}

@@ -1,0 +1,134 @@
+package erasure
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"granary/internal/format/bundle"
+	"granary/internal/must"
+)
+
+// BadShardError names a shard whose block is not the one that was sealed. It matches bundle.ErrCorrupt.
+type BadShardError struct{ Index, Stripe int }
+
+func (e *BadShardError) Error() string {
+	return fmt.Sprintf("shard %d fails its check in stripe %d", e.Index, e.Stripe)
+}
+
+func (e *BadShardError) Unwrap() error { return bundle.ErrCorrupt }
+
+// Block is room for one sealed block.
+type Block [MaxSealedLen]byte
+
+var blocks = sync.Pool{New: func() any { return new(Block) }}
+
+// NewBlock takes a block from a pool.
+func NewBlock() *Block { return blocks.Get().(*Block) }
+
+// Free gives the block back.
+func (b *Block) Free() { blocks.Put(b) }
+
+// plain is where the block's bytes lie, sealed or not.
+func (b *Block) plain(st Stripe) []byte { return b[headerLen : headerLen+st.BlockLen()] }
+
+// code is the 10+20 code. Callers run in parallel already, and a cache of
+// inversions would grow with the 30 million ways to choose 10 shards.
+var code = sync.OnceValue(func() reedsolomon.Encoder {
+	return must.Get(reedsolomon.New(Data, Shards-Data, reedsolomon.WithCauchyMatrix(),
+		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
+})
+
+// Coder seals, checks and decodes the shards of one generation. It is safe for concurrent use.
+type Coder struct {
+	Layout
+	ref     bundle.Ref
+	key     [32]byte
+	sealers sync.Map // by attempt
+}
+
+// NewCoder returns the coder of ref, whose key is used for no other generation.
+func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
+	return &Coder{Layout: LayoutOf(ref), ref: ref, key: key}
+}
+
+// ReadBlock reads from r the block that the shard has for stripe, and checks
+// and decrypts it. A wrong block gives a *BadShardError.
+func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) {
+	b := NewBlock()
+	sealed := b[:c.Stripe(stripe).SealedLen()]
+	if _, err := io.ReadFull(r, sealed); err != nil {
+		b.Free()
+		return nil, err
+	}
+	s := c.openerOf(shard, sealed)
+	_, err := s.aead.Open(sealed[headerLen:headerLen], nonce(shard.Index, stripe), sealed[headerLen:], s.context)
+	if err != nil || sealed[0] != s.version || sealed[1] != codecNone {
+		b.Free()
+		return nil, &BadShardError{shard.Index, stripe}
+	}
+	return b, nil
+}
+
+// CopyShard checks the whole shard in r, and writes each block that passes to w,
+// sealed for the given attempt or with GenerationKey.
+func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) error {
+	source, again, out := NewBlock(), NewBlock(), NewBlock()
+	defer source.Free()
+	defer again.Free()
+	defer out.Free()
+	for s := range c.Stripes() {
+		st, received := c.Stripe(s), bytes.NewBuffer(source[:0])
+		b, err := c.ReadBlock(io.TeeReader(r, received), from, s)
+		if err != nil {
+			return err
+		}
+		sealed := c.sealerOf(attempt).seal(out[:0], from.Index, s, b.plain(st))
+		// What was just sealed is what was received only if it still gives the same bytes under the old key.
+		same := bytes.Equal(c.openerOf(from, received.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), received.Bytes())
+		if b.Free(); !same {
+			return ErrMemory
+		}
+		if _, err := w.Write(sealed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Decode fills the part of dst that lies in the stripe, where dst stands for the
+// stored bundle's bytes from off. have holds blocks from ReadBlock by shard
+// index: either the Holders of that part, or any Data.
+func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) error {
+	st := c.Stripe(stripe)
+	var shards [Shards][]byte
+	for i, b := range have {
+		if b != nil {
+			shards[i] = b.plain(st)
+		}
+	}
+	from, to := c.Holders(stripe, off, int64(len(dst)))
+	var missing [Data]bool
+	for i := from; i < to; i++ {
+		if missing[i] = have[i] == nil; missing[i] {
+			b := NewBlock()
+			defer b.Free()
+			shards[i] = b.plain(st)[:0]
+		}
+	}
+	if missing != [Data]bool{} {
+		if err := code().ReconstructSome(shards[:], missing[:]); err != nil {
+			return fmt.Errorf("stripe %d: %w", stripe, err)
+		}
+	}
+	for i := from; i < to; i++ {
+		start := i * st.BlockLen()
+		block := shards[i][:min(st.BlockLen(), st.Len-start)]
+		at := st.Off + int64(start) - off
+		copy(dst[max(at, 0):], block[max(-at, 0):])
+	}
+	return nil
+}

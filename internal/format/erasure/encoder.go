@@ -1,0 +1,188 @@
+package erasure
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"granary/internal/dev/sim/flip"
+	"granary/internal/must"
+)
+
+// sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
+const sharedFrom = 6
+
+// Encoder writes the shards of one bundle, each at its own receiver's pace.
+//
+// Coding all parity in one pass over a stripe is several times cheaper than a
+// pass for each shard, but holding all 30 shards would take three times the
+// bundle. So the first writer to reach a stripe codes it for everyone, and each
+// block is freed as its writer takes it. Memory follows how far the writers lag
+// the leader, and a stalled one pins only its own shard. A shard that is written
+// a second time is coded alone.
+type Encoder struct {
+	coder   *Coder
+	sealer  *sealer
+	stored  []byte
+	want    [Shards]Fingerprints
+	wanted  [Shards]bool
+	stripes []parity // nil if every shard is coded alone
+	fate    *flip.Fate
+}
+
+type parity struct {
+	mu     sync.Mutex
+	coded  bool
+	blocks [Shards]*Block
+}
+
+// NewEncoder prepares to write the shards at indexes, sealed for the given attempt or
+// with GenerationKey. stored is the body and then the table. See Expect for the errors.
+func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encoder, error) {
+	want, err := c.Expect(stored)
+	if err != nil {
+		return nil, err
+	}
+	e := &Encoder{coder: c, sealer: c.sealerOf(attempt), stored: stored, want: want, fate: flip.Draw(flip.Checked, flip.Coded, flip.Sealed)}
+	e.fate.At(flip.Checked, stored)
+	parities := 0
+	for _, i := range indexes {
+		if i < 0 || i >= Shards || e.wanted[i] {
+			return nil, fmt.Errorf("shard index %d is out of range or repeated", i)
+		}
+		if e.wanted[i] = true; i >= Data {
+			parities++
+		}
+	}
+	if parities >= sharedFrom {
+		e.stripes = make([]parity, c.Stripes())
+	}
+	return e, nil
+}
+
+const blocksPerWrite = 4
+
+var writeBuffers = sync.Pool{New: func() any { return new([blocksPerWrite * MaxSealedLen]byte) }}
+
+// WriteShard writes a whole shard to w. Calls may run at once, and may repeat an index.
+//
+// It fails with ErrMemory before it writes a block that was sealed from wrong bytes. It
+// also does so if a sealed block changes while it waits for w, which must then keep nothing.
+func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
+	buf := writeBuffers.Get().(*[blocksPerWrite * MaxSealedLen]byte)
+	defer writeBuffers.Put(buf)
+	for s, n := 0, e.coder.Stripes(); s < n; {
+		out := buf[:0]
+		for end := min(s+blocksPerWrite, n); s < end; s++ {
+			if out, err = e.appendBlock(out, index, s); err != nil {
+				return err
+			}
+		}
+		sealed := fingerprint(out)
+		e.fate.At(flip.Sealed, out)
+		if _, err := w.Write(out); err != nil {
+			return err
+		}
+		if fingerprint(out) != sealed {
+			return ErrMemory
+		}
+	}
+	return nil
+}
+
+func (e *Encoder) appendBlock(out []byte, index, s int) ([]byte, error) {
+	st := e.coder.Stripe(s)
+	var plain []byte
+	if index < Data {
+		plain = e.dataBlock(st, index)
+	} else {
+		b := e.takeShared(index, s)
+		if b == nil {
+			b = NewBlock()
+			e.encode(rowCodes()[index-Data], st, b)
+		}
+		defer b.Free()
+		plain = b.plain(st)
+		e.fate.At(flip.Coded, plain)
+	}
+	out = e.sealer.seal(out, index, s, plain)
+	// The check comes last, so that it sees any flip that the sealing saw.
+	if fingerprint(plain) != e.want[index][s] {
+		return nil, ErrMemory
+	}
+	return out, nil
+}
+
+func (e *Encoder) takeShared(index, s int) *Block {
+	if e.stripes == nil {
+		return nil
+	}
+	p := &e.stripes[s]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.coded {
+		p.coded = true
+		for i := Data; i < Shards; i++ {
+			p.blocks[i] = NewBlock()
+		}
+		for half, code := range halfCodes() {
+			e.encode(code, e.coder.Stripe(s), p.blocks[Data+half*Data:][:Data]...)
+		}
+		for i := Data; i < Shards; i++ {
+			if !e.wanted[i] {
+				p.blocks[i].Free()
+				p.blocks[i] = nil
+			}
+		}
+	}
+	b := p.blocks[index]
+	p.blocks[index] = nil
+	return b
+}
+
+func (e *Encoder) encode(code reedsolomon.Encoder, st Stripe, out ...*Block) {
+	shards := make([][]byte, 0, Shards)
+	for i := range Data {
+		shards = append(shards, e.dataBlock(st, i))
+	}
+	for _, b := range out {
+		shards = append(shards, b.plain(st))
+	}
+	must.Do(code.Encode(shards))
+}
+
+// dataBlock is block i of the stripe, padded with zeros where the stripe ends inside it.
+func (e *Encoder) dataBlock(st Stripe, i int) []byte {
+	n, block := st.BlockLen(), st.block(e.stored, i)
+	if len(block) < n {
+		padded := make([]byte, n)
+		copy(padded, block)
+		return padded
+	}
+	return block
+}
+
+var (
+	// rowCodes has a code for each parity shard alone.
+	rowCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(1) })
+	// halfCodes yield 10 parity shards each, the most for which the library uses its GFNI kernel.
+	halfCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(Data) })
+)
+
+// splitCode cuts the code into ones that yield n parity shards each. Coding the identity matrix reveals its rows.
+func splitCode(n int) (codes []reedsolomon.Encoder) {
+	rows := make([][]byte, Shards)
+	for i := range rows {
+		if rows[i] = make([]byte, Data); i < Data {
+			rows[i][i] = 1
+		}
+	}
+	must.Do(code().Encode(rows))
+	for part := range slices.Chunk(rows[Data:], n) {
+		codes = append(codes, must.Get(reedsolomon.New(Data, n, reedsolomon.WithCustomMatrix(part), reedsolomon.WithMaxGoroutines(1))))
+	}
+	return codes
+}

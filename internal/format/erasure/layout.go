@@ -1,0 +1,96 @@
+// Package erasure turns a stored bundle into 30 encrypted shards, any 10 of
+// which give back any range of it. It does no I/O. docs/formats.md has the format.
+package erasure
+
+import "granary/internal/format/bundle"
+
+const (
+	// Data is the number of shards that are enough to read a bundle.
+	Data = 10
+	// Shards is the number of shards of a bundle. The first Data hold its bytes as they are.
+	Shards = 30
+
+	codecNone = 0 // the bundle is coded as it was uploaded
+
+	blockLen  = 64 << 10 // a shard's share of a full stripe
+	headerLen = 2        // version and codec
+	overhead  = headerLen + 16
+
+	// StripeLen is the length of every stripe but the last of the body and of the table.
+	StripeLen = Data * blockLen
+	// MaxSealedLen is the length of the longest sealed block.
+	MaxSealedLen = blockLen + overhead
+)
+
+// Layout says where the bytes of a stored bundle lie in its shards. The body is
+// cut into stripes, and then so is the table. A stripe is cut into Data equal
+// blocks, and a shard is one sealed block of each stripe.
+type Layout struct{ body, table int64 }
+
+// LayoutOf returns the layout of ref's shards.
+func LayoutOf(ref bundle.Ref) Layout { return Layout{int64(ref.BodyLen), int64(ref.TableLen)} }
+
+// ShardLen is the length of every shard of ref.
+func ShardLen(ref bundle.Ref) int64 {
+	l := LayoutOf(ref)
+	return l.ShardOffset(l.Stripes())
+}
+
+// Stripe is a run of the stored bundle's bytes that is coded together.
+type Stripe struct {
+	Off int64 // where it starts in the stored bundle
+	Len int
+}
+
+// BlockLen is the length of each of the stripe's blocks before sealing.
+func (s Stripe) BlockLen() int { return (s.Len + Data - 1) / Data }
+
+// block is data block i of the stripe, without the zeros that pad it where the stripe ends inside it.
+func (s Stripe) block(stored []byte, i int) []byte {
+	n := s.BlockLen()
+	return stored[s.Off:][min(i*n, s.Len):min((i+1)*n, s.Len)]
+}
+
+// SealedLen is the length of each of the stripe's blocks in a shard.
+func (s Stripe) SealedLen() int { return s.BlockLen() + overhead }
+
+// Stripes is the number of stripes.
+func (l Layout) Stripes() int { return stripesIn(l.body) + stripesIn(l.table) }
+
+// Stripe returns stripe s.
+func (l Layout) Stripe(s int) Stripe {
+	off, end := int64(s)*StripeLen, l.body
+	if n := stripesIn(l.body); s >= n {
+		off, end = l.body+int64(s-n)*StripeLen, l.body+l.table
+	}
+	return Stripe{off, int(min(end-off, StripeLen))}
+}
+
+// StripeAt is the stripe that holds byte off of the stored bundle.
+func (l Layout) StripeAt(off int64) int {
+	if off < l.body {
+		return int(off / StripeLen)
+	}
+	return stripesIn(l.body) + int((off-l.body)/StripeLen)
+}
+
+// ShardOffset is where the block of stripe s starts in every shard. s may be Stripes().
+func (l Layout) ShardOffset(s int) int64 {
+	if n := stripesIn(l.body); s > n {
+		return sealedLen(l.body) + sealedLen(min(int64(s-n)*StripeLen, l.table))
+	}
+	return sealedLen(min(int64(s)*StripeLen, l.body))
+}
+
+// Holders returns the data shards [from, to) whose blocks of stripe s overlap
+// the n bytes at off, which must overlap the stripe.
+func (l Layout) Holders(s int, off, n int64) (from, to int) {
+	st := l.Stripe(s)
+	first, last := max(off-st.Off, 0), min(off+n-st.Off, int64(st.Len))-1
+	return int(first) / st.BlockLen(), int(last)/st.BlockLen() + 1
+}
+
+func stripesIn(n int64) int { return int((n + StripeLen - 1) / StripeLen) }
+
+// sealedLen is what a section of n bytes takes in each shard.
+func sealedLen(n int64) int64 { return (n+Data-1)/Data + int64(stripesIn(n))*overhead }

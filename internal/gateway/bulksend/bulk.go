@@ -1,0 +1,184 @@
+// Package bulksend sends large response bodies cheaply, and without crowding out
+// everything else that the process does.
+//
+// Thousands of downloads that are all ready to write would fill the scheduler's
+// queue, and a commit or a ref lookup would wait behind them at every step. So
+// bulk writes take turns, in order of arrival, on all but a few of the cores. A
+// turn covers only work that cannot block, so a slow client never holds one.
+package bulksend
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/bits"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var turns = sync.OnceValue(func() chan struct{} {
+	cores := runtime.GOMAXPROCS(0)
+	return make(chan struct{}, cores-(cores+4)/8)
+})
+
+// Extent says that some bytes also lie in a file, from where the kernel can send
+// them without a copy. It may read them long after Send has returned, so the
+// file's pages must never change. The zero Extent says nothing.
+type Extent struct {
+	FD  int
+	Off int64
+}
+
+// batchLen is how much is encrypted in one turn. The records are collected and sent afterwards, so that the turn cannot block.
+const batchLen = 128 << 10
+
+var batches = sync.Pool{New: func() any { return new([batchLen + 8<<10]byte) }}
+
+// Send writes p to w, the response to the request with this context.
+func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		_, err := w.Write(p)
+		return err
+	}
+	c.limitUnsent(senders.Add(1))
+	defer senders.Add(-1)
+	if !c.secure {
+		c.sending, c.extent = p, in
+		_, err := w.Write(p)
+		c.sending = nil
+		return err
+	}
+	batch := batches.Get().(*[batchLen + 8<<10]byte)
+	defer batches.Put(batch)
+	for len(p) > 0 {
+		n := min(len(p), batchLen)
+		c.mu.Lock()
+		c.batch = batch[:0]
+		c.mu.Unlock()
+		turns() <- struct{}{}
+		_, err := w.Write(p[:n])
+		<-turns()
+		if err := errors.Join(err, c.flush()); err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+// Listener prepares the connections of a TCP listener for Send. Put TLS outside it.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	tcp := c.(*net.TCPConn)
+	raw, err := tcp.SyscallConn()
+	return &conn{TCPConn: tcp, raw: raw}, err
+}
+
+type connKey struct{}
+
+// ConnContext is for the http.Server that serves a Listener with HTTP/1.1.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+		c.(*conn).secure = true
+	}
+	return context.WithValue(ctx, connKey{}, c)
+}
+
+type conn struct {
+	*net.TCPConn
+	raw    syscall.RawConn
+	secure bool
+	unsent int // the socket's limit, or 0 before the first Send
+
+	// Without TLS, the bytes that Send is passing through net/http.
+	sending []byte
+	extent  Extent
+
+	mu    sync.Mutex // TLS also writes from the goroutine that reads
+	batch []byte     // not nil while Send collects records
+}
+
+// senders counts the calls of Send under way, which is about the number of full sockets.
+var senders atomic.Int64
+
+// limitUnsent shares a budget among the sockets. Left alone, each holds 4 MiB,
+// and a few thousand exhaust the kernel's memory for TCP, which then drops the
+// packets of every connection. A low limit costs CPU, so it falls only as needed.
+func (c *conn) limitUnsent(senders int64) {
+	const budget, least, most = 1 << 30, 256 << 10, 4 << 20
+	limit := min(max(int(budget)>>bits.Len64(uint64(senders)), least), most)
+	if limit != c.unsent {
+		c.unsent = limit
+		// If this fails the socket is closed, and the write will say so.
+		_ = c.raw.Control(func(socket uintptr) {
+			_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
+		})
+	}
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if c.secure {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.batch != nil {
+			c.batch = append(c.batch, p...)
+			return len(p), nil
+		}
+	} else if s := c.sending; len(p) > 0 && len(s) > 0 && &p[len(p)-1] == &s[len(s)-1] {
+		// net/http's buffer has taken the start, or nothing.
+		return c.writeInTurns(p, Extent{c.extent.FD, c.extent.Off + int64(len(s)-len(p))})
+	}
+	return c.TCPConn.Write(p)
+}
+
+func (c *conn) flush() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.writeInTurns(c.batch, Extent{})
+	c.batch = nil
+	return err
+}
+
+func (c *conn) writeInTurns(p []byte, in Extent) (sent int, err error) {
+	waitErr := c.raw.Write(func(socket uintptr) (done bool) {
+		turns() <- struct{}{}
+		defer func() { <-turns() }()
+		for sent < len(p) {
+			var n int
+			if in.FD != 0 {
+				n, err = unix.Sendfile(int(socket), in.FD, new(in.Off+int64(sent)), len(p)-sent)
+			} else {
+				n, err = unix.Write(int(socket), p[sent:])
+			}
+			switch {
+			case errors.Is(err, unix.EAGAIN):
+				err = nil
+				return false
+			case errors.Is(err, unix.EINTR):
+			case err != nil:
+				return true
+			case n == 0:
+				err = io.ErrShortWrite
+				return true
+			default:
+				sent += n
+			}
+		}
+		return true
+	})
+	return sent, errors.Join(err, waitErr)
+}

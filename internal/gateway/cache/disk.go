@@ -1,0 +1,256 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"granary/internal/format/bundle"
+)
+
+// disk is a folder with one file for each page. A file's name holds its key and
+// its edges, so there is no index and nothing to sync: whatever a crash or a
+// bad disk does to a file is found when it is read and meets the chunk table.
+type disk string
+
+const (
+	diskFolder = "pages-v2"
+	nameFormat = "%016x_%016x_%d_%08x_%08x"
+
+	// uncheckedFolder is the first release's. Its pages never met the chunk table, and have no edges to do so with.
+	uncheckedFolder = "pages-v1"
+)
+
+func (f file) name() string {
+	return fmt.Sprintf(nameFormat, f.gen, f.digest, f.index, f.edges.Start, f.edges.End)
+}
+
+func parseName(name string) (f file, ok bool) {
+	_, err := fmt.Sscanf(name, nameFormat, &f.gen, &f.digest, &f.index, &f.edges.Start, &f.edges.End)
+	return f, err == nil && f.name() == name
+}
+
+func (d disk) path(f file) string { return filepath.Join(string(d), f.name()) }
+
+func (d disk) read(f file, dst []byte) error {
+	in, err := os.Open(d.path(f))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	_, err = io.ReadFull(in, dst)
+	return err
+}
+
+func (d disk) removeUnchecked() {
+	if err := os.RemoveAll(filepath.Join(filepath.Dir(string(d)), uncheckedFolder)); err != nil {
+		diskFailed(err)
+	}
+}
+
+// write saves f in the place of the evicted files. It overwrites one of the
+// same length if it can, which spares the kernel freeing and finding the space.
+func (d disk) write(f file, data []byte, evicted []file) error {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	if len(evicted) > 0 && evicted[0].len == f.len && os.Rename(d.path(evicted[0]), d.path(f)) == nil {
+		flags, evicted = os.O_WRONLY, evicted[1:]
+	}
+	d.remove(evicted...)
+	out, err := os.OpenFile(d.path(f), flags, 0o600)
+	if errors.Is(err, fs.ErrNotExist) { // the folder was emptied under us, so this page is the last to fail
+		return errors.Join(err, os.MkdirAll(string(d), 0o700))
+	} else if err != nil {
+		return err
+	}
+	_, err = out.Write(data)
+	return errors.Join(err, out.Close())
+}
+
+func (d disk) remove(files ...file) {
+	for _, f := range files {
+		if err := os.Remove(d.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			diskFailed(err)
+		}
+	}
+}
+
+var diskWarnings = rate.Sometimes{Interval: 10 * time.Second}
+
+func diskFailed(err error) {
+	diskErrors.Inc()
+	diskWarnings.Do(func() { slog.Warn("the cache's disk failed a request", "error", err) })
+}
+
+// openDisk gives the policy the files of earlier runs, oldest first.
+func (c *Cache) openDisk(dir string) error {
+	c.disk = disk(filepath.Join(dir, diskFolder))
+	if err := os.MkdirAll(string(c.disk), 0o700); err != nil {
+		return err
+	}
+	names, err := os.ReadDir(string(c.disk))
+	if err != nil {
+		return err
+	}
+	var found []entry
+	seen := map[key]bool{}
+	for _, name := range names {
+		f, ok := parseName(name.Name())
+		info, err := name.Info()
+		if !ok || err != nil || info.Size() > PageLen || seen[f.key] {
+			if err := os.RemoveAll(filepath.Join(string(c.disk), name.Name())); err != nil {
+				return err
+			}
+			continue
+		}
+		f.len, seen[f.key] = int(info.Size()), true
+		found = append(found, entry{file: f, used: info.ModTime()})
+	}
+	slices.SortFunc(found, func(a, b entry) int { return a.used.Compare(b.used) })
+	for _, e := range found {
+		evicted, ok := c.policy.admit(e.file, true, e.used)
+		if !ok {
+			evicted = append(evicted, e.file)
+		}
+		c.disk.remove(evicted...)
+	}
+	c.memory.yieldTo(c.policy.bytes())
+	return nil
+}
+
+// errRetry ends a page's load without saying anything about the bundle.
+var errRetry = errors.New("look for the page again")
+
+// loadFile loads p, whose file is f, for everyone who waits for it.
+func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
+	check, err := c.checkFor(c.ctx, ref, p.index)
+	if err == nil {
+		err = c.diskTurns.Acquire(c.ctx, 1)
+	}
+	if err != nil {
+		c.failed(p, err)
+		return
+	}
+	defer c.diskTurns.Release(1)
+	c.allocate(p)
+	if err = c.disk.read(f, p.data); err == nil {
+		err = check.run(p, f.edges)
+	}
+	if err == nil {
+		c.loaded(p, f.edges, fromDisk)
+		return
+	}
+	c.mu.Lock()
+	_, wanted := c.policy.find(f.key) // or else it was evicted during the read
+	c.policy.remove(f.key)
+	c.mu.Unlock()
+	if wanted {
+		c.disk.remove(f)
+	}
+	if wanted && !errors.Is(err, fs.ErrNotExist) { // a late removal can take a page that has come back
+		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
+	}
+	c.failed(p, errRetry)
+}
+
+// sameUse is how far apart two reads of a page in memory must be to count as
+// two. Closer ones are one burst, or neighbouring ranges of one download.
+const sameUse = 2 * time.Second
+
+// note tells the policy of a use of p, which is loaded and pinned, and queues
+// it for the disk if it is not there. The caller holds mu.
+func (c *Cache) note(p *page) {
+	now := time.Now()
+	if now.Sub(p.noted) < sameUse {
+		return
+	}
+	p.noted = now
+	if c.policy.use(p.key, p.owned, now) || p.queued {
+		return
+	}
+	select {
+	case c.unsaved <- p:
+		p.queued = true
+	default:
+		return
+	}
+	if m := c.memory; m.mayHoldUnsaved() {
+		p.unsaved = true
+		m.unsaved += p.cost()
+		m.pin(p)
+	}
+}
+
+// diskIsBehind reports whether a new page might be evicted before it is saved.
+func (c *Cache) diskIsBehind() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.memory.mayHoldUnsaved()
+}
+
+func (c *Cache) saveLoop() {
+	for {
+		select {
+		case p := <-c.unsaved:
+			c.save(p)
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// save writes p to disk if it is still in memory and the policy wants it.
+func (c *Cache) save(p *page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.memory
+	m.pin(p)
+	defer m.unpin(p)
+	if p.queued = false; p.unsaved {
+		p.unsaved = false
+		m.unsaved -= p.cost()
+		m.unpin(p)
+	}
+	if _, saved := c.policy.find(p.key); saved {
+		return
+	}
+	if m.pages[p.key] != p {
+		unsavedBytes.Add(float64(p.len))
+		return
+	}
+	f := file{p.key, p.len, p.edges}
+	evicted, admitted := c.policy.admit(f, p.owned, time.Now())
+	m.yieldTo(c.policy.bytes())
+
+	c.mu.Unlock()
+	var err error
+	if admitted {
+		err = c.disk.write(f, p.data, evicted)
+	} else {
+		c.disk.remove(evicted...)
+	}
+	c.mu.Lock()
+
+	if _, wanted := c.policy.find(p.key); !admitted || wanted && err == nil {
+		return
+	}
+	c.policy.remove(p.key)
+	doomed := []file{f}
+	if err != nil {
+		diskFailed(err)
+		// On a disk smaller than the cache, this makes room for the next page.
+		if v := c.policy.victim(time.Now()); v != nil {
+			doomed = append(doomed, c.policy.evict(v))
+		}
+	}
+	c.mu.Unlock()
+	c.disk.remove(doomed...)
+	c.mu.Lock()
+}

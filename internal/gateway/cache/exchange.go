@@ -1,0 +1,239 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/bundleread"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/rpc"
+)
+
+// A gateway answers a pagesRequest with a stream of records. Each starts with
+// three little-endian words: the length of the bytes that follow, and the two edges
+// of the page they belong to. With a length of zero, the second word is a signal.
+//
+// Gateways of the first release ask at another path, and get the page's checksum in
+// place of its edges. They are never asked, since their pages cannot be checked.
+const (
+	pagesPath = "/v2/cache/pages"
+	recordLen = 12
+
+	summedPagesPath = "/v1/cache/pages"
+	summedRecordLen = 8
+)
+
+// pingMethod is answered by a gateway that serves pagesPath.
+const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+const (
+	signalWaiting = iota // tells a slow origin from a stalled gateway
+	signalGone
+	signalUnreadable
+	signalNotHeld
+)
+
+const (
+	waitingEvery = 250 * time.Millisecond
+	silenceLimit = 4 * time.Second
+)
+
+var errNotHeld = errors.New("the gateway does not hold the page")
+
+var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotHeld: errNotHeld}
+
+// span is the pages [First, End) of a bundle. The table comes in a span of its own.
+type span struct {
+	Ref        bundle.Ref
+	First, End int
+}
+
+func (s span) check() error {
+	table := s.First == tableIndex && s.End == tableIndex+1
+	body := 0 <= s.First && s.First < s.End && s.End <= pagesIn(int(s.Ref.BodyLen))
+	if !table && !body || s.Ref.BodyLen > 2*xet.MaxBundleLen || s.Ref.TableLen > bundle.MaxTableLen {
+		return rpc.Errorf(http.StatusBadRequest, "no such pages")
+	}
+	return nil
+}
+
+type pagesRequest struct {
+	Span     span
+	HeldOnly bool
+}
+
+// Register adds the routes that other gateways call.
+func (c *Cache) Register(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+pagesPath, c.servePages)
+	mux.HandleFunc("POST "+summedPagesPath, c.servePages)
+	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
+	loadMethod.Handle(mux, c.serveLoad)
+}
+
+func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
+	var req pagesRequest
+	body, err := io.ReadAll(io.LimitReader(r.Body, 1<<10))
+	if err := errors.Join(err, cbor.Unmarshal(body, &req), req.Span.check()); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	s := req.Span
+	reader := c.newReader(s.Ref, s.First, s.End)
+	reader.summing = r.URL.Path == summedPagesPath
+	out := newRecordWriter(w, reader.summing)
+	defer out.close()
+	if req.HeldOnly {
+		reader.end, reader.heldOnly = s.First, true
+	}
+	for i := s.First; i < s.End && err == nil; i++ {
+		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), out.writePart); err == nil {
+			c.count(toPeer, pageLen(s.Ref, i))
+		}
+	}
+	for signal, meaning := range signals {
+		if errors.Is(err, meaning) {
+			_ = out.write(nil, signal, 0) // the caller takes a cut stream for a failure too
+		}
+	}
+}
+
+// recordWriter writes records, and signalWaiting whenever there are none.
+type recordWriter struct {
+	mu     sync.Mutex
+	w      http.ResponseWriter
+	summed bool
+	timer  *time.Timer
+	closed bool
+}
+
+func newRecordWriter(w http.ResponseWriter, summed bool) *recordWriter {
+	out := &recordWriter{w: w, summed: summed}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, 0) }) // the next page's write fails too
+	return out
+}
+
+func (o *recordWriter) writePart(p part) error {
+	if o.summed {
+		return o.write(p.data, p.sum, 0)
+	}
+	return o.write(p.data, p.edges.Start, p.edges.End)
+}
+
+func (o *recordWriter) write(data []byte, second, third uint32) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return io.ErrClosedPipe
+	}
+	le := binary.LittleEndian
+	head := le.AppendUint32(le.AppendUint32(le.AppendUint32(nil, uint32(len(data))), second), third)
+	if o.summed {
+		head = head[:summedRecordLen]
+	}
+	control := http.NewResponseController(o.w)
+	deadlineErr := control.SetWriteDeadline(time.Now().Add(giveUpAfter))
+	_, headErr := o.w.Write(head)
+	_, dataErr := o.w.Write(data)
+	defer o.timer.Reset(waitingEvery)
+	return errors.Join(deadlineErr, headErr, dataErr, control.Flush())
+}
+
+func (o *recordWriter) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+	o.timer.Stop()
+}
+
+// read fills pages from another gateway, checks each, and calls done with its edges.
+func (p *peers) read(ctx context.Context, from peerSource, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
+	if !p.usable(gateway{Peer: from.Peer}) { // since this fill began to queue
+		return errNotHeld
+	}
+	defer func() {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotHeld) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
+			p.shun(from.Peer, err)
+		}
+	}()
+	call, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
+	defer silence.Stop()
+
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly})
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(call, http.MethodPost, from.URL+pagesPath, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	resp, err := p.rpc.Do(from.Peer, req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	in := &watched{resp.Body, func() { silence.Reset(p.silence) }}
+	for _, page := range pages {
+		edges, err := readPage(in, page.data)
+		if err == nil {
+			err = check.run(page, edges)
+		}
+		if err != nil {
+			_, _ = in.Read(make([]byte, 1)) // after a signal, meeting the end keeps the connection
+			return fmt.Errorf("%s: generation %d: %w", from.Name, check.ref.Gen, err)
+		}
+		done(edges)
+	}
+	_, _ = io.CopyN(io.Discard, in, 64) // likewise
+	return nil
+}
+
+// watched puts off a timer for as long as bytes arrive.
+type watched struct {
+	io.Reader
+	putOff func()
+}
+
+func (w *watched) Read(b []byte) (int, error) {
+	w.putOff()
+	return w.Reader.Read(b)
+}
+
+func readPage(in io.Reader, dst []byte) (edges bundle.Edges, err error) {
+	var head [recordLen]byte
+	for rest := dst; len(rest) > 0; {
+		if _, err := io.ReadFull(in, head[:]); err != nil {
+			return edges, err
+		}
+		n, word := int64(binary.LittleEndian.Uint32(head[:])), binary.LittleEndian.Uint32(head[4:])
+		switch {
+		case n == 0 && word == signalWaiting:
+			continue
+		case n == 0 && signals[word] != nil:
+			return edges, signals[word]
+		case n == 0 || n > int64(len(rest)):
+			return edges, bundle.ErrCorrupt
+		}
+		if _, err := io.ReadFull(in, rest[:n]); err != nil {
+			return edges, err
+		}
+		rest, edges = rest[n:], bundle.Edges{Start: word, End: binary.LittleEndian.Uint32(head[8:])}
+	}
+	return edges, nil
+}

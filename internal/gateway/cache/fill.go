@@ -1,0 +1,139 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/bundleread"
+	"granary/internal/format/bundle"
+)
+
+// fill fetches consecutive pages of one bundle for all who wait for them. It
+// belongs to no request, so it finishes whoever hangs up. Each page is released
+// to its readers as it arrives, and a second source starts where the first failed.
+type fill struct {
+	*Cache
+	ref   bundle.Ref
+	check pageCheck
+	from  []peerSource // to try before the origin
+	pages []*page      // still to load; the fill has a pin on each
+}
+
+const (
+	// giveUpAfter is how long a source may take over one page.
+	giveUpAfter = time.Minute
+	// keepUnread is how long pages that were read ahead wait for their reader.
+	keepUnread = 3 * time.Second
+)
+
+func (f *fill) run() {
+	all := f.pages
+	err := f.fetch()
+	for _, p := range f.pages {
+		f.failed(p, err)
+		f.release(p)
+	}
+	time.AfterFunc(keepUnread, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, p := range all {
+			f.memory.read(p)
+		}
+	})
+}
+
+func (f *fill) fetch() (err error) {
+	if f.check, err = f.checkFor(f.ctx, f.ref, f.pages[0].index); err != nil {
+		return err
+	}
+	turns := f.peerTurns
+	if f.pages[0].index == tableIndex {
+		turns = f.tableTurns
+	}
+	for _, s := range f.from {
+		err := f.try(turns, func(ctx context.Context, done func(bundle.Edges)) error {
+			return f.peers.read(ctx, s, f.check, f.pages, done)
+		}, fromPeer)
+		if err == nil || errors.Is(err, bundleread.ErrGone) {
+			return err
+		}
+		if errors.Is(err, bundleread.ErrUnreadable) {
+			break // the next gateway would only ask the same one
+		}
+	}
+	return f.try(f.originTurns, f.readOrigin, fromOrigin)
+}
+
+// try runs one source, which calls done with the edges of each page in turn, once it has checked the page.
+func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from source) error {
+	if err := turns.Acquire(f.ctx, 1); err != nil {
+		return fmt.Errorf("%w: the gateway is stopping", bundleread.ErrUnreadable)
+	}
+	defer turns.Release(1)
+	for _, p := range f.pages {
+		f.allocate(p)
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	stalled := time.AfterFunc(giveUpAfter, cancel)
+	defer stalled.Stop()
+	err := read(ctx, func(edges bundle.Edges) {
+		stalled.Reset(giveUpAfter)
+		p := f.pages[0]
+		f.pages = f.pages[1:]
+		f.loaded(p, edges, from)
+		f.release(p)
+	})
+	switch {
+	case len(f.pages) == 0:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("generation %d: %w: nothing arrived in time", f.ref.Gen, bundleread.ErrUnreadable)
+	}
+	return err
+}
+
+func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
+	first := f.pages[0]
+	if first.index == tableIndex {
+		table, err := f.origin.Table(ctx, f.ref)
+		if err != nil {
+			return err
+		}
+		copy(first.data, table)
+		if err := f.check.run(first, bundle.Edges{}); err != nil {
+			return fmt.Errorf("%w: %w", bundleread.ErrUnreadable, err)
+		}
+		done(bundle.Edges{})
+		return nil
+	}
+	dst := make([][]byte, len(f.pages))
+	for i, p := range f.pages {
+		dst[i] = p.data
+	}
+	return f.origin.Read(ctx, f.ref, f.check.table, first.index*PageLen, dst, done)
+}
+
+// loaded releases a page to its readers.
+func (c *Cache) loaded(p *page, edges bundle.Edges, from source) {
+	c.count(from, p.len)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.edges, p.filling, p.checked = edges, false, time.Now()
+	close(p.ready)
+	c.note(p)
+}
+
+// failed ends the wait of a page's readers. Later ones will start afresh.
+func (c *Cache) failed(p *page, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.err = err
+	close(p.ready)
+	c.memory.forget(p)
+	c.memory.read(p)
+}

@@ -1,0 +1,255 @@
+package cache
+
+import (
+	"cmp"
+	"container/list"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/bulksend"
+)
+
+// page is a piece of a bundle in memory. Its loader writes data, edges and err
+// and then closes ready; after that they never change while it is pinned. The
+// rest is guarded by Cache.mu.
+type page struct {
+	key
+	len   int
+	ready chan struct{}
+	data  []byte
+	slot  slot // which holds data, unless the heap does
+	edges bundle.Edges
+	err   error
+
+	owned   bool
+	filling bool // it is on its way from another node
+	pins    int
+	passes  int           // to readers
+	lends   int           // pins held while a reader's callback runs, for as long as it likes
+	unread  bool          // one pin waits for the first reader
+	unsaved bool          // one pin waits for the disk
+	queued  bool          // it is in Cache.unsaved
+	checked time.Time     // when it was last known to be right
+	noted   time.Time     // when the policy last heard of it
+	idle    *list.Element // its place in line for eviction, if it has no pins
+}
+
+// inSlot says whether the page lives outside the Go heap. Tables never do, so callers can keep them.
+func (p *page) inSlot() bool { return p.index != tableIndex && p.len > PageLen/2 }
+
+// cost counts heap pages twice, for the collector's headroom.
+func (p *page) cost() int64 {
+	if p.inSlot() {
+		return PageLen
+	}
+	return 2*int64(p.len) + 512
+}
+
+// memory holds pages in least-recently-used order. It takes whatever share of
+// the cache's size the disk has not, between least and most.
+//
+// Pages in use cannot be evicted, so each use has an allowance out of inUse():
+// reading ahead takes what is unpinned, slow readers a half and the disk's
+// backlog a quarter. Nobody ever waits for memory. Past their allowance they
+// read one page at a time, copy, or skip the disk.
+type memory struct {
+	size, least, most int64
+	budget            int64
+
+	pages        map[key]*page
+	idle, tables queue[*page]
+	slots        slots
+
+	used, pinned, lent, unsaved int64
+}
+
+// leastInUse is enough to keep a gigabyte a second flowing from hosts 50 ms away.
+const leastInUse = 64 << 20
+
+func newMemory(size, most int64) (*memory, error) {
+	var machine unix.Sysinfo_t
+	if err := unix.Sysinfo(&machine); err != nil {
+		return nil, fmt.Errorf("find the size of memory: %w", err)
+	}
+	most = min(cmp.Or(most, int64(machine.Totalram)*int64(machine.Unit)/8), size)
+	least := min(max(size/20, 16<<20), most)
+	slots, err := newSlots()
+	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err
+}
+
+func (m *memory) inUse() int64 { return max(m.budget, leastInUse) }
+
+// yieldTo shrinks or grows the budget to fit beside this many bytes on disk.
+func (m *memory) yieldTo(disk int64) {
+	m.budget = min(max(m.size-disk, m.least), m.most)
+	m.trim()
+}
+
+// create returns a new page with one pin, for the caller to load.
+func (m *memory) create(ref bundle.Ref, index int, owned bool) *page {
+	p := &page{key: keyOf(ref, index), len: pageLen(ref, index), ready: make(chan struct{}), owned: owned}
+	m.pages[p.key] = p
+	m.pin(p)
+	return p
+}
+
+func (m *memory) queueOf(p *page) *queue[*page] {
+	if p.index == tableIndex {
+		return &m.tables
+	}
+	return &m.idle
+}
+
+func (m *memory) pin(p *page) {
+	if p.pins++; p.pins > 1 {
+		return
+	}
+	m.pinned += p.cost()
+	if p.idle != nil {
+		m.queueOf(p).remove(p.idle)
+		p.idle = nil
+	}
+}
+
+func (m *memory) unpin(p *page) {
+	if p.pins--; p.pins > 0 {
+		return
+	}
+	m.pinned -= p.cost()
+	if m.pages[p.key] != p {
+		m.free(p)
+		return
+	}
+	p.idle = m.queueOf(p).push(p)
+	m.trim()
+}
+
+// lend reports whether a reader that has pinned p may keep it during a slow callback.
+func (m *memory) lend(p *page) bool {
+	if p.lends == 0 {
+		if m.lent >= m.inUse()/2 {
+			return false
+		}
+		m.lent += p.cost()
+	}
+	p.lends++
+	return true
+}
+
+// expose returns where the kernel can find p, if sending it from there is worth
+// it: that saves a copy each time, but its slot will need new memory afterwards.
+func (m *memory) expose(p *page) (_ bulksend.Extent) {
+	const breakEven = 8
+	if p.passes++; !p.inSlot() || !p.slot.exposed && p.passes < breakEven && m.used > m.budget*7/8 {
+		return
+	}
+	p.slot.exposed = true
+	return p.slot.Extent
+}
+
+func (m *memory) takeBack(p *page) {
+	if p.lends--; p.lends == 0 {
+		m.lent -= p.cost()
+	}
+}
+
+// read drops the pin that kept p for its first reader.
+func (m *memory) read(p *page) {
+	if p.unread {
+		p.unread = false
+		m.unpin(p)
+	}
+}
+
+// forget hides p from new readers. Its memory is freed with its last pin.
+func (m *memory) forget(p *page) {
+	if m.pages[p.key] == p {
+		delete(m.pages, p.key)
+		m.pin(p)
+		m.unpin(p)
+	}
+}
+
+func (m *memory) clear() {
+	for _, p := range m.pages {
+		m.forget(p)
+	}
+}
+
+// trim evicts down to the budget. However much is pinned, it leaves some idle
+// pages for readers that are close behind others. Tables have a share of their
+// own, so that a stream of bodies does not push them out.
+func (m *memory) trim() {
+	for m.used > m.budget {
+		switch {
+		case m.tables.bytes > m.least/4:
+			m.forget(m.tables.oldest())
+		case m.idle.bytes > m.least/2:
+			m.forget(m.idle.oldest())
+		default:
+			return
+		}
+	}
+}
+
+func (m *memory) mayHoldUnsaved() bool { return m.unsaved < m.inUse()/4 }
+
+func (m *memory) free(p *page) {
+	if p.data == nil {
+		return
+	}
+	m.used -= p.cost()
+	if p.inSlot() {
+		m.slots.put(p.slot, m.used+int64(len(m.slots.warm))*PageLen < m.inUse()+m.least/2)
+	}
+	p.data = nil
+}
+
+// allocate gives a page that the caller is loading its memory.
+func (c *Cache) allocate(p *page) {
+	if p.data != nil {
+		return
+	}
+	c.mu.Lock()
+	c.memory.used += p.cost()
+	c.memory.trim()
+	if !p.inSlot() {
+		c.mu.Unlock()
+		p.data = make([]byte, p.len)
+		return
+	}
+	s := c.memory.slots.get()
+	c.mu.Unlock()
+	s.prepare()
+	p.slot, p.data = s, s.data[:p.len]
+}
+
+// scrapLoop empties the slots that are not wanted, which is too slow to do under mu.
+func (c *Cache) scrapLoop() {
+	slots := &c.memory.slots
+	for {
+		select {
+		case <-slots.scrapped:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		for len(slots.scrap) > 0 {
+			s := pop(&slots.scrap)
+			c.mu.Unlock()
+			s.empty()
+			c.mu.Lock()
+			slots.cold = append(slots.cold, s)
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *Cache) release(p *page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.memory.unpin(p)
+}

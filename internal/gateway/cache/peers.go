@@ -1,0 +1,161 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/rpc"
+)
+
+type membership interface {
+	Self() catalog.Node
+	Roster() *remote.Roster
+}
+
+// share is a run of a bundle's pages that has one owner. With whole bundles, a
+// release of a few dozen would often give one gateway more than it can hold.
+type share struct {
+	gen    uint64
+	number int
+}
+
+const pagesPerShare = 16
+
+// shareOf puts the table in the first share.
+func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
+
+// peers ranks the gateways for each share by rendezvous hashing. The first is
+// its owner. A gateway waits only for those that outrank it, and all agree on
+// the order even when they disagree on who is up, so waits cannot form a circle.
+type peers struct {
+	rpc     *rpc.Client
+	members membership
+	started time.Time
+	silence time.Duration // after which a gateway counts as stalled
+	view    atomic.Pointer[view]
+	shunned sync.Map // names of gateways that have failed us and not answered since
+}
+
+// view is the other gateways that are up in one roster.
+type view struct {
+	roster *remote.Roster
+	self   gateway
+	others []gateway
+}
+
+type gateway struct {
+	rpc.Peer
+	seed uint64
+}
+
+func gatewayOf(n catalog.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
+
+func (g gateway) score(s share) uint64 {
+	var b [24]byte
+	binary.LittleEndian.PutUint64(b[:], g.seed)
+	binary.LittleEndian.PutUint64(b[8:], s.gen)
+	binary.LittleEndian.PutUint64(b[16:], uint64(s.number))
+	return xxhash.Sum64(b[:])
+}
+
+func newPeers(client *rpc.Client, members membership) *peers {
+	return &peers{rpc: client, members: members, started: time.Now(), silence: silenceLimit}
+}
+
+func (p *peers) current() *view {
+	roster := p.members.Roster()
+	if v := p.view.Load(); v != nil && v.roster == roster {
+		return v
+	}
+	v := &view{roster: roster, self: gatewayOf(p.members.Self())}
+	for _, m := range roster.WithRole(catalog.Gateway) {
+		if m.Up && !m.Draining && m.Name != v.self.Name {
+			v.others = append(v.others, gatewayOf(m.Node))
+		}
+	}
+	p.view.Store(v)
+	return v
+}
+
+func (p *peers) usable(g gateway) bool {
+	_, shunned := p.shunned.Load(g.Name)
+	return !shunned
+}
+
+func (p *peers) owns(s share) bool {
+	v := p.current()
+	mine := v.self.score(s)
+	return !slices.ContainsFunc(v.others, func(g gateway) bool { return g.score(s) > mine && p.usable(g) })
+}
+
+// ranked returns the usable gateways that outrank this one and those that do not, best first.
+func (p *peers) ranked(s share) (above, below []gateway) {
+	v := p.current()
+	all := slices.DeleteFunc(slices.Clone(v.others), func(g gateway) bool { return !p.usable(g) })
+	slices.SortFunc(all, func(a, b gateway) int { return cmp.Compare(b.score(s), a.score(s)) })
+	n := 0
+	for n < len(all) && all[n].score(s) > v.self.score(s) {
+		n++
+	}
+	return all[:n], all[n:]
+}
+
+// peerSource is a gateway to ask. One that does not outrank us is asked only for what it already holds.
+type peerSource struct {
+	rpc.Peer
+	heldOnly bool
+}
+
+const (
+	maxOwnersTried = 3
+	// newFor is how long after starting a gateway expects its shares to be with their previous owners.
+	newFor = 15 * time.Minute
+)
+
+// sources lists the gateways to try before the origin.
+func (p *peers) sources(s share, holder rpc.Peer) (list []peerSource) {
+	if holder.URL != "" {
+		list = append(list, peerSource{holder, true})
+	}
+	above, below := p.ranked(s)
+	for _, g := range above[:min(len(above), maxOwnersTried)] {
+		list = append(list, peerSource{g.Peer, false})
+	}
+	if len(above) == 0 && len(below) > 0 && time.Since(p.started) < newFor && below[0].Peer != holder {
+		list = append(list, peerSource{below[0].Peer, true})
+	}
+	return list
+}
+
+// shun passes over a gateway until it answers a ping or the roster drops it. One of the first release answers none.
+// The leader would notice a dead one too, but later, and not one that only we cannot reach.
+func (p *peers) shun(peer rpc.Peer, cause error) {
+	if _, already := p.shunned.LoadOrStore(peer.Name, true); already {
+		return
+	}
+	peerFailures.Inc()
+	slog.Warn("passing over a gateway", "gateway", peer.Name, "error", cause)
+	go func() {
+		defer p.shunned.Delete(peer.Name)
+		for slices.ContainsFunc(p.current().others, func(g gateway) bool { return g.Peer == peer }) {
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(context.Background(), p.silence)
+			_, err := pingMethod.Call(ctx, p.rpc, peer, struct{}{})
+			cancel()
+			if err == nil {
+				return
+			}
+		}
+	}()
+}

@@ -1,0 +1,159 @@
+package cache
+
+import (
+	"container/list"
+	"time"
+
+	"granary/internal/format/bundle"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// policy decides which pages stay on disk. It does no I/O and reads no clock.
+//
+// A page that it has never seen always gets in, because a release or a pushed
+// checkpoint is about to be read again. Three rules keep that from being LRU:
+//
+//   - A page that was evicted or refused gets back in only if the victim has
+//     been idle half as long again as it has. In a loop larger than the cache
+//     that is never so, and the part that is cached stays cached.
+//   - Pages used again since they came in have half the space to themselves,
+//     out of the reach of a scan.
+//   - Borrowed pages go first and displace no owned ones, since the owner's is
+//     the copy that spares the hosts.
+//
+// The last two protect only pages used within staleAfter.
+type policy struct {
+	capacity int64
+	files    map[key]*entry
+	borrowed queue[*entry]
+	once     queue[*entry]
+	again    queue[*entry]
+	ghosts   *simplelru.LRU[key, time.Time] // the last use of pages not held
+}
+
+const staleAfter = 15 * time.Minute
+
+// file is a page on disk.
+type file struct {
+	key
+	len   int
+	edges bundle.Edges
+}
+
+// cost counts whole blocks, and something for the name and the entry.
+func (f file) cost() int64 { return int64(f.len+4095)&^4095 + 512 }
+
+type entry struct {
+	file
+	used  time.Time
+	queue *queue[*entry]
+	place *list.Element
+}
+
+func newPolicy(capacity int64) *policy {
+	ghosts, _ := simplelru.NewLRU[key, time.Time](int(4*capacity/PageLen)+1, nil)
+	return &policy{capacity: capacity, files: map[key]*entry{}, ghosts: ghosts}
+}
+
+func (p *policy) bytes() int64 { return p.borrowed.bytes + p.once.bytes + p.again.bytes }
+
+func (p *policy) find(k key) (file, bool) {
+	if e := p.files[k]; e != nil {
+		return e.file, true
+	}
+	return file{}, false
+}
+
+// use records a read of a page, and reports whether it is held.
+func (p *policy) use(k key, owned bool, now time.Time) bool {
+	e := p.files[k]
+	if e == nil {
+		return false
+	}
+	e.used = now
+	if !owned {
+		e.move(&p.borrowed)
+		return true
+	}
+	for e.move(&p.again); p.again.bytes > p.capacity/2; {
+		p.again.oldest().move(&p.once)
+	}
+	return true
+}
+
+// admit offers a page that is not held. The caller deletes the evicted files, whatever the answer.
+func (p *policy) admit(f file, owned bool, now time.Time) (evicted []file, ok bool) {
+	previous, seen := p.ghosts.Peek(f.key)
+	for p.bytes()+f.cost() > p.capacity {
+		v := p.victim(now)
+		if old := p.again.oldest(); seen && owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
+			v = old // having come back, the page is its equal
+		}
+		if ok = v != nil; ok {
+			switch borrowed := v.queue == &p.borrowed; {
+			case now.Sub(v.used) > staleAfter:
+			case owned != !borrowed:
+				ok = owned
+			case seen:
+				ok = now.Sub(v.used) > now.Sub(previous)*3/2
+			}
+		}
+		if !ok {
+			p.ghosts.Add(f.key, now)
+			return evicted, false
+		}
+		evicted = append(evicted, p.evict(v))
+	}
+	p.ghosts.Remove(f.key)
+	e := &entry{file: f, used: now}
+	p.files[f.key] = e
+	if owned {
+		e.move(&p.once)
+	} else {
+		e.move(&p.borrowed)
+	}
+	return evicted, true
+}
+
+// victim is the next page to go, or nil if none is held.
+func (p *policy) victim(now time.Time) (first *entry) {
+	for _, e := range [...]*entry{p.borrowed.oldest(), p.once.oldest(), p.again.oldest()} {
+		if e != nil && now.Sub(e.used) > staleAfter {
+			return e
+		}
+		if first == nil {
+			first = e
+		}
+	}
+	return first
+}
+
+func (p *policy) evict(e *entry) file {
+	p.remove(e.key)
+	p.ghosts.Add(e.key, e.used)
+	return e.file
+}
+
+func (p *policy) remove(k key) {
+	if e := p.files[k]; e != nil {
+		e.queue.remove(e.place)
+		delete(p.files, k)
+	}
+}
+
+func (p *policy) clear() (files []file) {
+	for k, e := range p.files {
+		files = append(files, e.file)
+		p.remove(k)
+	}
+	p.ghosts.Purge()
+	return files
+}
+
+func (e *entry) move(to *queue[*entry]) {
+	if e.queue != nil {
+		e.queue.remove(e.place)
+	}
+	e.queue, e.place = to, to.push(e)
+}

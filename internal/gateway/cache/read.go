@@ -1,0 +1,343 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"sync"
+	"time"
+
+	"granary/internal/bundleread"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/bulksend"
+	"granary/internal/rpc"
+)
+
+// Table returns ref's chunk table. Callers share it and must not modify it.
+func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
+	p, err := c.newReader(ref, tableIndex, tableIndex+1).get(ctx, tableIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer c.release(p)
+	return p.data, nil
+}
+
+// Bytes passes fn bytes [off, end) of ref's body: checked and in order, some at
+// a time. They are valid only during the call and must not be modified.
+func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func([]byte) error) error {
+	return c.newReader(ref, off/PageLen, pagesIn(end)).stream(ctx, off, end, func(p part) error { return fn(p.data) })
+}
+
+// Send is Bytes for a caller that passes the bytes to bulk.Send.
+func (c *Cache) Send(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
+	r := c.newReader(ref, off/PageLen, pagesIn(end))
+	r.exposing = true
+	return r.stream(ctx, off, end, func(p part) error { return send(p.data, p.extent) })
+}
+
+func (r *reader) stream(ctx context.Context, off, end int, fn func(part) error) error {
+	if off < 0 || off > end || end > int(r.ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", r.ref.Gen, off, end)
+	}
+	for i := off / PageLen; off < end; i++ {
+		next := min((i+1)*PageLen, end)
+		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, fn); err != nil {
+			return err
+		}
+		r.count(served, next-off)
+		off = next
+	}
+	return nil
+}
+
+// Read is Bytes for the frames of chunks [from, to), and passes only whole frames.
+func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(frames []byte) error) error {
+	t, err := c.tableWith(ctx, ref, from, to)
+	if err != nil {
+		return err
+	}
+	spare := spares.Get().(*[spareLen]byte)
+	defer spares.Put(spare)
+	split := spare[:0] // the start of frame from, when it lies across two pages
+	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error {
+		if len(split) > 0 {
+			whole := t.Offset(from+1) - t.Offset(from)
+			n := min(whole-len(split), len(b))
+			if split, b = append(split, b[:n]...), b[n:]; len(split) < whole {
+				return nil
+			}
+			if err := fn(split); err != nil {
+				return err
+			}
+			from++
+		}
+		start := t.Offset(from)
+		for from < to && t.Offset(from+1)-start <= len(b) {
+			from++
+		}
+		n := t.Offset(from) - start
+		if split = append(split[:0], b[n:]...); n == 0 {
+			return nil
+		}
+		return fn(b[:n])
+	})
+}
+
+// Prefetch loads chunks [from, to), and returns when they have arrived.
+func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) error {
+	t, err := c.tableWith(ctx, ref, from, to)
+	if err != nil {
+		return err
+	}
+	return c.newReader(ref, t.Offset(from)/PageLen, pagesIn(t.Offset(to))).load(ctx)
+}
+
+// Expect starts loading byte ranges of ref, given in order, that are likely to
+// be read soon. It returns at once. It uses only memory that readers can spare,
+// and does nothing if the first range is in the cache, as the rest will be too.
+func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
+	var runs []span // joined where their pages touch, to be fetched together
+	for off, end := range ranges {
+		first, end := off/PageLen, pagesIn(end)
+		if len(runs) == 0 && c.cached(keyOf(ref, end-1)) {
+			return
+		}
+		if n := len(runs); n > 0 && first <= runs[n-1].End {
+			runs[n-1].End = end
+		} else {
+			runs = append(runs, span{ref, first, end})
+		}
+	}
+	for _, s := range runs {
+		r := c.newReader(ref, s.First, s.End)
+		c.mu.Lock()
+		for i := s.First; i < s.End; {
+			if spare := int(((c.memory.inUse()-leastInUse)/2 - c.memory.pinned) / PageLen); c.holds(keyOf(ref, i)) || spare < 1 {
+				i++
+			} else {
+				i = r.startFill(i, spare)
+			}
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *Cache) cached(k key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holds(k)
+}
+
+func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bundle.Table, error) {
+	t, err := c.Table(ctx, ref)
+	if err == nil && (from < 0 || from > to || to > t.Chunks()) {
+		err = fmt.Errorf("generation %d has no chunks %d to %d", ref.Gen, from, to)
+	}
+	return t, err
+}
+
+// spareLen holds a frame, and is what a reader copies at a time when it may not keep a page.
+const spareLen = PageLen / 4
+
+var spares = sync.Pool{New: func() any { return new([spareLen]byte) }}
+
+// reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
+type reader struct {
+	*Cache
+	ref        bundle.Ref
+	handing    bool
+	first, end int
+	ahead      int      // the pages before it have been looked for
+	exposing   bool     // its parts have extents
+	summing    bool     // its parts have checksums
+	heldOnly   bool     // it neither starts a fill nor waits for one
+	holder     rpc.Peer // a gateway that is known to have the pages, if any
+}
+
+func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
+	c.reads.Add(1)
+	_, handing := c.handing.Load(ref)
+	return &reader{Cache: c, ref: ref, handing: handing, first: first, end: end, ahead: first}
+}
+
+func (r *reader) owns(page int) bool { return r.handing || r.peers.owns(shareOf(r.ref, page)) }
+
+// load makes sure that every page has been in the cache.
+func (r *reader) load(ctx context.Context) error {
+	for i := r.first; i < r.end; i++ {
+		r.mu.Lock()
+		k := keyOf(r.ref, i)
+		_, saved := r.policy.find(k)
+		if saved = saved && r.memory.pages[k] == nil; saved {
+			r.readAhead(i)
+		}
+		r.mu.Unlock()
+		if saved {
+			continue
+		}
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		r.release(p)
+	}
+	return nil
+}
+
+// part is some of a page.
+type part struct {
+	data   []byte
+	extent bulksend.Extent
+	edges  bundle.Edges // of the whole page
+	sum    uint32       // of the whole page, if the reader is summing
+}
+
+// visit passes fn bytes [from, to) of page i.
+func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error) error {
+	for from < to {
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		n, err := r.pass(p, from, to, fn)
+		if err != nil {
+			return err
+		}
+		from += n
+	}
+	return nil
+}
+
+// pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
+// their share of memory, it gives a copy of only the first few.
+func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
+	out := part{data: p.data[from:to], edges: p.edges}
+	if r.summing {
+		out.sum = crc32.Checksum(p.data, castagnoli)
+	}
+	r.mu.Lock()
+	lent := r.memory.lend(p)
+	if lent && r.exposing {
+		out.extent = r.memory.expose(p)
+		out.extent.Off += int64(from)
+	}
+	r.mu.Unlock()
+	if lent {
+		defer func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.memory.takeBack(p)
+			r.memory.unpin(p)
+		}()
+		return to - from, fn(out)
+	}
+	spare := spares.Get().(*[spareLen]byte)
+	defer spares.Put(spare)
+	out.data = spare[:copy(spare[:], out.data)]
+	r.release(p)
+	r.count(copied, len(out.data))
+	return len(out.data), fn(out)
+}
+
+// get returns page i, loaded and pinned.
+func (r *reader) get(ctx context.Context, i int) (*page, error) {
+	k, owned := keyOf(r.ref, i), r.owns(i)
+	for doubted := false; ; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		if p := r.memory.pages[k]; r.heldOnly && (!r.holds(k) || p != nil && p.filling) {
+			r.mu.Unlock()
+			return nil, errNotHeld
+		}
+		if !r.holds(k) {
+			r.ahead = r.startFill(i, max(r.window(), 1))
+		}
+		p, f, fromFile := r.memory.pages[k], file{}, false
+		if p == nil {
+			f, fromFile = r.policy.find(k)
+			p = r.memory.create(r.ref, i, owned)
+		} else {
+			r.memory.pin(p)
+			r.memory.read(p)
+		}
+		p.owned = owned
+		r.readAhead(i)
+		loaded, trusted := !p.checked.IsZero(), time.Since(p.checked) < trustedFor
+		if loaded {
+			r.note(p)
+		}
+		r.mu.Unlock()
+
+		var err error
+		if fromFile {
+			r.loadFile(r.ref, p, f)
+		}
+		if !loaded {
+			err = p.await(ctx)
+		} else if !trusted {
+			err = r.recheck(ctx, p)
+		}
+		if err == nil {
+			return p, nil
+		}
+		r.release(p)
+		// The fill may have begun before this read, and before a pushed bundle was recorded.
+		if errors.Is(err, bundleread.ErrGone) && !doubted {
+			doubted = true
+		} else if !errors.Is(err, errRetry) {
+			return nil, err
+		}
+	}
+}
+
+// await returns once the page's load has ended.
+func (p *page) await(ctx context.Context) error {
+	select {
+	case <-p.ready:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// window is how many pages one fill may take: half of what is left to pin. The caller holds mu.
+func (r *reader) window() int { return int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen) }
+
+// readAhead starts a fill for the next missing pages, once they are closer than a window. The caller holds mu.
+func (r *reader) readAhead(i int) {
+	const leastWorthwhile = 4
+	for r.ahead = max(r.ahead, i+1); r.ahead < r.end; {
+		window := r.window()
+		if r.ahead-i > window || window < leastWorthwhile {
+			return
+		}
+		if r.holds(keyOf(r.ref, r.ahead)) {
+			r.ahead++
+		} else {
+			r.ahead = r.startFill(r.ahead, window)
+		}
+	}
+}
+
+// startFill fetches up to n missing pages in a row, from i, and returns the index
+// after them. Only a fill from the origin goes on into the next share. The caller holds mu.
+func (r *reader) startFill(i, n int) int {
+	first, owned := shareOf(r.ref, i), r.owns(i)
+	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.sources(first, r.holder)}
+	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
+		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
+			break
+		}
+		p := r.memory.create(r.ref, i, owned)
+		p.filling, p.unread = true, true
+		r.memory.pin(p)
+		f.pages = append(f.pages, p)
+	}
+	go f.run()
+	return i
+}

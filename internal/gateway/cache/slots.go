@@ -1,0 +1,119 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/gateway/bulksend"
+)
+
+// slot is PageLen bytes of memory that the collector neither scans nor doubles.
+type slot struct {
+	data []byte
+	bulksend.Extent
+	backed  bool // it has memory
+	exposed bool // a socket may refer to its memory
+}
+
+// slots are parts of a file that exists only in memory, so that sendfile can send them.
+//
+// A socket keeps pointing at that memory until the client has the bytes. So an
+// exposed slot is never overwritten: a hole is punched there, which leaves the
+// old memory to the sockets. Slots lie a huge page apart, because the kernel may
+// zero a huge page in place when a hole covers only part of it.
+type slots struct {
+	fd       int
+	size     int64
+	warm     []slot // ready for use
+	scrap    []slot // exposed or surplus, and waiting to be emptied
+	cold     []slot // empty
+	scrapped chan struct{}
+}
+
+const (
+	slotStride      = 2 << 20
+	slotsPerMapping = 256
+)
+
+func newSlots() (slots, error) {
+	fd, err := unix.MemfdCreate("granary-cache", unix.MFD_CLOEXEC)
+	return slots{fd: fd, scrapped: make(chan struct{}, 1)}, err
+}
+
+// get returns a slot, which the caller prepares.
+func (s *slots) get() slot {
+	switch {
+	case len(s.warm) > 0:
+		return pop(&s.warm)
+	case len(s.scrap) > 0:
+		return pop(&s.scrap)
+	case len(s.cold) == 0:
+		mustHaveMemory(s.grow())
+	}
+	return pop(&s.cold)
+}
+
+func pop(from *[]slot) slot {
+	last := (*from)[len(*from)-1]
+	*from = (*from)[:len(*from)-1]
+	return last
+}
+
+// mustHaveMemory ends the process as a failed make would.
+func mustHaveMemory(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("the kernel refused memory for the cache: %v", err))
+	}
+}
+
+func (s *slots) grow() error {
+	const length = slotsPerMapping * slotStride
+	if err := unix.Ftruncate(s.fd, s.size+length); err != nil {
+		return err
+	}
+	region, err := unix.Mmap(s.fd, s.size, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // fails only where there are none
+	for off := length - slotStride; off >= 0; off -= slotStride {
+		s.cold = append(s.cold, slot{data: region[off : off+PageLen : off+PageLen], Extent: bulksend.Extent{FD: s.fd, Off: s.size + int64(off)}})
+	}
+	s.size += length
+	return nil
+}
+
+func (s *slots) put(one slot, keep bool) {
+	if keep && !one.exposed {
+		s.warm = append(s.warm, one)
+		return
+	}
+	s.scrap = append(s.scrap, one)
+	select {
+	case s.scrapped <- struct{}{}:
+	default:
+	}
+}
+
+func (s *slot) empty() {
+	for {
+		if err := unix.Fallocate(s.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.Off, slotStride); !errors.Is(err, unix.EINTR) {
+			mustHaveMemory(err)
+			break
+		}
+	}
+	s.backed, s.exposed = false, false
+}
+
+// prepare makes the slot safe to write.
+func (s *slot) prepare() {
+	if s.exposed {
+		s.empty()
+	}
+	if !s.backed {
+		_ = unix.Madvise(s.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+		s.backed = true
+	}
+}

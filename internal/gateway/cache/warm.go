@@ -1,0 +1,104 @@
+package cache
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/format/bundle"
+	"granary/internal/rpc"
+)
+
+// loadRequest asks a gateway to bring pages into its cache.
+type loadRequest struct {
+	Span   span
+	Holder rpc.Peer // who has them, if known
+}
+
+const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
+
+func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error) {
+	if err := req.Span.check(); err != nil {
+		return struct{}{}, err
+	}
+	r := c.newReader(req.Span.Ref, req.Span.First, req.Span.End)
+	r.holder = req.Holder
+	return struct{}{}, r.load(ctx)
+}
+
+// Warm brings the table and bytes [off, end) of a bundle into their owners' caches.
+func (c *Cache) Warm(ctx context.Context, ref bundle.Ref, off, end int) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for _, s := range spansOf(ref, off, end) {
+		g.Go(func() error {
+			req := loadRequest{Span: s}
+			if above, _ := c.peers.ranked(shareOf(ref, s.First)); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
+				return nil
+			}
+			_, err := c.serveLoad(ctx, req) // which finds the next owner, or the reason
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+// spansOf returns the table's span, and one for each share of bytes [off, end).
+func spansOf(ref bundle.Ref, off, end int) []span {
+	spans := []span{{ref, tableIndex, tableIndex + 1}}
+	for first := off / PageLen; first < pagesIn(end); {
+		next := min((first/pagesPerShare+1)*pagesPerShare, pagesIn(end))
+		spans, first = append(spans, span{ref, first, next}), next
+	}
+	return spans
+}
+
+func (c *Cache) callLoad(ctx context.Context, owner rpc.Peer, req loadRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	_, err := loadMethod.Call(ctx, c.peers.rpc, owner, req)
+	return err
+}
+
+func (c *Cache) startHandover(ref bundle.Ref) {
+	select {
+	case c.handovers <- ref:
+	default: // the owner will read it from the origin when someone asks
+		c.handing.Delete(ref)
+	}
+}
+
+func (c *Cache) handoverLoop() {
+	for {
+		select {
+		case ref := <-c.handovers:
+			c.handOver(ref)
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
+func (c *Cache) handOver(ref bundle.Ref) {
+	defer c.handing.Delete(ref)
+	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {
+		above, _ := c.peers.ranked(shareOf(ref, s.First))
+		if len(above) == 0 {
+			continue
+		}
+		if err := c.callLoad(c.ctx, above[0].Peer, loadRequest{s, c.peers.current().self.Peer}); err != nil {
+			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
+			return
+		}
+		c.mu.Lock()
+		for i := s.First; i < s.End; i++ {
+			c.policy.use(keyOf(ref, i), false, time.Now())
+			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
+				p.owned = false
+			}
+		}
+		c.mu.Unlock()
+	}
+}

@@ -1,0 +1,160 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
+)
+
+const (
+	// maxAnswerChunks bounds a dedup answer to 48 MiB, which describes about 64 GB.
+	maxAnswerChunks     = 1 << 20
+	bytesPerListedChunk = 48
+	// smallFile is the size below which a file is not worth a query of its own.
+	smallFile = 32 << 20
+	// answerWithin bounds a query, which blocks its file in the client. A miss costs a resend.
+	answerWithin = 20 * time.Second
+)
+
+// ErrNoMatch means that the hub has nothing to offer for a chunk.
+var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
+
+// Dedup answers a query about a chunk by calling send. It describes the whole
+// file that holds the chunk. On a miss it describes the target's head instead,
+// and for a small file also the head of that file's repository, but only if
+// offerHead agrees: a client needs each head once.
+//
+// It reveals only files that the user can read. Their chunks' hashes are keyed,
+// and other chunks of the same bundles are blank.
+func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	memory.Identify(ctx, to.User)
+	likely, err := s.likelyFiles(ctx, to, chunk, offerHead)
+	if err != nil {
+		return err
+	}
+	l, err := s.joined(ctx, likely)
+	if err != nil {
+		return err
+	}
+	if len(likely) == 1 && likely[0].Size > maxAnswerChunks*(32<<10) {
+		if l, err = s.startingAt(ctx, l, chunk); err != nil {
+			return err
+		}
+	}
+	l, chunks := l.covering(maxAnswerChunks)
+	if chunks == 0 {
+		return ErrNoMatch
+	}
+	if err := memory.Use(ctx, chunks*bytesPerListedChunk+tablesMemory(l.Refs)); err != nil {
+		return err
+	}
+	listings, err := s.listings(ctx, l)
+	if err != nil {
+		return err
+	}
+	// Equal answers on one day are equal bytes, which the client indexes only once.
+	today := time.Now().Truncate(24 * time.Hour)
+	return send(xet.DedupAnswer(s.dedupKey, listings, today, today.AddDate(0, 0, 21)))
+}
+
+func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
+	f, err := s.findChunk(ctx, to, chunk)
+	if err == nil {
+		if likely = append(likely, f); f.Repo != to.Repo {
+			to.Repo, to.Rev = f.Repo, ""
+		}
+	} else if catalog.CodeOf(err) != catalog.NotFound {
+		return nil, err
+	}
+	if f.Size >= smallFile || !offerHead(to.Repo) {
+		return likely, nil
+	}
+	head, err := s.head(ctx, to)
+	if slices.ContainsFunc(head, func(h catalog.Located) bool { return h.SHA256 == f.SHA256 }) {
+		return head, nil
+	}
+	if catalog.CodeOf(err) != "" {
+		err = nil
+	}
+	return append(likely, head...), err
+}
+
+// findChunk confirms only a hit, which rests on the user's access. Most queries miss, and each blocks its file.
+func (s *Store) findChunk(ctx context.Context, to Target, chunk xet.Hash) (catalog.Located, error) {
+	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
+	if _, err := remote.Peek(ctx, s.Cluster, q); err != nil {
+		return catalog.Located{}, err
+	}
+	return remote.Read(ctx, s.Cluster, q)
+}
+
+// startingAt drops the terms that come before the chunk's.
+func (s *Store) startingAt(ctx context.Context, l layout, chunk xet.Hash) (layout, error) {
+	found, first := errors.New("found"), 0
+	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
+		for c := l.Terms[i].Start; c < l.Terms[i].End; c++ {
+			if table.Hash(int(c)) == chunk {
+				first = i
+				return found
+			}
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, found) {
+		return l, err
+	}
+	return layout{l.Refs, l.Terms[first:]}, nil
+}
+
+// covering keeps the first terms whose bundles' listings have at most limit
+// chunks in all, and sorts them by bundle. It returns that number of chunks too.
+func (l layout) covering(limit int64) (_ layout, chunks int64) {
+	ends, n := make([]uint32, len(l.Refs)), 0
+	for ; n < len(l.Terms); n++ {
+		t := l.Terms[n]
+		more := max(int64(t.End)-int64(ends[t.Bundle]), 0)
+		if chunks+more > limit {
+			break
+		}
+		chunks, ends[t.Bundle] = chunks+more, max(ends[t.Bundle], t.End)
+	}
+	terms := slices.Clone(l.Terms[:n])
+	slices.SortFunc(terms, func(a, b catalog.Term) int {
+		return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Start, b.Start))
+	})
+	return layout{l.Refs, terms}, chunks
+}
+
+// listings encodes one listing for each bundle of a sorted layout.
+func (s *Store) listings(ctx context.Context, l layout) (encoded [][]byte, _ error) {
+	key := xet.NewKeyed(s.dedupKey)
+	var chunks []xet.Chunk
+	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
+		t := l.Terms[i]
+		for c := len(chunks); c < int(t.End); c++ {
+			var listed xet.Chunk
+			if c >= int(t.Start) {
+				hash := table.Hash(c)
+				listed = xet.Chunk{Hash: key.Sum(hash[:]), Size: uint32(chunkSize(table, c))}
+			}
+			chunks = append(chunks, listed)
+		}
+		if i+1 == len(l.Terms) || l.Terms[i+1].Bundle != t.Bundle {
+			encoded = append(encoded, xet.Listing{Bundle: l.Refs[t.Bundle].Hash, Chunks: chunks}.Append(nil))
+			chunks = chunks[:0]
+		}
+		return nil
+	})
+	return encoded, err
+}

@@ -1,0 +1,190 @@
+package filestore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+	"granary/internal/rpc"
+)
+
+// Everything here is a guess about an upload in progress. It may be skipped or
+// fail unnoticed: whoever needs the bytes later reads them then.
+const (
+	guessesAtOnce = 512 // half of them for one user
+	guessFor      = 10 * time.Minute
+	tellWithin    = 5 * time.Second
+	termsAtOnce   = 48
+)
+
+// guess runs job in the background, unless the user has too many running. It does not wait for memory.
+func (s *Store) guess(user catalog.UserID, job func(context.Context) error) {
+	if s.guessing.TryAcquire(uint64(user), 1) {
+		go func() {
+			defer s.guessing.Release(uint64(user), 1)
+			ctx, cancel := context.WithTimeout(context.Background(), guessFor)
+			defer cancel()
+			ctx, account := memory.Open(ctx, s.guessMemory, 0)
+			defer account.Close()
+			memory.Identify(ctx, user)
+			_ = job(ctx)
+		}()
+	}
+}
+
+// tell calls a gateway, or here if that is this one or is down.
+func tell[Req any](ctx context.Context, s *Store, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	if peer, ok := s.peer(gateway); ok {
+		_, _ = m.Call(ctx, s.Cluster.RPC, peer, req)
+	} else {
+		_, _ = here(ctx, req)
+	}
+}
+
+// expectation names the files that an upload is likely to replace.
+type expectation struct {
+	Flow  upload.Flow
+	Files []expected
+}
+
+type expected struct {
+	Version  version
+	SameSize bool
+}
+
+const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
+
+// Expect says that a client is about to chunk files of these sizes. Meanwhile
+// the hub loads the head's chunk tables, for dedup answers, and each likely
+// previous version into the cache of its home, for SHA-256.
+func (s *Store) Expect(to Target, sizes []int64) {
+	if len(sizes) == 0 {
+		return
+	}
+	s.guess(to.User, func(ctx context.Context) error {
+		head, err := s.head(ctx, to)
+		if err != nil {
+			return err
+		}
+		// Tables go first: the client is about to wait for them, and on the hosts they would queue behind the data.
+		previous := predecessors(head, sizes)
+		if err := s.loadTables(ctx, previous); err != nil {
+			return err
+		}
+		byHome := map[catalog.NodeID][]expected{}
+		for _, f := range previous {
+			l, err := s.layout(ctx, f)
+			if err != nil {
+				return err
+			}
+			byHome[f.Home] = append(byHome[f.Home], expected{version{f.SHA256, l}, slices.Contains(sizes, f.Size)})
+		}
+		var telling sync.WaitGroup
+		defer telling.Wait()
+		for home, files := range byHome {
+			telling.Go(func() { tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.flow(), files}) })
+		}
+		return s.loadTables(ctx, head)
+	})
+}
+
+// loadTables caches the chunk tables that a dedup answer about the files would need.
+func (s *Store) loadTables(ctx context.Context, files []catalog.Located) error {
+	defer memory.Restart(ctx)
+	all, err := s.joined(ctx, files)
+	if err != nil {
+		return err
+	}
+	all, _ = all.covering(maxAnswerChunks)
+	return s.eachTerm(ctx, all, func(int, bundle.Table) error { return nil })
+}
+
+// predecessors picks for each size the newest file that has it. For the bytes
+// left over, as after resharding, it picks the newest of the other files.
+func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Located) {
+	wanted, left := map[int64]int{}, int64(0)
+	for _, size := range sizes {
+		wanted[size]++
+		left += min(size, MaxFileSize)
+	}
+	var others []catalog.Located
+	for _, f := range head {
+		if wanted[f.Size]--; wanted[f.Size] >= 0 {
+			picked, left = append(picked, f), left-f.Size
+		} else {
+			others = append(others, f)
+		}
+	}
+	for _, f := range others {
+		if left >= f.Size/2 && left > 0 {
+			picked, left = append(picked, f), left-f.Size
+		}
+	}
+	return picked
+}
+
+func (s *Store) expectHere(_ context.Context, e expectation) (struct{}, error) {
+	type run struct {
+		ref        bundle.Ref
+		start, end int
+	}
+	var runs []run
+	room := s.CacheSize / 2
+	for _, f := range e.Files {
+		l := f.Version.Layout
+		if f.SameSize && l.size() >= s.followFrom {
+			s.follow(followerID{e.Flow, f.Version.SHA256}, l)
+		}
+		l, _ = l.within(0, room)
+		room -= l.size()
+		for _, t := range l.Terms {
+			runs = append(runs, run{l.Refs[t.Bundle], int(t.Start), int(t.End)})
+		}
+	}
+	s.guess(e.Flow.User, func(ctx context.Context) error {
+		return inParallel(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
+			return s.Cache.Prefetch(ctx, runs[i].ref, runs[i].start, runs[i].end)
+		})
+	})
+	return struct{}{}, nil
+}
+
+// arrival says that an upload has sent a bundle.
+type arrival struct {
+	Flow upload.Flow
+	Ref  bundle.Ref
+}
+
+const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
+
+// announce tells the homes of the head's largest files about a bundle.
+func (s *Store) announce(to Target, ref bundle.Ref) {
+	s.guess(to.User, func(ctx context.Context) error {
+		head, err := s.head(ctx, to)
+		if err != nil {
+			return err
+		}
+		var homes []catalog.NodeID
+		for _, f := range head {
+			if f.Size >= s.followFrom && !slices.Contains(homes, f.Home) {
+				homes = append(homes, f.Home)
+			}
+		}
+		return inParallel(ctx, len(homes), filesAtOnce, func(ctx context.Context, i int) error {
+			tell(ctx, s, homes[i], arrivedMethod, s.arrivedHere, arrival{to.flow(), ref})
+			return nil
+		})
+	})
+}
+
+func (s *Store) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
+	s.followers.tell(a)
+	return struct{}{}, nil
+}

@@ -1,0 +1,152 @@
+package filestore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/upload"
+)
+
+const (
+	// defaultFollowFrom is the size below which a mostly unchanged file fills no bundle before its end.
+	defaultFollowFrom = 512 << 20
+	// followedPerByte is how many bytes of a file one byte of a follower's memory describes.
+	followedPerByte = 1000
+	// followIdle is how long a follower waits for a bundle or the manifest.
+	followIdle = 5 * time.Minute
+	maxUnread  = 256 // bundles
+)
+
+// follower hashes a guess at the next version of one file while the client is
+// still uploading. One file's SHA-256 cannot be shared between cores, and takes
+// about as long as the client needs for the whole push, so it has to start early.
+type follower struct {
+	size     int64
+	arrivals chan bundle.Ref
+	cancel   context.CancelFunc
+	done     chan struct{}
+
+	// These are the goroutine's until done is closed.
+	guess  layout
+	hasher *hasher
+}
+
+type followerID struct {
+	flow     upload.Flow
+	previous catalog.SHA256
+}
+
+type followers struct {
+	mu   sync.Mutex
+	byID map[followerID]*follower
+	room int64 // bytes of further files that may be followed
+}
+
+// follow starts a follower, in place of any that an earlier try left.
+func (s *Store) follow(id followerID, previous layout) {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &follower{size: previous.size(), arrivals: make(chan bundle.Ref, maxUnread), cancel: cancel, done: make(chan struct{})}
+	if !s.followers.add(id, f) {
+		cancel()
+		return
+	}
+	go func() {
+		defer cancel()
+		_ = f.run(ctx, s, id.previous, previous) // what it has hashed so far stays useful
+		close(f.done)
+		if clock.Sleep(ctx, followIdle) == nil {
+			s.followers.remove(id, f)
+		}
+	}()
+}
+
+func (f *follower) run(ctx context.Context, s *Store, sum catalog.SHA256, previous layout) error {
+	p := newSplicer(previous.Refs)
+	err := s.eachTerm(ctx, previous, func(i int, table bundle.Table) error {
+		p.addOld(previous.Terms[i], table)
+		return nil
+	})
+	for err == nil && !p.lost {
+		var ref bundle.Ref
+		select {
+		case ref = <-f.arrivals:
+		case <-time.After(followIdle):
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+		var table bundle.Table
+		if table, err = s.Cache.Table(ctx, ref); err != nil || !p.addNew(ref, table) {
+			continue
+		}
+		if f.guess = p.guess; f.hasher == nil {
+			trail, _ := s.trails.Get(sum)
+			f.hasher = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
+		}
+		err = s.advance(ctx, f.hasher, f.guess, "ahead")
+	}
+	return err
+}
+
+// stop returns the guess, and the marks that were left in it.
+func (f *follower) stop() (layout, []mark) {
+	f.cancel()
+	if <-f.done; f.hasher == nil {
+		return layout{}, nil
+	}
+	f.hasher.mark()
+	return f.guess, f.hasher.trail
+}
+
+func (fs *followers) add(id followerID, f *follower) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if old := fs.removeLocked(id); old != nil {
+		old.cancel()
+	}
+	if f.size > fs.room {
+		return false
+	}
+	fs.byID[id], fs.room = f, fs.room-f.size
+	return true
+}
+
+func (fs *followers) take(id followerID) *follower {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.removeLocked(id)
+}
+
+func (fs *followers) remove(id followerID, f *follower) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.byID[id] == f {
+		fs.removeLocked(id)
+	}
+}
+
+func (fs *followers) removeLocked(id followerID) *follower {
+	f := fs.byID[id]
+	if f != nil {
+		delete(fs.byID, id)
+		fs.room += f.size
+	}
+	return f
+}
+
+func (fs *followers) tell(a arrival) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for id, f := range fs.byID {
+		if id.flow == a.Flow {
+			select {
+			case f.arrivals <- a.Ref:
+			default:
+			}
+		}
+	}
+}

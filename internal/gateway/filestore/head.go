@@ -1,0 +1,86 @@
+package filestore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+)
+
+const (
+	// A push is compared with at most this much of its repository's head.
+	maxHeadFiles = 4096
+	maxHeadBytes = 256 << 30
+	// headFor is how long a file is offered without asking again whether its bundles can be read.
+	headFor = 10 * time.Second
+)
+
+// head returns the large files of the target's revision that the user can
+// build on, newest first. Callers share the result and must not modify it.
+func (s *Store) head(ctx context.Context, to Target) ([]catalog.Located, error) {
+	shared := s.heads.DoChan(fmt.Sprint(to), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), learnWithin)
+		defer cancel()
+		return s.loadHead(ctx, to)
+	})
+	select {
+	case r := <-shared:
+		return r.Val.([]catalog.Located), r.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// recentHead holds the files that a head had, so that an upload of many commits looks each up once.
+type recentHead struct {
+	files map[catalog.SHA256]catalog.Located
+	data  uint64 // the catalog's Versions.Data
+	since time.Time
+}
+
+func (s *Store) loadHead(ctx context.Context, to Target) (head []catalog.Located, err error) {
+	if ctx, err = s.Cluster.Confirm(ctx); err != nil {
+		return nil, err
+	}
+	if access, err := remote.Fresh(ctx, s.Cluster, catalog.GetAccess{User: to.User, Repo: to.Repo}); access < catalog.Read {
+		return nil, err
+	}
+	sums, err := remote.Fresh(ctx, s.Cluster, catalog.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
+	if err != nil {
+		return nil, err
+	}
+	versions, _ := s.Cluster.Versions(ctx) // as confirmed above
+	recent, _ := s.recentHeads.Get(to)
+	if recent.data != versions.Data || time.Since(recent.since) > headFor {
+		recent = recentHead{data: versions.Data, since: time.Now()}
+	}
+	files, size := make(map[catalog.SHA256]catalog.Located, len(sums)), int64(0)
+	for ; len(sums) > 0 && size < maxHeadBytes; sums = sums[min(len(sums), filesPerQuery):] {
+		batch := sums[:min(len(sums), filesPerQuery)]
+		missing := slices.DeleteFunc(slices.Clone(batch), func(sum catalog.SHA256) bool { return recent.files[sum].Repo != 0 })
+		if len(missing) > 0 {
+			found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
+			if err != nil {
+				return nil, err
+			}
+			for _, f := range found {
+				files[f.SHA256] = f
+			}
+		}
+		for _, sum := range batch {
+			f, ok := files[sum]
+			if !ok {
+				f = recent.files[sum]
+			}
+			if f.Repo == to.Repo && size < maxHeadBytes {
+				files[sum], head, size = f, append(head, f), size+f.Size
+			}
+		}
+	}
+	recent.files = files
+	s.recentHeads.Add(to, recent)
+	return head, nil
+}

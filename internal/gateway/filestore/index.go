@@ -1,0 +1,113 @@
+package filestore
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+const (
+	// indexChunks bounds an index: about 16 GB of files in indexMemory.
+	indexChunks = 1 << 18
+	indexMemory = 25 << 20
+	// A likely file is indexed this far to each side of the offset being written.
+	guessReach = 128 << 20
+	matchReach = 2 << 30
+	// learnWithin bounds the wait for chunk tables: a miss costs only space.
+	learnWithin = 10 * time.Second
+)
+
+// index is the chunks that a server-side upload may reuse. It learns them as a
+// client does: from the repository's head, and from files that hold a sampled
+// chunk. All come from files that the user can read or has uploaded.
+type index struct {
+	store   *Store
+	to      Target
+	chunks  map[xet.Hash]place
+	bundles map[xet.Hash]*xet.Hash
+	learnt  map[learntTerm]bool
+}
+
+type learntTerm struct {
+	bundle     *xet.Hash
+	start, end uint32
+}
+
+func (s *Store) newIndex(to Target) *index {
+	x := &index{store: s, to: to}
+	x.clear()
+	return x
+}
+
+func (x *index) clear() {
+	x.chunks, x.bundles, x.learnt = map[xet.Hash]place{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
+}
+
+// makeRoom forgets everything if the index is over half full.
+func (x *index) makeRoom() {
+	if len(x.chunks) > indexChunks/2 {
+		x.clear()
+	}
+}
+
+// learn adds the file's chunks in bytes [from, to), as far as there is room.
+func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) error {
+	l, err := x.store.layout(ctx, f)
+	if err != nil {
+		return err
+	}
+	l, _ = l.within(from, to)
+	fresh, room := layout{Refs: l.Refs}, indexChunks-len(x.chunks)
+	for _, t := range l.Terms {
+		hash := f.Bundles[t.Bundle]
+		if x.bundles[hash] == nil {
+			x.bundles[hash] = &hash
+		}
+		if id := (learntTerm{x.bundles[hash], t.Start, t.End}); !x.learnt[id] && room > 0 {
+			x.learnt[id], fresh.Terms, room = true, append(fresh.Terms, t), room-int(t.End-t.Start)
+		}
+	}
+	return x.store.eachTerm(ctx, fresh, func(i int, table bundle.Table) error {
+		t := fresh.Terms[i]
+		hash := x.bundles[f.Bundles[t.Bundle]]
+		for c := t.Start; c < t.End; c++ {
+			x.chunks[table.Hash(int(c))] = place{hash, c}
+		}
+		return nil
+	})
+}
+
+// guess learns the part of each file of the repository's head that lies near offset.
+func (x *index) guess(ctx context.Context, offset int64) {
+	x.try(ctx, func(ctx context.Context) error {
+		head, err := x.store.head(ctx, x.to)
+		for i := 0; i < len(head) && err == nil; i++ {
+			err = x.learn(ctx, head[i], offset-guessReach, offset+2*guessReach)
+		}
+		return err
+	})
+}
+
+// ask learns the file that holds a sampled chunk, if there is one.
+func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
+	x.try(ctx, func(ctx context.Context) error {
+		f, err := x.store.findChunk(ctx, x.to, chunk)
+		if err != nil {
+			return err
+		}
+		offset = min(offset, f.Size)
+		return x.learn(ctx, f, offset-matchReach, offset+matchReach)
+	})
+}
+
+func (x *index) try(ctx context.Context, learn func(context.Context) error) {
+	bounded, cancel := context.WithTimeout(ctx, learnWithin)
+	defer cancel()
+	if err := learn(bounded); err != nil && catalog.CodeOf(err) != catalog.NotFound && ctx.Err() == nil {
+		slog.Warn("an upload goes on with less deduplication", "err", err)
+	}
+}

@@ -1,0 +1,243 @@
+package filestore
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
+)
+
+// maxManifestBytes bounds the work that one manifest can ask for. The stock
+// client's largest commit is far smaller.
+const maxManifestBytes = 64 * MaxFileSize
+
+// What a manifest takes from when it is read until its files are recorded.
+const (
+	memoryPerFile   = 1 << 10
+	memoryPerTerm   = 144
+	memoryPerBundle = 512
+)
+
+// ReadManifest reads an uploaded manifest, and reserves memory for its files and terms before it holds them.
+func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
+	return xet.ReadManifestWithin(body, func(files, terms int) error {
+		return memory.Begin(ctx, int64(memoryPerFile*files+memoryPerTerm*terms))
+	})
+}
+
+// draft is a file on its way to the catalog, with all its terms inline.
+type draft struct {
+	catalog.File
+	refs []bundle.Ref // in the order of Bundles
+}
+
+func (d *draft) layout() layout { return layout{d.refs, d.Terms} }
+
+// AddManifest checks a manifest's files against the stored bundles, computes
+// their SHA-256 and records them, ready for a commit. A refusal with the code
+// catalog.BundleMissing means that the client must forget the bundles it knows.
+func (s *Store) AddManifest(ctx context.Context, to Target, manifest []xet.File) error {
+	clock := startStages()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	bundles, err := s.lookUp(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	placed := s.awaitPlacement(ctx, unplaced(bundles))
+	drafts, err := s.checkManifest(ctx, to.User, manifest, bundles)
+	if err != nil {
+		return err
+	}
+	clock.done("check")
+
+	g, gctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.computeSums(gctx, to, drafts) })
+	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for i, d := range drafts {
+		if claim := catalog.SHA256(manifest[i].SHA256); claim != (catalog.SHA256{}) && claim != d.SHA256 {
+			return changed(claim, d.SHA256)
+		}
+	}
+	clock.done("sha256")
+
+	if err := s.record(ctx, to, drafts); err != nil {
+		return err
+	}
+	clock.done("record")
+	<-placed
+	clock.done("placement")
+	return nil
+}
+
+func changed(claim, got catalog.SHA256) error {
+	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
+}
+
+// errForgotten is the one refusal of a term that does not prove its chunks. Whether
+// its bundle is gone, was never here or is someone else's is not the sender's to know.
+var errForgotten error = &catalog.Error{Code: catalog.BundleMissing,
+	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
+
+// lookUp finds every bundle that the manifest names. One that cannot be read stays zero.
+func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]catalog.Bundle, error) {
+	bundles := map[xet.Hash]catalog.Bundle{}
+	var hashes []xet.Hash
+	var total int64
+	for _, f := range manifest {
+		var size int64
+		for _, t := range f.Terms {
+			// A chunk costs some work however small it is.
+			size, total = size+int64(t.Size), total+max(int64(t.Size), int64(t.End-t.Start)*xet.MinChunkLen)
+			if _, ok := bundles[t.Bundle]; !ok {
+				if err := memory.Use(ctx, memoryPerBundle); err != nil {
+					return nil, err
+				}
+				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
+			}
+		}
+		if size > MaxFileSize || total > maxManifestBytes {
+			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", MaxFileSize, maxManifestBytes)
+		}
+	}
+	for batch := range slices.Chunk(hashes, queryBatch) {
+		found, err := remote.Read(ctx, s.Cluster, catalog.GetBundles{Hashes: batch})
+		if err != nil {
+			return nil, err
+		}
+		for i, b := range found {
+			if b.Health.Readable() {
+				bundles[batch[i]] = b
+			}
+		}
+	}
+	return bundles, nil
+}
+
+// checkManifest makes sure that the user holds every chunk of every file.
+func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]catalog.Bundle) ([]*draft, error) {
+	var singles []xet.Hash
+	for hash, b := range bundles {
+		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
+			singles = append(singles, hash)
+		}
+	}
+	for batch := range slices.Chunk(singles, queryBatch) {
+		allowed, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
+			return catalog.MayUseSingles{User: user, Hashes: some}
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i, ok := range allowed {
+			if !ok {
+				bundles[batch[i]] = catalog.Bundle{}
+			}
+		}
+	}
+	// Files are checked side by side, as many as their chunk tables fit in one reservation.
+	var size int64
+	for _, b := range bundles {
+		size = min(size+int64(b.Ref.TableLen), mostTablesMemory)
+	}
+	if err := memory.Use(ctx, size); err != nil {
+		return nil, err
+	}
+	defer memory.Trim(ctx)
+	defer memory.Done(ctx, size)
+	drafts, tables := make([]*draft, len(manifest)), semaphore.NewWeighted(mostTablesMemory)
+	err := inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		drafts[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
+		return err
+	})
+	// Other refusals wait until every term is proved, or which comes first would tell what is stored.
+	for i := 0; err == nil && i < len(drafts); i++ {
+		if d, claim := drafts[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
+			err = invalid("file %s is spread over more than %d bundles", claim, catalog.MaxFileBundles)
+		} else if d.Hash != claim {
+			err = invalid("the chunks of file %s have the hash %s", claim, d.Hash)
+		}
+	}
+	return drafts, err
+}
+
+// checkFile proves a file's terms, and computes its hash. A missing bundle stops it
+// at the same term as a wrong proof would, after the same work.
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*draft, error) {
+	d := &draft{}
+	d.Terms = make([]catalog.Term, len(f.Terms))
+	indexes := map[xet.Hash]uint32{}
+	for i, t := range f.Terms {
+		index, ok := indexes[t.Bundle]
+		if !ok {
+			index = uint32(len(d.refs))
+			indexes[t.Bundle] = index
+			d.Bundles, d.refs = append(d.Bundles, t.Bundle), append(d.refs, bundles[t.Bundle].Ref)
+		}
+		d.Terms[i] = catalog.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
+		if d.Size += int64(t.Size); t.Listed {
+			d.NewBytes += int64(t.Size)
+		}
+	}
+	stored := d.layout()
+	if i := slices.IndexFunc(d.Terms, func(t catalog.Term) bool { return d.refs[t.Bundle].Gen == 0 }); i >= 0 {
+		stored.Terms = d.Terms[:i]
+	}
+
+	if err := tables.Acquire(ctx, tablesMemory(d.refs)); err != nil {
+		return nil, err
+	}
+	defer tables.Release(tablesMemory(d.refs))
+	var id identifier
+	err := s.eachTerm(ctx, stored, func(i int, table bundle.Table) error {
+		t := f.Terms[i]
+		start, end := int(t.Start), int(t.End)
+		if end > table.Chunks() || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
+			xet.VerificationHash(start, end, table.Hash) != t.Verification {
+			return errForgotten
+		}
+		for c := start; c < end; c++ {
+			id.add(table.Hash(c), chunkSize(table, c))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(stored.Terms) < len(d.Terms) {
+		return nil, errForgotten
+	}
+	d.Hash, d.Samples = id.finish()
+	return d, nil
+}
+
+func chunkSize(t bundle.Table, i int) int { return t.DecodedOffset(i+1) - t.DecodedOffset(i) }
+
+// identifier derives a file's hash and dedup samples from its chunks.
+type identifier struct {
+	tree    xet.Tree
+	samples []uint64
+}
+
+func (id *identifier) add(hash xet.Hash, size int) {
+	id.tree.Add(hash, size)
+	if len(id.samples) == 0 || hash.Sampled() && len(id.samples) < catalog.MaxSamples {
+		id.samples = append(id.samples, catalog.Sample(hash))
+	}
+}
+
+func (id *identifier) finish() (xet.Hash, []uint64) {
+	slices.Sort(id.samples)
+	return id.tree.FileHash(), slices.Compact(id.samples)
+}

@@ -1,0 +1,189 @@
+package filestore_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/filestore"
+	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/must"
+)
+
+// sent is a bundle as its client knows it.
+type sent struct {
+	hash   xet.Hash
+	chunks [][]byte
+}
+
+func describe(seed byte, chunks int) (b sent, body []byte) {
+	var tree xet.Tree
+	e := new(xet.Encoder)
+	b.chunks = slices.Collect(slices.Chunk(Noise(seed, chunks*100), 100))
+	for _, c := range b.chunks {
+		tree.Add(xet.ChunkHash(c), len(c))
+		body = e.Append(body, c, xet.Uncompressed)
+	}
+	b.hash = tree.BundleHash()
+	return b, body
+}
+
+func send(r *Rig, to filestore.Target, seed byte, chunks int) sent {
+	b, body := describe(seed, chunks)
+	must.Do(r.PutBundle(r.T.Context(), to, b.hash, int64(len(body)), bytes.NewReader(body), nil))
+	return b
+}
+
+// file is made of the chunk ranges [bounds[0], bounds[1]), [bounds[2], bounds[3]) and so on.
+func (b sent) file(bounds ...int) (f xet.File, data []byte) {
+	var tree xet.Tree
+	for pair := range slices.Chunk(bounds, 2) {
+		before := len(data)
+		for _, c := range b.chunks[pair[0]:pair[1]] {
+			tree.Add(xet.ChunkHash(c), len(c))
+			data = append(data, c...)
+		}
+		f.Terms = append(f.Terms, xet.Term{
+			Bundle: b.hash, Start: uint32(pair[0]), End: uint32(pair[1]), Size: uint32(len(data) - before),
+			Verification: xet.VerificationHash(pair[0], pair[1], func(i int) xet.Hash { return xet.ChunkHash(b.chunks[i]) }),
+		})
+	}
+	f.Hash, f.SHA256 = tree.FileHash(), sha256.Sum256(data)
+	return f, data
+}
+
+func commit(r *Rig, to filestore.Target, f xet.File) catalog.Located {
+	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
+	must.Do(r.Commit(to, f.SHA256))
+	return Get(r, catalog.GetFile{Repo: to.Repo, Hash: f.Hash})
+}
+
+func TestBadManifestsRecordNothing(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	b := send(r, ann, 1, 10)
+	other, _ := b.file(5, 6)
+	for _, known := range []bool{false, true} {
+		for _, c := range []struct {
+			spoil func(*xet.File)
+			code  catalog.Code
+			text  string
+		}{
+			{func(f *xet.File) { f.SHA256[0]++ }, catalog.Invalid, "changed during upload"},
+			{func(f *xet.File) { f.Hash[0]++ }, catalog.Invalid, "have the hash"},
+			{func(f *xet.File) { f.Terms = f.Terms[:1] }, catalog.Invalid, "have the hash"},
+			{func(f *xet.File) { f.Terms[1].Verification[0]++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].Size++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].End = 11 }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[0].Bundle[0]++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) {
+				f.Terms[0].Size = 1 << 31
+				f.Terms = slices.Repeat(f.Terms, 513)
+			}, catalog.Invalid, "at most"},
+		} {
+			f, _ := b.file(0, 3, 7, 10)
+			c.spoil(&f)
+			wantError(t, r.AddManifest(t.Context(), ann, []xet.File{other, f}), c.code, c.text)
+			wantError(t, r.Commit(ann, other.SHA256), catalog.FileMissing, "")
+			if !known {
+				wantError(t, r.Commit(ann, f.SHA256), catalog.FileMissing, "")
+			}
+		}
+		f, data := b.file(0, 3, 7, 10)
+		if got := commit(r, ann, f); !bytes.Equal(read(r, got, 0, got.Size), data) {
+			t.Fatal("the file differs")
+		}
+	}
+}
+
+func TestAOneChunkBundleNeedsMoreThanItsHash(t *testing.T) {
+	r := New(t)
+	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
+	f, _ := send(r, ann, 1, 1).file(0, 1)
+	commit(r, ann, f)
+	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}), catalog.BundleMissing, "")
+	send(r, bob, 1, 1)
+	commit(r, bob, f)
+
+	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}), catalog.BundleMissing, "")
+	Do(r, catalog.SetPrivate{User: ann.User, Repo: ann.Repo})
+	commit(r, eve, f)
+}
+
+func TestLongTermListsLiveInBundles(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	var bounds []int
+	for i := range 2 * catalog.MaxInlineTerms {
+		bounds = append(bounds, i*7%99, i*7%99+1)
+	}
+	f, data := send(r, ann, 1, 100).file(bounds...)
+	got := commit(r, ann, f)
+	r.Cache.Drop()
+	if !got.Indirect || len(got.Terms) > 2 || len(got.Bundles) != 2 || !bytes.Equal(read(r, got, 50, got.Size-99), data[50:len(data)-49]) {
+		t.Fatalf("the file has %d inline terms in %d bundles, or differs", len(got.Terms), len(got.Bundles))
+	}
+}
+
+func TestAManifestRestagesWeakBundles(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	b := send(r, ann, 1, 10)
+	first, _ := b.file(0, 10)
+	loseACopy(r, commit(r, ann, first))
+	second, _ := b.file(0, 9)
+	commit(r, ann, second)
+}
+
+// offered lists the chunks of b that a query reveals.
+func offered(r *Rig, to filestore.Target, b sent, chunk []byte, head bool) (indexes []int) {
+	err := r.Dedup(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return head }, func(answer net.Buffers) error {
+		key, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
+		for _, l := range listings {
+			for i, c := range l.Chunks {
+				if c == (xet.Chunk{}) {
+					continue
+				}
+				if hash := xet.ChunkHash(b.chunks[i]); l.Bundle != b.hash || c != (xet.Chunk{Hash: xet.NewKeyed(key).Sum(hash[:]), Size: 100}) || key == (xet.Hash{}) {
+					r.T.Errorf("chunk %d is listed wrongly", i)
+				}
+				indexes = append(indexes, i)
+			}
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, filestore.ErrNoMatch) {
+		r.T.Fatal(err)
+	}
+	return indexes
+}
+
+func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
+	r := New(t)
+	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
+	b := send(r, ann, 1, 10)
+	secret, _ := b.file(0, 10)
+	commit(r, ann, secret)
+	public, _ := b.file(6, 8, 2, 4, 3, 5)
+	commit(r, bob, public)
+	Do(r, catalog.SetPrivate{User: bob.User, Repo: bob.Repo})
+
+	all, unknown := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, []byte("new")
+	for name, c := range map[string]struct{ got, want []int }{
+		"own file":       {offered(r, ann, b, b.chunks[0], false), all},
+		"own head":       {offered(r, ann, b, unknown, true), all},
+		"head, again":    {offered(r, ann, b, unknown, false), nil},
+		"private file":   {offered(r, eve, b, b.chunks[0], true), nil},
+		"private head":   {offered(r, filestore.Target{User: eve.User, Repo: ann.Repo}, b, unknown, true), nil},
+		"shared bundles": {offered(r, eve, b, b.chunks[6], true), []int{2, 3, 4, 6, 7}},
+	} {
+		if !slices.Equal(c.got, c.want) {
+			t.Errorf("%s: chunks %v, want %v", name, c.got, c.want)
+		}
+	}
+}

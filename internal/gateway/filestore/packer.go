@@ -1,0 +1,102 @@
+package filestore
+
+import (
+	"context"
+	"sync"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+)
+
+// place is a chunk's position. The hash is shared by the bundle's chunks,
+// because a bundle that is still being filled has none yet.
+type place struct {
+	bundle *xet.Hash
+	index  uint32
+}
+
+// spans collects places into runs of neighbours.
+type spans []span
+
+type span struct {
+	place
+	end, size uint32
+}
+
+func (s *spans) add(at place, size int) {
+	if n := len(*s) - 1; n >= 0 && (*s)[n].continuedBy(at) {
+		(*s)[n].end++
+		(*s)[n].size += uint32(size)
+		return
+	}
+	*s = append(*s, span{at, at.index + 1, uint32(size)})
+}
+
+func (s span) continuedBy(at place) bool { return s.bundle == at.bundle && s.end == at.index }
+
+// terms returns the spans as terms, and bundles extended by those that they
+// need. Every bundle must have been finished.
+func (s spans) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
+	indexes := map[xet.Hash]uint32{}
+	for i, hash := range bundles {
+		indexes[hash] = uint32(i)
+	}
+	terms := make([]catalog.Term, len(s))
+	for i, sp := range s {
+		index, ok := indexes[*sp.bundle]
+		if !ok {
+			index, bundles = uint32(len(bundles)), append(bundles, *sp.bundle)
+			indexes[*sp.bundle] = index
+		}
+		terms[i] = catalog.Term{Bundle: index, Start: sp.index, End: sp.end, Size: sp.size}
+	}
+	return bundles, terms
+}
+
+// A body that outgrows smallBody moves to a pooled buffer of the full size.
+const smallBody = 1 << 20
+
+var bodies = sync.Pool{New: func() any { return new([xet.MaxBundleLen]byte) }}
+
+// packer fills bundles with frames and stores each when it is full.
+type packer struct {
+	store *Store
+	to    Target
+
+	hash            *xet.Hash // of the open bundle, or nil if there is none
+	body            []byte
+	chunks, decoded int
+	tree            xet.Tree
+}
+
+func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int) (place, error) {
+	if p.chunks == xet.MaxBundleChunks || p.decoded+size > xet.MaxBundleDecoded {
+		if err := p.finish(ctx); err != nil {
+			return place{}, err
+		}
+	}
+	if p.hash == nil {
+		p.hash = new(xet.Hash)
+	}
+	if len(p.body)+len(frame) > cap(p.body) && len(p.body) > smallBody {
+		p.body = append(bodies.Get().(*[xet.MaxBundleLen]byte)[:0], p.body...)
+	}
+	p.body = append(p.body, frame...)
+	p.chunks, p.decoded = p.chunks+1, p.decoded+size
+	p.tree.Add(hash, size)
+	return place{p.hash, uint32(p.chunks - 1)}, nil
+}
+
+// finish stores the open bundle.
+func (p *packer) finish(ctx context.Context) error {
+	if p.hash == nil {
+		return nil
+	}
+	*p.hash = p.tree.BundleHash()
+	err := p.store.putPacked(ctx, p.to, *p.hash, p.body)
+	if cap(p.body) == xet.MaxBundleLen {
+		bodies.Put((*[xet.MaxBundleLen]byte)(p.body[:xet.MaxBundleLen]))
+	}
+	*p = packer{store: p.store, to: p.to}
+	return err
+}

@@ -1,0 +1,310 @@
+package filestore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/memory"
+)
+
+// Source is a file to be chunked by the hub.
+type Source struct {
+	Body io.Reader
+	Size int64 // Body must yield exactly this much
+	// SHA256, unless zero, is what the bytes must hash to.
+	SHA256 catalog.SHA256
+	// Offset is where the bytes lie in a larger file, if they are a part of one.
+	Offset int64
+
+	parts []catalog.Located // Body is these files, one after another
+}
+
+// Put chunks the sources, stores the chunks that the user cannot already read
+// in shared bundles, and records the files, ready for a commit.
+func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalog.FileInfo, error) {
+	var total int64
+	for _, src := range sources {
+		if total += src.Size; src.Size < 0 || src.Size > MaxFileSize {
+			return nil, invalid("a file may have at most %d bytes", MaxFileSize)
+		}
+	}
+	err := memory.Use(ctx, PutMemory(total))
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Done(ctx, PutMemory(total))
+
+	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to}, guessed: -1}
+	if total > smallBody && total <= xet.MaxBundleLen/2 {
+		// Left to itself the packer would take a whole bundle's buffer.
+		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
+	}
+	drafts, runs := make([]*draft, len(sources)), make([]spans, len(sources))
+	for i, src := range sources {
+		if drafts[i], runs[i], err = w.write(ctx, src); err != nil {
+			return nil, err
+		}
+	}
+	if err := w.packer.finish(ctx); err != nil {
+		return nil, err
+	}
+	infos := make([]catalog.FileInfo, len(drafts))
+	for i, d := range drafts {
+		d.Bundles, d.Terms = runs[i].terms(nil)
+		infos[i] = d.FileInfo
+	}
+	if err = s.record(ctx, to, drafts); catalog.CodeOf(err) == catalog.BundleMissing {
+		err = errors.New("cleanup took chunks that the upload meant to reuse") // not a refusal: a retry sends them
+	}
+	return infos, err
+}
+
+// PutMemory is what Put takes for so many bytes: a bundle, the windows on their way to it, and the index.
+func PutMemory(total int64) int64 {
+	body := total
+	if total > xet.MaxBundleLen/2 {
+		body = xet.MaxBundleLen
+	}
+	return body + min(3*total, 3*windowLen) + 2*windowLen + indexMemory
+}
+
+// PutBytes is Put for files that are in memory.
+func (s *Store) PutBytes(ctx context.Context, to Target, contents ...[]byte) ([]catalog.FileInfo, error) {
+	sources := make([]Source, len(contents))
+	for i, b := range contents {
+		sources[i] = Source{Body: bytes.NewReader(b), Size: int64(len(b))}
+	}
+	return s.Put(ctx, to, sources...)
+}
+
+// partsMemory holds the records and terms of the 10,000 parts of a large upload.
+const partsMemory = 16 << 20
+
+// Join records the file that is made of parts that the user has uploaded, and
+// checks it against sum and size. It chunks the whole again, so that the result
+// is the same as from any other way of uploading; only the seams are new.
+func (s *Store) Join(ctx context.Context, to Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
+	// Take it all at once: only a first reservation waits for as long as an upload may.
+	memory.Restart(ctx)
+	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
+		return err
+	}
+	found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(found, func(f catalog.Located) bool { return f.Repo == 0 }); i >= 0 {
+		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
+	}
+	whole, err := s.joined(ctx, found)
+	if err != nil {
+		return err
+	}
+	if whole.size() != size {
+		return wrongSize(size)
+	}
+	r, w := io.Pipe()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer r.Close()
+	wg.Go(func() { w.CloseWithError(s.copyRange(ctx, w, whole, 0, size)) })
+	_, err = s.Put(ctx, to, Source{Body: r, Size: size, SHA256: sum, parts: found})
+	return err
+}
+
+func wrongSize(size int64) error {
+	return invalid("the file changed during upload: it was announced with %d bytes, but a different number was sent; upload it again", size)
+}
+
+// windowLen is how much is read, cut, hashed and compressed at a time.
+const (
+	windowLen    = 4 << 20
+	frameRoomLen = windowLen + (windowLen/xet.MinChunkLen+1)*xet.FrameHeaderLen
+)
+
+var (
+	windows    = sync.Pool{New: func() any { return new([windowLen]byte) }}
+	frameRooms = sync.Pool{New: func() any { return new([frameRoomLen]byte) }}
+	encoders   = sync.Pool{New: func() any { return new(xet.Encoder) }}
+)
+
+// writer chunks the files of one Put.
+type writer struct {
+	index   *index
+	packer  *packer
+	guessed int64 // the stretch of guessReach bytes that the index was last prepared for
+}
+
+type chunk struct {
+	data  []byte
+	hash  xet.Hash
+	frame []byte // empty if the chunk is stored already
+}
+
+// write stores one file's chunks. Reading and SHA-256 run a window ahead of the rest.
+func (w *writer) write(ctx context.Context, src Source) (*draft, spans, error) {
+	d, f := &draft{}, &fileWriter{writer: w, src: src}
+	queue := make(chan []chunk, 1)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error {
+		for chunks := range queue {
+			if err := f.store(ctx, chunks); err != nil {
+				return err
+			}
+			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
+		}
+		return nil
+	})
+	g.Go(func() (err error) {
+		defer close(queue)
+		d.SHA256, err = cutAll(ctx, src, queue)
+		return err
+	})
+	if err := g.Wait(); err != nil {
+		return nil, nil, err
+	}
+	if src.SHA256 != (catalog.SHA256{}) && src.SHA256 != d.SHA256 {
+		return nil, nil, changed(src.SHA256, d.SHA256)
+	}
+	d.Size, d.NewBytes, d.Home = src.Size, f.newBytes, w.packer.store.Cluster.Self().ID
+	for _, part := range src.parts {
+		d.NewBytes = min(d.NewBytes+part.NewBytes, d.Size)
+	}
+	d.Hash, d.Samples = f.id.finish()
+	return d, f.spans, nil
+}
+
+// cutAll sends the source's chunks, a window at a time, and returns its SHA-256.
+func cutAll(ctx context.Context, src Source, queue chan<- []chunk) (sum catalog.SHA256, _ error) {
+	sha := sha256.New()
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	carry := make([]byte, 0, min(src.Size, xet.MaxChunkLen))
+	for left := src.Size; left > 0; {
+		window := windows.Get().(*[windowLen]byte)
+		fresh := window[copy(window[:], carry):]
+		fresh = fresh[:min(int64(len(fresh)), left)]
+		if _, err := io.ReadFull(src.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return sum, wrongSize(src.Size)
+		} else if err != nil {
+			return sum, err
+		}
+		left -= int64(len(fresh))
+		hashing.Go(func() { sha.Write(fresh) })
+
+		var chunks []chunk
+		rest := window[:len(carry)+len(fresh)]
+		for len(rest) >= xet.MaxChunkLen || left == 0 && len(rest) > 0 {
+			n := xet.Cut(rest)
+			chunks, rest = append(chunks, chunk{data: rest[:n]}), rest[n:]
+		}
+		carry = append(carry[:0], rest...)
+		hashing.Wait()
+		select {
+		case queue <- chunks:
+		case <-ctx.Done():
+			return sum, ctx.Err()
+		}
+	}
+	if n, _ := io.ReadFull(src.Body, make([]byte, 1)); n > 0 {
+		return sum, wrongSize(src.Size)
+	}
+	return catalog.SHA256(sha.Sum(nil)), nil
+}
+
+// fileWriter is a writer's progress through one file.
+type fileWriter struct {
+	*writer
+	src      Source
+	done     int64
+	newBytes int64
+	id       identifier
+	spans    spans
+}
+
+func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
+	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
+	if err := f.prepareIndex(ctx, chunks); err != nil {
+		return err
+	}
+	room := frameRooms.Get().(*[frameRoomLen]byte)
+	defer frameRooms.Put(room)
+	for i, rest := 0, room[:]; i < len(chunks); i++ {
+		n := xet.FrameHeaderLen + len(chunks[i].data)
+		chunks[i].frame, rest = rest[:0:n], rest[n:]
+	}
+	eachChunk(chunks, func(c *chunk) {
+		if _, ok := f.index.chunks[c.hash]; !ok {
+			e := encoders.Get().(*xet.Encoder)
+			c.frame = e.Append(c.frame, c.data, xet.ChooseScheme(c.data))
+			encoders.Put(e)
+		}
+	})
+	for _, c := range chunks {
+		at, ok := f.index.chunks[c.hash]
+		if !ok {
+			var err error
+			if at, err = f.packer.add(ctx, c.hash, c.frame, len(c.data)); err != nil {
+				return err
+			}
+			f.index.chunks[c.hash] = at
+			f.newBytes += int64(len(c.data))
+		}
+		f.spans.add(at, len(c.data))
+		f.id.add(c.hash, len(c.data))
+		f.done += int64(len(c.data))
+	}
+	return nil
+}
+
+// prepareIndex learns the files that are likely to hold these chunks.
+func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
+	offset := f.src.Offset + f.done
+	if stretch := offset / guessReach; stretch != f.guessed {
+		f.guessed = stretch
+		f.index.makeRoom()
+		start := int64(0)
+		for _, part := range f.src.parts {
+			if from, to := offset-start, offset-start+2*guessReach; from < part.Size && to > 0 {
+				if err := f.index.learn(ctx, part, from, to); err != nil {
+					return err
+				}
+			}
+			start += part.Size
+		}
+		if f.src.parts == nil {
+			f.index.guess(ctx, offset)
+		}
+	}
+	for i, c := range chunks {
+		// A file of one chunk saves too little to be worth a query.
+		first := i == 0 && offset == 0 && len(chunks) > 1
+		if _, ok := f.index.chunks[c.hash]; !ok && (first || c.hash.Sampled()) {
+			f.index.ask(ctx, c.hash, offset)
+		}
+	}
+	return nil
+}
+
+func eachChunk(chunks []chunk, do func(*chunk)) {
+	workers := min(runtime.GOMAXPROCS(0), 4, len(chunks))
+	var wg sync.WaitGroup
+	for first := range workers {
+		wg.Go(func() {
+			for i := first; i < len(chunks); i += workers {
+				do(&chunks[i])
+			}
+		})
+	}
+	wg.Wait()
+}

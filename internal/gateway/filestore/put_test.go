@@ -1,0 +1,172 @@
+package filestore_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/filestore"
+	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/must"
+)
+
+func read(r *Rig, f catalog.Located, offset, length int64) []byte {
+	var got bytes.Buffer
+	must.Do(r.Read(r.T.Context(), &got, f, offset, length))
+	return got.Bytes()
+}
+
+func fileHash(data []byte) xet.Hash {
+	var tree xet.Tree
+	for len(data) > 0 {
+		n := xet.Cut(data)
+		tree.Add(xet.ChunkHash(data[:n]), n)
+		data = data[n:]
+	}
+	return tree.FileHash()
+}
+
+func stored(r *Rig) int64 { return Get(r, catalog.GetMeta{}).UniqueBytes }
+
+func wantError(t *testing.T, err error, code catalog.Code, text string) {
+	t.Helper()
+	if catalog.CodeOf(err) != code || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got %v, want %s: %s", err, code, text)
+	}
+}
+
+func TestEveryRangeReadsBack(t *testing.T) {
+	r := New(t)
+	// Noise, a repeat of it, zeros and text: new, reused and compressed chunks.
+	data := slices.Concat(Noise(1, 5<<20), Noise(1, 1<<20), make([]byte, 1<<20), bytes.Repeat([]byte("weights "), 100_000))
+	f := r.Push(r.User("ann"), data)
+	if f.SHA256 != sha256.Sum256(data) || f.Hash != fileHash(data) || f.Size != int64(len(data)) || stored(r) > 5<<20+400<<10 {
+		t.Fatalf("recorded %+v in %d bytes", f.FileInfo, stored(r))
+	}
+	edges := []int64{0, 1, f.Size - 1, f.Size}
+	at, rng := int64(0), rand.New(rand.NewPCG(1, 2))
+	for _, term := range f.Terms[:len(f.Terms)-1] {
+		at += int64(term.Size)
+		edges = append(edges, at-1, at, at+1, rng.Int64N(f.Size))
+	}
+	r.Cache.Drop()
+	for range 60 {
+		a, b := edges[rng.IntN(len(edges))], edges[rng.IntN(len(edges))]
+		if a, b = min(a, b), max(a, b); !bytes.Equal(read(r, f, a, b-a), data[a:b]) {
+			t.Fatalf("bytes [%d, %d) differ", a, b)
+		}
+	}
+	wantError(t, r.Read(t.Context(), nil, f, 1, f.Size), catalog.Invalid, "not within")
+}
+
+func TestSmallFilesShareABundle(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	contents := [][]byte{{}}
+	for i := range 200 {
+		contents = append(contents, Noise(byte(i), 1+i*100))
+	}
+	var sums []catalog.SHA256
+	for _, info := range must.Get(r.PutBytes(t.Context(), ann, contents...)) {
+		sums = append(sums, info.SHA256)
+	}
+	must.Do(r.Commit(ann, sums...))
+	for i, sum := range sums {
+		if f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(read(r, f, 0, f.Size), contents[i]) {
+			t.Fatalf("file %d differs", i)
+		}
+	}
+	if n := Get(r, catalog.GetMeta{}).Bundles; n != 1 {
+		t.Fatalf("%d bundles", n)
+	}
+}
+
+func TestPutReusesOnlyWhatTheUserCanRead(t *testing.T) {
+	r := New(t)
+	ann, bob := r.User("ann"), r.User("bob")
+	data := Noise(1, 4<<20)
+	first := r.Push(ann, data)
+	edit := func(at int, with byte) []byte {
+		changed := slices.Clone(data)
+		changed[at] ^= with
+		return changed
+	}
+	if f := r.Push(ann, edit(0, 1)); f.NewBytes > 2*xet.MaxChunkLen {
+		t.Errorf("a new first chunk cost %d bytes, although the head has the rest", f.NewBytes)
+	}
+	if f := r.Push(bob, edit(len(data)-1, 1)); f.NewBytes != f.Size {
+		t.Error("chunks were taken from a private repository")
+	}
+	if must.Get(r.Find(t.Context(), bob, []catalog.SHA256{first.SHA256}))[0] != (catalog.FileInfo{}) {
+		t.Error("a private file was found by its SHA-256")
+	}
+
+	Do(r, catalog.SetPrivate{User: ann.User, Repo: ann.Repo})
+	eve := r.User("eve")
+	if f := r.Push(eve, edit(len(data)/2, 1)); f.NewBytes > 3*xet.MaxChunkLen {
+		t.Errorf("an edit of a public file cost %d bytes", f.NewBytes)
+	}
+	must.Get(r.Find(t.Context(), eve, []catalog.SHA256{first.SHA256}))
+	must.Do(r.Commit(eve, first.SHA256))
+}
+
+func TestPutRefusesOtherBytesThanAnnounced(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 300_000)
+	for _, src := range []filestore.Source{{Size: 300_001}, {Size: 299_999}, {Size: 300_000, SHA256: catalog.SHA256{1}}} {
+		src.Body = bytes.NewReader(data)
+		_, err := r.Put(t.Context(), ann, src)
+		wantError(t, err, catalog.Invalid, "changed during upload")
+	}
+	wantError(t, r.Commit(ann, sha256.Sum256(data)), catalog.FileMissing, "")
+	if stored(r) != 0 {
+		t.Error("a refused file was stored")
+	}
+}
+
+func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 9<<20)
+	parts := make([]catalog.SHA256, 3)
+	for _, i := range []int{2, 0, 1} {
+		src := filestore.Source{Body: bytes.NewReader(data[i*3<<20:][:3<<20]), Size: 3 << 20, Offset: int64(i * 3 << 20)}
+		parts[i] = must.Get(r.Put(t.Context(), ann, src))[0].SHA256
+	}
+	sum, size := catalog.SHA256(sha256.Sum256(data)), int64(len(data))
+	wantError(t, r.Join(t.Context(), r.User("bob"), parts, sum, size), catalog.Invalid, "part 1 was not uploaded")
+	wantError(t, r.Join(t.Context(), ann, parts[:2], sum, size), catalog.Invalid, "changed during upload")
+	wantError(t, r.Join(t.Context(), ann, []catalog.SHA256{parts[1], parts[0], parts[2]}, sum, size), catalog.Invalid, "changed during upload")
+	// A cleanup pass retires the parts, but their grace period has only begun.
+	for step := (&catalog.Sweep{Grace: time.Hour}); step != nil; {
+		step = Do(r, *step).Next
+	}
+	must.Do(r.Join(t.Context(), ann, parts, sum, size))
+	must.Do(r.Commit(ann, sum))
+	f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum})
+	if f.Hash != fileHash(data) || !bytes.Equal(read(r, f, 0, size), data) || stored(r) > size+1<<20 {
+		t.Fatalf("joined %+v in %d bytes", f.FileInfo, stored(r))
+	}
+}
+
+func TestMakeDurableLetsACommitThrough(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	sum := must.Get(r.PutBytes(t.Context(), ann, Noise(1, 1<<20)))[0].SHA256
+	loseACopy(r, Get(r, catalog.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{sum}})[0])
+	wantError(t, r.Commit(ann, sum), catalog.NotDurable, "")
+	must.Do(r.MakeDurable(t.Context(), ann, []catalog.SHA256{sum}))
+	must.Do(r.Commit(ann, sum))
+}
+
+func loseACopy(r *Rig, f catalog.Located) {
+	g := Get(r, catalog.GetGenerations{Gens: []uint64{f.Refs[0].Gen}})[0]
+	Do(r, catalog.NodesLost{IDs: []catalog.NodeID{g.Copies[0].Node}})
+	must.Do(r.Cluster.Refresh(r.T.Context()))
+	r.Cache.Drop()
+}

@@ -1,0 +1,167 @@
+package filestore
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding"
+	"hash"
+	"runtime"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/upload"
+	"granary/internal/rpc"
+)
+
+var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "granary_sha256_bytes_total",
+	Help: "Bytes of files hashed after their manifest, hashed ahead of it on a guess, and skipped thanks to a saved state.",
+}, []string{"when"})
+
+// hashingAtOnce exceeds the cores because a file that is not cached spends its time waiting.
+func hashingAtOnce() int64 { return int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce)) }
+
+const (
+	// A file's trail is about this many marks at most, of 140 bytes each.
+	marksPerFile = 128
+	minMarkGap   = 2 << 20
+	maxTrails    = 4096
+)
+
+// mark is SHA-256's state after some of a file's bytes.
+type mark struct {
+	offset int64
+	state  []byte
+}
+
+// hasher computes a SHA-256 and leaves a trail of marks, from which any file that starts the same way can go on.
+type hasher struct {
+	sha          hash.Hash
+	offset, next int64
+	gap          int64
+	trail        []mark
+}
+
+// resume returns a hasher for a file of the given size, at the last mark of trail that is within shared bytes.
+func resume(trail []mark, shared, size int64) *hasher {
+	h := &hasher{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
+	for _, m := range trail {
+		if m.offset > shared {
+			break
+		}
+		if h.offset = m.offset; m.offset >= h.next {
+			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
+		}
+		if err := h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state); err != nil {
+			panic(err)
+		}
+	}
+	h.next = h.offset + h.gap
+	return h
+}
+
+func (h *hasher) Write(p []byte) (int, error) {
+	h.sha.Write(p)
+	if h.offset += int64(len(p)); h.offset >= h.next {
+		h.mark()
+	}
+	return len(p), nil
+}
+
+func (h *hasher) mark() {
+	state, err := h.sha.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
+		panic(err)
+	}
+	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
+}
+
+// version is a recorded file's bytes.
+type version struct {
+	SHA256 catalog.SHA256
+	Layout layout
+}
+
+// sumRequest asks for the SHA-256 of a file whose terms have been checked.
+type sumRequest struct {
+	Flow     upload.Flow
+	File     layout
+	Previous version // the file that it most resembles, if any
+}
+
+const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
+
+// sumHere hashes a file, from the furthest mark that this gateway has for its
+// start: one left by the previous version, or by a follower's guess. A mark is
+// used only as far as the chunks' hashes agree, so a wrong guess costs only time.
+func (s *Store) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
+	size := req.File.size()
+	h := resume(nil, 0, size)
+	consider := func(l layout, trail []mark) {
+		if len(trail) > 0 && trail[len(trail)-1].offset > h.offset {
+			if other := resume(trail, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
+				h = other
+			}
+		}
+	}
+	if f := s.followers.take(followerID{req.Flow, req.Previous.SHA256}); f != nil {
+		consider(f.stop())
+	}
+	trail, _ := s.trails.Get(req.Previous.SHA256)
+	consider(req.Previous.Layout, trail)
+
+	sumBytes.WithLabelValues("skipped").Add(float64(h.offset))
+	if err := s.advance(ctx, h, req.File, "after"); err != nil {
+		return sum, err
+	}
+	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= smallFile {
+		s.trails.Add(sum, slices.Clip(h.trail))
+	}
+	return sum, nil
+}
+
+// advance feeds h the rest of l. Even after an error, h has had a prefix of l and nothing else.
+func (s *Store) advance(ctx context.Context, h *hasher, l layout, when string) error {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.hashing.Release(1)
+	from := h.offset
+	err := s.copyRange(ctx, h, l, from, l.size())
+	sumBytes.WithLabelValues(when).Add(float64(h.offset - from))
+	return err
+}
+
+// sharedPrefix is the length of the chunks with which both layouts are known to start.
+func (s *Store) sharedPrefix(ctx context.Context, a, b layout) (shared int64) {
+	x, y := cursor{layout: a}, cursor{layout: b}
+	for x.next(ctx, s) && y.next(ctx, s) && x.table.Hash(x.chunk) == y.table.Hash(y.chunk) {
+		shared += int64(chunkSize(x.table, x.chunk))
+	}
+	return shared
+}
+
+// cursor steps through a layout's chunks.
+type cursor struct {
+	layout     // the terms that are left
+	table      bundle.Table
+	chunk, end int
+}
+
+// next reports false at the end, and if a table cannot be read.
+func (c *cursor) next(ctx context.Context, s *Store) bool {
+	if c.chunk++; c.chunk < c.end {
+		return true
+	}
+	if len(c.Terms) == 0 {
+		return false
+	}
+	t := c.Terms[0]
+	table, err := s.Cache.Table(ctx, c.Refs[t.Bundle])
+	c.Terms, c.table, c.chunk, c.end = c.Terms[1:], table, int(t.Start), int(t.End)
+	return err == nil
+}

@@ -1,0 +1,133 @@
+package filestore_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/filestore"
+	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/must"
+)
+
+// client chunks files and sends only the chunks that it has not sent before.
+type client struct {
+	to    filestore.Target
+	known map[xet.Hash]xet.Term
+}
+
+func newClient(to filestore.Target) *client { return &client{to, map[xet.Hash]xet.Term{}} }
+
+// send uploads data's new chunks as one bundle, and returns its manifest.
+func (c *client) send(r *Rig, data []byte) xet.File {
+	var file, bundle xet.Tree
+	var all, fresh []xet.Hash
+	var body []byte
+	e := new(xet.Encoder)
+	for rest := data; len(rest) > 0; {
+		chunk := rest[:xet.Cut(rest)]
+		hash := xet.ChunkHash(chunk)
+		if _, ok := c.known[hash]; !ok {
+			c.known[hash] = xet.Term{Start: uint32(len(fresh)), End: uint32(len(fresh) + 1), Size: uint32(len(chunk)),
+				Verification: xet.VerificationHash(0, 1, func(int) xet.Hash { return hash })}
+			bundle.Add(hash, len(chunk))
+			fresh, body = append(fresh, hash), e.Append(body, chunk, xet.Uncompressed)
+		}
+		file.Add(hash, len(chunk))
+		all, rest = append(all, hash), rest[len(chunk):]
+	}
+	name := bundle.BundleHash()
+	must.Do(r.PutBundle(r.T.Context(), c.to, name, int64(len(body)), bytes.NewReader(body), nil))
+	for _, hash := range fresh {
+		t := c.known[hash]
+		t.Bundle = name
+		c.known[hash] = t
+	}
+	f := xet.File{Hash: file.FileHash(), SHA256: sha256.Sum256(data)}
+	for _, hash := range all {
+		f.Terms = append(f.Terms, c.known[hash])
+	}
+	return f
+}
+
+const mib = 1 << 20
+
+func edited(data []byte, seed byte, offsets ...int) []byte {
+	data = slices.Clone(data)
+	for i, at := range offsets {
+		copy(data[at:], Noise(seed+byte(i), 200_000))
+	}
+	return data
+}
+
+// readBack is how many bytes are hashed after the manifest. The commit fails unless the SHA-256 is right.
+func readBack(r *Rig, to filestore.Target, f xet.File) int64 {
+	before := filestore.Hashed("after")
+	commit(r, to, f)
+	return filestore.Hashed("after") - before
+}
+
+func until(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never:", what)
+		}
+	}
+}
+
+func TestHashingResumesAtTheFilesHome(t *testing.T) {
+	home := New(t)
+	other, c, data := home.Gateway("gateway-1"), newClient(home.User("ann")), Noise(1, 33*mib)
+	commit(home, c.to, c.send(home, data))
+
+	data = edited(data, 10, 25*mib)
+	if n := readBack(other, c.to, c.send(other, data)); n < 8*mib || n > 11*mib {
+		t.Errorf("an edit 8 MiB from the end had %d bytes hashed", n)
+	}
+	data = append(data, Noise(20, mib)...)
+	if n := readBack(other, c.to, c.send(other, data)); n > 4*mib {
+		t.Errorf("an append of 1 MiB had %d bytes hashed", n)
+	}
+
+	home.Stalled.Store(true)
+	if f := commit(other, c.to, c.send(other, edited(data, 30, mib))); f.Home != other.Cluster.Self().ID {
+		t.Errorf("with its home stalled, the file was hashed on node %d", f.Home)
+	}
+}
+
+func TestHashingStartsBeforeTheManifest(t *testing.T) {
+	home := New(t)
+	other, c, data := home.Gateway("gateway-1"), newClient(home.User("ann")), Noise(1, 33*mib)
+	home.FollowFrom(mib)
+	other.FollowFrom(mib)
+	commit(home, c.to, c.send(home, data))
+	follow := func(version []byte) xet.File {
+		other.Expect(c.to, []int64{int64(len(data))})
+		until(t, "a follower starts", func() bool { return home.Following() == 1 })
+		before := filestore.Hashed("ahead")
+		f := c.send(other, version)
+		until(t, "the guess is hashed", func() bool { return filestore.Hashed("ahead")-before >= 28*mib })
+		return f
+	}
+
+	data = edited(data, 10, mib, 15*mib, 30*mib)
+	if n := readBack(other, c.to, follow(data)); n > 3*mib {
+		t.Errorf("after a right guess, %d bytes were hashed", n)
+	}
+
+	// The bundle that the follower sees is not all of the truth.
+	misleading := edited(data, 20, mib, 30*mib)
+	follow(misleading)
+	f := c.send(other, edited(misleading, 30, 10*mib))
+	if n := readBack(other, c.to, f); n < 23*mib || n > 26*mib {
+		t.Errorf("after a guess that was right for 10 MiB, %d bytes were hashed", n)
+	}
+	if got := Get(home, catalog.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(read(other, got, 0, got.Size)) != got.SHA256 {
+		t.Error("the recorded SHA-256 is not that of the bytes")
+	}
+}

@@ -1,0 +1,166 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/format/xet"
+	"granary/internal/rpc"
+)
+
+// computeSums fills in each draft's SHA-256 and home. A file's hash fixes its
+// bytes, so one that was hashed before, by anyone, is not read again. The
+// others go to the home of their previous version, which has most of their bytes.
+func (s *Store) computeSums(ctx context.Context, to Target, drafts []*draft) error {
+	var unknown []*draft
+	for batch := range slices.Chunk(drafts, queryBatch) {
+		hashes := make([]xet.Hash, len(batch))
+		for i, d := range batch {
+			hashes[i] = d.Hash
+		}
+		sums, err := remote.Read(ctx, s.Cluster, catalog.KnownFiles{Hashes: hashes})
+		if err != nil {
+			return err
+		}
+		for i, d := range batch {
+			if d.SHA256, d.Home = sums[i], s.Cluster.Self().ID; d.SHA256 == (catalog.SHA256{}) {
+				unknown = append(unknown, d)
+			}
+		}
+	}
+	// The longest start first, since nothing can speed one file up.
+	slices.SortStableFunc(unknown, func(a, b *draft) int { return cmp.Compare(b.Size, a.Size) })
+	requests, gateways := s.assign(ctx, to, unknown)
+	return inParallel(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
+		d := unknown[i]
+		if home, ok := s.peer(d.Home); ok {
+			if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
+				return err
+			}
+			slog.Warn("hashing a file here instead", "err", err)
+		}
+		d.Home = s.Cluster.Self().ID
+		d.SHA256, err = s.sumHere(ctx, requests[i])
+		return err
+	})
+}
+
+// assign gives large files their homes, and returns how many gateways there are. New
+// files stay here, where they arrived, until this gateway's cores or cache would be full.
+func (s *Store) assign(ctx context.Context, to Target, drafts []*draft) (_ []sumRequest, gateways int) {
+	var earlier *overlaps
+	if len(drafts) > 0 && drafts[0].Size >= smallFile {
+		earlier = s.overlaps(ctx, to)
+	}
+	self, turns := s.Cluster.Self().ID, []catalog.NodeID{}
+	for _, m := range s.Cluster.Roster().WithRole(catalog.Gateway) {
+		if m.Up && m.ID != self {
+			turns = append(turns, m.ID)
+		}
+	}
+	rand.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
+	turns = slices.Insert(turns, 0, self)
+
+	requests := make([]sumRequest, len(drafts))
+	turn, files, bytes := 0, 0, int64(0)
+	for i, d := range drafts {
+		if requests[i] = (sumRequest{Flow: to.flow(), File: d.layout()}); d.Size < smallFile {
+			continue
+		}
+		if requests[i].Previous, d.Home = earlier.closest(d); slices.Contains(turns, d.Home) {
+			continue
+		}
+		if files > 0 && (files >= runtime.GOMAXPROCS(0)/2 || bytes+d.Size > s.CacheSize/2) {
+			turn, files, bytes = turn+1, 0, 0
+		}
+		d.Home, files, bytes = turns[turn%len(turns)], files+1, bytes+d.Size
+	}
+	return requests, len(turns)
+}
+
+// peer finds a gateway that is up and is not this one.
+func (s *Store) peer(id catalog.NodeID) (rpc.Peer, bool) {
+	m, ok := s.Cluster.Roster().Member(id)
+	return m.Peer(), ok && m.Up && id != s.Cluster.Self().ID
+}
+
+// sumThere may take minutes, so it probes the gateway to notice one that is paused or cut off.
+func (s *Store) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
+	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for err := error(nil); err == nil; {
+			if clock.Sleep(ctx, probeEvery) != nil {
+				return
+			}
+			probing, stop := context.WithTimeout(ctx, probeWithin)
+			_, err = rpc.Probe.Call(probing, s.Cluster.RPC, gateway, struct{}{})
+			stop()
+		}
+	}()
+	return sumMethod.Call(ctx, s.Cluster.RPC, gateway, req)
+}
+
+// overlaps says which of the head's large files holds each chunk.
+type overlaps struct {
+	versions []version
+	homes    []catalog.NodeID
+	byBundle map[uint64][]holding // by generation
+}
+
+type holding struct {
+	version    int
+	start, end uint32
+}
+
+// overlaps leaves out whatever it cannot read, since it only guides a choice.
+func (s *Store) overlaps(ctx context.Context, to Target) *overlaps {
+	const maxHoldings = 1024 // of one bundle, which bounds the work of closest
+	o := &overlaps{byBundle: map[uint64][]holding{}}
+	head, _ := s.head(ctx, to)
+	for _, f := range head {
+		if f.Size < smallFile {
+			continue
+		}
+		l, err := s.layout(ctx, f)
+		if err != nil {
+			break
+		}
+		for _, t := range l.Terms {
+			if gen := l.Refs[t.Bundle].Gen; len(o.byBundle[gen]) < maxHoldings {
+				o.byBundle[gen] = append(o.byBundle[gen], holding{len(o.versions), t.Start, t.End})
+			}
+		}
+		o.versions, o.homes = append(o.versions, version{f.SHA256, l}), append(o.homes, f.Home)
+	}
+	return o
+}
+
+// closest finds the file that shares the most chunks with d, and the newest if several do.
+func (o *overlaps) closest(d *draft) (_ version, home catalog.NodeID) {
+	shared, best := map[int]int{}, -1
+	for _, t := range d.Terms {
+		for _, h := range o.byBundle[d.refs[t.Bundle].Gen] {
+			shared[h.version] += max(int(min(t.End, h.end))-int(max(t.Start, h.start)), 0)
+		}
+	}
+	for v, n := range shared {
+		if n > shared[best] || n == shared[best] && v < best {
+			best = v
+		}
+	}
+	if best < 0 {
+		return version{}, 0
+	}
+	return o.versions[best], o.homes[best]
+}

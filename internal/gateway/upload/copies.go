@@ -1,0 +1,237 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/piece"
+)
+
+const (
+	// reserveLate is when a stager that has not answered a reservation is doubted.
+	reserveLate = 100 * time.Millisecond
+	// reserveFor is when it is given up, if the others have no room.
+	reserveFor = 2 * time.Second
+	// copyLate is the least time that a copy may lag behind the first to finish.
+	copyLate = 100 * time.Millisecond
+	// copyFor bounds the wait for copies once the body is whole.
+	copyFor = 2 * time.Minute
+
+	pollRoom = 40 * time.Millisecond
+
+	// A bundle longer than small reserves headroom too, and so leaves that much
+	// free. Fair turns are no use to a small upload while nothing drains.
+	small    = 8 << 20
+	headroom = 2 * small
+)
+
+// errNoRoom means that fewer than three stagers gave a reservation. No byte was sent.
+var errNoRoom = errors.New("no room")
+
+// stage writes three copies of src under an open attempt. When there is no room it waits in line.
+func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *source) ([]catalog.Receipt, error) {
+	put := piece.Put{Name: piece.Name{Gen: o.Gen, Attempt: o.Attempt, Index: piece.Copy}, Len: src.storedLen(), AtMost: true}
+	if put.Len > small {
+		put.Len += headroom
+	}
+	if w.line.empty() {
+		if receipts, err := w.race(ctx, put, src, func() {}); !errors.Is(err, errNoRoom) {
+			return receipts, err
+		}
+	}
+	t := w.line.join(flow, src.storedLen())
+	leave := sync.OnceFunc(func() { w.line.leave(t) })
+	defer leave()
+	for {
+		if err := w.line.turn(ctx, t); err != nil {
+			return nil, err
+		}
+		if receipts, err := w.race(ctx, put, src, leave); !errors.Is(err, errNoRoom) {
+			return receipts, err
+		}
+		// The jitter keeps gateways from taking each other's last stager for ever.
+		if err := clock.Sleep(ctx, pollRoom/2+rand.N(pollRoom)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// race is one try at three copies. It first reserves room on three stagers, all
+// or none, so that uploads never sit on part of the room and starve each other.
+// Then it sends the bytes. In both phases a stager that fails is replaced at
+// once, and one that lags behind the first to finish is joined by a spare. When
+// the gateway's own link is the limit, some copy always lags and spares make it
+// worse, so they are rationed, except for a copy that is far behind.
+type race struct {
+	*Writer
+	put    piece.Put
+	src    *source
+	spares []remote.Member
+	events chan event
+	send   chan struct{} // closed once three have reserved
+	wait   sync.WaitGroup
+
+	running  map[catalog.NodeID]bool
+	reserved map[catalog.NodeID]bool
+	receipts []catalog.Receipt
+}
+
+// event is a copy's reservation, or its end.
+type event struct {
+	node     catalog.NodeID
+	reserved bool
+	boot     uint64
+	err      error
+}
+
+func (w *Writer) race(ctx context.Context, put piece.Put, src *source, reserved func()) ([]catalog.Receipt, error) {
+	r := &race{Writer: w, put: put, src: src, spares: w.stagers.ranked(), send: make(chan struct{}),
+		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
+	r.events = make(chan event, 2*len(r.spares))
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.wait.Wait() // nothing may read the buffer after this returns
+	defer cancel()
+	if err := r.reserve(ctx); err != nil {
+		return nil, err
+	}
+	reserved()
+	close(r.send)
+	if err := r.finish(ctx); err != nil {
+		return r.receipts, err
+	}
+	// A bit that flipped in the buffer since its check would be in all three copies.
+	return r.receipts, src.table.Check(0, src.table.Chunks(), src.body())
+}
+
+func (r *race) reserve(ctx context.Context) error {
+	late, limit := time.NewTicker(reserveLate), time.After(reserveFor)
+	defer late.Stop()
+	for len(r.reserved) < catalog.Copies {
+		if !r.fill(ctx) {
+			return errNoRoom
+		}
+		select {
+		case e := <-r.events:
+			r.note(e)
+		case <-late.C:
+			for range catalog.Copies - len(r.reserved) {
+				r.start(ctx)
+			}
+		case <-limit:
+			return errNoRoom
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (r *race) finish(ctx context.Context) error {
+	began := time.Now()
+	var late, overdue, limit <-chan time.Time
+	for whole := r.src.whole; len(r.receipts) < catalog.Copies; {
+		if !r.fill(ctx) {
+			return errSpoilt
+		}
+		select {
+		case <-whole:
+			whole, limit = nil, time.After(copyFor)
+		case e := <-r.events:
+			if r.note(e); e.boot != 0 && len(r.receipts) == 1 {
+				took := time.Since(began)
+				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
+			}
+		case <-late:
+			for n := catalog.Copies - len(r.receipts); n > 0 && r.stagers.spend(); n-- {
+				r.startSpare(ctx)
+			}
+		case <-overdue:
+			for range catalog.Copies - len(r.receipts) {
+				r.startSpare(ctx)
+			}
+			overdue = time.After(time.Since(began))
+		case <-limit:
+			for id := range r.running {
+				r.stagers.shun(id)
+			}
+			return errSpoilt
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for id := range r.running {
+		r.stagers.shun(id)
+	}
+	r.stagers.earn()
+	return nil
+}
+
+func (r *race) startSpare(ctx context.Context) {
+	if r.start(ctx) {
+		sparesStarted.Inc()
+	}
+}
+
+func (r *race) note(e event) {
+	if e.reserved {
+		r.reserved[e.node] = true
+		return
+	}
+	delete(r.running, e.node)
+	delete(r.reserved, e.node)
+	if e.err == nil {
+		r.receipts = append(r.receipts, catalog.Receipt{Node: e.node, Boot: e.boot, Index: catalog.CopyIndex})
+	} else if !errors.Is(e.err, piece.ErrFull) {
+		r.stagers.shun(e.node)
+	}
+}
+
+// fill starts copies until three are running or done, and reports whether it could.
+func (r *race) fill(ctx context.Context) bool {
+	for len(r.running)+len(r.receipts) < catalog.Copies {
+		if !r.start(ctx) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *race) start(ctx context.Context) bool {
+	if len(r.spares) == 0 {
+		return false
+	}
+	m := r.spares[0]
+	r.spares = r.spares[1:]
+	r.running[m.ID] = true
+	r.stagers.load(m.ID, r.put.Len)
+	r.wait.Go(func() {
+		receipt, err := r.copy(ctx, m)
+		r.stagers.load(m.ID, -r.put.Len)
+		r.events <- event{node: m.ID, boot: receipt.Boot, err: err}
+	})
+	return true
+}
+
+func (r *race) copy(ctx context.Context, to remote.Member) (piece.Receipt, error) {
+	upload, err := r.store.Create(ctx, to.Peer(), r.put)
+	if err != nil {
+		return piece.Receipt{}, err
+	}
+	defer upload.Abort()
+	r.events <- event{node: to.ID, reserved: true}
+	select {
+	case <-r.send:
+	case <-ctx.Done():
+		return piece.Receipt{}, ctx.Err()
+	}
+	if err := r.src.copyTo(ctx, upload); err != nil {
+		return piece.Receipt{}, err
+	}
+	return upload.Commit()
+}

@@ -1,0 +1,158 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/format/xet"
+)
+
+const (
+	smallestBuffer = 64 << 10
+	largestBuffer  = 66 << 20
+)
+
+// memory lends buffers within a budget. They lie outside the Go heap, where
+// the collector would let as much garbage pile up beside them, and are reused,
+// since faulting one in costs as much as checking the bundle in it.
+//
+// A flow that already has a buffer gets another only if it leaves half of what
+// the flow then holds free. So one upload can take two thirds of the budget,
+// and a newcomer still finds room.
+type memory struct {
+	budget int64
+
+	mu       sync.Mutex
+	lent     int64
+	mapped   int64
+	byFlow   map[Flow]int64
+	spare    map[int][][]byte // by size
+	released chan struct{}
+
+	kept sync.Map // resend to *[]byte
+}
+
+// resend names a bundle that its client is about to send again.
+type resend struct {
+	flow Flow
+	hash xet.Hash
+	len  int64
+}
+
+// keptFor covers the stock client's pause before its first two retries.
+const keptFor = 12 * time.Second
+
+// keep sets a lent buffer aside until it is claimed or keptFor has passed.
+func (m *memory) keep(r resend, buf []byte) {
+	if _, taken := m.kept.LoadOrStore(r, &buf); taken {
+		m.release(r.flow, buf)
+		return
+	}
+	time.AfterFunc(keptFor, func() {
+		if m.kept.CompareAndDelete(r, &buf) {
+			m.release(r.flow, buf)
+		}
+	})
+}
+
+func (m *memory) claim(r resend) []byte {
+	if buf, ok := m.kept.LoadAndDelete(r); ok {
+		return *buf.(*[]byte)
+	}
+	return nil
+}
+
+func newMemory(budget int64) *memory {
+	return &memory{budget: budget, byFlow: map[Flow]int64{}, spare: map[int][][]byte{}, released: make(chan struct{})}
+}
+
+func bufferSize(n int64) int {
+	if n > 32<<20 {
+		return largestBuffer
+	}
+	return max(1<<bits.Len64(uint64(n-1)), smallestBuffer)
+}
+
+func (m *memory) allows(flow Flow, size int64) bool {
+	left, held := m.budget-m.lent-size, m.byFlow[flow]
+	return left >= 0 && (held == 0 || left >= (held+size)/2)
+}
+
+// exhausted reports whether a flow that has no memory could not have a full bundle's worth.
+func (m *memory) exhausted(flow Flow) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.byFlow[flow] == 0 && !m.allows(flow, largestBuffer)
+}
+
+// acquire returns a buffer of at least n bytes.
+func (m *memory) acquire(ctx context.Context, flow Flow, n int64) ([]byte, error) {
+	size := bufferSize(n)
+	m.mu.Lock()
+	for !m.allows(flow, int64(size)) {
+		released := m.released
+		m.mu.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		m.mu.Lock()
+	}
+	defer m.mu.Unlock()
+	buf, err := m.take(size)
+	if err == nil {
+		m.account(flow, int64(size))
+	}
+	return buf, err
+}
+
+func (m *memory) take(size int) ([]byte, error) {
+	if buf := m.pop(size); buf != nil {
+		return buf, nil
+	}
+	for other := range m.spare {
+		for m.mapped+int64(size) > m.budget && len(m.spare[other]) > 0 {
+			if err := unix.Munmap(m.pop(other)); err != nil {
+				return nil, err
+			}
+			m.mapped -= int64(other)
+		}
+	}
+	buf, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, fmt.Errorf("mapping an upload buffer: %w", err)
+	}
+	_ = unix.Madvise(buf, unix.MADV_HUGEPAGE) // only a hint
+	m.mapped += int64(size)
+	return buf, nil
+}
+
+func (m *memory) pop(size int) (buf []byte) {
+	if n := len(m.spare[size]); n > 0 {
+		buf, m.spare[size] = m.spare[size][n-1], m.spare[size][:n-1]
+	}
+	return buf
+}
+
+func (m *memory) release(flow Flow, buf []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spare[len(buf)] = append(m.spare[len(buf)], buf)
+	m.account(flow, -int64(len(buf)))
+	close(m.released)
+	m.released = make(chan struct{})
+}
+
+func (m *memory) account(flow Flow, delta int64) {
+	m.lent += delta
+	if m.byFlow[flow] += delta; m.byFlow[flow] == 0 {
+		delete(m.byFlow, flow)
+	}
+	memoryHeld.Add(float64(delta))
+}

@@ -1,0 +1,22 @@
+package upload
+
+import (
+	"errors"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+)
+
+func TestBodyThatChangesAfterItsCheckIsNotRecorded(t *testing.T) {
+	r := newRig(t, 0)
+	body, hash := randomBundle(1, 1)
+	src := checkedSource(body, bundle.Table(nil).Append(hash, body, body))
+	body[100] ^= 1
+	_, err := r.record(t.Context(), Upload{Hash: hash, Len: int64(len(body))}, src)
+	r.control.View(func(v *catalog.View) {
+		if !errors.Is(err, bundle.ErrCorrupt) || v.Bundle(hash).Ref.Gen != 0 {
+			t.Errorf("three corrupt copies gave %v, and %+v", err, v.Bundle(hash).Health)
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package upload
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+)
+
+// stagers ranks the stagers by what this gateway has seen of them.
+type stagers struct {
+	cluster *remote.Client
+
+	mu      sync.Mutex
+	sending map[catalog.NodeID]int64 // bytes of the copies under way
+	shunned map[catalog.NodeID]time.Time
+	owed    int // bundles to stage before the spares that were started are paid for
+}
+
+// A gateway may start one early spare for each spareEvery bundles, and spareBurst in a row.
+const spareEvery, spareBurst = 5, 8
+
+// shunFor is how long a stager that failed or was overtaken is chosen last.
+const shunFor = 5 * time.Second
+
+func newStagers(c *remote.Client) *stagers {
+	return &stagers{cluster: c, sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
+}
+
+// ranked lists the stagers that may take a copy, best first.
+func (s *stagers) ranked() []remote.Member {
+	all := slices.DeleteFunc(s.cluster.Roster().WithRole(catalog.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	cost := func(m remote.Member) int64 {
+		// Fullness is up to a second old, so it must not outweigh what is known now.
+		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
+		if !m.Up || now.Before(s.shunned[m.ID]) {
+			cost += 1 << 50
+		}
+		return cost
+	}
+	slices.SortStableFunc(all, func(a, b remote.Member) int { return cmp.Compare(cost(a), cost(b)) })
+	return all
+}
+
+func (s *stagers) load(id catalog.NodeID, delta int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sending[id] += delta
+}
+
+func (s *stagers) shun(id catalog.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shunned[id] = time.Now().Add(shunFor)
+}
+
+// spend reports whether an early spare may start, and counts it.
+func (s *stagers) spend() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed > (spareBurst-1)*spareEvery {
+		return false
+	}
+	s.owed += spareEvery
+	return true
+}
+
+func (s *stagers) earn() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed = max(s.owed-1, 0)
+}

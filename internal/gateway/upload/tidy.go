@@ -1,0 +1,41 @@
+package upload
+
+import (
+	"context"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/piece"
+)
+
+// tidyFor bounds the removal of leftovers. The leader's survey finds what it misses.
+const tidyFor = 30 * time.Second
+
+// abandon closes an attempt and deletes its copies, unless the catalog did take them.
+func (w *Writer) abandon(o catalog.Outcome) {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
+	defer cancel()
+	if _, err := remote.Do(ctx, w.cluster, catalog.CloseAttempts{IDs: []uint64{o.Attempt}}); err != nil {
+		return
+	}
+	var copies []catalog.Location
+	for _, m := range w.cluster.Roster().WithRole(catalog.Stager) {
+		copies = append(copies, catalog.Location{Node: m.ID, Gen: o.Gen, Attempt: o.Attempt, Index: catalog.CopyIndex})
+	}
+	if condemned, err := remote.Read(ctx, w.cluster, catalog.FilterCondemned{Pieces: copies}); err == nil {
+		w.delete(condemned)
+	}
+}
+
+func (w *Writer) delete(condemned []catalog.Location) {
+	for _, at := range condemned {
+		if m, ok := w.cluster.Roster().Member(at.Node); ok {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
+				defer cancel()
+				_ = w.store.Delete(ctx, m.Peer(), []piece.Name{{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}})
+			}()
+		}
+	}
+}

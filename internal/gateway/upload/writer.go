@@ -1,0 +1,266 @@
+// Package upload is the gateway's side of an upload: it checks a bundle as it
+// arrives, syncs it on three stagers, and has the catalog record it. When
+// staging or memory is short, uploads wait their turn instead of failing.
+package upload
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/piece"
+)
+
+const (
+	// MaxWait is how long an upload is held before it is refused with ErrFull.
+	MaxWait = 20 * time.Minute
+	// MaxBody leaves room for the footer that some clients add, which is not kept.
+	MaxBody = xet.MaxBundleLen + 1<<20
+	// DefaultMemory holds 31 full bundles.
+	DefaultMemory = 2 << 30
+
+	// unreadFor is how long a body may wait for memory. The stock client gives up at 30 s.
+	unreadFor = 20 * time.Second
+)
+
+var (
+	// ErrFull is the retryable refusal that follows MaxWait.
+	ErrFull = fmt.Errorf("staging has had no room on %d stagers for %v; nothing was lost, try again later", catalog.Copies, MaxWait)
+	// ErrResend means that the body was read and dropped for lack of memory, and that there is some now.
+	ErrResend = errors.New("the gateway was short of memory; send the bundle again")
+)
+
+var (
+	answerSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "granary_staging_answer_seconds",
+		Help: "Time from a bundle's last byte until it is staged and recorded.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 16)})
+	sparesStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_staging_spare_copies_total",
+		Help: "Copies sent to a spare stager because another was late or failed."})
+	waiting = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_waiting_bundles",
+		Help: "Bundles held until staging has room."})
+	memoryHeld = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_memory_bytes",
+		Help: "Gateway memory that holds bundles being uploaded."})
+)
+
+// Flow is the unit of fairness: room is shared equally between users, and a
+// user's share between repositories.
+type Flow struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+}
+
+// Writer stages bundles for one gateway.
+type Writer struct {
+	cluster *remote.Client
+	store   piece.Client
+	memory  *memory
+	line    *line
+	stagers *stagers
+}
+
+// New returns a writer that holds at most memory bytes of bundles, or DefaultMemory if that is 0.
+func New(c *remote.Client, memory int64) *Writer {
+	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, line: newLine(), stagers: newStagers(c),
+		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}
+}
+
+// Upload is a bundle as a client sends it.
+type Upload struct {
+	Flow
+	Hash xet.Hash
+	Len  int64 // of Body, at most MaxBody
+	Body io.Reader
+
+	// Received, if set, is called once Body has been read to its end. The wait
+	// that follows can last MaxWait, so the caller must keep its client alive.
+	Received func()
+	// Checked, if set, gets the bytes of a new generation while the stagers sync
+	// it, which may yet fail. Put does not wait for it. body is valid only during the call.
+	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
+}
+
+// Put returns once the catalog has a durable generation of the bundle, which
+// is an earlier one if there was any. A bad body gives an error that wraps xet.ErrMalformed.
+func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
+	if u.Len <= 0 || u.Len > MaxBody {
+		return bundle.Ref{}, fmt.Errorf("%w: a bundle must have 1 to %d bytes, not %d", xet.ErrMalformed, MaxBody, u.Len)
+	}
+	if u.Received == nil {
+		u.Received = func() {}
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, MaxWait, ErrFull)
+	defer cancel()
+	buf, err := w.admit(ctx, u)
+	if err != nil {
+		return bundle.Ref{}, err
+	}
+	src := newSource(buf[:u.Len])
+	release := func() {
+		src.readers.Wait()
+		w.memory.release(u.Flow, buf)
+	}
+	var ref bundle.Ref
+	staged := make(chan error, 1)
+	go func() {
+		var err error
+		ref, err = w.record(ctx, u, src)
+		staged <- err
+	}()
+	if err := src.receive(u.Body, u.Hash); err != nil {
+		cancel()
+		<-staged //nolint:errcheck // it only repeats the cancellation
+		release()
+		return bundle.Ref{}, err
+	}
+	u.Received()
+	received := time.Now()
+	if err := <-staged; err != nil {
+		release()
+		return bundle.Ref{}, cmp.Or(context.Cause(ctx), err)
+	}
+	go release()
+	answerSeconds.Observe(time.Since(received).Seconds())
+	return ref, nil
+}
+
+// admit finds memory for the body. A client will not wait unread, so if there is
+// none in time it drops the body, holds the upload until there is, and keeps
+// that memory for the resend: a client has only five.
+func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
+	again := resend{u.Flow, u.Hash, u.Len}
+	if buf := w.memory.claim(again); buf != nil {
+		return buf, nil
+	}
+	soon, cancel := context.WithTimeout(ctx, unreadFor)
+	defer cancel()
+	buf, err := w.memory.acquire(soon, u.Flow, u.Len)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return buf, err
+	}
+	if _, err := io.CopyN(io.Discard, u.Body, u.Len); err != nil {
+		return nil, err
+	}
+	u.Received()
+	if buf, err = w.memory.acquire(ctx, u.Flow, u.Len); err != nil {
+		return nil, err
+	}
+	w.memory.keep(again, buf)
+	return nil, ErrResend
+}
+
+// record opens a generation, stages it and records it, and starts over with a
+// new one whenever a stager's restart or a long wait has spoilt the last.
+func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref, error) {
+	for try := 0; ; try++ {
+		open, err := remote.Do(ctx, w.cluster, catalog.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
+		if err != nil {
+			return bundle.Ref{}, err
+		}
+		o := catalog.Outcome{Attempt: open.Gen, Gen: open.Gen}
+		if open.Stored {
+			err = src.await(ctx)
+		} else if open.Weak != nil && src.matches(ctx, *open.Weak) {
+			err = w.addCopies(ctx, u.Flow, open.Weak.Gen, src)
+		} else {
+			src.readers.Go(func() {
+				if u.Checked != nil && src.await(ctx) == nil {
+					u.Checked(src.table.Ref(open.Gen, u.Hash), src.table, src.body())
+				}
+			})
+			o.Receipts, err = w.stage(ctx, u.Flow, o, src)
+		}
+		if err == nil {
+			cmd := catalog.RecordUpload{Ref: src.table.Ref(o.Gen, u.Hash), Single: src.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
+			_, _ = rand.Read(cmd.Key[:]) // it never fails
+			var done catalog.Uploaded
+			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
+				go w.delete(done.Condemned)
+				return done.Ref, nil
+			}
+		}
+		go w.abandon(o)
+		if err := pause(ctx, try, err); err != nil {
+			return bundle.Ref{}, err
+		}
+	}
+}
+
+// Restage gives a recorded generation three staged copies again, so that a
+// commit may rest on it. read must fill body with the bundle's frames.
+func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table bundle.Table, read func(body []byte) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, MaxWait, ErrFull)
+	defer cancel()
+	buf, err := w.memory.acquire(ctx, flow, int64(ref.BodyLen))
+	if err != nil {
+		return err
+	}
+	defer w.memory.release(flow, buf)
+	body := buf[:ref.BodyLen]
+	if err := read(body); err != nil {
+		return err
+	}
+	if err := table.Check(0, table.Chunks(), body); err != nil {
+		return err
+	}
+	return w.addCopies(ctx, flow, ref.Gen, checkedSource(body, table))
+}
+
+// addCopies stages src, which must be the generation's bytes, until the generation is durable.
+func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, src *source) error {
+	for try := 0; ; try++ {
+		opened, err := remote.Do(ctx, w.cluster, catalog.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
+		if err != nil || len(opened) == 0 {
+			return err // a generation that is gone is for the commit to report
+		}
+		o := catalog.Outcome{Attempt: opened[0].Attempt, Gen: gen}
+		if o.Receipts, err = w.stage(ctx, flow, o, src); err == nil {
+			var done []catalog.Recorded
+			if done, err = remote.Do(ctx, w.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{o}}); err == nil {
+				go w.delete(done[0].Condemned)
+				if done[0].Health.Durable() {
+					return nil
+				}
+				err = errSpoilt
+			}
+		}
+		go w.abandon(o)
+		if err := pause(ctx, try, err); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// AwaitRoom holds a write token back while the flow's bundles are queueing or
+// it could not have the memory for one. It gives up after MaxWait or with ctx;
+// issue the token either way, since a refused one breaks the client's process.
+func (w *Writer) AwaitRoom(ctx context.Context, flow Flow) {
+	ctx, cancel := context.WithTimeout(ctx, MaxWait)
+	defer cancel()
+	for w.line.stalled(flow) || w.memory.exhausted(flow) {
+		if clock.Sleep(ctx, 100*time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+// errSpoilt means that an attempt cannot succeed, but a new one may.
+var errSpoilt = errors.New("too few stagers took the bundle")
+
+// pause waits before the next try, or returns the error if no try can cure it.
+func pause(ctx context.Context, try int, err error) error {
+	if code := catalog.CodeOf(err); !errors.Is(err, errSpoilt) && code != catalog.NotDurable && code != catalog.AttemptClosed {
+		return err
+	}
+	return clock.Sleep(ctx, min(time.Duration(try)*100*time.Millisecond, 2*time.Second))
+}

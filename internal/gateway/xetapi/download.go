@@ -1,0 +1,176 @@
+package xetapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"net/textproto"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/api"
+)
+
+func (s *Server) registerPull(mux *http.ServeMux, base string) {
+	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
+	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
+	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
+}
+
+// download serves a signed URL, and never answers 403. That status alone makes the
+// stock client ask for a new reconstruction, whose ranges it takes for the old ones by
+// position. Nothing ties the two together: the file may have been stored anew, and
+// the client renews its token by a name that may have passed to another repository.
+// So a URL works for as long as its chunks may be read, and then the download fails.
+func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
+	p, ok := s.openURL(r)
+	if !ok {
+		return api.Errorf(http.StatusUnauthorized, "the URL is wrong")
+	}
+	if err := s.stillAllowed(r, p); err != nil {
+		return err
+	}
+	ranges, err := p.requested(r.Header.Get("Range"))
+	if err != nil {
+		return err
+	}
+	s.expect(p, ranges[0].From)
+	err = s.send(w, r, p.Ref, ranges)
+	if errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable) {
+		return s.sendFromSuccessor(w, r, p, ranges, err)
+	}
+	return err
+}
+
+// requested reads a Range header, and refuses bytes that the pass does not cover.
+func (p pass) requested(header string) ([]byteRange, error) {
+	ranges, err := parseRanges(header, int64(p.Ref.BodyLen))
+	for i, wanted := range ranges {
+		if !p.covers(wanted) {
+			return nil, api.Errorf(http.StatusBadRequest, "the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
+		}
+		if i > 0 && wanted.From < ranges[i-1].To {
+			return nil, api.Errorf(http.StatusBadRequest, "ranges must be in order and must not overlap")
+		}
+	}
+	return ranges, err
+}
+
+// send returns an error only if it has written nothing.
+func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange) error {
+	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
+	if r.Header.Get("Range") == "" {
+		out.Status = http.StatusOK
+	}
+	if len(ranges) > 1 {
+		return out.Finish(s.sendParts(r.Context(), out, ref, ranges))
+	}
+	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
+	out.Header.Set("Content-Range", ranges[0].header(int64(ref.BodyLen)))
+	return out.Finish(s.cache.Send(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
+}
+
+var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
+
+// sendFromSuccessor sends the same chunks from the generation that has replaced the
+// pass's, or returns failure if none has. They may be compressed differently there,
+// and so have another length than was asked for. The stock client decodes what it gets.
+func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p pass, ranges []byteRange, failure error) error {
+	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, catalog.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
+	if err != nil {
+		return err
+	}
+	i := slices.Index(file.Bundles, p.Ref.Hash)
+	if i < 0 {
+		return errStoredAnew
+	}
+	ref := file.Refs[i]
+	if ref == p.Ref {
+		return failure
+	}
+	if ref.TableSum != p.Ref.TableSum {
+		table, err := s.cache.Table(r.Context(), ref)
+		if err != nil {
+			return err
+		}
+		if ranges, err = p.moved(ranges, table); err != nil {
+			return err
+		}
+	}
+	return s.send(w, r, ref, ranges)
+}
+
+// moved finds the ranges' chunks in another generation. Each range must be a whole
+// span, since a part of one would be joined to bytes of the old encoding.
+func (p pass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
+	for _, r := range ranges {
+		i := slices.IndexFunc(p.Spans, func(s span) bool { return s.From == r.From && s.To == r.To })
+		if i < 0 || p.released {
+			return nil, errStoredAnew
+		}
+		moved = append(moved, byteRange{From: int64(to.Offset(p.Spans[i].Start)), To: int64(to.Offset(p.Spans[i].End))})
+	}
+	return moved, nil
+}
+
+// expect starts loading the ranges of p that lie after from. A client asks for
+// them a few at a time, and would otherwise wait for the hosts at each.
+func (s *Server) expect(p pass, from int64) {
+	s.cache.Expect(p.Ref, func(yield func(off, end int) bool) {
+		for _, r := range p.Spans {
+			if r.From > from && !yield(int(r.From), int(r.To)) {
+				return
+			}
+		}
+	})
+}
+
+func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Ref, ranges []byteRange) error {
+	parts := multipart.NewWriter(out)
+	out.Header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
+	for _, r := range ranges {
+		var part io.Writer // opened late, because that starts the response
+		if err := s.cache.Bytes(ctx, ref, int(r.From), int(r.To), func(b []byte) (err error) {
+			if part == nil {
+				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {r.header(int64(ref.BodyLen))}})
+			}
+			if err == nil {
+				_, err = part.Write(b)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return parts.Close()
+}
+
+func (r byteRange) header(size int64) string {
+	return fmt.Sprintf("bytes %d-%d/%d", r.From, r.To-1, size)
+}
+
+// parseRanges reads a Range header for size bytes, and cuts each range to fit. No header means everything.
+func parseRanges(header string, size int64) (ranges []byteRange, _ error) {
+	if header == "" {
+		return []byteRange{{To: size}}, nil
+	}
+	list, isBytes := strings.CutPrefix(header, "bytes=")
+	for spec := range strings.SplitSeq(list, ",") {
+		from, to, ok := api.ParseRange(spec, size)
+		if !ok || !isBytes || len(ranges) == rangesPerPass {
+			return nil, api.Errorf(http.StatusBadRequest, "the Range header must be bytes=FIRST-LAST, with at most %d ranges", rangesPerPass)
+		}
+		if from == size {
+			return nil, api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the range starts after the last of %d bytes", size)
+		}
+		ranges = append(ranges, byteRange{From: from, To: to})
+	}
+	return ranges, nil
+}

@@ -1,0 +1,218 @@
+package xetapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
+)
+
+// interval is a range of chunks without its End, or of bytes with it.
+type interval struct {
+	Start int `json:"start"`
+	End   int `json:"end"`
+}
+
+type planTerm struct {
+	Hash   string   `json:"hash"`
+	Size   int      `json:"unpacked_length"`
+	Chunks interval `json:"range"`
+}
+
+type planRange struct {
+	Chunks interval `json:"chunks"`
+	Bytes  interval `json:"bytes"`
+}
+
+type planFetch struct {
+	URL    string      `json:"url"`
+	Ranges []planRange `json:"ranges"`
+}
+
+// plan is a reconstruction in its second version: the fewest whole chunks that
+// cover a range of a file, and where to fetch them.
+type plan struct {
+	Skip    int                    `json:"offset_into_first_range"`
+	Terms   []planTerm             `json:"terms"`
+	Bundles map[string][]planFetch `json:"xorbs"`
+}
+
+// reconstruction serves a file's plan in the form that one version of the API wants.
+func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, *http.Request, grant) error {
+	return func(w http.ResponseWriter, r *http.Request, g grant) error {
+		hash, err := pathHash(r)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := api.Hold(r)
+		defer cancel()
+		file, err := remote.Stable(ctx, s.cluster, catalog.GetFile{Repo: g.Pass.Repo, Hash: hash})
+		if err != nil {
+			return err
+		}
+		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
+		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), time.Now()) {
+			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
+		}
+		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
+		if err != nil {
+			return err
+		}
+		if len(ranges) > 1 {
+			return api.Errorf(http.StatusBadRequest, "a reconstruction covers one range")
+		}
+		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
+		if errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable) {
+			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		} else if err != nil {
+			return err
+		}
+		w.Header().Set("Cache-Control", "private, no-store")
+		return api.JSON(w, http.StatusOK, form(plan))
+	}
+}
+
+const (
+	// tablesInFlight bounds the chunk tables that one reconstruction holds.
+	tablesInFlight = 64
+	// expectedSoon is how much of a reconstruction starts loading before the client asks for it.
+	expectedSoon = 256 << 20
+)
+
+func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located, want byteRange, base string) (*plan, error) {
+	terms, err := s.files.Terms(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	terms, before, after := overlapping(terms, want)
+	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
+	if err := memory.Use(ctx, int64(perTerm*len(terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
+		return nil, err
+	}
+	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
+	users := map[uint32][]int{} // of each bundle, as indexes of terms
+	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
+	for i, t := range terms {
+		users[t.Bundle] = append(users[t.Bundle], i)
+		if at < expectedSoon {
+			soon, at = i+1, at+int(t.Size)
+		}
+	}
+
+	expires := time.Now().Add(passLifetime).Unix()
+	fetches := make([][]planFetch, len(file.Refs))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(tablesInFlight)
+	for b, indexes := range users {
+		g.Go(func() error {
+			ref := file.Refs[b]
+			table, err := s.cache.Table(ctx, ref)
+			if err != nil {
+				return err
+			}
+			name, chunks := ref.Hash.String(), make([]interval, len(indexes))
+			for n, i := range indexes {
+				c := interval{int(terms[i].Start), int(terms[i].End)}
+				if i == len(terms)-1 {
+					end := table.DecodedOffset(c.End) - after
+					c.End = chunkAt(table, end-1) + 1
+				}
+				if i == 0 {
+					start := table.DecodedOffset(c.Start) + before
+					c.Start = chunkAt(table, start)
+					out.Skip = start - table.DecodedOffset(c.Start)
+				}
+				out.Terms[i], chunks[n] = planTerm{name, table.DecodedOffset(c.End) - table.DecodedOffset(c.Start), c}, c
+			}
+			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
+				p, ranges := passFor(table, group)
+				p.Expires, p.Holder, p.File, p.Ref = expires, holder, file.SHA256, ref
+				if indexes[0] < soon && fetches[b] == nil {
+					s.expect(p, -1)
+				}
+				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), ranges})
+			}
+			return nil
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	for b, indexes := range users {
+		out.Bundles[out.Terms[indexes[0]].Hash] = fetches[b]
+	}
+	return out, nil
+}
+
+// overlapping keeps the terms that overlap want, and says how many of their bytes lie before and after it.
+func overlapping(terms []catalog.Term, want byteRange) (_ []catalog.Term, before, after int) {
+	var at int64
+	for len(terms) > 0 && at+int64(terms[0].Size) <= want.From {
+		at, terms = at+int64(terms[0].Size), terms[1:]
+	}
+	before = int(want.From - at)
+	n := 0
+	for ; n < len(terms) && at < want.To; n++ {
+		at += int64(terms[n].Size)
+	}
+	return terms[:n], before, int(at - want.To)
+}
+
+// chunkAt is the chunk that holds a decoded offset.
+func chunkAt(t bundle.Table, offset int) int {
+	return sort.Search(t.Chunks(), func(i int) bool { return t.DecodedOffset(i+1) > offset })
+}
+
+// merged joins the intervals that touch or overlap. It leaves gaps, however
+// small: their chunks may belong to a file that the caller cannot read.
+func merged(all []interval) []interval {
+	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
+	out := all[:1]
+	for _, c := range all[1:] {
+		if last := &out[len(out)-1]; c.Start <= last.End {
+			last.End = max(last.End, c.End)
+		} else {
+			out = append(out, c)
+		}
+	}
+	return out
+}
+
+func passFor(table bundle.Table, chunks []interval) (p pass, ranges []planRange) {
+	for _, c := range chunks {
+		from, to := table.Offset(c.Start), table.Offset(c.End)
+		ranges = append(ranges, planRange{c, interval{from, to - 1}})
+		p.Spans = append(p.Spans, span{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
+	}
+	return p, ranges
+}
+
+// firstVersion is the same plan with a URL beside each range.
+func (p *plan) firstVersion() any {
+	type fetch struct {
+		Chunks interval `json:"range"`
+		URL    string   `json:"url"`
+		Bytes  interval `json:"url_range"`
+	}
+	fetches := map[string][]fetch{}
+	for name, list := range p.Bundles {
+		for _, f := range list {
+			for _, r := range f.Ranges {
+				fetches[name] = append(fetches[name], fetch{r.Chunks, f.URL, r.Bytes})
+			}
+		}
+	}
+	return map[string]any{"offset_into_first_range": p.Skip, "terms": p.Terms, "fetch_info": fetches}
+}

@@ -1,0 +1,48 @@
+package xetapi
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/api"
+)
+
+// releasedPass is what the first release signs into a URL's path. During an upgrade
+// either release may be given the other's URLs, so ours carry one too until the
+// cluster's version has risen.
+type releasedPass struct {
+	_       struct{} `cbor:",toarray"`
+	Expires int64
+	Ref     bundle.Ref
+	Ranges  []byteRange
+	Of      releasedSource
+}
+
+type releasedSource struct {
+	_    struct{} `cbor:",toarray"`
+	Repo catalog.RepoID
+	File catalog.SHA256
+	// Terms is a digest. A released gateway answers 403 only if it is the file's, so we leave it zero.
+	Terms uint64
+}
+
+// releasedPassLifetime is short because a released gateway checks no access.
+const releasedPassLifetime = time.Hour
+
+func (p pass) forReleasedGateway() releasedPass {
+	old := releasedPass{Expires: time.Now().Add(releasedPassLifetime).Unix(), Ref: p.Ref,
+		Of: releasedSource{Repo: p.Holder.Repo, File: p.File}}
+	for _, s := range p.Spans {
+		old.Ranges = append(old.Ranges, byteRange{From: s.From, To: s.To})
+	}
+	return old
+}
+
+func (old releasedPass) upgraded() pass {
+	p := pass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true}
+	for _, r := range old.Ranges {
+		p.Spans = append(p.Spans, span{From: r.From, To: r.To})
+	}
+	return p
+}

@@ -1,0 +1,81 @@
+// Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup
+// queries, reconstructions and bundle downloads.
+package xetapi
+
+import (
+	"net/http"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/cache"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/signed"
+	"granary/internal/rpc"
+)
+
+// Prefix starts every path of the Xet API.
+const Prefix = "/api/xet/"
+
+// Server is the Xet API of one gateway.
+type Server struct {
+	// AnonymousRead admits the tokens of callers who had no Hub token.
+	AnonymousRead bool
+
+	cluster *remote.Client
+	cache   *cache.Cache
+	files   *filestore.Store
+	secret  rpc.Secret
+
+	clusterID []byte
+	tokens    signed.Codec[grant]
+	urls      signed.Codec[pass]
+
+	releasedURLs signed.Codec[releasedPass]
+
+	mu     sync.Mutex
+	offers *simplelru.LRU[offerID, *offer]
+}
+
+// New returns a server that works through store.
+func New(store *filestore.Store) *Server {
+	id := store.Secret.Derive("cluster id")
+	s := &Server{
+		clusterID: id[:4],
+		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
+		tokens: signed.New[grant](store.Secret, "xet token"),
+		urls:   signed.New[pass](store.Secret, "bundle url with holder"),
+	}
+	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
+	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
+	return s
+}
+
+// Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
+func (s *Server) Register(mux *http.ServeMux) {
+	const base = Prefix + "{era}"
+	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(catalog.Write, s.putBundle))
+	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
+	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
+	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(catalog.Read, s.dedup))
+	s.registerPull(mux, base)
+	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+	})
+	// On a 404, clients fall back from routes that only the public Hub has.
+	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
+		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
+	}))
+}
+
+func pathHash(r *http.Request) (xet.Hash, error) {
+	hash, err := xet.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		return hash, api.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return hash, nil
+}

@@ -1,0 +1,111 @@
+package xetapi
+
+import (
+	"bytes"
+	"net/http"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/filestore/filestoretest"
+)
+
+// firstRange returns the URL of the file's first bundle, and a range that it covers.
+func (r *pullRig) firstRange() (url, bytes string) {
+	p := r.plan(2, "")
+	f := p.Bundles[p.Terms[0].Hash][0]
+	return f.URL, f.Ranges[0].Bytes.text()
+}
+
+func (r *pullRig) resigned(url string, change func(*pass)) string {
+	_, text, _ := strings.Cut(url, "?pass=")
+	p, _ := r.server.urls.Open(text)
+	change(&p)
+	return r.url + r.server.signedURL(p)
+}
+
+func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) {
+	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
+		r := newPullRigAt(t, version)
+		ann, bob := filestoretest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, r.User("bob").User
+		private := func(private bool) {
+			filestoretest.Do(r.Rig, catalog.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
+		}
+		annURL, bytes := r.firstRange()
+		private(false)
+		r.token = r.tokenFor("bob", bob, r.file.Repo)
+		bobURL, _ := r.firstRange()
+		want := func(when, url string, status int) {
+			t.Helper()
+			if got := r.get(url, bytes); got.status != status {
+				t.Errorf("version %d, %s: status %d, want %d: %.200s", version, when, got.status, status, got.body)
+			}
+		}
+
+		want("public", bobURL, http.StatusPartialContent)
+		private(true)
+		want("private", bobURL, http.StatusNotFound)
+		private(false)
+		want("public again", bobURL, http.StatusPartialContent)
+		filestoretest.Do(r.Rig, catalog.RevokeSecrets{Hashes: []catalog.TokenHash{catalog.HashToken("bob")}})
+		want("revoked", bobURL, http.StatusUnauthorized)
+
+		filestoretest.Do(r.Rig, catalog.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+		want("renamed", annURL, http.StatusPartialContent)
+		to := r.purge()
+		want("purged", annURL, http.StatusNotFound)
+		r.pushAnew(to)
+		want("pushed in other bundles", annURL, http.StatusPartialContent)
+		want("and the old bundle is gone", r.resigned(annURL, func(p *pass) { p.Ref.Gen += 1000 }), http.StatusGone)
+		filestoretest.Do(r.Rig, catalog.DeleteRepo{User: ann, Repo: r.file.Repo})
+		want("deleted", annURL, http.StatusNotFound)
+	}
+}
+
+func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
+	r := newPullRig(t)
+	url, whole := r.firstRange()
+	want := r.get(url, whole).body
+	same := r.resigned(url, func(p *pass) { p.Ref.Gen += 1000 })
+	if !bytes.Equal(r.get(same, whole).body, want) || !bytes.Equal(r.get(same, "10-19").body, want[10:20]) {
+		t.Error("a generation with the same encoding gave other bytes")
+	}
+	other := r.resigned(url, func(p *pass) {
+		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
+		p.Spans[0].From, p.Spans[0].To = 100, 200
+	})
+	if !bytes.Equal(r.get(other, "100-199").body, want) {
+		t.Error("a generation with another encoding gave other chunks")
+	}
+	if got := r.get(other, "150-199"); got.status != http.StatusGone {
+		t.Errorf("part of a range in another encoding: status %d", got.status)
+	}
+}
+
+func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
+	r := newPullRigAt(t, catalog.V1)
+	url, whole := r.firstRange()
+	want := r.get(url, whole).body
+	withoutQuery, _, _ := strings.Cut(url, "?")
+	old, ok := r.server.releasedURLs.Open(path.Base(withoutQuery))
+	if !ok || old.Ref != r.file.Refs[0] || old.Of.Terms == r.file.Digest() {
+		t.Fatalf("a released gateway would refuse %+v, or answer 403 once it has expired", old)
+	}
+
+	filestoretest.Do(r.Rig, catalog.RaiseVersion{To: catalog.Latest})
+	old.Of.Terms = r.file.Digest()
+	for _, url := range []string{url, r.url + dataPath + r.server.releasedURLs.Sign(old)} {
+		if !bytes.Equal(r.get(url, whole).body, want) {
+			t.Errorf("%s gave other bytes", url)
+		}
+	}
+	old.Expires = time.Now().Unix() - 1
+	if got := r.get(r.url+dataPath+r.server.releasedURLs.Sign(old), whole); got.status != http.StatusGone {
+		t.Errorf("an expired URL of the first release: status %d", got.status)
+	}
+	if url, _ = r.firstRange(); !strings.Contains(url, dataPath+r.file.Bundles[0].String()+"?") {
+		t.Errorf("after the upgrade the URL is %s", url)
+	}
+}

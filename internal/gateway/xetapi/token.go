@@ -1,0 +1,145 @@
+package xetapi
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/filestore"
+)
+
+const (
+	// The client asks for a new token 30 s before the end. That request is
+	// where full staging holds it at no cost, so a write token is short.
+	writeTokenLife = time.Minute
+	readTokenLife  = time.Hour
+	// tokenSlack is how long a token works after its stated end, for requests
+	// that were queued and for clocks that differ.
+	tokenSlack = time.Hour
+	// Only a hint, so a long revision name need not travel in every request.
+	maxRevHint = 256
+)
+
+// grant is the content of a Xet token. It opens one repository's files, and
+// only for as long as the Hub token that it came from would.
+type grant struct {
+	_       struct{} `cbor:",toarray"`
+	Pass    api.Pass
+	Rev     string
+	Write   bool
+	Expires int64 // Unix nanoseconds, which also tell tokens apart
+}
+
+func (g grant) target() filestore.Target {
+	return filestore.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
+}
+
+// needs admits requests whose token has the scope, and whose pass still holds.
+func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
+	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
+		r, err := g.Pass.Check(r, s.cluster)
+		if err != nil {
+			return err
+		}
+		return serve(w, r, g)
+	})
+}
+
+var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
+
+// signedFor leaves it to serve to check the pass before it answers.
+func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
+	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		if !ok || time.Since(time.Unix(0, g.Expires)) > tokenSlack {
+			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
+		}
+		if g.Pass.User == 0 && !s.AnonymousRead {
+			return errNoLongerOpen
+		}
+		if scope > catalog.Read && !g.Write {
+			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
+		}
+		return serve(w, r, g)
+	})
+}
+
+// ReadToken answers xet-read-token for a caller who may read the repository.
+func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, _ string) error {
+	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo)}, readTokenLife)
+	if err != nil {
+		return err
+	}
+	t.setHeaders(w.Header().Set)
+	return api.JSON(w, http.StatusOK, t)
+}
+
+// WriteToken answers xet-write-token for a caller who may upload to the
+// repository. While staging is full it holds the answer open: a refusal would
+// break the client's process, and a held client sends nothing and spends no retry.
+func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, rev string) error {
+	g := writeGrant(r, caller, repo, rev)
+	t, err := s.issue(r, g, writeTokenLife)
+	if err != nil {
+		return err
+	}
+	t.setHeaders(w.Header().Set)
+	h := startHold(w, "application/json", " ")
+	s.files.AwaitRoom(r.Context(), g.target())
+	if !h.end() {
+		return api.JSON(w, http.StatusOK, t)
+	}
+	t.sign(s, g, writeTokenLife)
+	h.send(t)
+	return nil
+}
+
+// WriteHeaders returns a write token as the headers that an LFS batch gives to clients that ask for Xet.
+func (s *Server) WriteHeaders(r *http.Request, caller api.Caller, repo catalog.Repo, rev string) (map[string]string, error) {
+	t, err := s.issue(r, writeGrant(r, caller, repo, rev), writeTokenLife)
+	headers := map[string]string{}
+	t.setHeaders(func(name, value string) { headers[name] = value })
+	return headers, err
+}
+
+func writeGrant(r *http.Request, caller api.Caller, repo catalog.Repo, rev string) grant {
+	if len(rev) > maxRevHint {
+		rev = ""
+	}
+	return grant{Pass: api.NewPass(r, caller, repo), Rev: strings.ToValidUTF8(rev, ""), Write: true}
+}
+
+// token is the reply. Python reads it from the headers, and Rust from the body.
+type token struct {
+	URL   string `json:"casUrl"`
+	Token string `json:"accessToken"`
+	Exp   int64  `json:"exp"`
+}
+
+// issue makes a token. The client keeps one cache of known bundles for each
+// casUrl, so that names everything which makes such knowledge wrong: another
+// cluster at the same address, another user, and a cleanup since.
+func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	epoch, err := s.epoch(ctx, g.Pass.User)
+	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
+	t.sign(s, g, life)
+	return t, err
+}
+
+func (t *token) sign(s *Server, g grant, life time.Duration) {
+	end := time.Now().Add(life)
+	g.Expires = end.UnixNano()
+	t.Token, t.Exp = s.tokens.Sign(g), end.Unix()
+}
+
+func (t *token) setHeaders(set func(name, value string)) {
+	set("X-Xet-Cas-Url", t.URL)
+	set("X-Xet-Access-Token", t.Token)
+	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
+}

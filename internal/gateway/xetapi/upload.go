@@ -1,0 +1,136 @@
+package xetapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+)
+
+// manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.
+const manifestFor = 4 * time.Hour
+
+// refusalTick rounds up the time in which a manifest's unproved term is refused.
+const refusalTick = time.Second
+
+type object = map[string]any
+
+// putBundle always says that the bundle is new: whether someone else has it is not the caller's to know.
+func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) error {
+	hash, err := pathHash(r)
+	if err != nil {
+		return err
+	}
+	if err := checkLength(r, "bundle", upload.MaxBody); err != nil {
+		return err
+	}
+	var h *hold
+	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, api.Body(w, r), func() {
+		h = startHold(w, "application/json", " ")
+	})
+	inserted := object{"was_inserted": true}
+	switch held := h != nil && h.end(); {
+	case held && err == nil:
+		h.send(inserted)
+	case held:
+		// An answer that ends with no JSON makes the client send the bundle again.
+		slog.Warn("a held bundle must be sent again", "request", api.RequestID(w), "err", err)
+	case err == nil:
+		return api.JSON(w, http.StatusOK, inserted)
+	default:
+		return explain(err)
+	}
+	return nil
+}
+
+func checkLength(r *http.Request, what string, limit int64) error {
+	if r.ContentLength < 0 {
+		return api.Errorf(http.StatusLengthRequired, "a %s needs a Content-Length", what)
+	}
+	if r.ContentLength > limit {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a %s may have at most %d bytes", what, limit)
+	}
+	return nil
+}
+
+func explain(err error) *api.Error {
+	if errors.Is(err, xet.ErrMalformed) {
+		return api.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return api.Explain(err)
+}
+
+// putManifestV1 sends nothing until it is done. The client sets no time limit on it.
+func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) error {
+	manifest, err := readManifest(w, r)
+	if err != nil {
+		return err
+	}
+	if err := s.addManifest(r, g, manifest); err != nil {
+		return err
+	}
+	return api.JSON(w, http.StatusOK, object{"result": 1})
+}
+
+// putManifestV2 answers with events. The client shows its user the message of
+// an error event, but not that of an error status.
+func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) error {
+	const events = "application/x-ndjson"
+	manifest, err := readManifest(w, r)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", events)
+	w.Header().Set("Cache-Control", "no-cache")
+	h := startHold(w, events, `{"type":"validating","verified":0,"total":1}`+"\n")
+	err = s.addManifest(r, g, manifest)
+	h.end()
+	if err == nil {
+		h.send(object{"type": "result", "result": 1})
+		return nil
+	}
+	e := api.Explain(err)
+	if e.Status >= 500 && r.Context().Err() == nil {
+		slog.Warn("manifest failed", "request", api.RequestID(w), "err", err)
+	}
+	h.send(object{"type": "error", "message": e.Message, "retryable": e.Status >= 500})
+	return nil
+}
+
+func readManifest(w http.ResponseWriter, r *http.Request) ([]xet.File, error) {
+	if r.ContentLength >= 0 {
+		if err := checkLength(r, "manifest", xet.MaxManifestLen); err != nil {
+			return nil, err
+		}
+	}
+	manifest, err := filestore.ReadManifest(r.Context(), api.Body(w, r))
+	if errors.Is(err, memory.ErrTooLarge) {
+		return nil, api.BadBody(err)
+	} else if err != nil {
+		return nil, explain(err)
+	}
+	return manifest, nil
+}
+
+func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) error {
+	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
+	defer cancel()
+	began := time.Now()
+	err := s.files.AddManifest(ctx, g.target(), manifest)
+	if catalog.CodeOf(err) != catalog.BundleMissing {
+		return err
+	}
+	// A bundle that is stored takes longer to refuse, since its table must be read.
+	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // newEpoch reports a context that has ended
+	return cmp.Or(s.newEpoch(ctx, r, g.Pass.User), err)
+}

@@ -1,0 +1,128 @@
+package piece
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/rpc"
+)
+
+const (
+	maxSmallReply = 1 << 10
+	maxPageReply  = maxSmallReply + MaxBatch*128
+)
+
+// Client calls the stores of other nodes. It bounds every answer and checks its
+// form, since a host may lie. Only the context bounds a call's time, and the
+// caller checks the bytes of a piece.
+type Client struct{ RPC *rpc.Client }
+
+// Get opens n bytes of a piece, from off. The reader yields exactly that many,
+// or fails. The errors include ErrNotFound and ErrShort.
+func (c Client) Get(ctx context.Context, peer rpc.Peer, name Name, off, n int64) (io.ReadCloser, error) {
+	if n == 0 {
+		return http.NoBody, nil
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, peer.URL+PiecePath+name.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+n-1))
+	resp, err := c.do(peer, req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusPartialContent || resp.ContentLength != n {
+		resp.Body.Close()
+		return nil, fmt.Errorf("%s offers %d bytes of %v for %d: %w", peer.Name, resp.ContentLength, name, n, ErrShort)
+	}
+	return resp.Body, nil
+}
+
+// Delete removes pieces, in as many requests as it takes.
+func (c Client) Delete(ctx context.Context, peer rpc.Peer, names []Name) error {
+	for batch := range slices.Chunk(names, MaxBatch) {
+		if _, err := call(ctx, c, peer, deleteMethod, batch, maxSmallReply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Stamp calls Store.Stamp on a node whose health says that it wants one.
+func (c Client) Stamp(ctx context.Context, peer rpc.Peer, boot uint64) error {
+	_, err := call(ctx, c, peer, stampMethod, boot, maxSmallReply)
+	return err
+}
+
+// List returns the first page of r. Its names are in r and in strict order, and
+// a page with More is full, so paging always advances.
+func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (Page, error) {
+	page, err := call(ctx, c, peer, listMethod, r, maxPageReply)
+	if err != nil {
+		return Page{}, err
+	}
+	if !page.answers(r) {
+		return Page{}, fmt.Errorf("%s sent a list that does not answer the request", peer.Name)
+	}
+	return page, nil
+}
+
+func (p Page) answers(r Range) bool {
+	for _, piece := range p.Pieces {
+		if !r.holds(piece.Name) || piece.Size < 0 {
+			return false
+		}
+		r.After = &piece.Name
+	}
+	return len(p.Pieces) == r.limit() || len(p.Pieces) < r.limit() && !p.More
+}
+
+// Probe is rpc.Probe for a node that is not trusted.
+func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
+	h, err := call(ctx, c, peer, rpc.Probe, struct{}{}, maxSmallReply)
+	const most = 1 << 50 // so that a fleet's sum cannot overflow
+	if err == nil && (min(h.Used, h.Capacity) < 0 || h.Used > most) {
+		return rpc.Health{}, fmt.Errorf("%s claims to use %d bytes of %d", peer.Name, h.Used, h.Capacity)
+	}
+	h.Capacity = min(h.Capacity, most)
+	return h, err
+}
+
+// call is Method.Call with a tight bound on the reply.
+func call[Req, Resp any](ctx context.Context, c Client, peer rpc.Peer, m rpc.Method[Req, Resp], in Req, limit int64) (out Resp, err error) {
+	req, err := m.Request(ctx, peer, in)
+	if err != nil {
+		return out, err
+	}
+	return out, c.exchange(peer, req, &out, limit)
+}
+
+func (c Client) exchange(peer rpc.Peer, req *http.Request, out any, limit int64) error {
+	resp, err := c.do(peer, req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, limit))
+	if err == nil {
+		err = cbor.Unmarshal(reply, out)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", peer.Name, err)
+	}
+	return nil
+}
+
+func (c Client) do(peer rpc.Peer, req *http.Request) (*http.Response, error) {
+	resp, err := c.RPC.Do(peer, req)
+	if known := statuses[rpc.Status(err)]; known != nil {
+		return nil, fmt.Errorf("%s: %w", peer.Name, known)
+	}
+	return resp, err
+}

@@ -1,0 +1,175 @@
+package piece
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// load starts an incarnation: it drops unfinished pieces and counts the others.
+func (s *Store) load() (err error) {
+	var disk uint64
+	if s.folder != nil {
+		if disk, err = s.folder.Disk(); err != nil {
+			return err
+		}
+	}
+	if err := s.prepare(); err != nil {
+		return err
+	}
+	entries, err := s.fs.List(s.root)
+	if err != nil {
+		return err
+	}
+	var held atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(16)
+	buckets := map[uint64]bool{}
+	for _, entry := range entries {
+		b, err := strconv.ParseUint(entry, 16, 64)
+		if err != nil || filepath.Base(s.bucket(b)) != entry {
+			continue
+		}
+		buckets[b] = true
+		group.Go(func() error {
+			pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+			for _, p := range pieces {
+				held.Add(charge(p.Size))
+			}
+			// A killed process may have renamed a piece here, which a list must not show unsynced.
+			return errors.Join(err, s.sync(s.bucket(b)))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if disk, err = s.identify(disk, held.Load() == 0); err != nil {
+		return err
+	}
+	boot := rand.Uint64N(math.MaxUint64) + 1
+	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
+		return err
+	}
+	s.boot, s.disk, s.held, s.buckets = boot, disk, held.Load(), buckets
+	return nil
+}
+
+// Recount gives back the room of pieces that the disk has lost or cut short, which
+// no delete would. It holds nothing up, and so does nothing if a piece comes or goes meanwhile.
+func (s *Store) Recount() error {
+	s.mu.Lock()
+	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
+	s.mu.Unlock()
+	var held int64
+	for _, b := range buckets {
+		pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		for _, p := range pieces {
+			held += charge(p.Size)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.boot == boot && s.changes == changes && !s.lacks(s.tmp(boot)) {
+		s.held = held
+	}
+	return nil
+}
+
+// prepare makes the root folder durable and removes what earlier incarnations left unfinished.
+func (s *Store) prepare() error {
+	dir := filepath.Dir(s.root)
+	entries, err := s.fs.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry, formatPrefix) && entry != formatDir {
+			return fmt.Errorf("%s has a format that this release cannot read", entry)
+		}
+	}
+	if err := s.fs.MkdirAll(s.root, 0o700); err != nil {
+		return err
+	}
+	for d := s.root; ; d = filepath.Dir(d) {
+		// A folder that is closed to us, or on a read-only file system, is not one that we made.
+		if err := s.sync(d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+		if d == filepath.Dir(d) {
+			return s.fs.RemoveAll(filepath.Join(s.root, "tmp"))
+		}
+	}
+}
+
+// List returns the first page of r.
+func (s *Store) List(r Range) (Page, error) {
+	s.mu.Lock()
+	h, err := s.health()
+	buckets := slices.Sorted(maps.Keys(s.buckets))
+	s.mu.Unlock()
+	if err != nil {
+		return Page{}, err
+	}
+	from := r.FromGen
+	if r.After != nil {
+		from = max(from, r.After.Gen)
+	}
+	page := Page{Boot: h.Boot}
+	for _, b := range buckets {
+		if b < from>>bucketBits || b > r.ToGen>>bucketBits {
+			continue
+		}
+		pieces, err := s.scan(b, r, r.limit()+1-len(page.Pieces))
+		if err != nil {
+			return Page{}, err
+		}
+		if page.Pieces = append(page.Pieces, pieces...); len(page.Pieces) > r.limit() {
+			page.Pieces, page.More = page.Pieces[:r.limit()], true
+			break
+		}
+	}
+	if s.lacks(s.tmp(h.Boot)) {
+		return Page{}, errors.New("the folder changed while it was being listed")
+	}
+	return page, nil
+}
+
+// scan returns the first pieces of r in bucket b. It ignores files that are not pieces.
+func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
+	entries, err := s.fs.List(s.bucket(b))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	slices.Sort(entries)
+	var pieces []Info
+	for _, entry := range entries {
+		n, ok := parseName(entry)
+		if !ok || n.Gen>>bucketBits != b || !r.holds(n) {
+			continue
+		}
+		info, err := s.fs.Stat(s.path(n))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // deleted since the folder was read
+		} else if err != nil {
+			return nil, err
+		}
+		if pieces = append(pieces, Info{n, info.Size()}); len(pieces) == limit {
+			break
+		}
+	}
+	return pieces, nil
+}

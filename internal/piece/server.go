@@ -1,0 +1,118 @@
+package piece
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/rpc"
+)
+
+// PiecePath starts the path of every PUT and GET of a piece.
+const PiecePath = "/v1/pieces/"
+
+const (
+	listMethod   rpc.Method[Range, Page]      = "/v1/list"
+	deleteMethod rpc.Method[[]Name, struct{}] = "/v1/delete"
+	stampMethod  rpc.Method[uint64, struct{}] = "/v1/stamp"
+
+	receivedHeader = "Granary-Received"
+	progressEvery  = 35 * time.Millisecond
+)
+
+// Register adds the store's routes, and rpc.Probe, to mux.
+func (s *Store) Register(mux *http.ServeMux) {
+	mux.HandleFunc("PUT "+PiecePath+"{name}", route(s.servePut))
+	mux.HandleFunc("GET "+PiecePath+"{name}", route(s.serveGet))
+	listMethod.Handle(mux, func(_ context.Context, r Range) (Page, error) { return s.List(r) })
+	deleteMethod.Handle(mux, func(_ context.Context, names []Name) (struct{}, error) {
+		return struct{}{}, s.Delete(names...)
+	})
+	stampMethod.Handle(mux, func(_ context.Context, boot uint64) (struct{}, error) { return struct{}{}, s.Stamp(boot) })
+	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return s.Health() })
+}
+
+// statuses carries the package's errors between nodes.
+var statuses = map[int]error{
+	http.StatusInsufficientStorage:          ErrFull,
+	http.StatusGone:                         ErrNotFound, // not 404, which any server gives for a wrong path
+	http.StatusRequestedRangeNotSatisfiable: ErrShort,
+}
+
+func route(serve func(http.ResponseWriter, *http.Request, Name) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		err := rpc.Errorf(http.StatusBadRequest, "malformed piece name")
+		if name, ok := parseName(r.PathValue("name")); ok {
+			if err = serve(w, r, name); err == nil {
+				return
+			}
+		}
+		for status, known := range statuses {
+			if errors.Is(err, known) {
+				err = rpc.Errorf(status, "%v", err)
+			}
+		}
+		if r.Method == http.MethodPut {
+			w.Header().Set("Connection", "close") // or the server reads on in the body before it answers
+		}
+		rpc.WriteError(w, err)
+	}
+}
+
+func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) error {
+	f, err := s.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", time.Time{}, f)
+	return nil
+}
+
+func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) error {
+	q := r.URL.Query()
+	length, err := strconv.ParseInt(q.Get("len"), 10, 64)
+	if err != nil || length < 0 {
+		return rpc.Errorf(http.StatusBadRequest, "a PUT must declare its length")
+	}
+	body := &putBody{w: w, body: r.Body, idle: s.idle}
+	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair")}, body)
+	if err != nil {
+		return err
+	}
+	_ = cbor.NewEncoder(w).Encode(receipt) // a cut reply fails to decode at the caller
+	return nil
+}
+
+// putBody expires a stalled PUT, and tells the sender in interim responses how
+// much has arrived. The sender cannot see that for itself: socket buffers can
+// swallow a whole shard. The first report also says that the room is reserved.
+type putBody struct {
+	w        http.ResponseWriter
+	body     io.Reader
+	idle     time.Duration
+	received int64
+	reported time.Time
+}
+
+func (b *putBody) Read(p []byte) (int, error) {
+	now := time.Now()
+	if now.Sub(b.reported) >= progressEvery {
+		b.reported = now
+		control := http.NewResponseController(b.w)
+		if err := errors.Join(control.SetReadDeadline(now.Add(b.idle)), control.SetWriteDeadline(now.Add(2*b.idle))); err != nil {
+			return 0, err
+		}
+		b.w.Header().Set(receivedHeader, strconv.FormatInt(b.received, 10))
+		b.w.WriteHeader(http.StatusProcessing)
+	}
+	n, err := b.body.Read(p)
+	b.received += int64(n)
+	return n, err
+}

@@ -1,0 +1,127 @@
+package piece
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const stampPrefix = "stamp_"
+
+// ErrForeign means that a folder carries the stamp of another node or cluster.
+var ErrForeign = errors.New("wrong folder")
+
+// Owner is the node that a folder belongs to.
+type Owner struct{ Cluster, Node string }
+
+// Folder is a node's folder, of any role.
+//
+// Its stamp is an empty file named stamp_CLUSTER_NODE_DISK, where DISK is random
+// and tells one folder of the node from the next. A file name is written whole
+// or not at all, and has no content in which a byte could flip.
+type Folder struct {
+	fs    vfs.FS
+	dir   string
+	owner Owner
+}
+
+// NewFolder describes the folder that owner was told to use.
+func NewFolder(dir string, owner Owner) Folder { return Folder{vfs.Default, dir, owner} }
+
+// Disk returns the id in the folder's stamp, or ErrForeign. It returns 0 if there is
+// no stamp, and also if there are several, as when one copy was poured over another.
+func (f Folder) Disk() (uint64, error) {
+	disks, err := f.stamps()
+	if len(disks) != 1 {
+		return 0, err
+	}
+	return disks[0], nil
+}
+
+// Stamp marks the folder as its owner's with a new disk id, and returns that.
+func (f Folder) Stamp() (uint64, error) {
+	old, err := f.stamps()
+	if err != nil {
+		return 0, err
+	}
+	disk := rand.Uint64N(math.MaxUint64) + 1
+	file, err := f.fs.Create(f.path(disk), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	err = errors.Join(file.Sync(), file.Close())
+	for _, disk := range old {
+		err = errors.Join(err, f.fs.Remove(f.path(disk)))
+	}
+	return disk, errors.Join(err, syncDir(f.fs, f.dir))
+}
+
+// stamps lists the disk ids in the owner's stamps, and fails if another has stamped the folder.
+func (f Folder) stamps() (disks []uint64, _ error) {
+	entries, err := f.fs.List(f.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		owner, disk, ok := parseStamp(entry)
+		if !ok {
+			continue
+		}
+		if owner != f.owner {
+			whose := owner.Node
+			if owner.Cluster != f.owner.Cluster {
+				whose += " of another cluster"
+			}
+			return nil, fmt.Errorf("%w: %s belongs to %s, and this is %s. Nothing in it was changed. Give %[4]s its own folder back, or an empty one",
+				ErrForeign, f.dir, whose, f.owner.Node)
+		}
+		disks = append(disks, disk)
+	}
+	return disks, nil
+}
+
+func (f Folder) path(disk uint64) string {
+	return filepath.Join(f.dir, fmt.Sprintf("%s%s_%s_%016x", stampPrefix, f.owner.Cluster, f.owner.Node, disk))
+}
+
+func parseStamp(name string) (owner Owner, disk uint64, ok bool) {
+	rest, ok := strings.CutPrefix(name, stampPrefix)
+	parts := strings.Split(rest, "_")
+	if !ok || len(parts) != 3 {
+		return owner, 0, false
+	}
+	disk, err := strconv.ParseUint(parts[2], 16, 64)
+	return Owner{parts[0], parts[1]}, disk, err == nil && fmt.Sprintf("%016x", disk) == parts[2]
+}
+
+// identify returns the disk id for a new incarnation, given the one in the stamp. A folder
+// with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
+func (s *Store) identify(stamped uint64, empty bool) (uint64, error) {
+	if s.folder == nil || !empty {
+		return stamped, nil
+	}
+	return s.folder.Stamp()
+}
+
+// Stamp marks a folder of the first release as this node's. The leader calls it
+// once the pieces that it listed in the given incarnation have matched the catalog.
+func (s *Store) Stamp(boot uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h, err := s.health()
+	if err != nil || !h.WantsStamp {
+		return err
+	}
+	if h.Boot != boot {
+		return errors.New("the folder has changed since it was listed")
+	}
+	s.disk, err = s.folder.Stamp()
+	return err
+}

@@ -1,0 +1,314 @@
+package piece
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"granary/internal/rpc"
+)
+
+const (
+	formatPrefix = "pieces-v"
+	formatDir    = formatPrefix + "1"
+	bucketBits   = 16      // generations that agree above these bits share a folder
+	diskBlock    = 4 << 10 // a piece is charged in whole blocks, as the disk charges it
+	keptBack     = 8       // one part in this many of the capacity is for repair alone
+	copyBuffer   = 256 << 10
+)
+
+// Store is a folder of pieces with a hard capacity.
+//
+// The file system is the only index. The format's version, and each piece's
+// name and size, are folder and file metadata, and the store never parses a
+// file's contents, so no flipped byte can stop it. Readers check what they read.
+//
+// A piece is written under tmp, synced, renamed into its bucket, and the bucket
+// is synced: it is either whole or absent, and a Receipt outlives a power cut.
+// Deletes are not synced, since a piece that comes back is a stray, and is swept.
+//
+// Boot names one unbroken life of the folder. It changes at every start, and
+// when the folder is emptied or swapped under a running store. While the folder
+// has another's stamp, the store refuses everything and changes nothing.
+type Store struct {
+	fs       vfs.FS
+	root     string
+	folder   *Folder // nil if the store neither checks nor writes a stamp
+	capacity int64
+	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
+
+	mu       sync.Mutex // also orders renames and removals, so that held is exact
+	boot     uint64
+	disk     uint64 // from the stamp, or zero
+	held     int64
+	changes  uint64 // to held
+	reserved int64
+	buckets  map[uint64]bool // the folders that exist and are synced
+}
+
+// OpenFolder opens or creates the store in a node's folder. A capacity of 0 means the whole disk.
+func OpenFolder(f Folder, capacity int64) (*Store, error) { return openAs(f.fs, f.dir, capacity, &f) }
+
+// Open is OpenFolder for a store that knows nothing of stamps, like those of the first release.
+func Open(dir string, capacity int64) (*Store, error) { return open(vfs.Default, dir, capacity) }
+
+func open(fsys vfs.FS, dir string, capacity int64) (*Store, error) {
+	return openAs(fsys, dir, capacity, nil)
+}
+
+func openAs(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if capacity <= 0 {
+		capacity = math.MaxInt64
+	}
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, capacity: capacity, idle: 30 * time.Second}
+	if err := s.load(); errors.Is(err, ErrForeign) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("opening the piece store in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// Health reports the incarnation and the room.
+func (s *Store) Health() (rpc.Health, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.health()
+}
+
+func (s *Store) health() (rpc.Health, error) {
+	if err := s.follow(); err != nil {
+		return rpc.Health{}, err
+	}
+	disk, err := s.fs.GetDiskUsage(s.root)
+	if err != nil {
+		return rpc.Health{}, err
+	}
+	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+int64(disk.AvailBytes)),
+		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0}, nil
+}
+
+// follow starts a new incarnation if the folder has been emptied or swapped. The caller holds s.mu.
+func (s *Store) follow() error {
+	if !s.lacks(s.tmp(s.boot)) {
+		return nil
+	}
+	// A swap is several renames. Making the folder again between two of them would spoil it.
+	for try := 0; try < 50 && s.lacks(filepath.Dir(s.root)); try++ {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return s.load()
+}
+
+func (s *Store) lacks(path string) bool {
+	_, err := s.fs.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Room is the length of the longest piece that a store in this health accepts.
+func Room(h rpc.Health, repair bool) int64 {
+	room := h.Capacity - h.Used
+	if !repair {
+		room -= h.Capacity / keptBack
+	}
+	return max(room, 0) / diskBlock * diskBlock
+}
+
+// Put stores body, and returns once it is synced. Without room, it returns
+// ErrFull before it reads body. If body fails, nothing is kept.
+func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
+	boot, err := s.reserve(p)
+	if err != nil {
+		return Receipt{}, err
+	}
+	tmp := filepath.Join(s.tmp(boot), strconv.FormatUint(rand.Uint64(), 16))
+	size, err := s.write(tmp, p, body)
+	if err = s.settle(tmp, p, size, err); err == nil {
+		err = s.sync(s.bucket(p.Name.Gen >> bucketBits))
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	if err != nil {
+		return Receipt{}, err
+	}
+	return Receipt{boot}, nil
+}
+
+func (s *Store) reserve(p Put) (boot uint64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h, err := s.health()
+	if err != nil {
+		return 0, err
+	}
+	if p.Len < 0 || max(p.Len, 1) > Room(h, p.Repair) {
+		return 0, ErrFull
+	}
+	s.reserved += charge(p.Len)
+	return s.boot, nil
+}
+
+var buffers = sync.Pool{New: func() any { return new([copyBuffer]byte) }}
+
+func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error) {
+	f, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	buf := buffers.Get().(*[copyBuffer]byte)
+	defer buffers.Put(buf)
+	size, err = io.CopyBuffer(&writeBehind{file: f}, io.LimitReader(body, p.Len), buf[:])
+	if err != nil {
+		return 0, err
+	}
+	// Only a clean end of the body shows that the sender did not give up.
+	extra, err := io.CopyN(io.Discard, body, 1)
+	if extra > 0 || size < p.Len && !p.AtMost {
+		return 0, rpc.Errorf(400, "the piece does not have its declared length of %d bytes", p.Len)
+	}
+	if !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	return size, f.Sync()
+}
+
+// writeBehind has the disk start on a piece while the rest is still arriving, so that little is left for the sync.
+type writeBehind struct {
+	file             vfs.File
+	written, started int64
+}
+
+func (w *writeBehind) Write(p []byte) (int, error) {
+	const batch = 2 << 20
+	n, err := w.file.Write(p)
+	if w.written += int64(n); w.written-w.started >= batch {
+		_ = unix.SyncFileRange(int(w.file.Fd()), w.started, batch, unix.SYNC_FILE_RANGE_WRITE) // the sync reports any failure
+		w.started += batch
+	}
+	return n, err
+}
+
+// settle turns a reservation into a piece, or into nothing if the write failed.
+func (s *Store) settle(tmp string, p Put, size int64, err error) error {
+	if err == nil {
+		if err = s.publish(tmp, p, size); err == nil {
+			return nil
+		}
+	}
+	_ = s.fs.Remove(tmp) // the next start removes it otherwise
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved -= charge(p.Len)
+	return err
+}
+
+func (s *Store) publish(tmp string, p Put, size int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := p.Name.Gen >> bucketBits; !s.buckets[b] {
+		if err := s.fs.MkdirAll(s.bucket(b), 0o700); err != nil {
+			return err
+		}
+		if err := s.sync(s.root); err != nil {
+			return err
+		}
+		s.buckets[b] = true
+	}
+	replaced := s.charged(p.Name)
+	if err := s.fs.Rename(tmp, s.path(p.Name)); err != nil {
+		return err
+	}
+	s.held += charge(size) - replaced
+	s.changes++
+	s.reserved -= charge(p.Len)
+	return nil
+}
+
+// Open opens a piece for reading, or returns ErrNotFound.
+func (s *Store) Open(n Name) (*os.File, error) {
+	f, err := os.Open(s.path(n))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := s.Health(); errors.Is(err, ErrForeign) {
+			return nil, err // the piece may be safe in this node's own folder
+		}
+		return nil, fmt.Errorf("%v: %w", n, ErrNotFound)
+	}
+	return f, err
+}
+
+// Delete removes pieces. One that is not there is no error.
+func (s *Store) Delete(names ...Name) error {
+	for _, n := range names {
+		if err := s.remove(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) remove(n Name) error {
+	// Blocks are freed at the last close, which is slow for a large file. This puts it after the unlock.
+	if f, err := s.fs.Open(s.path(n)); err == nil {
+		defer f.Close()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.follow(); err != nil {
+		return err
+	}
+	freed := s.charged(n)
+	if err := s.fs.Remove(s.path(n)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.held = max(s.held-freed, 0)
+	s.changes++
+	return nil
+}
+
+// charged is what the piece counts for, or 0 if it is absent.
+func (s *Store) charged(n Name) int64 {
+	info, err := s.fs.Stat(s.path(n))
+	if err != nil {
+		return 0
+	}
+	return charge(info.Size())
+}
+
+func charge(size int64) int64 { return (max(size, 1) + diskBlock - 1) / diskBlock * diskBlock }
+
+func (s *Store) sync(dir string) error { return syncDir(s.fs, dir) }
+
+func syncDir(fsys vfs.FS, dir string) error {
+	d, err := fsys.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// tmp holds the unfinished pieces of one incarnation, and by existing shows that it still lasts.
+func (s *Store) tmp(boot uint64) string {
+	return filepath.Join(s.root, "tmp", strconv.FormatUint(boot, 16))
+}
+
+func (s *Store) bucket(b uint64) string { return filepath.Join(s.root, fmt.Sprintf("%012x", b)) }
+
+func (s *Store) path(n Name) string { return filepath.Join(s.bucket(n.Gen>>bucketBits), n.String()) }

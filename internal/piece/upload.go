@@ -1,0 +1,166 @@
+package piece
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strconv"
+	"sync"
+
+	"granary/internal/rpc"
+)
+
+var errEarlyReceipt = errors.New("the node gave a receipt before it had the piece")
+
+// Put sends the piece that write produces, without waiting a round trip to hear
+// whether there is room. If write fails, nothing is kept. Each write goes
+// straight to the socket, and write has returned when Put does.
+//
+// progress, unless nil, gets the number of bytes that the node claims to have
+// received. Its first call says that the room is reserved. It must not block.
+func (c Client) Put(ctx context.Context, peer rpc.Peer, p Put, write func(io.Writer) error, progress func(received int64)) (Receipt, error) {
+	return c.put(ctx, peer, p, func(_ context.Context, w io.Writer) error { return write(w) }, progress)
+}
+
+func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(context.Context, io.Writer) error, progress func(int64)) (Receipt, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, h textproto.MIMEHeader) error {
+		received, err := strconv.ParseInt(h.Get(receivedHeader), 10, 64)
+		if err == nil && progress != nil {
+			progress(min(max(received, 0), p.Len))
+		}
+		return err
+	}})
+	url := fmt.Sprintf("%s%s%v?len=%d", peer.URL, PiecePath, p.Name, p.Len)
+	if p.AtMost {
+		url += "&at-most"
+	}
+	if p.Repair {
+		url += "&repair"
+	}
+	body := &pushBody{ctx: ctx, write: write}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
+	if err != nil {
+		return Receipt{}, err
+	}
+	req.ContentLength = -1
+	var receipt Receipt
+	err = c.exchange(peer, req, &receipt, maxSmallReply)
+	cancel()
+	if whole := body.finish(); err == nil && !whole {
+		err = fmt.Errorf("%s: %w", peer.Name, errEarlyReceipt)
+	}
+	return receipt, err
+}
+
+// pushBody is a request body that writes itself. net/http hands a chunked body
+// the connection through WriteTo, which saves a copy and seven system calls in eight.
+type pushBody struct {
+	ctx   context.Context
+	write func(context.Context, io.Writer) error
+	mu    sync.Mutex // held while write runs
+	whole bool
+}
+
+func (b *pushBody) WriteTo(w io.Writer) (int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	err := b.ctx.Err()
+	if err == nil {
+		err = b.write(b.ctx, w)
+	}
+	b.whole = err == nil
+	return 0, err
+}
+
+func (b *pushBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// finish waits for write, which cannot start once ctx is done, and reports whether it succeeded.
+func (b *pushBody) finish() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.whole
+}
+
+// Upload is a PUT whose room is reserved. End it with Commit or Abort. It
+// expires if nothing is written for 30 seconds.
+type Upload struct {
+	conn    io.Writer
+	last    chan struct{} // closed by Commit
+	done    chan struct{} // closed once receipt and err are set
+	cancel  context.CancelFunc
+	mu      sync.Mutex // held during a write to conn
+	receipt Receipt
+	err     error
+}
+
+// Create starts a PUT and returns once the node has reserved its room. ErrFull
+// therefore costs one round trip and no bytes. ctx bounds the whole upload.
+func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put) (*Upload, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	u := &Upload{last: make(chan struct{}), done: make(chan struct{}), cancel: cancel}
+	accepted, ready := make(chan struct{}), make(chan struct{})
+	accept := sync.OnceFunc(func() { close(accepted) })
+	go func() {
+		defer close(u.done)
+		defer cancel()
+		u.receipt, u.err = c.put(ctx, peer, p, func(ctx context.Context, w io.Writer) error {
+			u.lend(w)
+			defer u.lend(nil)
+			close(ready)
+			select {
+			case <-u.last:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}, func(int64) { accept() })
+	}()
+	for _, step := range []chan struct{}{ready, accepted} {
+		select {
+		case <-step:
+		case <-u.done:
+			return nil, u.err
+		}
+	}
+	return u, nil
+}
+
+func (u *Upload) lend(conn io.Writer) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.conn = conn
+}
+
+// Write sends p as it is, so large writes are the cheapest.
+func (u *Upload) Write(p []byte) (int, error) {
+	u.mu.Lock()
+	n, err := 0, io.ErrClosedPipe
+	if u.conn != nil {
+		n, err = u.conn.Write(p)
+	}
+	u.mu.Unlock()
+	if err != nil {
+		u.Abort()
+		err = errors.Join(err, u.err)
+	}
+	return n, err
+}
+
+// Commit ends the piece and waits until it is synced. Call it at most once.
+func (u *Upload) Commit() (Receipt, error) {
+	close(u.last)
+	<-u.done
+	return u.receipt, u.err
+}
+
+// Abort gives the upload up, and does nothing after Commit has returned. Any goroutine may call it.
+func (u *Upload) Abort() {
+	u.cancel()
+	<-u.done
+}

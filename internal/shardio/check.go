@@ -1,0 +1,121 @@
+package shardio
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/dev/sim/flip"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// Check reads one whole shard from its host, authenticates it, and returns its fingerprints. See Damaged.
+func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) (got erasure.Fingerprints, err error) {
+	err = f.fetch(ctx, g, index, func(r io.Reader) (err error) {
+		got, err = erasure.NewCoder(g.Ref, g.Key).CheckShard(r, shardOf(shardName(g, index)))
+		return err
+	})
+	return got, err
+}
+
+// Copy verifies one shard and places it on another host, at a tenth of the
+// reading that rebuilding it takes. If the error is Damaged, the source is.
+func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, index int) (Placement, error) {
+	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
+	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
+		return coder.CopyShard(shard, r, shardOf(shardName(g, index)), f.keyOf(attempt))
+	}); err != nil {
+		return Placement{}, err
+	}
+	flip.Draw(flip.Sealed).At(flip.Sealed, shard.Bytes())
+	return f.place(ctx, g, attempt, []int{index}, func(w io.Writer, _ int) error {
+		if _, err := w.Write(shard.Bytes()); err != nil {
+			return err
+		}
+		if _, err := coder.CheckShard(bytes.NewReader(shard.Bytes()), erasure.Shard{Index: index, Attempt: attempt}); err != nil {
+			return erasure.ErrMemory
+		}
+		return nil
+	})
+}
+
+// fetch passes one whole shard to read.
+func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, read func(io.Reader) error) error {
+	size := erasure.ShardLen(g.Ref)
+	return f.withHolder(ctx, g, index, size, func(ctx context.Context, host rpc.Peer) error {
+		body, err := f.client.Get(ctx, host, shardName(g, index), 0, size)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if err := read(body); err != nil {
+			return fmt.Errorf("%s: %w", host.Name, err)
+		}
+		bytesTotal.WithLabelValues("check").Add(float64(size))
+		return nil
+	})
+}
+
+// withHolder calls the host of a shard, with time to read size bytes from it.
+func (f *Fleet) withHolder(ctx context.Context, g catalog.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
+	host, ok := holder(f.roster(), g, index)
+	if !ok {
+		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
+	}
+	const slowest = 100 << 10 // bytes a second
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second+time.Duration(size/slowest)*time.Second)
+	defer cancel()
+	return call(ctx, host.Peer())
+}
+
+// SpotCheck asks a shard's host for its last block, which is a few kilobytes
+// that no host can make up. See Damaged.
+func (f *Fleet) SpotCheck(ctx context.Context, g catalog.Generation, index int) error {
+	return f.withHolder(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
+		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))
+	})
+}
+
+func (f *Fleet) readLastBlock(ctx context.Context, coder *erasure.Coder, host rpc.Peer, name piece.Name) error {
+	blocks, err := f.readBlocks(ctx, coder, host, name, coder.Stripes()-1, coder.Stripes())
+	for _, b := range blocks {
+		b.Free()
+	}
+	return err
+}
+
+// readBlocks reads and authenticates a shard's blocks of the stripes [first, end).
+// It tries a few times, so that a byte flipped on the way condemns nothing.
+func (f *Fleet) readBlocks(ctx context.Context, coder *erasure.Coder, host rpc.Peer, name piece.Name, first, end int) (blocks []*erasure.Block, err error) {
+	off := coder.ShardOffset(first)
+	size := coder.ShardOffset(end) - off
+	read := func() error {
+		body, err := f.client.Get(ctx, host, name, off, size)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		blocks = make([]*erasure.Block, end-first)
+		for i := range blocks {
+			if blocks[i], err = coder.ReadBlock(body, shardOf(name), first+i); err != nil {
+				return fmt.Errorf("%s: %w", host.Name, err)
+			}
+		}
+		return nil
+	}
+	for range 3 {
+		if err = read(); err == nil {
+			bytesTotal.WithLabelValues("check").Add(float64(size))
+			return blocks, nil
+		} else if errors.Is(err, piece.ErrNotFound) || ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,138 @@
+// Package shardio writes and reads shards on hosts that may be slow, dead or
+// lying, and never waits for the slowest of them.
+package shardio
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
+type Fleet struct {
+	// Self, if set before use, names the stager that this process is.
+	Self func() catalog.NodeID
+
+	client     piece.Client
+	roster     func() *remote.Roster
+	version    func() catalog.Version
+	puts, gets *direction
+}
+
+// direction is what puts or gets have in common.
+type direction struct {
+	op string
+	*scores
+	budgetMu sync.Mutex
+	budget   budget
+}
+
+func (d *direction) earn(shards int) {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	d.budget.earn(shards)
+}
+
+func (d *direction) fine() {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	d.budget.fine()
+}
+
+func (d *direction) spend() bool {
+	d.budgetMu.Lock()
+	defer d.budgetMu.Unlock()
+	return d.budget.spend()
+}
+
+// New returns the fleet in c's roster, and reports its Scores with c's heartbeats.
+func New(c *remote.Client) *Fleet {
+	f := NewWithRoster(c.RPC, c.Roster)
+	f.Self = func() catalog.NodeID { return c.Self().ID }
+	f.version = c.Version
+	c.Report(ScoresReport, func() any { return f.Scores() })
+	return f
+}
+
+// NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
+func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
+	return &Fleet{client: piece.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
+		puts: &direction{op: "put", scores: newScores()}, gets: &direction{op: "get", scores: newScores()}}
+}
+
+// Damaged reports whether err shows that a host lacks a shard or has wrong
+// bytes for it, as opposed to not answering.
+func Damaged(err error) bool {
+	return errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
+}
+
+// quote adds a host's error to a message without wrapping it, so that the whole does not match Damaged.
+func quote(last error) string {
+	if last == nil {
+		return ""
+	}
+	return fmt.Sprintf(" (last error: %v)", last)
+}
+
+// keyOf says which key seals the shards of an attempt. Nodes of the first release can read only one kind.
+func (f *Fleet) keyOf(attempt uint64) uint64 {
+	if f.version() < catalog.V2 {
+		return erasure.GenerationKey
+	}
+	return attempt
+}
+
+func holder(roster *remote.Roster, g catalog.Generation, index int) (remote.Member, bool) {
+	if index < 0 || index >= len(g.Shards) {
+		return remote.Member{}, false
+	}
+	return roster.Member(g.Shards[index].Node)
+}
+
+func shardName(g catalog.Generation, index int) piece.Name {
+	return piece.Name{Gen: g.Ref.Gen, Attempt: g.Shards[index].Attempt, Index: uint8(index)}
+}
+
+func shardOf(name piece.Name) erasure.Shard {
+	return erasure.Shard{Index: int(name.Index), Attempt: name.Attempt}
+}
+
+// ScoresReport is the name under which heartbeats carry Scores.
+const ScoresReport = "host-scores"
+
+// Scores is what one process has seen of the hosts lately. To keep heartbeats
+// small it names only the hosts that it avoids.
+type Scores struct {
+	Slow []HostScore // the worst first, and at most 128
+}
+
+// HostScore is how a host performs, in its worse direction.
+type HostScore struct {
+	Name           string
+	Latency        time.Duration
+	BytesPerSecond int64
+	Slowness       float64 // the expected time for a full shard, as a multiple of the usual
+	Failing        bool    // requests to it have failed or been given up lately
+}
+
+// Scores returns the current scores.
+func (f *Fleet) Scores() Scores {
+	slow := append(f.puts.report(time.Now()), f.gets.report(time.Now())...)
+	slices.SortFunc(slow, func(a, b HostScore) int { return cmp.Compare(b.Slowness, a.Slowness) })
+	named := map[string]bool{}
+	slow = slices.DeleteFunc(slow, func(h HostScore) bool {
+		defer func() { named[h.Name] = true }()
+		return named[h.Name] || len(named) >= 128
+	})
+	return Scores{slow}
+}

@@ -1,0 +1,138 @@
+package shardio
+
+import (
+	"math"
+	"slices"
+)
+
+// This file decides which transfers are late. It has no clock and does no I/O.
+// All times are in seconds.
+
+// progress is one transfer as its sender or reader sees it.
+type progress struct {
+	age      float64 // since it began, and no longer growing once it has finished
+	answered bool    // the host has shown a sign of life
+	latency  float64 // how long that took
+	silence  float64 // since bytes last moved
+	done     int64
+	total    int64
+	finished bool
+
+	readingBack bool // it is a put that has its receipt, and waits for one more round trip
+}
+
+// pace is the seconds that a byte has taken, or +Inf if none has moved.
+func (p progress) pace() float64 {
+	if !p.answered || p.done == 0 {
+		return math.Inf(1)
+	}
+	return (p.age - p.latency) / float64(p.done)
+}
+
+// speed is how a host performs, or is expected to.
+type speed struct {
+	latency float64
+	pace    float64 // seconds for a byte
+}
+
+func (s speed) time(bytes int64) float64 { return s.latency + s.pace*float64(bytes) }
+
+// pack is how the better transfers of one bundle are doing right now.
+//
+// A transfer is judged against its pack, not against a timeout. When one host is
+// slow, it falls behind the pack within a fraction of a transfer and is replaced.
+// When the whole fleet, the network or this process is slow, the pack is slow
+// too, nobody is late, and hedging adds nothing to the overload.
+type pack struct {
+	speed
+	silence float64
+}
+
+const (
+	// jitter is the delay that scheduling alone can cause.
+	jitter = 0.05
+	// gain is how many times sooner a spare must be expected to finish. Below 2,
+	// a host that merely serves two transfers at once would be replaced.
+	gain = 2.0
+	// smallestPack is the fewest transfers that are a fair sample of the fleet.
+	smallestPack = 20
+)
+
+// packOf takes the value that a third of the transfers reach, so that it holds
+// when two thirds are bad. usual stands in for what nobody has shown yet.
+func packOf(transfers []progress, usual speed) pack {
+	third := func(otherwise float64, value func(progress) float64) float64 {
+		values := make([]float64, 0, 64)
+		for _, t := range transfers {
+			values = append(values, value(t))
+		}
+		slices.Sort(values)
+		if len(values) == 0 || math.IsInf(values[(len(values)-1)/3], 1) {
+			return otherwise
+		}
+		return values[(len(values)-1)/3]
+	}
+	return pack{
+		speed{third(0, func(t progress) float64 { return t.latency }), third(usual.pace, progress.pace)},
+		third(0, func(t progress) float64 { return t.silence }),
+	}
+}
+
+// capped holds a pack to a multiple of the fleet's usual speed. It is for a pack
+// so small that all of it may be bad by chance, as in a read or a repair.
+func (p pack) capped(usual speed) pack {
+	const times = 3
+	return pack{speed{min(p.latency, times*usual.latency), min(p.pace, times*usual.pace)}, min(p.silence, usual.latency+jitter)}
+}
+
+// late reports whether t should get a spare, which would have to move redo bytes.
+func (p pack) late(t progress, redo int64) bool {
+	whole := p.time(t.total)
+	evidence := jitter + whole/8
+	farAway := t.silence > evidence+2*max(p.latency, p.silence)
+	switch {
+	case t.finished:
+		return false
+	case t.readingBack:
+		return farAway
+	case t.answered && t.silence > jitter+whole/16+2*p.silence:
+		return true // stalled
+	case farAway:
+		return true
+	case t.age > (gain+2)*whole+4*jitter+2*p.silence:
+		return true // it keeps claiming progress, and never ends
+	case t.answered && t.age-t.latency > evidence+p.silence:
+		return t.pace()*float64(t.total-t.done) > gain*p.time(redo)+jitter
+	}
+	return false
+}
+
+// hopeless reports whether t is so far behind that noise cannot explain it. Its
+// spare replaces it and adds no load, so it needs no budget.
+func (p pack) hopeless(t progress) bool {
+	return t.age > 1+4*p.silence && p.late(t, t.total) && (t.silence > 1+4*p.silence || t.done > 0 && t.pace() > 4*gain*p.pace)
+}
+
+// budget limits the shards sent to spares to a share of those sent at all. It
+// counts in shards, and the zero value is full.
+type budget struct{ spent float64 }
+
+const (
+	budgetShare = 0.3 // enough for a fleet in which a fifth of the hosts turn slow unseen
+	budgetBurst = 60
+	// budgetFine is the further cost of a spare that lost its race. Where delays
+	// are mere noise, most spares lose, and the fines soon stop the waste.
+	budgetFine = 4
+)
+
+func (b *budget) earn(shards int) { b.spent = max(b.spent-budgetShare*float64(shards), 0) }
+
+func (b *budget) fine() { b.spent = min(b.spent+budgetFine, budgetBurst) }
+
+func (b *budget) spend() bool {
+	if b.spent+1 > budgetBurst {
+		return false
+	}
+	b.spent++
+	return true
+}

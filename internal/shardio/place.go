@@ -1,0 +1,280 @@
+package shardio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/erasure"
+	"granary/internal/piece"
+)
+
+// ErrTooFewHosts means that some shards found no host that would take them.
+var ErrTooFewHosts = errors.New("too few hosts take shards")
+
+var errOtherBoot = errors.New("the host has restarted, and the catalog does not know yet")
+
+const (
+	// putSilence is the seconds after which a silent PUT fails, however its pack does.
+	putSilence = 15.0
+	// putSlowest is the bytes a second below which a PUT fails, beyond putSilence.
+	putSlowest = 10 << 10
+	// maxRacing is the most hosts that are sent one shard at once.
+	maxRacing = 3
+)
+
+// Placement is what an attempt wrote.
+type Placement struct {
+	Receipts []catalog.Receipt
+	// Strays may have been kept by hosts that lost a race. They are condemned
+	// once the attempt is closed, and must not be deleted before.
+	Strays []catalog.Location
+	// Unkept are the strays whose hosts gave a receipt, and then could not produce them.
+	Unkept []catalog.Location
+}
+
+// Place codes the shards of g at indexes, or all 30 if there are none, and puts
+// them on different hosts within the failure-domain cap. A late shard is sent to
+// a spare host too. stored is the body and then the table. A receipt counts only
+// once the end of its shard has been read back from the host. The Placement is
+// worth recording even with an error.
+func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
+	if len(indexes) == 0 {
+		for i := range erasure.Shards {
+			indexes = append(indexes, i)
+		}
+	}
+	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, f.keyOf(attempt))
+	if err != nil {
+		return Placement{}, err
+	}
+	return f.place(ctx, g, attempt, indexes, encoder.WriteShard)
+}
+
+// placing is the state of one placement. Only its loop touches it.
+type placing struct {
+	*Fleet
+	gen       catalog.Generation
+	coder     *erasure.Coder // for reading back; the writer has its own, so a key that changes in memory is noticed
+	attempt   uint64
+	size      int64
+	write     func(w io.Writer, index int) error
+	hosts     []*candidate
+	staying   map[string]int // shards by failure domain, apart from those of this placement
+	domainCap int
+
+	open    []int  // the indexes that have no receipt yet
+	sends   []*put // running or won
+	running int
+	results chan *put
+	lastErr error
+	Placement
+}
+
+type put struct {
+	*transfer
+	to       *candidate
+	dropped  bool // by us, so its error is not the host's
+	hopeless bool
+	sent     bool // whole, so the host may have kept it
+	spoilt   bool // by this process's memory
+	err      error
+}
+
+func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
+	roster := f.roster()
+	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
+		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put)}
+	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
+	f.puts.earn(len(indexes))
+	err := p.run(ctx)
+	for _, s := range p.sends {
+		s.drop()
+	}
+	for p.running > 0 {
+		p.settle(<-p.results)
+	}
+	if err != nil && len(p.open) > 0 {
+		return p.Placement, fmt.Errorf("%d shards of generation %d are not placed: %w%s", len(p.open), g.Ref.Gen, err, quote(p.lastErr))
+	}
+	return p.Placement, nil
+}
+
+func (p *placing) run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	lastTick := time.Now()
+	for len(p.open) > 0 {
+		if pending := p.dispatch(ctx); p.running == 0 && !pending {
+			return ErrTooFewHosts
+		}
+		select {
+		case s := <-p.results:
+			if ctx.Err() != nil {
+				s.drop()
+			}
+			if p.settle(s); s.spoilt {
+				return erasure.ErrMemory
+			}
+		case <-ticker.C:
+			if punctual(&lastTick) {
+				p.judge()
+			}
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// dispatch starts a send for each open shard that has none on time. pending says that a host may be free later.
+func (p *placing) dispatch(ctx context.Context) (pending bool) {
+	now := time.Now()
+	for _, index := range p.open {
+		var worst *put
+		racing, onTime, hopeless := 0, false, true
+		for _, s := range p.sends {
+			if s.index == index && !s.dropped {
+				racing, onTime, hopeless = racing+1, onTime || !s.late, hopeless && s.hopeless
+				if worst == nil || s.progress(now).done < worst.progress(now).done {
+					worst = s
+				}
+			}
+		}
+		if onTime {
+			continue
+		}
+		host, later := cheapest(p.hosts, now, func(c *candidate) bool {
+			return (c.slot < 0 || c.slot == index) && p.domainHasRoom(c.Domain, index)
+		})
+		if pending = pending || later; host != nil && (hopeless || p.puts.spend()) {
+			if p.send(ctx, index, host); racing == maxRacing {
+				worst.drop()
+			}
+		}
+	}
+	return pending
+}
+
+// domainHasRoom counts every send that could still win.
+func (p *placing) domainHasRoom(domain string, index int) bool {
+	if domain == "" {
+		return true
+	}
+	var counted [erasure.Shards]bool
+	n := p.staying[domain]
+	for _, s := range p.sends {
+		if s.to.Domain == domain && s.index != index && !counted[s.index] {
+			counted[s.index] = true
+			n++
+		}
+	}
+	return n < p.domainCap
+}
+
+func (p *placing) send(ctx context.Context, index int, host *candidate) {
+	ctx, t := begin(ctx, p.puts, host.Name, index, p.size)
+	s := &put{transfer: t, to: host}
+	host.taken, p.sends, p.running = true, append(p.sends, s), p.running+1
+	piece := piece.Put{Name: piece.Name{Gen: p.gen.Ref.Gen, Attempt: p.attempt, Index: uint8(index)}, Len: p.size, Repair: p.gen.Placed}
+	go func() {
+		receipt, err := p.client.Put(ctx, host.Peer(), piece, func(w io.Writer) error {
+			err := p.write(w, index)
+			s.sent, s.spoilt = err == nil, errors.Is(err, erasure.ErrMemory)
+			return err
+		}, t.reach)
+		if err == nil && receipt.Boot != host.Boot {
+			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot) // the catalog would refuse the receipt
+		}
+		if err == nil {
+			t.acknowledge()
+			err = p.readLastBlock(ctx, p.coder, host.Peer(), piece.Name)
+		}
+		if s.err = err; err == nil {
+			t.complete()
+		}
+		p.results <- s
+	}()
+}
+
+func (s *put) drop() {
+	s.dropped = true
+	s.cancel(nil)
+}
+
+// judge marks the late sends, and ends those that cannot win.
+func (p *placing) judge() {
+	now := time.Now()
+	all := make([]progress, len(p.sends))
+	var lead [erasure.Shards]int64
+	for i, s := range p.sends {
+		all[i] = s.progress(now)
+	}
+	pack := packOf(all, p.puts.usualSpeed())
+	if len(all) < smallestPack {
+		pack = pack.capped(p.puts.usualSpeed())
+	}
+	for i, s := range p.sends {
+		if s.dropped || s.ended {
+			continue
+		}
+		s.hopeless = pack.hopeless(all[i])
+		if s.late = pack.late(all[i], p.size); !s.late {
+			lead[s.index] = max(lead[s.index], all[i].done)
+		}
+	}
+	for i, s := range p.sends {
+		switch t := all[i]; {
+		case s.late && lead[s.index] > t.done:
+			s.drop()
+		case t.silence > putSilence || t.age > putSilence+float64(p.size)/putSlowest:
+			s.cancel(errStalled)
+		}
+	}
+}
+
+// settle takes in a send that has ended.
+func (p *placing) settle(s *put) {
+	p.running--
+	failed := s.err != nil && !s.dropped && !s.spoilt
+	s.score(p.puts, failed)
+	if at := slices.Index(p.open, s.index); s.err == nil && at >= 0 {
+		p.open = slices.Delete(p.open, at, at+1)
+		p.Receipts = append(p.Receipts, catalog.Receipt{Node: s.to.ID, Boot: s.to.Boot, Index: uint8(s.index)})
+		p.Strays = slices.DeleteFunc(p.Strays, func(l catalog.Location) bool { return l == p.location(s) })
+		for _, rival := range p.sends {
+			if rival.index == s.index && rival != s {
+				if !rival.dropped && rival.start.After(s.start) {
+					p.puts.fine()
+				}
+				rival.drop()
+			}
+		}
+		return
+	}
+	if s.sent {
+		p.Strays = append(p.Strays, p.location(s))
+	}
+	if s.sent && Damaged(s.err) {
+		p.Unkept = append(p.Unkept, p.location(s))
+	}
+	if failed {
+		p.lastErr = s.err
+	}
+	p.sends = slices.DeleteFunc(p.sends, func(o *put) bool { return o == s })
+	s.to.taken, s.to.tries, s.to.retryAt = false, s.to.tries+1, time.Now().Add(5*tick<<s.to.tries)
+	p.price(s.to, p.size, time.Now())
+	if errors.Is(s.err, piece.ErrFull) || errors.Is(s.err, errOtherBoot) || Damaged(s.err) {
+		s.to.tries = maxHostTries
+	}
+}
+
+func (p *placing) location(s *put) catalog.Location {
+	return catalog.Location{Node: s.to.ID, Gen: p.gen.Ref.Gen, Attempt: p.attempt, Index: uint8(s.index)}
+}

@@ -1,0 +1,251 @@
+package shardio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/dev/sim/flip"
+	"granary/internal/format/erasure"
+)
+
+// ErrUnreadable means that fewer than 10 hosts would give their shards.
+var ErrUnreadable = errors.New("too few shards can be read")
+
+// Read fills dst with the stored bytes of g from off. The body starts at 0 and
+// the table at g.Ref.BodyLen. Every byte is authenticated, which shows
+// only that a stager sealed it. The caller checks it against the table.
+//
+// It streams from the hosts that promise to be fastest: 10 for each half of a
+// long range, and fewer than 10 for a small one. Spares take over wherever a
+// late or failed host stopped.
+// ready, unless nil, is called with the length of the prefix of dst that is
+// final, each time that grows. It must not block. Nothing writes to dst after Read.
+//
+// damaged lists the shards found absent or corrupt, with or without an error.
+func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(n int)) (damaged []catalog.Location, err error) {
+	return f.ReadParts(ctx, g, off, [][]byte{dst}, ready)
+}
+
+// ReadParts is Read into consecutive parts, which need not be adjacent in memory.
+// Parts that end where stripes do are the cheapest.
+func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, dst [][]byte, ready func(n int)) (damaged []catalog.Location, err error) {
+	var n int64
+	for _, part := range dst {
+		n += int64(len(part))
+	}
+	if off < 0 || off > g.Ref.Len()-n {
+		return nil, fmt.Errorf("%d bytes at %d are outside generation %d", n, off, g.Ref.Gen)
+	}
+	if n == 0 {
+		return nil, nil
+	}
+	r := &reading{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), off: off, length: n, dst: dst, ready: ready, events: make(chan event, erasure.Shards)}
+	r.fate = flip.Draw(flip.Decoded)
+	r.first = r.coder.StripeAt(off)
+	r.next, r.end = r.first, r.coder.StripeAt(off+n-1)+1
+	r.stripes = make([]stripe, r.end-r.first)
+	blocks := 0
+	for s := r.first; s < r.end; s++ {
+		from, to := r.coder.Holders(s, off, n)
+		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
+	}
+	r.direct = blocks < erasure.Data
+	r.rankSources()
+	f.gets.earn(min(blocks, erasure.Data))
+
+	err = r.run(ctx)
+	r.finish()
+	for i, src := range r.sources {
+		if src.damaged {
+			damaged = append(damaged, catalog.Location{Node: g.Shards[i].Node, Gen: g.Ref.Gen, Attempt: g.Shards[i].Attempt, Index: uint8(i)})
+		}
+	}
+	return damaged, err
+}
+
+// reading is the state of one read. Only its loop touches it.
+//
+// The loop keeps one condition true: every stripe still to be decoded has enough
+// blocks, counting those that have arrived and those that streams on time will
+// bring. Starting, hedging, retrying and routing round one rotten block are all
+// the same step: find the first stripe that falls short, and open a stream there.
+type reading struct {
+	*Fleet
+	gen    catalog.Generation
+	coder  *erasure.Coder
+	off    int64
+	length int64
+	dst    [][]byte
+	ready  func(int)
+	fate   *flip.Fate
+
+	first, next, end int // stripes: those before next are decoded
+	stripes          []stripe
+	direct           bool // fetch only the data shards that hold the range
+	sources          [erasure.Shards]source
+	finished         []progress
+	// underWay is set once the first streams have been opened.
+	underWay      bool
+	running       int
+	slowestAnswer float64
+	events        chan event
+	lastErr       error
+}
+
+// shardSet has bit i set for shard i.
+type shardSet uint32
+
+type stripe struct {
+	holders, have shardSet
+	blocks        [erasure.Shards]*erasure.Block
+}
+
+// decodable reports whether these shards' blocks give the wanted part of the stripe.
+func (s *stripe) decodable(set shardSet) bool {
+	return set&s.holders == s.holders || bits.OnesCount32(uint32(set)) >= erasure.Data
+}
+
+func (s *stripe) decoded() bool { return s.decodable(s.have) }
+
+func (r *reading) stripe(s int) *stripe { return &r.stripes[s-r.first] }
+
+// stream is one ranged GET of the stripes from at up to end.
+type stream struct {
+	*transfer
+	at, end int
+	dropped bool
+}
+
+// event is a stream's next block, or its end.
+type event struct {
+	from  *stream
+	block *erasure.Block
+	err   error
+}
+
+func (r *reading) run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	lastTick := time.Now()
+	for replan := true; r.next < r.end; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if replan && !r.plan(ctx) {
+			return fmt.Errorf("generation %d: %w%s", r.gen.Ref.Gen, ErrUnreadable, quote(r.lastErr))
+		}
+		select {
+		case e := <-r.events:
+			if replan = e.block == nil; replan {
+				e.from.dropped = e.from.dropped || ctx.Err() != nil
+				r.settle(e.from, e.err)
+			} else if err := r.take(e.from, e.block); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			if punctual(&lastTick) {
+				r.judge()
+			}
+			replan = true
+		}
+	}
+	return nil
+}
+
+// open starts a stream of shard index, from stripe at up to end.
+func (r *reading) open(ctx context.Context, index, at, end int) {
+	src, off := &r.sources[index], r.coder.ShardOffset(at)
+	ctx, t := begin(ctx, r.gets, src.host.Name, index, r.coder.ShardOffset(end)-off)
+	s, peer := &stream{transfer: t, at: at, end: end}, src.host.Peer()
+	src.stream, src.opened, r.running = s, src.opened+1, r.running+1
+	fetch := func() error {
+		body, err := r.client.Get(ctx, peer, shardName(r.gen, index), off, t.total)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		t.reach(0)
+		metered := &meter{r: body, t: t}
+		for stripe := at; stripe < end; stripe++ {
+			block, err := r.coder.ReadBlock(metered, shardOf(shardName(r.gen, index)), stripe)
+			if err != nil {
+				return fmt.Errorf("%s: %w", peer.Name, err)
+			}
+			if stripe == end-1 {
+				t.complete()
+			}
+			r.events <- event{from: s, block: block}
+		}
+		return nil
+	}
+	go func() { r.events <- event{from: s, err: fetch()} }()
+}
+
+// take files a block, and decodes its stripe if that is now possible.
+func (r *reading) take(s *stream, block *erasure.Block) error {
+	number, st, bit := s.at, r.stripe(s.at), shardSet(1)<<s.index
+	if s.at++; st.decoded() || st.have&bit != 0 {
+		block.Free()
+		return nil
+	}
+	st.have, st.blocks[s.index] = st.have|bit, block
+	if !st.decoded() {
+		return nil
+	}
+	defer st.free()
+	span, off := r.coder.Stripe(number), r.off
+	for _, part := range r.dst {
+		if end := off + int64(len(part)); max(off, span.Off) < min(end, span.Off+int64(span.Len)) {
+			if err := r.coder.Decode(part, off, number, &st.blocks); err != nil {
+				return err
+			}
+			r.fate.At(flip.Decoded, part[max(span.Off-off, 0):min(span.Off+int64(span.Len), end)-off])
+		}
+		off += int64(len(part))
+	}
+	for r.next < r.end && r.stripe(r.next).decoded() {
+		r.next++
+	}
+	if number < r.next && r.ready != nil {
+		last := r.coder.Stripe(r.next - 1)
+		r.ready(int(min(last.Off+int64(last.Len)-r.off, r.length)))
+	}
+	return nil
+}
+
+func (s *stripe) free() {
+	for i, b := range s.blocks {
+		if b != nil {
+			b.Free()
+			s.blocks[i] = nil
+		}
+	}
+}
+
+func (s *stream) drop() {
+	s.dropped = true
+	s.cancel(nil)
+}
+
+// finish ends the streams that still run, and gives back their blocks.
+func (r *reading) finish() {
+	for _, src := range r.sources {
+		if src.stream != nil {
+			src.stream.drop()
+		}
+	}
+	for r.running > 0 {
+		if e := <-r.events; e.block != nil {
+			e.block.Free()
+		} else {
+			r.settle(e.from, e.err)
+		}
+	}
+	for i := range r.stripes {
+		r.stripes[i].free()
+	}
+}

@@ -1,0 +1,235 @@
+package shardio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
+)
+
+// maxStrikes bounds the failures of one shard at one stripe. Corruption counts for half of them.
+const maxStrikes = 6
+
+// source is one shard as a read sees it.
+type source struct {
+	host    remote.Member
+	usable  bool    // its host is known, and has not denied having it
+	cost    float64 // lower is better
+	stream  *stream // running
+	opened  int     // streams, apart from those that ended well
+	served  bool    // a stream of it has ended well
+	damaged bool
+
+	strikes map[int]int // failures by stripe: a rotten block says nothing of the others
+	retryAt time.Time
+}
+
+func (s *source) canServe(stripe int) bool {
+	return s.usable && s.strikes[stripe] < maxStrikes
+}
+
+func (r *reading) rankSources() {
+	const suspect = 1000 // seconds: after all the others
+	roster, now := r.roster(), time.Now()
+	size := r.coder.ShardOffset(r.end) - r.coder.ShardOffset(r.first)
+	var costs []float64
+	for i := range r.sources {
+		src := &r.sources[i]
+		if src.host, src.usable = holder(roster, r.gen, i); !src.usable {
+			continue
+		}
+		src.cost = (r.gets.expect(src.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
+		if !src.host.Up || r.gen.Shards[i].Missing {
+			src.cost += suspect
+		}
+		if i < erasure.Data {
+			src.cost *= 0.9 // it needs no decoding
+		}
+		costs = append(costs, src.cost)
+	}
+	if slices.Sort(costs); len(costs) >= erasure.Data {
+		for _, st := range r.stripes {
+			for i, src := range r.sources[:erasure.Data] {
+				r.direct = r.direct && (st.holders&(1<<i) == 0 || src.cost <= gain*costs[erasure.Data-1])
+			}
+		}
+	}
+}
+
+// expected is the shards whose blocks of stripe s have arrived, or will from a stream on time.
+func (r *reading) expected(s int) shardSet {
+	set := r.stripe(s).have
+	for i := range r.sources {
+		if st := r.sources[i].stream; st != nil && !st.late && !st.dropped && st.at <= s && s < st.end {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// firstGap is the first stripe from s on that will not get enough blocks, or r.end.
+func (r *reading) firstGap(s int) int {
+	for s < r.end && r.stripe(s).decodable(r.expected(s)) {
+		s++
+	}
+	return s
+}
+
+// plan opens streams until no stripe falls short, or no shard is free. It returns false if there is no hope.
+func (r *reading) plan(ctx context.Context) bool {
+	defer func() { r.underWay = true }()
+	now := time.Now()
+	for s := r.firstGap(r.next); s < r.end; s = r.firstGap(s) {
+		if r.direct && r.openHolder(ctx, s) {
+			continue
+		}
+		r.direct = false
+		st, best := r.stripe(s), -1
+		hope := st.have
+		for i := range r.sources {
+			src := &r.sources[i]
+			if !src.canServe(s) || st.have&(1<<i) != 0 {
+				continue
+			}
+			hope |= 1 << i
+			if src.stream == nil && !now.Before(src.retryAt) && (best < 0 || src.before(&r.sources[best])) {
+				best = i
+			}
+		}
+		if best < 0 {
+			r.breakStalls(now)
+			return st.decodable(hope)
+		}
+		r.open(ctx, best, s, r.reach(s))
+	}
+	return true
+}
+
+// reach is where a stream that starts at the gap s should end.
+//
+// The first streams take half of a long range each, since 20 hosts send it in
+// half the time and 10 are still spare. Later ones take less, so that several
+// spares share what a late host left, and make good the time lost in noticing.
+func (r *reading) reach(s int) int {
+	const shortest = 8 // stripes: below this, a request costs more than it saves
+	parts := 2
+	if r.underWay {
+		parts = 6
+	}
+	end, limit := s+1, s+max((len(r.stripes)+parts-1)/parts, shortest)
+	if r.end-limit < shortest/2 {
+		limit = r.end
+	}
+	for end < limit && !r.stripe(end).decodable(r.expected(end)) {
+		end++
+	}
+	return end
+}
+
+func (s *source) before(o *source) bool {
+	return cmp.Or(cmp.Compare(s.opened, o.opened), cmp.Compare(s.cost, o.cost)) < 0
+}
+
+// openHolder opens a data shard that stripe s lacks, if that one has not been tried.
+func (r *reading) openHolder(ctx context.Context, s int) bool {
+	lacking := r.stripe(s).holders &^ r.expected(s)
+	for i := range erasure.Data {
+		if lacking&(1<<i) == 0 {
+			continue
+		}
+		if src := r.sources[i]; !src.usable || src.opened > 0 {
+			return false
+		}
+		end := r.end
+		for r.stripe(end-1).holders&(1<<i) == 0 {
+			end--
+		}
+		r.open(ctx, i, s, end)
+		return true
+	}
+	return false
+}
+
+// breakStalls fails the streams that have long been silent, so that their hosts
+// can be asked again. It is for when no other shard is left.
+func (r *reading) breakStalls(now time.Time) {
+	patience := 0.5 + 4*r.slowestAnswer
+	if r.slowestAnswer == 0 {
+		patience = 8 // nobody has answered, so they may all be far away
+	}
+	for _, src := range r.sources {
+		if src.stream != nil && src.stream.progress(now).silence > min(patience*float64(src.strikes[src.stream.at]+1), 10) {
+			src.stream.cancel(errStalled)
+		}
+	}
+}
+
+// judge marks the late streams, and ends those that have been overtaken and are not needed.
+func (r *reading) judge() {
+	now := time.Now()
+	var streams []*stream
+	var all []progress
+	untried := false
+	for _, src := range r.sources {
+		if untried = untried || src.usable && src.opened == 0 && !src.served; src.stream != nil && !src.stream.dropped {
+			streams, all = append(streams, src.stream), append(all, src.stream.progress(now))
+		}
+	}
+	usual := r.gets.usualSpeed()
+	pack := packOf(append(all, r.finished...), usual)
+	for i, s := range streams {
+		t := all[i]
+		if t.answered {
+			r.slowestAnswer = max(r.slowestAnswer, t.latency)
+		}
+		redo, wasLate := t.total-t.done, s.late
+		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
+		s.late = behind && (wasLate || r.gets.spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
+		if wasLate && !s.late {
+			r.gets.fine()
+		}
+	}
+	for _, s := range streams {
+		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() {
+			if s.late = true; wasLate || r.firstGap(r.next) == r.end {
+				s.drop()
+			}
+			s.late = wasLate
+		}
+	}
+}
+
+// settle takes in a stream that has ended.
+func (r *reading) settle(s *stream, err error) {
+	src := &r.sources[s.index]
+	src.stream, r.running = nil, r.running-1
+	failed := err != nil && !s.dropped || Damaged(err)
+	s.score(r.gets, failed)
+	if err == nil {
+		src.opened, src.served = src.opened-1, true // it is as good a choice as before
+		t := s.progress(time.Now())
+		r.finished, r.slowestAnswer = append(r.finished, t), max(r.slowestAnswer, t.latency)
+	}
+	if !failed {
+		return
+	}
+	if src.strikes == nil {
+		src.strikes = map[int]int{}
+	}
+	r.lastErr, src.retryAt = err, time.Now().Add(tick<<min(src.strikes[s.at], maxStrikes))
+	src.damaged = src.damaged || Damaged(err)
+	switch {
+	case errors.Is(err, bundle.ErrCorrupt):
+		src.strikes[s.at] += maxStrikes / 2
+	case Damaged(err):
+		src.usable = false
+	default:
+		src.strikes[s.at]++
+	}
+}

@@ -1,0 +1,130 @@
+package shardio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/erasure"
+)
+
+// ErrWrongBytes means that ten or more shards authenticate, and no ten that were tried give the right bytes.
+var ErrWrongBytes = errors.New("the shards do not rebuild what was uploaded")
+
+const (
+	// searchEvery is how long a salvage waits for further hosts before it tries those that have answered.
+	searchEvery = 200 * time.Millisecond
+	salvageTime = 15 * time.Second
+)
+
+// heldBlocks is one shard's blocks of the stripes being salvaged.
+type heldBlocks struct {
+	index  int
+	blocks []*erasure.Block // nil if the shard could not be read
+}
+
+// Salvage is for a short range that Read gave wrongly. It asks all hosts, and fills
+// dst from one set of ten shards after another until check accepts it.
+func (f *Fleet) Salvage(ctx context.Context, g catalog.Generation, off int64, dst []byte, check func() error) error {
+	coder := erasure.NewCoder(g.Ref, g.Key)
+	first, end := coder.StripeAt(off), coder.StripeAt(off+int64(len(dst))-1)+1
+	fetching, cancel := context.WithTimeout(ctx, salvageTime)
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	defer cancel()
+	arrivals := make(chan heldBlocks, len(g.Shards))
+	for i := range g.Shards {
+		fetches.Go(func() {
+			held := heldBlocks{index: i}
+			if host, ok := holder(f.roster(), g, i); ok {
+				held.blocks, _ = f.readBlocks(fetching, coder, host.Peer(), shardName(g, i), first, end) // one that fails is left out
+			}
+			arrivals <- held
+		})
+	}
+
+	var have []heldBlocks
+	rebuilds := func(ten []heldBlocks) bool {
+		for s := first; s < end; s++ {
+			var blocks [erasure.Shards]*erasure.Block
+			for _, held := range ten {
+				blocks[held.index] = held.blocks[s-first]
+			}
+			if coder.Decode(dst, off, s, &blocks) != nil {
+				return false
+			}
+		}
+		return check() == nil
+	}
+	ticker := time.NewTicker(searchEvery)
+	defer ticker.Stop()
+	for waiting, searched := len(g.Shards), 0; waiting > 0; {
+		select {
+		case held := <-arrivals:
+			if held.blocks != nil {
+				have = append(have, held)
+			}
+			if waiting--; waiting > 0 {
+				continue
+			}
+		case <-ticker.C:
+		}
+		if len(have) < erasure.Data || len(have) == searched {
+			continue
+		}
+		searched = len(have)
+		for ten := range likelySets(g, have) {
+			if rebuilds(ten) {
+				return nil
+			}
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case len(have) < erasure.Data:
+		return fmt.Errorf("generation %d: %w", g.Ref.Gen, ErrUnreadable)
+	}
+	return fmt.Errorf("generation %d: %w", g.Ref.Gen, ErrWrongBytes)
+}
+
+// likelySets yields some of the 30 million sets of ten shards. A flipped bit makes one
+// data shard wrong, and any of the parity shards that the same attempt coded from it.
+func likelySets(g catalog.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] {
+	const atRandom = 500
+	return func(yield func([]heldBlocks) bool) {
+		all := slices.SortedFunc(slices.Values(have), func(a, b heldBlocks) int { return a.index - b.index })
+		if !yield(all[:erasure.Data]) || len(all) == erasure.Data {
+			return
+		}
+		// The first ten with one replaced.
+		for _, spare := range all[erasure.Data:] {
+			for i := range erasure.Data {
+				ten := slices.Clone(all[:erasure.Data])
+				if ten[i] = spare; !yield(ten) {
+					return
+				}
+			}
+		}
+		// Ten that were written at about the same time.
+		slices.SortStableFunc(all, func(a, b heldBlocks) int { return cmp.Compare(g.Shards[a.index].Attempt, g.Shards[b.index].Attempt) })
+		for i, round := 0, slices.Concat(all, all); i < len(all); i++ {
+			if !yield(round[i:][:erasure.Data]) {
+				return
+			}
+		}
+		for range atRandom {
+			rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+			if !yield(all[:erasure.Data]) {
+				return
+			}
+		}
+	}
+}

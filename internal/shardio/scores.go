@@ -1,0 +1,163 @@
+package shardio
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// forgetting is the time in which a host's record fades by a factor of e.
+	forgetting = 30 * time.Second
+	// maxRelapses bounds how often that time doubles for a host that fails each new try.
+	maxRelapses = 3
+	// rateSample is the fewest bytes that say anything of a host's bandwidth.
+	rateSample = 256 << 10
+	// failurePenalty is the seconds that a first failure adds to a host's expected time.
+	failurePenalty = 1.0
+	maxPenalty     = 60.0
+)
+
+// scores is what this process has seen of the hosts in one direction.
+//
+// A host's record fades towards the fleet's usual speed. A slow host is thus
+// avoided for a while, longer the slower it was, and then gets a real transfer
+// again, with a spare behind it. That is all the probing there is: it measures
+// the very thing that matters, and costs nothing when the hub is idle.
+type scores struct {
+	mu    sync.Mutex
+	hosts map[string]*score
+	usual speed // follows the median of all samples
+	seen  speed // how many samples of each it has had
+}
+
+type score struct {
+	speed              // 0 where unknown
+	penalty  float64   // seconds, for failures
+	at       time.Time // when the above were current
+	relapses int       // tries that failed after a rest, since it last did well
+	blamed   time.Time // when it last failed
+	active   int       // this process's transfers
+}
+
+func newScores() *scores {
+	return &scores{hosts: map[string]*score{}, usual: speed{latency: 0.05, pace: 1 / 12.5e6}}
+}
+
+// current returns the host's record, faded up to now.
+func (s *scores) current(host string, now time.Time) *score {
+	h := s.hosts[host]
+	if h == nil {
+		h = &score{at: now}
+		s.hosts[host] = h
+	}
+	if passed := now.Sub(h.at); passed >= time.Second {
+		keep := math.Exp(-passed.Seconds() / (forgetting << h.relapses).Seconds())
+		h.latency, h.pace = fade(h.latency, s.usual.latency, keep), fade(h.pace, s.usual.pace, keep)
+		h.penalty, h.at = h.penalty*keep*keep, now
+	}
+	return h
+}
+
+// fade moves a known value towards another on a logarithmic scale.
+func fade(value, towards, keep float64) float64 {
+	if value == 0 {
+		return 0
+	}
+	return towards * math.Pow(value/towards, keep)
+}
+
+func (s *scores) speedOf(h *score) speed {
+	known := h.speed
+	if known.latency == 0 {
+		known.latency = s.usual.latency
+	}
+	if known.pace == 0 {
+		known.pace = s.usual.pace
+	}
+	return known
+}
+
+// expect is the seconds that host should take for bytes, beside its other transfers.
+func (s *scores) expect(host string, bytes int64, now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.current(host, now)
+	return s.speedOf(h).time(bytes*int64(1+h.active)) + h.penalty
+}
+
+func (s *scores) usualSpeed() speed {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usual
+}
+
+// begin counts a transfer as load, and returns how many share the host with it included.
+func (s *scores) begin(host string, now time.Time) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.current(host, now)
+	h.active++
+	return h.active
+}
+
+// end learns from a transfer, finished or not. sharing is what begin returned.
+func (s *scores) end(host string, sharing int, t progress, failed bool, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.current(host, now)
+	shared := float64(sharing+h.active) / 2
+	h.active--
+	switch {
+	case failed:
+		if !h.blamed.IsZero() && now.Sub(h.blamed) > forgetting/2 {
+			h.relapses = min(h.relapses+1, maxRelapses)
+		}
+		h.blamed = now
+		h.penalty = min(max(2*h.penalty, failurePenalty), maxPenalty)
+	case t.finished:
+		if h.penalty /= 2; h.relapses == 0 {
+			h.blamed = time.Time{}
+		}
+		h.relapses = max(h.relapses-1, 0)
+	}
+	known := s.speedOf(h)
+	// An unfinished transfer gives only a lower bound, which counts if it is bad news.
+	if t.answered || t.latency > known.latency {
+		learn(&h.latency, &s.usual.latency, &s.seen.latency, t.latency)
+	}
+	pace := (t.age - t.latency) / float64(max(t.done, rateSample)) / shared
+	if t.answered && (t.done >= rateSample || t.age-t.latency > jitter && pace > known.pace) {
+		learn(&h.pace, &s.usual.pace, &s.seen.pace, pace)
+	}
+}
+
+// learn moves a host's value halfway to the sample, and the fleet's a bounded step, so that outliers do not drag it.
+func learn(host, usual, seen *float64, sample float64) {
+	sample = max(sample, 1e-12)
+	if *host == 0 {
+		*host = sample
+	}
+	*host = math.Sqrt(*host * sample)
+	*seen++
+	step := 1.02 + 2 / *seen
+	*usual = min(max(sample, *usual/step), *usual*step)
+}
+
+// report returns the hosts that are far slower than the usual.
+func (s *scores) report(now time.Time) (slow []HostScore) {
+	const fullShard, notable = 64 << 20 / 10, 3
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	describe := func(name string, v speed, penalty float64) HostScore {
+		return HostScore{name, time.Duration(v.latency * float64(time.Second)), int64(1 / v.pace),
+			(v.time(fullShard) + penalty) / s.usual.time(fullShard), penalty >= failurePenalty}
+	}
+	for name := range s.hosts {
+		h := s.current(name, now)
+		if d := describe(name, s.speedOf(h), h.penalty); d.Slowness >= notable && s.speedOf(h).time(fullShard)+h.penalty > 4*jitter {
+			slow = append(slow, d)
+		}
+	}
+	return slow
+}

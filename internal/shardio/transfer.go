@@ -1,0 +1,139 @@
+package shardio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// tick is how often a placement or read looks for late transfers.
+const tick = 20 * time.Millisecond
+
+// punctual notes a tick, and reports whether transfers can be judged now. After
+// this process has been held up, they look silent until their goroutines have run.
+// A process that is always held up still judges now and then.
+func punctual(last *time.Time) bool {
+	gap := time.Since(*last)
+	*last = time.Now()
+	return gap < 2*tick || rand.IntN(8) == 0
+}
+
+var errStalled = errors.New("the host stopped answering")
+
+var (
+	transfersTotal = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_shard_transfers_total",
+		Help: "Shard transfers to and from hosts, by how they ended: done, failed, late or dropped."}, []string{"op", "outcome"})
+	bytesTotal = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_shard_bytes_total",
+		Help: "Shard bytes moved to and from hosts."}, []string{"op"})
+)
+
+// transfer is one request for one shard. Its goroutine reports what moves, and
+// the loop that started it owns the other fields.
+type transfer struct {
+	host    string
+	index   int
+	total   int64
+	sharing int
+	cancel  context.CancelCauseFunc
+	late    bool // it no longer counts, though it may still win
+	ended   bool
+
+	mu                 sync.Mutex
+	start, first, last time.Time
+	finish             time.Time
+	receipt            time.Time // when a put was acknowledged
+	done               int64
+}
+
+func begin(ctx context.Context, s *direction, host string, index int, total int64) (context.Context, *transfer) {
+	now := time.Now()
+	ctx, cancel := context.WithCancelCause(ctx)
+	return ctx, &transfer{host: host, index: index, total: total, cancel: cancel, start: now, last: now, sharing: s.begin(host, now)}
+}
+
+// reach notes that the host has answered, and that done bytes have moved.
+func (t *transfer) reach(done int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.first.IsZero() {
+		t.first = time.Now()
+		t.last = t.first
+	}
+	if done > t.done {
+		t.done, t.last = done, time.Now()
+	}
+}
+
+// acknowledge notes that a put has its receipt, and is now being read back.
+func (t *transfer) acknowledge() {
+	t.reach(t.total)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.receipt = time.Now()
+	t.last = t.receipt
+}
+
+// complete notes that the transfer has succeeded. Reading a put back is not part of its time.
+func (t *transfer) complete() {
+	t.reach(t.total)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.finish = cmp.Or(t.receipt, time.Now())
+}
+
+func (t *transfer) progress(now time.Time) progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := progress{answered: !t.first.IsZero(), finished: !t.finish.IsZero(), readingBack: !t.receipt.IsZero(), done: t.done, total: t.total}
+	if p.finished {
+		now = t.finish
+	} else {
+		p.silence = now.Sub(t.last).Seconds()
+	}
+	p.age = now.Sub(t.start).Seconds()
+	if p.latency = p.age; p.answered {
+		p.latency = min(t.first.Sub(t.start).Seconds(), p.age)
+	}
+	return p
+}
+
+// score ends the transfer and learns from it. failed says that the host is to blame.
+func (t *transfer) score(s *direction, failed bool) {
+	now := time.Now()
+	t.ended = true
+	t.cancel(nil)
+	p := t.progress(now)
+	outcome := "dropped"
+	switch {
+	case failed:
+		outcome = "failed"
+	case p.finished:
+		outcome = "done"
+	case t.late:
+		outcome = "late"
+	}
+	s.end(t.host, t.sharing, p, failed || outcome == "late", now)
+	transfersTotal.WithLabelValues(s.op, outcome).Inc()
+	bytesTotal.WithLabelValues(s.op).Add(float64(p.done))
+}
+
+// meter reports what is read through it to a transfer.
+type meter struct {
+	r    io.Reader
+	t    *transfer
+	read int64
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.r.Read(p)
+	m.read += int64(n)
+	m.t.reach(m.read)
+	return n, err
+}
