@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/zeebo/blake3"
-
 	"granary/internal/format/xet"
 )
 
@@ -122,6 +120,6 @@ func (t Table) end(i, field int) int {
 }
 
 func (t Table) sum() [16]byte {
-	sum := blake3.Sum256(t)
+	sum := xet.PlainSum(t)
 	return [16]byte(sum[:])
 }

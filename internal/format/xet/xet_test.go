@@ -239,6 +239,9 @@ func TestKeyedMatchesAnotherBLAKE3(t *testing.T) {
 			if NewKeyed(key).Sum(data[:n]) != Hash(want.Sum(nil)) || NewKeyed(key).Sum(data[:n:n]) != Hash(want.Sum(nil)) {
 				t.Fatalf("differs at length %d", n)
 			}
+			if PlainSum(data[:n]) != blake3.Sum256(data[:n]) {
+				t.Fatalf("without a key, differs at length %d", n)
+			}
 		}
 	}
 }
