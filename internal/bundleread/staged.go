@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
+	"granary/internal/pool"
 	"granary/internal/rpc"
 )
 
@@ -28,7 +29,7 @@ const (
 	stallWithShards = time.Second
 )
 
-var batches = sync.Pool{New: func() any { return new([batchLen]byte) }}
+var batches pool.Of[[batchLen]byte]
 
 // race reads one range from staged copies. Each runner reads into a buffer of
 // its own, checks it, and hands the target whatever it still lacks, so a second
@@ -153,7 +154,7 @@ func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 		return err
 	}
 	defer body.Close()
-	buf := batches.Get().(*[batchLen]byte)
+	buf := batches.Get()
 	defer batches.Put(buf)
 
 	take := func(off, n int, check func([]byte) error) error {

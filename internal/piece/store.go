@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"granary/internal/pool"
 	"granary/internal/rpc"
 )
 
@@ -165,7 +166,7 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	return s.boot, nil
 }
 
-var buffers = sync.Pool{New: func() any { return new([copyBuffer]byte) }}
+var buffers pool.Of[[copyBuffer]byte]
 
 func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error) {
 	f, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -173,7 +174,7 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	buf := buffers.Get().(*[copyBuffer]byte)
+	buf := buffers.Get()
 	defer buffers.Put(buf)
 	size, err = io.CopyBuffer(&writeBehind{file: f}, io.LimitReader(body, p.Len), buf[:])
 	if err != nil {

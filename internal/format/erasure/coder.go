@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 // BadShardError names a shard whose block is not the one that was sealed. It matches bundle.ErrCorrupt.
@@ -24,10 +25,7 @@ func (e *BadShardError) Unwrap() error { return bundle.ErrCorrupt }
 // Block is room for one sealed block.
 type Block [MaxSealedLen]byte
 
-var blocks = sync.Pool{New: func() any { return new(Block) }}
-
-// NewBlock takes a block from a pool.
-func NewBlock() *Block { return blocks.Get().(*Block) }
+var blocks pool.Of[Block]
 
 // Free gives the block back.
 func (b *Block) Free() { blocks.Put(b) }
@@ -58,7 +56,7 @@ func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
 // ReadBlock reads from r the block that the shard has for stripe, and checks
 // and decrypts it. A wrong block gives a *BadShardError.
 func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) {
-	b := NewBlock()
+	b := blocks.Get()
 	sealed := b[:c.Stripe(stripe).SealedLen()]
 	if _, err := io.ReadFull(r, sealed); err != nil {
 		b.Free()
@@ -76,19 +74,19 @@ func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) 
 // CopyShard checks the whole shard in r, and writes each block that passes to w,
 // sealed for the given attempt or with GenerationKey.
 func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) error {
-	source, again, out := NewBlock(), NewBlock(), NewBlock()
-	defer source.Free()
+	received, again, out := blocks.Get(), blocks.Get(), blocks.Get()
+	defer received.Free()
 	defer again.Free()
 	defer out.Free()
 	for s := range c.Stripes() {
-		st, received := c.Stripe(s), bytes.NewBuffer(source[:0])
-		b, err := c.ReadBlock(io.TeeReader(r, received), from, s)
+		st, original := c.Stripe(s), bytes.NewBuffer(received[:0])
+		b, err := c.ReadBlock(io.TeeReader(r, original), from, s)
 		if err != nil {
 			return err
 		}
 		sealed := c.sealerOf(attempt).seal(out[:0], from.Index, s, b.plain(st))
 		// What was just sealed is what was received only if it still gives the same bytes under the old key.
-		same := bytes.Equal(c.openerOf(from, received.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), received.Bytes())
+		same := bytes.Equal(c.openerOf(from, original.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), original.Bytes())
 		if b.Free(); !same {
 			return ErrMemory
 		}
@@ -114,7 +112,7 @@ func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) 
 	var missing [Data]bool
 	for i := from; i < to; i++ {
 		if missing[i] = have[i] == nil; missing[i] {
-			b := NewBlock()
+			b := blocks.Get()
 			defer b.Free()
 			shards[i] = b.plain(st)[:0]
 		}

@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/dev/sim/flip"
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 // sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
@@ -65,14 +66,14 @@ func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encod
 
 const blocksPerWrite = 4
 
-var writeBuffers = sync.Pool{New: func() any { return new([blocksPerWrite * MaxSealedLen]byte) }}
+var writeBuffers pool.Of[[blocksPerWrite * MaxSealedLen]byte]
 
 // WriteShard writes a whole shard to w. Calls may run at once, and may repeat an index.
 //
 // It fails with ErrMemory before it writes a block that was sealed from wrong bytes. It
 // also does so if a sealed block changes while it waits for w, which must then keep nothing.
 func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
-	buf := writeBuffers.Get().(*[blocksPerWrite * MaxSealedLen]byte)
+	buf := writeBuffers.Get()
 	defer writeBuffers.Put(buf)
 	for s, n := 0, e.coder.Stripes(); s < n; {
 		out := buf[:0]
@@ -101,7 +102,7 @@ func (e *Encoder) appendBlock(out []byte, index, s int) ([]byte, error) {
 	} else {
 		b := e.takeShared(index, s)
 		if b == nil {
-			b = NewBlock()
+			b = blocks.Get()
 			e.encode(rowCodes()[index-Data], st, b)
 		}
 		defer b.Free()
@@ -126,7 +127,7 @@ func (e *Encoder) takeShared(index, s int) *Block {
 	if !p.coded {
 		p.coded = true
 		for i := Data; i < Shards; i++ {
-			p.blocks[i] = NewBlock()
+			p.blocks[i] = blocks.Get()
 		}
 		for half, code := range halfCodes() {
 			e.encode(code, e.coder.Stripe(s), p.blocks[Data+half*Data:][:Data]...)

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"sync"
 
 	"github.com/klauspost/reedsolomon"
 
 	"granary/internal/format/bundle"
 	"granary/internal/must"
+	"granary/internal/pool"
 )
 
 // ErrMemory means that bytes changed in this process's memory after they had been checked.
@@ -44,10 +44,10 @@ func (f *fold) set(block []byte) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-var spareFolds = sync.Pool{New: func() any { return new(fold) }}
+var spareFolds pool.Of[fold]
 
 func fingerprint(block []byte) uint32 {
-	f := spareFolds.Get().(*fold)
+	f := spareFolds.Get()
 	defer spareFolds.Put(f)
 	f.set(block)
 	return crc32.Checksum(f[:], castagnoli)

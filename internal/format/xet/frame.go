@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"granary/internal/pool"
+
 	"github.com/pierrec/lz4/v4"
 )
 
@@ -60,6 +62,9 @@ func ParseFrameHeader(b []byte) (FrameHeader, error) {
 
 // Decoder decodes frames without allocating. The zero value is ready, and serves one goroutine.
 type Decoder struct{ grouped, chunk [MaxChunkLen]byte }
+
+// Decoders keeps idle decoders for reuse.
+var Decoders pool.Of[Decoder]
 
 // Decode returns the chunk in frame, which must be exactly one frame.
 // The result points into frame or into d, and lasts until the next call.

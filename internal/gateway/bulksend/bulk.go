@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"granary/internal/pool"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -38,7 +40,7 @@ type Extent struct {
 // batchLen is how much is encrypted in one turn. The records are collected and sent afterwards, so that the turn cannot block.
 const batchLen = 128 << 10
 
-var batches = sync.Pool{New: func() any { return new([batchLen + 8<<10]byte) }}
+var batches pool.Of[[batchLen + 8<<10]byte]
 
 // Send writes p to w, the response to the request with this context.
 func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
@@ -55,7 +57,7 @@ func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
 		c.sending = nil
 		return err
 	}
-	batch := batches.Get().(*[batchLen + 8<<10]byte)
+	batch := batches.Get()
 	defer batches.Put(batch)
 	for len(p) > 0 {
 		n := min(len(p), batchLen)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"sync"
 	"time"
 
 	"granary/internal/bundleread"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/pool"
 	"granary/internal/rpc"
 )
 
@@ -59,7 +59,7 @@ func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(
 	if err != nil {
 		return err
 	}
-	spare := spares.Get().(*[spareLen]byte)
+	spare := spares.Get()
 	defer spares.Put(spare)
 	split := spare[:0] // the start of frame from, when it lies across two pages
 	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error {
@@ -142,7 +142,7 @@ func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bu
 // spareLen holds a frame, and is what a reader copies at a time when it may not keep a page.
 const spareLen = PageLen / 4
 
-var spares = sync.Pool{New: func() any { return new([spareLen]byte) }}
+var spares pool.Of[[spareLen]byte]
 
 // reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
 type reader struct {
@@ -234,7 +234,7 @@ func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err er
 		}()
 		return to - from, fn(out)
 	}
-	spare := spares.Get().(*[spareLen]byte)
+	spare := spares.Get()
 	defer spares.Put(spare)
 	out.data = spare[:copy(spare[:], out.data)]
 	r.release(p)

@@ -98,11 +98,9 @@ func (s *source) receive(body io.Reader, hash xet.Hash) error {
 	return fmt.Errorf("reading the bundle: %w", err)
 }
 
-var decoders = sync.Pool{New: func() any { return new(xet.Decoder) }}
-
 func (s *source) check(filled <-chan int, want xet.Hash) error {
-	decoder := decoders.Get().(*xet.Decoder)
-	defer decoders.Put(decoder)
+	decoder := xet.Decoders.Get()
+	defer xet.Decoders.Put(decoder)
 	var tree xet.Tree
 	var table bundle.Table
 	at, end := 0, 0
