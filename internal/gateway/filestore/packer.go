@@ -2,10 +2,10 @@ package filestore
 
 import (
 	"context"
-	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
+	"granary/internal/pool"
 )
 
 // place is a chunk's position. The hash is shared by the bundle's chunks,
@@ -56,7 +56,7 @@ func (s spans) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
 // A body that outgrows smallBody moves to a pooled buffer of the full size.
 const smallBody = 1 << 20
 
-var bodies = sync.Pool{New: func() any { return new([xet.MaxBundleLen]byte) }}
+var bodies pool.Of[[xet.MaxBundleLen]byte]
 
 // packer fills bundles with frames and stores each when it is full.
 type packer struct {
@@ -79,7 +79,7 @@ func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int)
 		p.hash = new(xet.Hash)
 	}
 	if len(p.body)+len(frame) > cap(p.body) && len(p.body) > smallBody {
-		p.body = append(bodies.Get().(*[xet.MaxBundleLen]byte)[:0], p.body...)
+		p.body = append(bodies.Get()[:0], p.body...)
 	}
 	p.body = append(p.body, frame...)
 	p.chunks, p.decoded = p.chunks+1, p.decoded+size

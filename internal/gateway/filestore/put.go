@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
+	"granary/internal/pool"
 )
 
 // Source is a file to be chunked by the hub.
@@ -133,9 +134,9 @@ const (
 )
 
 var (
-	windows    = sync.Pool{New: func() any { return new([windowLen]byte) }}
-	frameRooms = sync.Pool{New: func() any { return new([frameRoomLen]byte) }}
-	encoders   = sync.Pool{New: func() any { return new(xet.Encoder) }}
+	windows    pool.Of[[windowLen]byte]
+	frameRooms pool.Of[[frameRoomLen]byte]
+	encoders   pool.Of[xet.Encoder]
 )
 
 // writer chunks the files of one Put.
@@ -191,7 +192,7 @@ func cutAll(ctx context.Context, src Source, queue chan<- []chunk) (sum catalog.
 	defer hashing.Wait()
 	carry := make([]byte, 0, min(src.Size, xet.MaxChunkLen))
 	for left := src.Size; left > 0; {
-		window := windows.Get().(*[windowLen]byte)
+		window := windows.Get()
 		fresh := window[copy(window[:], carry):]
 		fresh = fresh[:min(int64(len(fresh)), left)]
 		if _, err := io.ReadFull(src.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -237,7 +238,7 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	if err := f.prepareIndex(ctx, chunks); err != nil {
 		return err
 	}
-	room := frameRooms.Get().(*[frameRoomLen]byte)
+	room := frameRooms.Get()
 	defer frameRooms.Put(room)
 	for i, rest := 0, room[:]; i < len(chunks); i++ {
 		n := xet.FrameHeaderLen + len(chunks[i].data)
@@ -245,7 +246,7 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	}
 	eachChunk(chunks, func(c *chunk) {
 		if _, ok := f.index.chunks[c.hash]; !ok {
-			e := encoders.Get().(*xet.Encoder)
+			e := encoders.Get()
 			c.frame = e.Append(c.frame, c.data, xet.ChooseScheme(c.data))
 			encoders.Put(e)
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sort"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -15,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/pool"
 )
 
 const (
@@ -28,8 +28,7 @@ const (
 )
 
 var (
-	blocks   = sync.Pool{New: func() any { return new([blockLen]byte) }}
-	decoders = sync.Pool{New: func() any { return new(xet.Decoder) }}
+	blocks pool.Of[[blockLen]byte]
 )
 
 // Read writes length bytes of the file, from offset, to w. Every byte has been checked before it is written.
@@ -73,7 +72,7 @@ func (s *Store) copyWith(ctx context.Context, w io.Writer, l layout, from, to in
 
 // decodeInStep uses half of one block, since a slow client holds it for as long as it likes.
 func (s *Store) decodeInStep(ctx context.Context, l layout, write func([]byte) error) error {
-	only := blocks.Get().(*[blockLen]byte)
+	only := blocks.Get()
 	defer blocks.Put(only)
 	return s.decode(ctx, l, only[:0:blockLen/2], func(block []byte) ([]byte, error) { return block[:0], write(block) })
 }
@@ -85,12 +84,12 @@ func (s *Store) decodeAhead(ctx context.Context, l layout, write func([]byte) er
 	var g errgroup.Group
 	g.Go(func() error {
 		defer close(decoded)
-		next := blocks.Get().(*[blockLen]byte)
+		next := blocks.Get()
 		defer func() { blocks.Put(next) }()
 		return s.decode(ctx, l, next[:0], func(block []byte) ([]byte, error) {
 			select {
 			case decoded <- block:
-				next = blocks.Get().(*[blockLen]byte)
+				next = blocks.Get()
 				return next[:0], nil
 			case <-ctx.Done():
 				return nil, ctx.Err()
@@ -146,8 +145,8 @@ func (s *Store) decode(ctx context.Context, l layout, block []byte, swap func(fu
 	defer s.readers.Add(-1)
 	ahead := s.readAhead(ctx, l)
 	defer ahead.stop()
-	d := decoders.Get().(*xet.Decoder)
-	defer decoders.Put(d)
+	d := xet.Decoders.Get()
+	defer xet.Decoders.Put(d)
 	for _, t := range l.Terms {
 		err := s.Cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
 			for len(frames) > 0 {

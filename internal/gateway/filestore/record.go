@@ -49,7 +49,7 @@ func (s *Store) recordFiles(ctx context.Context, to Target, files []catalog.File
 func (s *Store) storeTermList(ctx context.Context, to Target, r *catalog.Recipe) error {
 	p := &packer{store: s, to: to}
 	var list spans
-	e := encoders.Get().(*xet.Encoder)
+	e := encoders.Get()
 	defer encoders.Put(e)
 	for chunk := range slices.Chunk(append([]byte{termListVersion}, catalog.Marshal(r.Terms)...), xet.MaxChunkLen) {
 		at, err := p.add(ctx, xet.ChunkHash(chunk), e.Append(nil, chunk, xet.LZ4), len(chunk))
