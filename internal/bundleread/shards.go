@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog"
+	"granary/internal/shardio"
 )
 
 var wrongRebuilds = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_wrong_rebuilds_total",
@@ -88,13 +89,7 @@ func (r *Reader) checkOrSalvage(ctx context.Context, g catalog.Generation, t *ta
 		err := r.fleet.Salvage(ctx, g, off, frame, func() error { return t.put(off, frame) })
 		slog.Warn("a chunk came out of its shards wrong, so others were tried", "generation", g.Ref.Gen, "offset", off, "error", err)
 		// Only the whole bundle shows which shards are wrong, so a stager compares them all with it.
-		var suspects []catalog.Location
-		for at := range g.Pieces() {
-			if at.Index != catalog.CopyIndex {
-				suspects = append(suspects, at)
-			}
-		}
-		if r.report(suspects); err != nil {
+		if r.report(shardio.Locations(g)); err != nil {
 			return err
 		}
 	}

@@ -149,7 +149,7 @@ func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 		first, last = t.ChunkAt(int(position)), t.ChunkAt(int(c.end))
 		off, n = int64(t.Offset(first)), int64(t.Offset(last)-t.Offset(first))
 	}
-	body, err := c.store.Get(ctx, from.peer, piece.Name{Gen: from.at.Gen, Attempt: from.at.Attempt, Index: piece.Copy}, off, n)
+	body, err := c.store.Get(ctx, from.peer, piece.NameAt(from.at), off, n)
 	if err != nil {
 		return err
 	}

@@ -7,10 +7,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+
+	"granary/internal/catalog"
 )
 
 // Copy is the Index of a staged copy. Shards have the indexes from 0 to 29.
-const Copy = 255
+const Copy = catalog.CopyIndex
 
 var (
 	// ErrFull means that the store has no room for the piece.
@@ -26,6 +28,17 @@ type Name struct {
 	Gen     uint64
 	Attempt uint64
 	Index   uint8
+}
+
+// NameAt is the name of the piece that the catalog lists at a location.
+func NameAt(at catalog.Location) Name { return Name{at.Gen, at.Attempt, at.Index} }
+
+// CopyName is the name of the staged copies that an attempt writes.
+func CopyName(gen, attempt uint64) Name { return Name{gen, attempt, Copy} }
+
+// On is the location of the piece on a node. It is the reverse of NameAt.
+func (n Name) On(node catalog.NodeID) catalog.Location {
+	return catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index}
 }
 
 // Compare orders names by generation, attempt and index.

@@ -99,9 +99,23 @@ func holder(roster *remote.Roster, g catalog.Generation, index int) (remote.Memb
 	return roster.Member(g.Shards[index].Node)
 }
 
-func shardName(g catalog.Generation, index int) piece.Name {
-	return piece.Name{Gen: g.Ref.Gen, Attempt: g.Shards[index].Attempt, Index: uint8(index)}
+// Location says where g lists the shard with this index.
+func Location(g catalog.Generation, index int) catalog.Location {
+	p := g.Shards[index]
+	return catalog.Location{Node: p.Node, Gen: g.Ref.Gen, Attempt: p.Attempt, Index: uint8(index)}
 }
+
+// Locations says where g lists all its shards.
+func Locations(g catalog.Generation) (shards []catalog.Location) {
+	for at := range g.Pieces() {
+		if at.Index != catalog.CopyIndex {
+			shards = append(shards, at)
+		}
+	}
+	return shards
+}
+
+func shardName(g catalog.Generation, index int) piece.Name { return piece.NameAt(Location(g, index)) }
 
 func shardOf(name piece.Name) erasure.Shard {
 	return erasure.Shard{Index: int(name.Index), Attempt: name.Attempt}

@@ -182,9 +182,9 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	ctx, t := begin(ctx, p.puts, host.Name, index, p.size)
 	s := &put{transfer: t, to: host}
 	host.taken, p.sends, p.running = true, append(p.sends, s), p.running+1
-	piece := piece.Put{Name: piece.Name{Gen: p.gen.Ref.Gen, Attempt: p.attempt, Index: uint8(index)}, Len: p.size, Repair: p.gen.Placed}
+	request := piece.Put{Name: piece.NameAt(p.location(s)), Len: p.size, Repair: p.gen.Placed}
 	go func() {
-		receipt, err := p.client.Put(ctx, host.Peer(), piece, func(w io.Writer) error {
+		receipt, err := p.client.Put(ctx, host.Peer(), request, func(w io.Writer) error {
 			err := p.write(w, index)
 			s.sent, s.spoilt = err == nil, errors.Is(err, erasure.ErrMemory)
 			return err
@@ -194,7 +194,7 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 		}
 		if err == nil {
 			t.acknowledge()
-			err = p.readLastBlock(ctx, p.coder, host.Peer(), piece.Name)
+			err = p.readLastBlock(ctx, p.coder, host.Peer(), request.Name)
 		}
 		if s.err = err; err == nil {
 			t.complete()

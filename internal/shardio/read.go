@@ -61,7 +61,7 @@ func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, 
 	r.finish()
 	for i, src := range r.sources {
 		if src.damaged {
-			damaged = append(damaged, catalog.Location{Node: g.Shards[i].Node, Gen: g.Ref.Gen, Attempt: g.Shards[i].Attempt, Index: uint8(i)})
+			damaged = append(damaged, Location(g, i))
 		}
 	}
 	return damaged, err

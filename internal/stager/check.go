@@ -12,6 +12,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/control/upkeep"
 	"granary/internal/format/erasure"
+	"granary/internal/piece"
 	"granary/internal/shardio"
 )
 
@@ -61,11 +62,7 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 	defer release()
 	err := s.origin.Stored(ctx, g.Ref, stored)
 	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
-		for at := range g.Pieces() {
-			if at.Index != catalog.CopyIndex {
-				result.Wrong = append(result.Wrong, at)
-			}
-		}
+		result.Wrong = append(result.Wrong, shardio.Locations(g)...)
 	}
 	if err != nil {
 		return err
@@ -116,7 +113,7 @@ func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Locat
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
-	body, err := s.stores.Get(ctx, m.Peer(), upkeep.PieceName(at), 0, g.Ref.Len())
+	body, err := s.stores.Get(ctx, m.Peer(), piece.NameAt(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, 
 		if at.Node != s.Cluster.Self().ID {
 			continue
 		}
-		f, err := s.store.Open(upkeep.PieceName(at))
+		f, err := s.store.Open(piece.NameAt(at))
 		if err == nil {
 			err = readCopy(f, g.Ref, stored)
 		}

@@ -104,8 +104,7 @@ func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)
 	}
 	flip.Draw(flip.Checked).At(flip.Checked, stored)
-	name := piece.Name{Gen: g.Ref.Gen, Attempt: attempt, Index: piece.Copy}
-	receipt, err := s.store.Put(piece.Put{Name: name, Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
+	receipt, err := s.store.Put(piece.Put{Name: piece.CopyName(g.Ref.Gen, attempt), Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
 	if err != nil {
 		return shardio.Placement{}, err
 	}
@@ -125,10 +124,9 @@ func attemptOf(g catalog.Generation, index uint8) uint64 {
 // move copies shards off draining hosts, one at a time so that no two go to one host.
 func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *upkeep.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
-		from := g.Shards[i]
 		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
 		if failure = errors.Join(failure, err); shardio.Damaged(err) {
-			result.Bad = append(result.Bad, catalog.Location{Node: from.Node, Gen: g.Ref.Gen, Attempt: from.Attempt, Index: i})
+			result.Bad = append(result.Bad, shardio.Location(g, int(i)))
 		}
 		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
 		all.Unkept = append(all.Unkept, wrote.Unkept...)
@@ -147,7 +145,7 @@ func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
 			s.work.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, deleteTime)
 				defer cancel()
-				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{upkeep.PieceName(at)})
+				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)})
 			})
 		}
 	}

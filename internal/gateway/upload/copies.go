@@ -36,7 +36,7 @@ var errNoRoom = errors.New("no room")
 
 // stage writes three copies of src under an open attempt. When there is no room it waits in line.
 func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *source) ([]catalog.Receipt, error) {
-	put := piece.Put{Name: piece.Name{Gen: o.Gen, Attempt: o.Attempt, Index: piece.Copy}, Len: src.storedLen(), AtMost: true}
+	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: src.storedLen(), AtMost: true}
 	if put.Len > small {
 		put.Len += headroom
 	}

@@ -21,7 +21,7 @@ func (w *Writer) abandon(o catalog.Outcome) {
 	}
 	var copies []catalog.Location
 	for _, m := range w.cluster.Roster().WithRole(catalog.Stager) {
-		copies = append(copies, catalog.Location{Node: m.ID, Gen: o.Gen, Attempt: o.Attempt, Index: catalog.CopyIndex})
+		copies = append(copies, piece.CopyName(o.Gen, o.Attempt).On(m.ID))
 	}
 	if condemned, err := remote.Read(ctx, w.cluster, catalog.FilterCondemned{Pieces: copies}); err == nil {
 		w.delete(condemned)
@@ -34,7 +34,7 @@ func (w *Writer) delete(condemned []catalog.Location) {
 			go func() {
 				ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
 				defer cancel()
-				_ = w.store.Delete(ctx, m.Peer(), []piece.Name{{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}})
+				_ = w.store.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)})
 			}()
 		}
 	}
