@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 	"granary/internal/pool"
 	"granary/internal/rpc"
+	"granary/internal/shardio"
 )
 
 const (
@@ -31,16 +32,24 @@ const (
 
 var batches pool.Of[[batchLen]byte]
 
-// race reads one range from staged copies. Each runner reads into a buffer of
-// its own, checks it, and hands the target whatever it still lacks, so a second
-// runner can join at any point and a bad one spoils nothing.
+// race reads one range from staged copies. Each runner reads from one stager into
+// a buffer of its own, checks the bytes, and gives the target those that it still
+// lacks. So a second runner can join at any point, and a bad copy spoils nothing.
 type race struct {
-	store piece.Client
-	ref   bundle.Ref
-	table bundle.Table // nil when the table is what is being read
-	end   int64
+	*Reader
+	stall   time.Duration // how long the read may go without progress
+	results chan error    // one from each runner
+	runners sync.WaitGroup
 
-	mu     sync.Mutex
+	untried  []stagedCopy
+	wanted   int // how many more runners to start
+	running  int
+	complete bool
+	failure  error
+	last     int64     // the position at the last tick
+	moved    time.Time // when the position last changed
+
+	mu     sync.Mutex // guards the target's bytes and position
 	target *target
 }
 
@@ -50,13 +59,19 @@ type stagedCopy struct {
 	doubted bool
 }
 
+var errNoStager = errors.New("no stager of its copies is known")
+
+// fromCopies fills the rest of the target from the stagers.
 func (r *Reader) fromCopies(ctx context.Context, g catalog.Generation, t *target) error {
-	race := &race{store: r.store, ref: g.Ref, table: t.table, end: t.end(), target: t}
-	stall := stallAlone
+	c := &race{Reader: r, target: t, stall: stallAlone, results: make(chan error, len(g.Copies)),
+		untried: r.copiesOf(g), wanted: 1, failure: errNoStager, last: t.checked, moved: time.Now()}
 	if g.Placed {
-		stall = stallWithShards
+		c.stall = stallWithShards
 	}
-	return race.run(ctx, r.copiesOf(g), stall, r.report)
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.runners.Wait()
+	defer cancel()
+	return hedge.Run(ctx, c, c.results, hedgeAfter)
 }
 
 // copiesOf lists the copies at random, with those that are missing or on absent stagers last.
@@ -72,57 +87,47 @@ func (r *Reader) copiesOf(g catalog.Generation) []stagedCopy {
 	return copies
 }
 
-func (c *race) run(ctx context.Context, copies []stagedCopy, stall time.Duration, report func([]catalog.Location)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var runners sync.WaitGroup
-	defer runners.Wait()
-	defer cancel()
+func (c *race) Done() bool { return c.complete }
 
-	results := make(chan error, len(copies))
-	running := 0
-	start := func() {
-		if len(copies) == 0 {
-			return
-		}
-		from := copies[0]
-		copies, running = copies[1:], running+1
-		runners.Go(func() {
+func (c *race) Plan(ctx context.Context) error {
+	for ; c.wanted > 0 && len(c.untried) > 0; c.wanted-- {
+		from := c.untried[0]
+		c.untried, c.running = c.untried[1:], c.running+1
+		c.runners.Go(func() {
 			err := c.readCopy(ctx, from)
-			if slices.ContainsFunc([]error{piece.ErrNotFound, piece.ErrShort, bundle.ErrCorrupt}, func(bad error) bool { return errors.Is(err, bad) }) {
-				report([]catalog.Location{from.at})
+			if shardio.Damaged(err) {
+				c.report([]catalog.Location{from.at})
 			}
-			results <- err
+			c.results <- err
 		})
 	}
-
-	tick := time.NewTicker(hedgeAfter)
-	defer tick.Stop()
-	failure := errors.New("no stager of its copies is known")
-	last, moved := c.position(), time.Now()
-	for start(); running > 0; {
-		select {
-		case err := <-results:
-			if err == nil {
-				return nil
-			}
-			failure, running = err, running-1
-			start()
-		case <-tick.C:
-			now := c.position()
-			if now > last {
-				moved = time.Now()
-			} else if time.Since(moved) > stall {
-				return errors.New("its stagers have stalled")
-			}
-			if now-last < hedgeBytes {
-				start()
-			}
-			last = now
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if c.running == 0 {
+		return c.failure
 	}
-	return failure
+	return nil
+}
+
+// Handle takes a runner's result. A runner that failed is replaced.
+func (c *race) Handle(_ context.Context, result error) (replan bool, _ error) {
+	c.complete, c.failure = result == nil, result
+	c.running--
+	c.wanted++
+	return true, nil
+}
+
+// Judge asks for one more runner if the read is slow, and fails it if it has stalled.
+func (c *race) Judge() error {
+	position := c.position()
+	if position > c.last {
+		c.moved = time.Now()
+	} else if time.Since(c.moved) > c.stall {
+		return errors.New("its stagers have stalled")
+	}
+	if position-c.last < hedgeBytes {
+		c.wanted++
+	}
+	c.last = position
+	return nil
 }
 
 func (c *race) position() int64 {
@@ -139,14 +144,14 @@ func (c *race) put(off int64, checked []byte) error {
 
 // readCopy returns nil once the target is complete.
 func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
-	t, position := c.table, c.position()
-	if position == c.end {
+	ref, t, position, end := c.target.ref, c.target.table, c.position(), c.target.end()
+	if position == end {
 		return nil
 	}
-	off, n := int64(c.ref.BodyLen), int64(c.ref.TableLen)
+	off, n := int64(ref.BodyLen), int64(ref.TableLen)
 	var first, last int
 	if t != nil {
-		first, last = t.ChunkAt(int(position)), t.ChunkAt(int(c.end))
+		first, last = t.ChunkAt(int(position)), t.ChunkAt(int(end))
 		off, n = int64(t.Offset(first)), int64(t.Offset(last)-t.Offset(first))
 	}
 	body, err := c.store.Get(ctx, from.peer, piece.NameAt(from.at), off, n)
@@ -169,7 +174,7 @@ func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 	}
 	if t == nil {
 		return take(int(off), int(n), func(b []byte) error {
-			_, err := bundle.ParseTable(c.ref, b)
+			_, err := bundle.ParseTable(ref, b)
 			return err
 		})
 	}

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -29,31 +29,14 @@ type Fleet struct {
 	puts, gets *direction
 }
 
-// direction is what puts or gets have in common.
+// direction is what the fleet knows of either its puts or its gets.
 type direction struct {
-	op string
+	op string // the label in metrics
 	*scores
-	budgetMu sync.Mutex
-	budget   budget
+	budget *hedge.Budget
 }
 
-func (d *direction) earn(shards int) {
-	d.budgetMu.Lock()
-	defer d.budgetMu.Unlock()
-	d.budget.earn(shards)
-}
-
-func (d *direction) fine() {
-	d.budgetMu.Lock()
-	defer d.budgetMu.Unlock()
-	d.budget.fine()
-}
-
-func (d *direction) spend() bool {
-	d.budgetMu.Lock()
-	defer d.budgetMu.Unlock()
-	return d.budget.spend()
-}
+func newDirection(op string) *direction { return &direction{op, newScores(), newBudget()} }
 
 // New returns the fleet in c's roster, and reports its Scores with c's heartbeats.
 func New(c *remote.Client) *Fleet {
@@ -67,7 +50,7 @@ func New(c *remote.Client) *Fleet {
 // NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
 func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
 	return &Fleet{client: piece.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
-		puts: &direction{op: "put", scores: newScores()}, gets: &direction{op: "get", scores: newScores()}}
+		puts: newDirection("put"), gets: newDirection("get")}
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong

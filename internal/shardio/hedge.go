@@ -3,6 +3,8 @@ package shardio
 import (
 	"math"
 	"slices"
+
+	"granary/internal/hedge"
 )
 
 // This file decides which transfers are late. It has no clock and does no I/O.
@@ -113,26 +115,15 @@ func (p pack) hopeless(t progress) bool {
 	return t.age > 1+4*p.silence && p.late(t, t.total) && (t.silence > 1+4*p.silence || t.done > 0 && t.pace() > 4*gain*p.pace)
 }
 
-// budget limits the shards sent to spares to a share of those sent at all. It
-// counts in shards, and the zero value is full.
-type budget struct{ spent float64 }
+func newBudget() *hedge.Budget {
+	return &hedge.Budget{Spares: budgetShare * 10, Per: 10, Burst: budgetBurst}
+}
 
 const (
-	budgetShare = 0.3 // enough for a fleet in which a fifth of the hosts turn slow unseen
+	// budgetShare is the spares allowed for each shard. It is enough when a fifth of the hosts turn slow at once.
+	budgetShare = 0.3
 	budgetBurst = 60
-	// budgetFine is the further cost of a spare that lost its race. Where delays
-	// are mere noise, most spares lose, and the fines soon stop the waste.
+	// budgetFine is the further cost, in spares, of a spare that lost its race. Where
+	// delays are only noise most spares lose, and the fines soon stop the waste.
 	budgetFine = 4
 )
-
-func (b *budget) earn(shards int) { b.spent = max(b.spent-budgetShare*float64(shards), 0) }
-
-func (b *budget) fine() { b.spent = min(b.spent+budgetFine, budgetBurst) }
-
-func (b *budget) spend() bool {
-	if b.spent+1 > budgetBurst {
-		return false
-	}
-	b.spent++
-	return true
-}

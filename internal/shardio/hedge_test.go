@@ -70,10 +70,10 @@ func TestEndlessProgressIsLate(t *testing.T) {
 }
 
 func TestBudgetBoundsHedges(t *testing.T) {
-	var b budget
+	b := newBudget()
 	hedges := 0
 	for range 1000 {
-		for b.earn(30); b.spend(); {
+		for b.Earn(30); b.Spend(); {
 			hedges++
 		}
 	}

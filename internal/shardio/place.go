@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/erasure"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 )
 
@@ -67,18 +68,18 @@ type placing struct {
 	staying   map[string]int // shards by failure domain, apart from those of this placement
 	domainCap int
 
-	open    []int  // the indexes that have no receipt yet
-	sends   []*put // running or won
-	running int
-	results chan *put
-	lastErr error
+	open     []int  // the indexes that have no receipt yet
+	sends    []*put // running or won
+	running  int
+	results  chan *put
+	lastTick time.Time
+	lastErr  error
 	Placement
 }
 
 type put struct {
 	*transfer
 	to       *candidate
-	dropped  bool // by us, so its error is not the host's
 	hopeless bool
 	sent     bool // whole, so the host may have kept it
 	spoilt   bool // by this process's memory
@@ -88,10 +89,10 @@ type put struct {
 func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
 	roster := f.roster()
 	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
-		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put)}
+		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
 	p.hosts, p.staying = f.candidates(roster, g, indexes, p.size)
-	f.puts.earn(len(indexes))
-	err := p.run(ctx)
+	f.puts.budget.Earn(len(indexes))
+	err := hedge.Run(ctx, p, p.results, tick)
 	for _, s := range p.sends {
 		s.drop()
 	}
@@ -104,38 +105,22 @@ func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64,
 	return p.Placement, nil
 }
 
-func (p *placing) run(ctx context.Context) error {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	lastTick := time.Now()
-	for len(p.open) > 0 {
-		if pending := p.dispatch(ctx); p.running == 0 && !pending {
-			return ErrTooFewHosts
-		}
-		select {
-		case s := <-p.results:
-			if ctx.Err() != nil {
-				s.drop()
-			}
-			if p.settle(s); s.spoilt {
-				return erasure.ErrMemory
-			}
-		case <-ticker.C:
-			if punctual(&lastTick) {
-				p.judge()
-			}
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
+func (p *placing) Done() bool { return len(p.open) == 0 }
+
+func (p *placing) Handle(ctx context.Context, s *put) (replan bool, _ error) {
+	if ctx.Err() != nil {
+		s.drop()
 	}
-	return nil
+	if p.settle(s); s.spoilt {
+		return false, erasure.ErrMemory
+	}
+	return true, nil
 }
 
-// dispatch starts a send for each open shard that has none on time. pending says that a host may be free later.
-func (p *placing) dispatch(ctx context.Context) (pending bool) {
+// Plan starts a send for each open shard that has no send on time.
+func (p *placing) Plan(ctx context.Context) error {
 	now := time.Now()
+	pending := false // some host may be tried again after a pause
 	for _, index := range p.open {
 		var worst *put
 		racing, onTime, hopeless := 0, false, true
@@ -153,13 +138,16 @@ func (p *placing) dispatch(ctx context.Context) (pending bool) {
 		host, later := cheapest(p.hosts, now, func(c *candidate) bool {
 			return (c.slot < 0 || c.slot == index) && p.domainHasRoom(c.Domain, index)
 		})
-		if pending = pending || later; host != nil && (hopeless || p.puts.spend()) {
+		if pending = pending || later; host != nil && (hopeless || p.puts.budget.Spend()) {
 			if p.send(ctx, index, host); racing == maxRacing {
 				worst.drop()
 			}
 		}
 	}
-	return pending
+	if p.running == 0 && !pending {
+		return ErrTooFewHosts
+	}
+	return nil
 }
 
 // domainHasRoom counts every send that could still win.
@@ -203,13 +191,11 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	}()
 }
 
-func (s *put) drop() {
-	s.dropped = true
-	s.cancel(nil)
-}
-
-// judge marks the late sends, and ends those that cannot win.
-func (p *placing) judge() {
+// Judge marks the late sends, and ends those that cannot win.
+func (p *placing) Judge() error {
+	if !punctual(&p.lastTick) {
+		return nil
+	}
 	now := time.Now()
 	all := make([]progress, len(p.sends))
 	var lead [erasure.Shards]int64
@@ -237,6 +223,7 @@ func (p *placing) judge() {
 			s.cancel(errStalled)
 		}
 	}
+	return nil
 }
 
 // settle takes in a send that has ended.
@@ -251,7 +238,7 @@ func (p *placing) settle(s *put) {
 		for _, rival := range p.sends {
 			if rival.index == s.index && rival != s {
 				if !rival.dropped && rival.start.After(s.start) {
-					p.puts.fine()
+					p.puts.budget.Fine(budgetFine)
 				}
 				rival.drop()
 			}

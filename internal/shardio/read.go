@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/erasure"
+	"granary/internal/hedge"
 )
 
 // ErrUnreadable means that fewer than 10 hosts would give their shards.
@@ -55,9 +56,10 @@ func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, 
 	}
 	r.direct = blocks < erasure.Data
 	r.rankSources()
-	f.gets.earn(min(blocks, erasure.Data))
+	f.gets.budget.Earn(min(blocks, erasure.Data))
 
-	err = r.run(ctx)
+	r.lastTick = time.Now()
+	err = hedge.Run(ctx, r, r.events, tick)
 	r.finish()
 	for i, src := range r.sources {
 		if src.damaged {
@@ -93,6 +95,7 @@ type reading struct {
 	running       int
 	slowestAnswer float64
 	events        chan event
+	lastTick      time.Time
 	lastErr       error
 }
 
@@ -117,7 +120,6 @@ func (r *reading) stripe(s int) *stripe { return &r.stripes[s-r.first] }
 type stream struct {
 	*transfer
 	at, end int
-	dropped bool
 }
 
 // event is a stream's next block, or its end.
@@ -127,33 +129,16 @@ type event struct {
 	err   error
 }
 
-func (r *reading) run(ctx context.Context) error {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	lastTick := time.Now()
-	for replan := true; r.next < r.end; {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if replan && !r.plan(ctx) {
-			return fmt.Errorf("generation %d: %w%s", r.gen.Ref.Gen, ErrUnreadable, quote(r.lastErr))
-		}
-		select {
-		case e := <-r.events:
-			if replan = e.block == nil; replan {
-				e.from.dropped = e.from.dropped || ctx.Err() != nil
-				r.settle(e.from, e.err)
-			} else if err := r.take(e.from, e.block); err != nil {
-				return err
-			}
-		case <-ticker.C:
-			if punctual(&lastTick) {
-				r.judge()
-			}
-			replan = true
-		}
+func (r *reading) Done() bool { return r.next == r.end }
+
+// Handle takes a block or the end of a stream. A block that was expected changes no plan.
+func (r *reading) Handle(ctx context.Context, e event) (replan bool, _ error) {
+	if e.block != nil {
+		return false, r.take(e.from, e.block)
 	}
-	return nil
+	e.from.dropped = e.from.dropped || ctx.Err() != nil
+	r.settle(e.from, e.err)
+	return true, nil
 }
 
 // open starts a stream of shard index, from stripe at up to end.
@@ -224,11 +209,6 @@ func (s *stripe) free() {
 			s.blocks[i] = nil
 		}
 	}
-}
-
-func (s *stream) drop() {
-	s.dropped = true
-	s.cancel(nil)
 }
 
 // finish ends the streams that still run, and gives back their blocks.

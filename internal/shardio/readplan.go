@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -81,8 +82,9 @@ func (r *reading) firstGap(s int) int {
 	return s
 }
 
-// plan opens streams until no stripe falls short, or no shard is free. It returns false if there is no hope.
-func (r *reading) plan(ctx context.Context) bool {
+// Plan opens streams until no stripe falls short, or no shard is free. It fails
+// if the shards that are left can never give some stripe.
+func (r *reading) Plan(ctx context.Context) error {
 	defer func() { r.underWay = true }()
 	now := time.Now()
 	for s := r.firstGap(r.next); s < r.end; s = r.firstGap(s) {
@@ -104,11 +106,14 @@ func (r *reading) plan(ctx context.Context) bool {
 		}
 		if best < 0 {
 			r.breakStalls(now)
-			return st.decodable(hope)
+			if st.decodable(hope) {
+				return nil
+			}
+			return fmt.Errorf("generation %d: %w%s", r.gen.Ref.Gen, ErrUnreadable, quote(r.lastErr))
 		}
 		r.open(ctx, best, s, r.reach(s))
 	}
-	return true
+	return nil
 }
 
 // reach is where a stream that starts at the gap s should end.
@@ -170,8 +175,11 @@ func (r *reading) breakStalls(now time.Time) {
 	}
 }
 
-// judge marks the late streams, and ends those that have been overtaken and are not needed.
-func (r *reading) judge() {
+// Judge marks the late streams, and ends those that have been overtaken and are not needed.
+func (r *reading) Judge() error {
+	if !punctual(&r.lastTick) {
+		return nil
+	}
 	now := time.Now()
 	var streams []*stream
 	var all []progress
@@ -190,9 +198,9 @@ func (r *reading) judge() {
 		}
 		redo, wasLate := t.total-t.done, s.late
 		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
-		s.late = behind && (wasLate || r.gets.spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
+		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
 		if wasLate && !s.late {
-			r.gets.fine()
+			r.gets.budget.Fine(budgetFine)
 		}
 	}
 	for _, s := range streams {
@@ -203,6 +211,7 @@ func (r *reading) judge() {
 			s.late = wasLate
 		}
 	}
+	return nil
 }
 
 // settle takes in a stream that has ended.

@@ -43,6 +43,7 @@ type transfer struct {
 	sharing int
 	cancel  context.CancelCauseFunc
 	late    bool // it no longer counts, though it may still win
+	dropped bool // the loop has cancelled it, so its error is not the host's fault
 	ended   bool
 
 	mu                 sync.Mutex
@@ -56,6 +57,11 @@ func begin(ctx context.Context, s *direction, host string, index int, total int6
 	now := time.Now()
 	ctx, cancel := context.WithCancelCause(ctx)
 	return ctx, &transfer{host: host, index: index, total: total, cancel: cancel, start: now, last: now, sharing: s.begin(host, now)}
+}
+
+func (t *transfer) drop() {
+	t.dropped = true
+	t.cancel(nil)
 }
 
 // reach notes that the host has answered, and that done bytes have moved.

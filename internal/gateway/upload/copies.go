@@ -148,7 +148,7 @@ func (r *race) finish(ctx context.Context) error {
 				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
 			}
 		case <-late:
-			for n := catalog.Copies - len(r.receipts); n > 0 && r.stagers.spend(); n-- {
+			for n := catalog.Copies - len(r.receipts); n > 0 && r.stagers.budget.Spend(); n-- {
 				r.startSpare(ctx)
 			}
 		case <-overdue:
@@ -168,7 +168,7 @@ func (r *race) finish(ctx context.Context) error {
 	for id := range r.running {
 		r.stagers.shun(id)
 	}
-	r.stagers.earn()
+	r.stagers.budget.Earn(1)
 	return nil
 }
 

@@ -176,7 +176,7 @@ func TestTwoBadStagersAreRoutedRound(t *testing.T) {
 			r.all[3].set(fault)
 			for seed := range uint64(4) {
 				clear(r.stagers.shunned)
-				for seed%2 == 1 && r.stagers.spend() { // no early spare is left
+				for seed%2 == 1 && r.stagers.budget.Spend() { // no early spare is left
 				}
 				body, hash := randomBundle(seed, 60)
 				r.copies(must.Get(r.put(Flow{}, body, hash)), body)

@@ -1,0 +1,38 @@
+package hedge
+
+import "sync"
+
+// Budget rations spares, so that they cannot add much to an overload. It starts
+// full, and is safe for concurrent use.
+type Budget struct {
+	Spares, Per int // every Per transfers earn this many Spares
+	Burst       int // the most spares that can be saved up
+
+	mu   sync.Mutex
+	debt int // each spare adds Per, and each transfer takes off Spares
+}
+
+// Earn credits ordinary transfers.
+func (b *Budget) Earn(transfers int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.debt = max(b.debt-transfers*b.Spares, 0)
+}
+
+// Spend reports whether a spare may start, and charges for it if so.
+func (b *Budget) Spend() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.debt+b.Per > b.Burst*b.Per {
+		return false
+	}
+	b.debt += b.Per
+	return true
+}
+
+// Fine charges the price of some spares, or all that is left.
+func (b *Budget) Fine(spares int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.debt = min(b.debt+spares*b.Per, b.Burst*b.Per)
+}
