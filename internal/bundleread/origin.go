@@ -158,14 +158,13 @@ func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error
 	if t.end() == t.checked {
 		return nil
 	}
-	hasShards := g.Placed || len(g.Shards) > 0
 	err := errors.New("it has no pieces")
 	if len(g.Copies) > 0 {
 		if err = r.fromCopies(ctx, g, t); err == nil {
 			return nil
 		}
 	}
-	if !hasShards {
+	if !g.Placed && len(g.Shards) == 0 {
 		return err
 	}
 	return r.fromShards(ctx, g, t)

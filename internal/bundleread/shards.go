@@ -42,8 +42,8 @@ func (r *Reader) fromShards(ctx context.Context, g catalog.Generation, t *target
 		s.filled.Store(start)
 		sections, from = append(sections, s), end
 		var dst [][]byte
-		for _, piece := range t.between(start, end) {
-			dst = append(dst, piece)
+		for _, part := range t.between(start, end) {
+			dst = append(dst, part)
 		}
 		reads.Go(func() {
 			bad, err := r.fleet.ReadParts(ctx, g, start, dst, func(n int) {

@@ -84,11 +84,11 @@ func (t *target) checkFrame() (err error) {
 		return err
 	}
 	off, edge := int(t.checked), uint32(0)
-	for i, piece := range t.between(t.checked, t.frameEnd()) {
-		if edge, err = t.table.Scan(off, piece, edge); err != nil {
+	for i, part := range t.between(t.checked, t.frameEnd()) {
+		if edge, err = t.table.Scan(off, part, edge); err != nil {
 			return err
 		}
-		off, t.edges[i+1] = off+len(piece), edge
+		off, t.edges[i+1] = off+len(part), edge
 	}
 	return nil
 }
@@ -100,8 +100,8 @@ func (t *target) put(off int64, b []byte) error {
 		return nil
 	}
 	b = b[t.checked-off:]
-	for _, piece := range t.between(t.checked, end) {
-		b = b[copy(piece, b):]
+	for _, part := range t.between(t.checked, end) {
+		b = b[copy(part, b):]
 	}
 	return t.checkUpTo(end)
 }

@@ -43,10 +43,8 @@ func (s *Store) load() (err error) {
 		}
 		buckets[b] = true
 		group.Go(func() error {
-			pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
-			for _, p := range pieces {
-				held.Add(charge(p.Size))
-			}
+			room, err := s.count(b)
+			held.Add(room)
 			// A killed process may have renamed a piece here, which a list must not show unsynced.
 			return errors.Join(err, s.sync(s.bucket(b)))
 		})
@@ -54,8 +52,11 @@ func (s *Store) load() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if disk, err = s.identify(disk, held.Load() == 0); err != nil {
-		return err
+	// A folder with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
+	if s.folder != nil && held.Load() == 0 {
+		if disk, err = s.folder.Stamp(); err != nil {
+			return err
+		}
 	}
 	boot := rand.Uint64N(math.MaxUint64) + 1
 	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
@@ -73,13 +74,11 @@ func (s *Store) Recount() error {
 	s.mu.Unlock()
 	var held int64
 	for _, b := range buckets {
-		pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+		room, err := s.count(b)
 		if err != nil {
 			return err
 		}
-		for _, p := range pieces {
-			held += charge(p.Size)
-		}
+		held += room
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -87,6 +86,15 @@ func (s *Store) Recount() error {
 		s.held = held
 	}
 	return nil
+}
+
+// count returns the room that the pieces in bucket b take.
+func (s *Store) count(b uint64) (room int64, _ error) {
+	pieces, err := s.scan(b, Range{ToGen: math.MaxUint64}, math.MaxInt)
+	for _, p := range pieces {
+		room += charge(p.Size)
+	}
+	return room, err
 }
 
 // prepare makes the root folder durable and removes what earlier incarnations left unfinished.

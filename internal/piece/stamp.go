@@ -101,15 +101,6 @@ func parseStamp(name string) (owner Owner, disk uint64, ok bool) {
 	return Owner{parts[0], parts[1]}, disk, err == nil && fmt.Sprintf("%016x", disk) == parts[2]
 }
 
-// identify returns the disk id for a new incarnation, given the one in the stamp. A folder
-// with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
-func (s *Store) identify(stamped uint64, empty bool) (uint64, error) {
-	if s.folder == nil || !empty {
-		return stamped, nil
-	}
-	return s.folder.Stamp()
-}
-
 // Stamp marks a folder of the first release as this node's. The leader calls it
 // once the pieces that it listed in the given incarnation have matched the catalog.
 func (s *Store) Stamp(boot uint64) error {

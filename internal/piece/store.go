@@ -60,16 +60,12 @@ type Store struct {
 }
 
 // OpenFolder opens or creates the store in a node's folder. A capacity of 0 means the whole disk.
-func OpenFolder(f Folder, capacity int64) (*Store, error) { return openAs(f.fs, f.dir, capacity, &f) }
+func OpenFolder(f Folder, capacity int64) (*Store, error) { return open(f.fs, f.dir, capacity, &f) }
 
 // Open is OpenFolder for a store that knows nothing of stamps, like those of the first release.
-func Open(dir string, capacity int64) (*Store, error) { return open(vfs.Default, dir, capacity) }
+func Open(dir string, capacity int64) (*Store, error) { return open(vfs.Default, dir, capacity, nil) }
 
-func open(fsys vfs.FS, dir string, capacity int64) (*Store, error) {
-	return openAs(fsys, dir, capacity, nil)
-}
-
-func openAs(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, error) {
+func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -140,7 +136,12 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	}
 	tmp := filepath.Join(s.tmp(boot), strconv.FormatUint(rand.Uint64(), 16))
 	size, err := s.write(tmp, p, body)
-	if err = s.settle(tmp, p, size, err); err == nil {
+	if err == nil {
+		err = s.publish(tmp, p, size)
+	}
+	if err != nil {
+		s.discard(tmp, p)
+	} else {
 		err = s.sync(s.bucket(p.Name.Gen >> bucketBits))
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
@@ -207,20 +208,15 @@ func (w *writeBehind) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// settle turns a reservation into a piece, or into nothing if the write failed.
-func (s *Store) settle(tmp string, p Put, size int64, err error) error {
-	if err == nil {
-		if err = s.publish(tmp, p, size); err == nil {
-			return nil
-		}
-	}
+// discard gives up the file and the reservation of a Put that has failed.
+func (s *Store) discard(tmp string, p Put) {
 	_ = s.fs.Remove(tmp) // the next start removes it otherwise
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reserved -= charge(p.Len)
-	return err
 }
 
+// publish turns a synced file and its reservation into a piece.
 func (s *Store) publish(tmp string, p Put, size int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -46,7 +46,7 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 		for _, percent := range []int{0, 50} {
 			cuts++
 			after := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng})
-			s := must.Get(open(roomyFS{after}, "/a/b/node", 0))
+			s := must.Get(open(roomyFS{after}, "/a/b/node", 0, nil))
 			var found []Name
 			var used int64
 			for _, p := range must.Get(s.List(everything)).Pieces {
@@ -66,7 +66,7 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 		}
 		return nil
 	}
-	s := must.Get(open(roomyFS{errorfs.Wrap(mem, errorfs.InjectorFunc(cut))}, "/a/b/node", 0))
+	s := must.Get(open(roomyFS{errorfs.Wrap(mem, errorfs.InjectorFunc(cut))}, "/a/b/node", 0, nil))
 	for i := range 20 {
 		n := Name{Gen: rng.Uint64N(5 << bucketBits), Attempt: rng.Uint64(), Index: uint8(i)}
 		must.Do(put(s, n))
@@ -91,7 +91,7 @@ func TestFullDiskAtAnyStepIsAnErrorAndLeaksNothing(t *testing.T) {
 				}
 			}
 			return nil
-		}))}, "/node", 0))
+		}))}, "/node", 0, nil))
 		left = failAt
 		err := put(s, Name{Gen: 1})
 		if left > 0 {

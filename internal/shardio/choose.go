@@ -3,6 +3,7 @@ package shardio
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -28,15 +29,11 @@ const maxHostTries = 4
 // candidates lists the hosts that may take a shard of g, and counts by failure
 // domain the shards that stay where they are.
 func (f *Fleet) candidates(roster *remote.Roster, g catalog.Generation, indexes []int, size int64) (hosts []*candidate, staying map[string]int) {
-	moving := map[int]bool{}
-	for _, i := range indexes {
-		moving[i] = true
-	}
 	staying = map[string]int{}
 	slots := map[catalog.NodeID]int{}
 	for i, p := range g.Shards {
 		slots[p.Node] = i
-		if m, _ := roster.Member(p.Node); m.Counts(p) && (!moving[i] || len(indexes) > 1) {
+		if m, _ := roster.Member(p.Node); m.Counts(p) && (!slices.Contains(indexes, i) || len(indexes) > 1) {
 			staying[m.Domain]++ // the catalog counts a shard that is moving until its own receipt comes
 		}
 	}

@@ -145,10 +145,10 @@ func (r *reading) Handle(ctx context.Context, e event) (replan bool, _ error) {
 func (r *reading) open(ctx context.Context, index, at, end int) {
 	src, off := &r.sources[index], r.coder.ShardOffset(at)
 	ctx, t := begin(ctx, r.gets, src.host.Name, index, r.coder.ShardOffset(end)-off)
-	s, peer := &stream{transfer: t, at: at, end: end}, src.host.Peer()
+	s, peer, name := &stream{transfer: t, at: at, end: end}, src.host.Peer(), shardName(r.gen, index)
 	src.stream, src.opened, r.running = s, src.opened+1, r.running+1
 	fetch := func() error {
-		body, err := r.client.Get(ctx, peer, shardName(r.gen, index), off, t.total)
+		body, err := r.client.Get(ctx, peer, name, off, t.total)
 		if err != nil {
 			return err
 		}
@@ -156,7 +156,7 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 		t.reach(0)
 		metered := &meter{r: body, t: t}
 		for stripe := at; stripe < end; stripe++ {
-			block, err := r.coder.ReadBlock(metered, shardOf(shardName(r.gen, index)), stripe)
+			block, err := r.coder.ReadBlock(metered, shardOf(name), stripe)
 			if err != nil {
 				return fmt.Errorf("%s: %w", peer.Name, err)
 			}

@@ -27,7 +27,7 @@ func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Resul
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
-			case damaged(err):
+			case shardio.Damaged(err):
 				result.Bad = append(result.Bad, at)
 			case job.Spot: // a good end says nothing of the rest
 			case err != nil:
@@ -86,7 +86,7 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
 	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
 		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
-		if got, err = s.readPiece(ctx, job, at); damaged(err) {
+		if got, err = s.readPiece(ctx, job, at); shardio.Damaged(err) {
 			bad++
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
 			break

@@ -2,7 +2,6 @@ package stager
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math/bits"
 	"sync"
@@ -45,7 +44,7 @@ func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, 
 		if err == nil {
 			return nil
 		}
-		if damaged(err) {
+		if shardio.Damaged(err) {
 			result.Bad = append(result.Bad, at)
 		}
 	}
@@ -67,8 +66,4 @@ func verify(ref bundle.Ref, stored []byte) error {
 		return err
 	}
 	return table.Check(0, table.Chunks(), stored[:ref.BodyLen])
-}
-
-func damaged(err error) bool {
-	return shardio.Damaged(err) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort)
 }

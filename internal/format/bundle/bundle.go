@@ -37,13 +37,16 @@ const (
 	leadLen      = 8
 
 	// MaxTableLen is the table length of a bundle with the most chunks.
-	MaxTableLen = headerLen + 8192*entryLen
+	MaxTableLen = headerLen + xet.MaxBundleChunks*entryLen
 )
 
 var (
 	le         = binary.LittleEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
+
+// Checksum is the CRC-32C of b, as a table holds it for each frame.
+func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Table is a chunk table in its stored form. A frame is a chunk as it lies in
 // the body: an 8-byte header and the compressed bytes.
@@ -74,7 +77,7 @@ func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
 	t = append(t, hash[:]...)
 	t = le.AppendUint32(t, uint32(stored))
 	t = le.AppendUint32(t, uint32(decoded))
-	t = le.AppendUint32(t, crc32.Checksum(frame, castagnoli))
+	t = le.AppendUint32(t, Checksum(frame))
 	var lead [leadLen]byte
 	copy(lead[:], chunk)
 	return append(t, lead[:]...)

@@ -54,6 +54,6 @@ func (t Table) EdgeAt(body []byte, off int) (uint32, error) {
 	if t.Offset(i) == off {
 		return 0, nil
 	}
-	edge := crc32.Checksum(body[t.Offset(i):off], castagnoli)
+	edge := Checksum(body[t.Offset(i):off])
 	return edge, t.CheckRun(off, body[off:t.Offset(i+1)], Edges{Start: edge})
 }

@@ -3,7 +3,6 @@ package erasure
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
 	"github.com/klauspost/reedsolomon"
@@ -42,15 +41,13 @@ func (f *fold) set(block []byte) {
 	}
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 var spareFolds pool.Of[fold]
 
 func fingerprint(block []byte) uint32 {
 	f := spareFolds.Get()
 	defer spareFolds.Put(f)
 	f.set(block)
-	return crc32.Checksum(f[:], castagnoli)
+	return bundle.Checksum(f[:])
 }
 
 // Expect returns the fingerprints that the shards of stored must have. stored is the
@@ -86,7 +83,7 @@ func (c *Coder) Expect(stored []byte) (want [Shards]Fingerprints, err error) {
 		}
 		must.Do(code().Encode(slices))
 		for i, f := range slices {
-			want[i][s] = crc32.Checksum(f, castagnoli)
+			want[i][s] = bundle.Checksum(f)
 		}
 	}
 	if err = errors.Join(err, checkTable()); err != nil {

@@ -105,14 +105,26 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 func (c *Cache) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.stop)()
 	var workers sync.WaitGroup
-	workers.Go(c.scrapLoop)
+	workers.Go(func() { each(c.ctx, c.memory.slots.scrapped, func(struct{}) { c.emptyScrap() }) })
 	workers.Go(c.disk.removeUnchecked)
 	for range 8 {
-		workers.Go(c.saveLoop)
-		workers.Go(c.handoverLoop)
+		workers.Go(func() { each(c.ctx, c.unsaved, c.save) })
+		workers.Go(func() { each(c.ctx, c.handovers, c.handOver) })
 	}
 	workers.Wait()
 	return nil
+}
+
+// each calls do with everything that arrives on work, until ctx ends.
+func each[T any](ctx context.Context, work <-chan T, do func(T)) {
+	for {
+		select {
+		case w := <-work:
+			do(w)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // diskPatience is how long Add waits, in all, for a disk that has fallen behind.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"os"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/format/bundle"
 	"granary/internal/must"
 )
 
@@ -27,7 +27,7 @@ func TestPagesOfTheFirstReleaseAreNotServed(t *testing.T) {
 	s, dir := r.store(PageLen), t.TempDir()
 	wrong, k := slices.Clone(s.body), keyOf(s.ref, 0)
 	wrong[5] ^= 1
-	path := filepath.Join(dir, "pages-v1", fmt.Sprintf("%016x_%016x_0_%08x", k.gen, k.digest, crc32.Checksum(wrong, castagnoli)))
+	path := filepath.Join(dir, "pages-v1", fmt.Sprintf("%016x_%016x_0_%08x", k.gen, k.digest, bundle.Checksum(wrong)))
 	must.Do(os.Mkdir(filepath.Dir(path), 0o700))
 	must.Do(os.WriteFile(path, wrong, 0o600))
 	r.joinAt(dir, MinSize).pull(s)
@@ -92,7 +92,7 @@ func TestGatewayOfTheFirstReleaseGetsPagesWithChecksums(t *testing.T) {
 			must.Do(binary.Read(resp.Body, binary.LittleEndian, &head))
 		}
 		got := make([]byte, head.Len)
-		if must.Get(io.ReadFull(resp.Body, got)); !bytes.Equal(got, page) || head.Sum != crc32.Checksum(page, castagnoli) {
+		if must.Get(io.ReadFull(resp.Body, got)); !bytes.Equal(got, page) || head.Sum != bundle.Checksum(page) {
 			t.Fatal("the record is not as the first release expects")
 		}
 	}

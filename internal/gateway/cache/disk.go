@@ -195,17 +195,6 @@ func (c *Cache) diskIsBehind() bool {
 	return !c.memory.mayHoldUnsaved()
 }
 
-func (c *Cache) saveLoop() {
-	for {
-		select {
-		case p := <-c.unsaved:
-			c.save(p)
-		case <-c.ctx.Done():
-			return
-		}
-	}
-}
-
 // save writes p to disk if it is still in memory and the policy wants it.
 func (c *Cache) save(p *page) {
 	c.mu.Lock()

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"sync"
@@ -36,8 +35,6 @@ const (
 
 // pingMethod is answered by a gateway that serves pagesPath.
 const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 const (
 	signalWaiting = iota // tells a slow origin from a stalled gateway

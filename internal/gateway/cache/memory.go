@@ -227,24 +227,17 @@ func (c *Cache) allocate(p *page) {
 	p.slot, p.data = s, s.data[:p.len]
 }
 
-// scrapLoop empties the slots that are not wanted, which is too slow to do under mu.
-func (c *Cache) scrapLoop() {
+// emptyScrap empties the slots that are not wanted, which is too slow to do under mu.
+func (c *Cache) emptyScrap() {
 	slots := &c.memory.slots
-	for {
-		select {
-		case <-slots.scrapped:
-		case <-c.ctx.Done():
-			return
-		}
-		c.mu.Lock()
-		for len(slots.scrap) > 0 {
-			s := pop(&slots.scrap)
-			c.mu.Unlock()
-			s.empty()
-			c.mu.Lock()
-			slots.cold = append(slots.cold, s)
-		}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(slots.scrap) > 0 {
+		s := pop(&slots.scrap)
 		c.mu.Unlock()
+		s.empty()
+		c.mu.Lock()
+		slots.cold = append(slots.cold, s)
 	}
 }
 

@@ -4,9 +4,9 @@ import (
 	"container/list"
 	"time"
 
-	"granary/internal/format/bundle"
-
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/format/bundle"
 )
 
 // policy decides which pages stay on disk. It does no I/O and reads no clock.

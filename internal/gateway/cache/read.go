@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"time"
 
@@ -216,7 +215,7 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
 	out := part{data: p.data[from:to], edges: p.edges}
 	if r.summing {
-		out.sum = crc32.Checksum(p.data, castagnoli)
+		out.sum = bundle.Checksum(p.data)
 	}
 	r.mu.Lock()
 	lent := r.memory.lend(p)

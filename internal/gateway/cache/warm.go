@@ -69,17 +69,6 @@ func (c *Cache) startHandover(ref bundle.Ref) {
 	}
 }
 
-func (c *Cache) handoverLoop() {
-	for {
-		select {
-		case ref := <-c.handovers:
-			c.handOver(ref)
-		case <-c.ctx.Done():
-			return
-		}
-	}
-}
-
 // handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
 func (c *Cache) handOver(ref bundle.Ref) {
 	defer c.handing.Delete(ref)

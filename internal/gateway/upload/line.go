@@ -29,8 +29,6 @@ type ticket struct {
 // stalledAfter tells a full staging area from an ordinary short queue.
 const stalledAfter = 5 * time.Second
 
-func newLine() *line { return &line{} }
-
 func (l *line) empty() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -235,7 +235,7 @@ func TestFullStagingHoldsUploadsAndLetsSmallOnesPass(t *testing.T) {
 }
 
 func TestLineSharesRoomByUser(t *testing.T) {
-	l := newLine()
+	l := new(line)
 	for range 30 {
 		for repo := range catalog.RepoID(3) {
 			l.join(Flow{1, repo}, 100)

@@ -65,13 +65,13 @@ type Writer struct {
 	cluster *remote.Client
 	store   piece.Client
 	memory  *memory
-	line    *line
+	line    line
 	stagers *stagers
 }
 
 // New returns a writer that holds at most memory bytes of bundles, or DefaultMemory if that is 0.
 func New(c *remote.Client, memory int64) *Writer {
-	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, line: newLine(), stagers: newStagers(c),
+	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c),
 		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}
 }
 
