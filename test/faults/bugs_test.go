@@ -1,7 +1,7 @@
 package faults
 
 // noChunkCheck leaves reads from shards without their last check. Cache files keep theirs.
-var noChunkCheck = edit{"t.table.Scan(off, piece, edge); err != nil {", "t.table.Scan(off, piece, edge); false {"}
+var noChunkCheck = edit{"t.table.Scan(off, part, edge); err != nil {", "t.table.Scan(off, part, edge); false {"}
 
 // plantedBugs are built into copies of the product, to show that each check can fail.
 var plantedBugs = []struct {
