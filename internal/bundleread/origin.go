@@ -1,5 +1,9 @@
-// Package bundleread reads a generation from where it is stored: a staged copy or
+// Package bundleread reads a generation from where it is stored: a staged copy, or else
 // any ten shards. Every byte that it hands over has been checked against the chunk table.
+//
+// A read is widened to whole frames, since only those can be checked. A frame that comes
+// out of its shards wrong is rebuilt from other sets of ten. Damaged pieces are reported
+// to the leader. A read that fails looks the generation up again, in case its pieces moved.
 package bundleread
 
 import (
@@ -21,10 +25,10 @@ import (
 )
 
 var (
-	// ErrGone means that cleanup has deleted the generation or an upload has replaced it. It never returns.
+	// ErrGone means that cleanup has deleted the generation or an upload has replaced it. That is final.
 	ErrGone = errors.New("this version of the bundle is gone")
 	// ErrUnreadable means that too few of the generation's pieces can be read now.
-	// It comes with fleet.ErrWrongBytes if there are enough shards, and they are wrong.
+	// It wraps shardio.ErrWrongBytes if there are enough shards, but they rebuild wrong bytes.
 	ErrUnreadable = errors.New("the bundle cannot be read now")
 )
 
@@ -42,7 +46,7 @@ const (
 	recordsKept = 4096
 	tablesKept  = 64
 	keptFor     = 5 * time.Second
-	// maxLookups bounds one read's tries: the remembered record, then each move of the pieces.
+	// maxLookups bounds how often one read asks the catalog where the pieces are.
 	maxLookups = 4
 )
 
@@ -100,8 +104,8 @@ func (r *Reader) Stored(ctx context.Context, ref bundle.Ref, dst []byte) error {
 	return r.Read(ctx, ref, table, 0, [][]byte{dst[:ref.BodyLen]}, nil)
 }
 
-// read tries the generation's pieces, and again whenever a failure turns out
-// to come from a record that has changed since.
+// read fills t from the pieces in the remembered record. If that fails, it asks
+// the catalog and tries again, for as long as the answer keeps changing.
 func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 	var failure error
 	tried, ok := r.records.Get(ref.Gen)
@@ -145,7 +149,7 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (catalog.Generation
 	}
 	for _, p := range g.Pieces() {
 		if _, known := r.cluster.Roster().Member(p.Node); !known {
-			_ = r.cluster.Refresh(ctx) // without it, the read makes do with the nodes it knows
+			_ = r.cluster.Refresh(ctx) // if this fails, the read uses the nodes that it knows
 			break
 		}
 	}
@@ -170,8 +174,8 @@ func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error
 	return r.fromShards(ctx, g, t)
 }
 
-// report tells the leader of pieces that are absent or corrupt. A report that
-// is dropped only leaves them to the next reader or audit.
+// report tells the leader of pieces that are absent or corrupt. If too many reports
+// are under way it drops this one, and the next reader or audit finds the pieces.
 func (r *Reader) report(bad []catalog.Location) {
 	select {
 	case r.telling <- struct{}{}:

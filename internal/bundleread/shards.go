@@ -29,7 +29,7 @@ func (r *Reader) fromShards(ctx context.Context, g catalog.Generation, t *target
 
 	type section struct {
 		end    int64
-		filled atomic.Int64 // up to here
+		filled atomic.Int64 // the bytes before this offset have arrived
 		failed chan error
 	}
 	var sections []*section

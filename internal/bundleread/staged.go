@@ -22,10 +22,10 @@ import (
 const (
 	// batchLen is how much is read from a copy between checks. It holds any table or frame.
 	batchLen = 384 << 10
-	// Another copy joins a read that has gained less than hedgeBytes in hedgeAfter.
+	// One more copy is read whenever fewer than hedgeBytes have arrived in hedgeAfter.
 	hedgeAfter = 150 * time.Millisecond
 	hedgeBytes = 2 << 20
-	// A read from copies that gains nothing for this long has failed. It gives up sooner if there are shards to turn to.
+	// A read from copies fails when nothing arrives for this long. It gives up sooner if there are shards to turn to.
 	stallAlone      = 20 * time.Second
 	stallWithShards = time.Second
 )
@@ -142,7 +142,7 @@ func (c *race) put(off int64, checked []byte) error {
 	return c.target.put(off, checked)
 }
 
-// readCopy returns nil once the target is complete.
+// readCopy reads the rest of the target from one copy. It returns nil once the target is complete.
 func (c *race) readCopy(ctx context.Context, from stagedCopy) error {
 	ref, t, position, end := c.target.ref, c.target.table, c.position(), c.target.end()
 	if position == end {

@@ -12,13 +12,13 @@ type target struct {
 	ref   bundle.Ref
 	table bundle.Table // nil when the table is what is being read
 
-	// parts are the caller's buffers, between a head and a tail that complete the
-	// frames which the caller's range cuts. Those two may be empty.
+	// parts are a head, the caller's buffers, and a tail. The head and tail hold the rest
+	// of the two frames that the caller's range cuts, and may be empty.
 	parts   [][]byte
-	starts  []int64  // of each part in the stored bundle, and then the end of the last
-	edges   []uint32 // at the same places
-	checked int64    // the bytes before it are final
-	next    int      // the first of the caller's parts that done has not been told of
+	starts  []int64  // each part's offset in the stored bundle, and then the end of the last
+	edges   []uint32 // the edge at each of those offsets; see bundle.Edges
+	checked int64    // the bytes before this offset are final
+	next    int      // the first of the caller's parts for which done has not been called
 	done    func(bundle.Edges)
 }
 
@@ -43,7 +43,7 @@ func newTarget(t *target, off int64, parts ...[]byte) *target {
 
 func (t *target) end() int64 { return t.starts[len(t.parts)] }
 
-// between yields the memory for bytes [from, to), with the number of the part that each piece is in.
+// between yields the memory for bytes [from, to) as slices, each with the number of its part.
 func (t *target) between(from, to int64) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for i, part := range t.parts {
@@ -93,7 +93,7 @@ func (t *target) checkFrame() (err error) {
 	return nil
 }
 
-// put takes what it lacks of the whole frames b, which lie at off, and checks them.
+// put copies in the bytes of b that the target still lacks, and checks them. b is whole frames, and lies at off.
 func (t *target) put(off int64, b []byte) error {
 	end := off + int64(len(b))
 	if t.checked >= end {

@@ -60,8 +60,8 @@ func (c Client) Stamp(ctx context.Context, peer rpc.Peer, boot uint64) error {
 	return err
 }
 
-// List returns the first page of r. Its names are in r and in strict order, and
-// a page with More is full, so paging always advances.
+// List returns the first page of r. It checks that the names are in r and in strict
+// order, and that a page with More is full, so paging always advances.
 func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (Page, error) {
 	page, err := call(ctx, c, peer, listMethod, r, maxPageReply)
 	if err != nil {
@@ -86,7 +86,7 @@ func (p Page) answers(r Range) bool {
 // Probe is rpc.Probe for a node that is not trusted.
 func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 	h, err := call(ctx, c, peer, rpc.Probe, struct{}{}, maxSmallReply)
-	const most = 1 << 50 // so that a fleet's sum cannot overflow
+	const most = 1 << 50 // so that a sum over all hosts cannot overflow
 	if err == nil && (min(h.Used, h.Capacity) < 0 || h.Used > most) {
 		return rpc.Health{}, fmt.Errorf("%s claims to use %d bytes of %d", peer.Name, h.Used, h.Capacity)
 	}

@@ -1,5 +1,8 @@
 // Package piece keeps pieces on the disk of a host or stager, serves them to
 // other nodes, and holds the client for those routes.
+//
+// A piece is a shard or a staged copy, and its Name is also its file's name. Store says
+// how a piece is made durable, and Folder how a node knows that a folder is its own.
 package piece
 
 import (
@@ -72,7 +75,7 @@ type Put struct {
 	Name   Name
 	Len    int64 // the piece's length, which is reserved before the first byte is read
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
-	Repair bool  // the piece may use the share that is kept back
+	Repair bool  // the piece may use the part of the capacity that is kept back for repair
 }
 
 // Receipt says that a piece is synced to disk.

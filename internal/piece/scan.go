@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// load starts an incarnation: it drops unfinished pieces and counts the others.
+// load starts an incarnation: it removes unfinished pieces and counts the others.
 func (s *Store) load() (err error) {
 	var disk uint64
 	if s.folder != nil {
@@ -45,7 +45,7 @@ func (s *Store) load() (err error) {
 		group.Go(func() error {
 			room, err := s.count(b)
 			held.Add(room)
-			// A killed process may have renamed a piece here, which a list must not show unsynced.
+			// A killed process may have renamed a piece into the bucket without syncing it, and a list must show only synced pieces.
 			return errors.Join(err, s.sync(s.bucket(b)))
 		})
 	}
@@ -66,8 +66,8 @@ func (s *Store) load() (err error) {
 	return nil
 }
 
-// Recount gives back the room of pieces that the disk has lost or cut short, which
-// no delete would. It holds nothing up, and so does nothing if a piece comes or goes meanwhile.
+// Recount gives back the room of pieces that the disk has lost or cut short, which no delete
+// would do. It counts without the lock, and drops its result if a piece came or went meanwhile.
 func (s *Store) Recount() error {
 	s.mu.Lock()
 	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
@@ -113,7 +113,7 @@ func (s *Store) prepare() error {
 		return err
 	}
 	for d := s.root; ; d = filepath.Dir(d) {
-		// A folder that is closed to us, or on a read-only file system, is not one that we made.
+		// We cannot have made a folder that is closed to us or on a read-only file system, so it needs no sync.
 		if err := s.sync(d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}

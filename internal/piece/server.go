@@ -37,7 +37,7 @@ func (s *Store) Register(mux *http.ServeMux) {
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return s.Health() })
 }
 
-// statuses carries the package's errors between nodes.
+// statuses maps the HTTP statuses that carry this package's errors between nodes.
 var statuses = map[int]error{
 	http.StatusInsufficientStorage:          ErrFull,
 	http.StatusGone:                         ErrNotFound, // not 404, which any server gives for a wrong path
@@ -58,7 +58,7 @@ func route(serve func(http.ResponseWriter, *http.Request, Name) error) http.Hand
 			}
 		}
 		if r.Method == http.MethodPut {
-			w.Header().Set("Connection", "close") // or the server reads on in the body before it answers
+			w.Header().Set("Connection", "close") // otherwise net/http reads more of the body before it answers
 		}
 		rpc.WriteError(w, err)
 	}

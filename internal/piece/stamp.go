@@ -36,7 +36,7 @@ type Folder struct {
 func NewFolder(dir string, owner Owner) Folder { return Folder{vfs.Default, dir, owner} }
 
 // Disk returns the id in the folder's stamp, or ErrForeign. It returns 0 if there is
-// no stamp, and also if there are several, as when one copy was poured over another.
+// no stamp, and also if there are several, as when one folder was copied over another.
 func (f Folder) Disk() (uint64, error) {
 	disks, err := f.stamps()
 	if len(disks) != 1 {
@@ -63,7 +63,7 @@ func (f Folder) Stamp() (uint64, error) {
 	return disk, errors.Join(err, syncDir(f.fs, f.dir))
 }
 
-// stamps lists the disk ids in the owner's stamps, and fails if another has stamped the folder.
+// stamps lists the disk ids in the owner's stamps, and fails if another node has stamped the folder.
 func (f Folder) stamps() (disks []uint64, _ error) {
 	entries, err := f.fs.List(f.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -40,9 +40,9 @@ const (
 // is synced: it is either whole or absent, and a Receipt outlives a power cut.
 // Deletes are not synced, since a piece that comes back is a stray, and is swept.
 //
-// Boot names one unbroken life of the folder. It changes at every start, and
-// when the folder is emptied or swapped under a running store. While the folder
-// has another's stamp, the store refuses everything and changes nothing.
+// An incarnation, which Boot names, is a time in which the folder has lost nothing that the
+// store could notice. A new one begins at every start, and when the folder is emptied or swapped
+// under a running store. While the folder has another node's stamp, the store refuses everything.
 type Store struct {
 	fs       vfs.FS
 	root     string
@@ -52,10 +52,10 @@ type Store struct {
 
 	mu       sync.Mutex // also orders renames and removals, so that held is exact
 	boot     uint64
-	disk     uint64 // from the stamp, or zero
-	held     int64
-	changes  uint64 // to held
-	reserved int64
+	disk     uint64          // from the stamp, or zero
+	held     int64           // the room that finished pieces take
+	changes  uint64          // counts the changes to held, for Recount
+	reserved int64           // the room promised to Puts under way
 	buckets  map[uint64]bool // the folders that exist and are synced
 }
 
@@ -106,7 +106,7 @@ func (s *Store) follow() error {
 	if !s.lacks(s.tmp(s.boot)) {
 		return nil
 	}
-	// A swap is several renames. Making the folder again between two of them would spoil it.
+	// A swap takes several renames, and creating the folder between two of them would spoil it. So wait for it a little.
 	for try := 0; try < 50 && s.lacks(filepath.Dir(s.root)); try++ {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -262,7 +262,7 @@ func (s *Store) Delete(names ...Name) error {
 }
 
 func (s *Store) remove(n Name) error {
-	// Blocks are freed at the last close, which is slow for a large file. This puts it after the unlock.
+	// Freeing a large file's blocks is slow, and happens at the last close. Holding the file open delays that until after the unlock.
 	if f, err := s.fs.Open(s.path(n)); err == nil {
 		defer f.Close()
 	}
@@ -301,7 +301,7 @@ func syncDir(fsys vfs.FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// tmp holds the unfinished pieces of one incarnation, and by existing shows that it still lasts.
+// tmp is the folder for one incarnation's unfinished pieces. If it vanishes, the incarnation has ended.
 func (s *Store) tmp(boot uint64) string {
 	return filepath.Join(s.root, "tmp", strconv.FormatUint(boot, 16))
 }

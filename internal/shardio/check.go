@@ -15,7 +15,8 @@ import (
 	"granary/internal/rpc"
 )
 
-// Check reads one whole shard from its host, authenticates it, and returns its fingerprints. See Damaged.
+// Check reads one whole shard from its host, authenticates it, and returns its fingerprints.
+// Damaged tells whether an error is the shard's fault.
 func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) (got erasure.Fingerprints, err error) {
 	err = f.fetch(ctx, g, index, func(r io.Reader) (err error) {
 		got, err = erasure.NewCoder(g.Ref, g.Key).CheckShard(r, shardOf(shardName(g, index)))
@@ -24,8 +25,8 @@ func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) (got
 	return got, err
 }
 
-// Copy verifies one shard and places it on another host, at a tenth of the
-// reading that rebuilding it takes. If the error is Damaged, the source is.
+// Copy verifies one shard and places it on another host, which takes a tenth of the reading
+// that rebuilding it does. An error that matches Damaged is about the shard that was read.
 func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, index int) (Placement, error) {
 	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
 	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
@@ -62,7 +63,7 @@ func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, read
 	})
 }
 
-// withHolder calls the host of a shard, with time to read size bytes from it.
+// withHolder runs call on the host of a shard, with a deadline long enough to read size bytes.
 func (f *Fleet) withHolder(ctx context.Context, g catalog.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
 	host, ok := holder(f.roster(), g, index)
 	if !ok {
@@ -74,8 +75,8 @@ func (f *Fleet) withHolder(ctx context.Context, g catalog.Generation, index int,
 	return call(ctx, host.Peer())
 }
 
-// SpotCheck asks a shard's host for its last block, which is a few kilobytes
-// that no host can make up. See Damaged.
+// SpotCheck reads and authenticates a shard's last block, which is a few kilobytes
+// that no host can make up. Damaged tells whether an error is the shard's fault.
 func (f *Fleet) SpotCheck(ctx context.Context, g catalog.Generation, index int) error {
 	return f.withHolder(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
 		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))
@@ -91,7 +92,7 @@ func (f *Fleet) readLastBlock(ctx context.Context, coder *erasure.Coder, host rp
 }
 
 // readBlocks reads and authenticates a shard's blocks of the stripes [first, end).
-// It tries a few times, so that a byte flipped on the way condemns nothing.
+// It tries a few times, so that a byte flipped in transit does not get a good shard blamed.
 func (f *Fleet) readBlocks(ctx context.Context, coder *erasure.Coder, host rpc.Peer, name piece.Name, first, end int) (blocks []*erasure.Block, err error) {
 	off := coder.ShardOffset(first)
 	size := coder.ShardOffset(end) - off

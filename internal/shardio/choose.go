@@ -18,12 +18,12 @@ type candidate struct {
 	cost    float64 // lower is better
 	foreign bool    // it is in another stager's share
 	taken   bool    // it has, or is being sent, a shard
-	slot    int     // if it has lost a shard, the only one that it may take; otherwise -1
-	tries   int     // that came to nothing
+	slot    int     // if it has lost a shard of this bundle, that index, which is the only one it may take; otherwise -1
+	tries   int     // sends to it that failed or lost their race
 	retryAt time.Time
 }
 
-// maxHostTries bounds how often one placement goes back to a host, for want of others.
+// maxHostTries bounds how often one placement tries the same host when there are no others.
 const maxHostTries = 4
 
 // candidates lists the hosts that may take a shard of g, and counts by failure
@@ -54,12 +54,11 @@ func (f *Fleet) candidates(roster *remote.Roster, g catalog.Generation, indexes 
 	return hosts, staying
 }
 
-// share deals the hosts out among the stagers, and tells which are this one's.
+// share divides the hosts among the stagers, and returns a test for those of this stager.
 //
-// A stager sees only its own load. Choosing from the whole fleet, it nearly
-// always finds one of its 30 hosts busy with another stager's shard, which
-// doubles the bundle's time. Within its own share it knows who is idle, and it
-// alone has to find out who is slow.
+// A stager sees only its own load. If it chose from all hosts, one of its 30 would nearly
+// always be busy with another stager's shard, which doubles the bundle's time. Within
+// its own share it knows which hosts are idle, and only it has to learn which are slow.
 func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 	var stagers, rank uint64
 	for _, m := range roster.Members {
@@ -70,25 +69,26 @@ func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 		}
 	}
 	return func(host catalog.NodeID) bool {
-		// Fibonacci hashing deals evenly, whatever pattern failure domains follow in the ids.
+		// Fibonacci hashing divides evenly, even if the ids follow a pattern of failure domains.
 		share, _ := bits.Mul64(uint64(host)*0x9e3779b97f4a7c15, stagers)
 		return rank == 0 || share+1 == rank
 	}
 }
 
-// price sets the cost: the expected time, which covers speed and load. A random factor
-// spreads data over all hosts that are about as good, where taking the best 30
-// would make every stager fill the same ones. A fuller host costs more, so that
-// hosts of different sizes fill at about the same time.
+// price sets a host's cost from its expected time, which covers speed and load. A random
+// factor spreads data over all hosts that are about as good, since otherwise every
+// stager would fill the same best 30. A fuller host costs more, so that hosts of
+// different sizes fill at about the same time.
 func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	fullness := float64(c.Used) / float64(c.Capacity)
 	c.cost = (f.puts.expect(c.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
 	if c.foreign {
-		c.cost *= 1.6 // after any idle host of ours, and before a busy one
+		c.cost *= 1.6 // it now ranks after an idle host of our share, and before a busy one
 	}
 }
 
-// cheapest returns the best free host that allowed accepts, or nil. If pending, one will be free after a pause.
+// cheapest returns the best free host that allowed accepts, or nil.
+// pending says that a host was passed over only because its pause has not ended.
 func cheapest(hosts []*candidate, now time.Time, allowed func(*candidate) bool) (best *candidate, pending bool) {
 	for _, c := range hosts {
 		better := best == nil || c.tries < best.tries || c.tries == best.tries && c.cost < best.cost

@@ -1,5 +1,11 @@
 // Package shardio writes and reads shards on hosts that may be slow, dead or
 // lying, and never waits for the slowest of them.
+//
+// A placement or a read is one hedge.Run, which alone touches its state. Each request
+// for a shard is a transfer, with a goroutine that only reports progress. At every
+// tick, the rules in late.go compare each transfer with the others of its bundle, and
+// a late one gets a spare on another host. Every transfer that ends updates its
+// host's score, by which later placements and reads choose their hosts.
 package shardio
 
 import (
@@ -20,7 +26,7 @@ import (
 
 // Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
 type Fleet struct {
-	// Self, if set before use, names the stager that this process is.
+	// Self returns the id of the stager that this process is. It may be nil, and must be set before use.
 	Self func() catalog.NodeID
 
 	client     piece.Client
@@ -59,7 +65,7 @@ func Damaged(err error) bool {
 	return errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
 }
 
-// quote adds a host's error to a message without wrapping it, so that the whole does not match Damaged.
+// quote formats a host's error for the end of a message. It is not wrapped, or the whole would match Damaged.
 func quote(last error) string {
 	if last == nil {
 		return ""
@@ -67,7 +73,7 @@ func quote(last error) string {
 	return fmt.Sprintf(" (last error: %v)", last)
 }
 
-// keyOf says which key seals the shards of an attempt. Nodes of the first release can read only one kind.
+// keyOf says which key seals the shards of an attempt. Nodes of the first release can open only erasure.GenerationKey.
 func (f *Fleet) keyOf(attempt uint64) uint64 {
 	if f.version() < catalog.V2 {
 		return erasure.GenerationKey
@@ -75,6 +81,7 @@ func (f *Fleet) keyOf(attempt uint64) uint64 {
 	return attempt
 }
 
+// holder returns the host of a shard, and false if g lists none that the roster knows.
 func holder(roster *remote.Roster, g catalog.Generation, index int) (remote.Member, bool) {
 	if index < 0 || index >= len(g.Shards) {
 		return remote.Member{}, false

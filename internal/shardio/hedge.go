@@ -12,15 +12,15 @@ import (
 
 // progress is one transfer as its sender or reader sees it.
 type progress struct {
-	age      float64 // since it began, and no longer growing once it has finished
+	age      float64 // the time since it began, which stops growing once it has finished
 	answered bool    // the host has shown a sign of life
-	latency  float64 // how long that took
-	silence  float64 // since bytes last moved
+	latency  float64 // the time until that sign, or age if there has been none
+	silence  float64 // the time since bytes last moved
 	done     int64
 	total    int64
 	finished bool
 
-	readingBack bool // it is a put that has its receipt, and waits for one more round trip
+	readingBack bool // it is a put that has its receipt, and its last block is being read back
 }
 
 // pace is the seconds that a byte has taken, or +Inf if none has moved.
@@ -39,12 +39,12 @@ type speed struct {
 
 func (s speed) time(bytes int64) float64 { return s.latency + s.pace*float64(bytes) }
 
-// pack is how the better transfers of one bundle are doing right now.
+// pack is how the better transfers of one bundle are doing right now, like the leading pack in a race.
 //
 // A transfer is judged against its pack, not against a timeout. When one host is
 // slow, it falls behind the pack within a fraction of a transfer and is replaced.
-// When the whole fleet, the network or this process is slow, the pack is slow
-// too, nobody is late, and hedging adds nothing to the overload.
+// When all hosts, the network or this process are slow, the pack is slow too. No
+// transfer is then late, and hedging adds nothing to the overload.
 type pack struct {
 	speed
 	silence float64
@@ -60,8 +60,8 @@ const (
 	smallestPack = 20
 )
 
-// packOf takes the value that a third of the transfers reach, so that it holds
-// when two thirds are bad. usual stands in for what nobody has shown yet.
+// packOf takes each value from the transfer that ranks a third of the way down, so the
+// pack is sound even if two thirds are bad. The pace is usual's until enough bytes have moved.
 func packOf(transfers []progress, usual speed) pack {
 	third := func(otherwise float64, value func(progress) float64) float64 {
 		values := make([]float64, 0, 64)
@@ -80,8 +80,8 @@ func packOf(transfers []progress, usual speed) pack {
 	}
 }
 
-// capped holds a pack to a multiple of the fleet's usual speed. It is for a pack
-// so small that all of it may be bad by chance, as in a read or a repair.
+// capped keeps a pack from being more than a few times slower than the usual speed. It is
+// for a pack so small that all of it may be slow by chance, as in a read or a repair.
 func (p pack) capped(usual speed) pack {
 	const times = 3
 	return pack{speed{min(p.latency, times*usual.latency), min(p.pace, times*usual.pace)}, min(p.silence, usual.latency+jitter)}
@@ -98,7 +98,7 @@ func (p pack) late(t progress, redo int64) bool {
 	case t.readingBack:
 		return farAway
 	case t.answered && t.silence > jitter+whole/16+2*p.silence:
-		return true // stalled
+		return true // it has stalled
 	case farAway:
 		return true
 	case t.age > (gain+2)*whole+4*jitter+2*p.silence:
@@ -109,8 +109,8 @@ func (p pack) late(t progress, redo int64) bool {
 	return false
 }
 
-// hopeless reports whether t is so far behind that noise cannot explain it. Its
-// spare replaces it and adds no load, so it needs no budget.
+// hopeless reports whether t is so far behind that noise cannot explain it. A spare
+// for such a transfer replaces it and adds no load, so the budget is not charged.
 func (p pack) hopeless(t progress) bool {
 	return t.age > 1+4*p.silence && p.late(t, t.total) && (t.silence > 1+4*p.silence || t.done > 0 && t.pace() > 4*gain*p.pace)
 }

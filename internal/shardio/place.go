@@ -20,9 +20,9 @@ var ErrTooFewHosts = errors.New("too few hosts take shards")
 var errOtherBoot = errors.New("the host has restarted, and the catalog does not know yet")
 
 const (
-	// putSilence is the seconds after which a silent PUT fails, however its pack does.
+	// putSilence is the seconds after which a silent PUT fails, even if its whole pack is silent.
 	putSilence = 15.0
-	// putSlowest is the bytes a second below which a PUT fails, beyond putSilence.
+	// A PUT also fails once it has taken putSilence longer than it would at putSlowest bytes a second.
 	putSlowest = 10 << 10
 	// maxRacing is the most hosts that are sent one shard at once.
 	maxRacing = 3
@@ -31,8 +31,8 @@ const (
 // Placement is what an attempt wrote.
 type Placement struct {
 	Receipts []catalog.Receipt
-	// Strays may have been kept by hosts that lost a race. They are condemned
-	// once the attempt is closed, and must not be deleted before.
+	// Strays are shards that were sent whole but got no accepted receipt, so their hosts may
+	// have kept them. They are condemned once the attempt is closed, and must not be deleted before.
 	Strays []catalog.Location
 	// Unkept are the strays whose hosts gave a receipt, and then could not produce them.
 	Unkept []catalog.Location
@@ -41,8 +41,8 @@ type Placement struct {
 // Place codes the shards of g at indexes, or all 30 if there are none, and puts
 // them on different hosts within the failure-domain cap. A late shard is sent to
 // a spare host too. stored is the body and then the table. A receipt counts only
-// once the end of its shard has been read back from the host. The Placement is
-// worth recording even with an error.
+// once the end of its shard has been read back from the host. The caller should
+// record the Placement even if there is an error.
 func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
 	if len(indexes) == 0 {
 		for i := range erasure.Shards {
@@ -60,7 +60,7 @@ func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64,
 type placing struct {
 	*Fleet
 	gen       catalog.Generation
-	coder     *erasure.Coder // for reading back; the writer has its own, so a key that changes in memory is noticed
+	coder     *erasure.Coder // checks what is read back; the writer has another, so a key that changes in memory is noticed
 	attempt   uint64
 	size      int64
 	write     func(w io.Writer, index int) error
@@ -69,7 +69,7 @@ type placing struct {
 	domainCap int
 
 	open     []int  // the indexes that have no receipt yet
-	sends    []*put // running or won
+	sends    []*put // those that are running or have won
 	running  int
 	results  chan *put
 	lastTick time.Time
@@ -77,12 +77,13 @@ type placing struct {
 	Placement
 }
 
+// put is one shard being sent to one host.
 type put struct {
 	*transfer
 	to       *candidate
-	hopeless bool
-	sent     bool // whole, so the host may have kept it
-	spoilt   bool // by this process's memory
+	hopeless bool // see pack.hopeless
+	sent     bool // the whole shard was written, so the host may have kept it
+	spoilt   bool // it failed because bytes changed in this process's memory
 	err      error
 }
 
@@ -150,7 +151,7 @@ func (p *placing) Plan(ctx context.Context) error {
 	return nil
 }
 
-// domainHasRoom counts every send that could still win.
+// domainHasRoom reports whether a failure domain may take this shard. It counts every send that has won or still could.
 func (p *placing) domainHasRoom(domain string, index int) bool {
 	if domain == "" {
 		return true
@@ -226,7 +227,7 @@ func (p *placing) Judge() error {
 	return nil
 }
 
-// settle takes in a send that has ended.
+// settle handles a send that has ended. A winner gives a receipt and ends its rivals. A loser's host is paused.
 func (p *placing) settle(s *put) {
 	p.running--
 	failed := s.err != nil && !s.dropped && !s.spoilt

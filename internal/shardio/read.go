@@ -20,11 +20,12 @@ var ErrUnreadable = errors.New("too few shards can be read")
 // the table at g.Ref.BodyLen. Every byte is authenticated, which shows
 // only that a stager sealed it. The caller checks it against the table.
 //
-// It streams from the hosts that promise to be fastest: 10 for each half of a
+// It streams from the hosts that are expected to be fastest: 10 for each half of a
 // long range, and fewer than 10 for a small one. Spares take over wherever a
 // late or failed host stopped.
-// ready, unless nil, is called with the length of the prefix of dst that is
-// final, each time that grows. It must not block. Nothing writes to dst after Read.
+//
+// ready, unless nil, is called with the length of the prefix of dst that is final,
+// each time that grows. It must not block. Nothing writes to dst after Read returns.
 //
 // damaged lists the shards found absent or corrupt, with or without an error.
 func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(n int)) (damaged []catalog.Location, err error) {
@@ -85,11 +86,11 @@ type reading struct {
 	ready  func(int)
 	fate   *flip.Fate
 
-	first, next, end int // stripes: those before next are decoded
+	first, next, end int // the stripes wanted are [first, end), and those before next are decoded
 	stripes          []stripe
 	direct           bool // fetch only the data shards that hold the range
 	sources          [erasure.Shards]source
-	finished         []progress
+	finished         []progress // the streams that ended well, which stay part of the pack
 	// underWay is set once the first streams have been opened.
 	underWay      bool
 	running       int
@@ -102,8 +103,9 @@ type reading struct {
 // shardSet has bit i set for shard i.
 type shardSet uint32
 
+// stripe collects the blocks of one stripe until it can be decoded.
 type stripe struct {
-	holders, have shardSet
+	holders, have shardSet // the data shards that hold the wanted bytes, and the shards whose blocks have arrived
 	blocks        [erasure.Shards]*erasure.Block
 }
 
@@ -170,7 +172,7 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 	go func() { r.events <- event{from: s, err: fetch()} }()
 }
 
-// take files a block, and decodes its stripe if that is now possible.
+// take keeps a block, and decodes its stripe if that is now possible.
 func (r *reading) take(s *stream, block *erasure.Block) error {
 	number, st, bit := s.at, r.stripe(s.at), shardSet(1)<<s.index
 	if s.at++; st.decoded() || st.have&bit != 0 {

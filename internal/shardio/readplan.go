@@ -14,16 +14,16 @@ import (
 	"granary/internal/format/erasure"
 )
 
-// maxStrikes bounds the failures of one shard at one stripe. Corruption counts for half of them.
+// maxStrikes is how many failures at one stripe rule a shard out for it. A corrupt block counts as half that many.
 const maxStrikes = 6
 
-// source is one shard as a read sees it.
+// source is what one read knows of one shard.
 type source struct {
 	host    remote.Member
-	usable  bool    // its host is known, and has not denied having it
+	usable  bool    // its host is known, and has not said that the shard is absent or short
 	cost    float64 // lower is better
-	stream  *stream // running
-	opened  int     // streams, apart from those that ended well
+	stream  *stream // nil unless one is running
+	opened  int     // how many streams were opened, apart from those that ended well
 	served  bool    // a stream of it has ended well
 	damaged bool
 
@@ -35,8 +35,9 @@ func (s *source) canServe(stripe int) bool {
 	return s.usable && s.strikes[stripe] < maxStrikes
 }
 
+// rankSources gives each shard its cost, and gives up a direct read if a host that it needs is slow.
 func (r *reading) rankSources() {
-	const suspect = 1000 // seconds: after all the others
+	const suspect = 1000 // seconds added to rank a shard after all the others
 	roster, now := r.roster(), time.Now()
 	size := r.coder.ShardOffset(r.end) - r.coder.ShardOffset(r.first)
 	var costs []float64
@@ -116,11 +117,11 @@ func (r *reading) Plan(ctx context.Context) error {
 	return nil
 }
 
-// reach is where a stream that starts at the gap s should end.
+// reach returns where a stream should end that starts at stripe s, which is short of blocks.
 //
 // The first streams take half of a long range each, since 20 hosts send it in
 // half the time and 10 are still spare. Later ones take less, so that several
-// spares share what a late host left, and make good the time lost in noticing.
+// spares share what a late host left, and win back the time that it took to notice.
 func (r *reading) reach(s int) int {
 	const shortest = 8 // stripes: below this, a request costs more than it saves
 	parts := 2
@@ -214,7 +215,7 @@ func (r *reading) Judge() error {
 	return nil
 }
 
-// settle takes in a stream that has ended.
+// settle handles a stream that has ended. After a failure the shard gets strikes and a pause.
 func (r *reading) settle(s *stream, err error) {
 	src := &r.sources[s.index]
 	src.stream, r.running = nil, r.running-1

@@ -22,22 +22,23 @@ const (
 //
 // A host's record fades towards the fleet's usual speed. A slow host is thus
 // avoided for a while, longer the slower it was, and then gets a real transfer
-// again, with a spare behind it. That is all the probing there is: it measures
-// the very thing that matters, and costs nothing when the hub is idle.
+// again, which a spare can overtake. There are no probes: real transfers measure
+// exactly what matters, and an idle hub sends nothing.
 type scores struct {
 	mu    sync.Mutex
 	hosts map[string]*score
 	usual speed // follows the median of all samples
-	seen  speed // how many samples of each it has had
+	seen  speed // not a speed, but the number of samples behind each field of usual
 }
 
+// score is one host's record.
 type score struct {
-	speed              // 0 where unknown
-	penalty  float64   // seconds, for failures
-	at       time.Time // when the above were current
-	relapses int       // tries that failed after a rest, since it last did well
+	speed              // a field is 0 until it has been measured
+	penalty  float64   // seconds added to its expected time, for failures
+	at       time.Time // when speed and penalty were last faded
+	relapses int       // how often it has failed again after a rest; each success takes one off
 	blamed   time.Time // when it last failed
-	active   int       // this process's transfers
+	active   int       // how many transfers this process has under way with it
 }
 
 func newScores() *scores {
@@ -92,7 +93,7 @@ func (s *scores) usualSpeed() speed {
 	return s.usual
 }
 
-// begin counts a transfer as load, and returns how many share the host with it included.
+// begin counts a new transfer as load on the host, and returns how many the host now has.
 func (s *scores) begin(host string, now time.Time) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -122,7 +123,7 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 		h.relapses = max(h.relapses-1, 0)
 	}
 	known := s.speedOf(h)
-	// An unfinished transfer gives only a lower bound, which counts if it is bad news.
+	// An unfinished transfer gives only a lower bound on the time, which counts only if it is worse than was known.
 	if t.answered || t.latency > known.latency {
 		learn(&h.latency, &s.usual.latency, &s.seen.latency, t.latency)
 	}
@@ -132,7 +133,7 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 	}
 }
 
-// learn moves a host's value halfway to the sample, and the fleet's a bounded step, so that outliers do not drag it.
+// learn moves a host's value halfway to the sample. It moves the usual value by a bounded step, so that outliers cannot drag it.
 func learn(host, usual, seen *float64, sample float64) {
 	sample = max(sample, 1e-12)
 	if *host == 0 {

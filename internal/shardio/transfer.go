@@ -16,9 +16,9 @@ import (
 // tick is how often a placement or read looks for late transfers.
 const tick = 20 * time.Millisecond
 
-// punctual notes a tick, and reports whether transfers can be judged now. After
-// this process has been held up, they look silent until their goroutines have run.
-// A process that is always held up still judges now and then.
+// punctual notes a tick, and reports whether transfers can be judged now. A late tick means
+// that this process was held up, and transfers then look silent until their goroutines
+// have run. One late tick in eight passes anyway, so that a busy process still judges.
 func punctual(last *time.Time) bool {
 	gap := time.Since(*last)
 	*last = time.Now()
@@ -40,9 +40,9 @@ type transfer struct {
 	host    string
 	index   int
 	total   int64
-	sharing int
+	sharing int // how many transfers the host had when this one began
 	cancel  context.CancelCauseFunc
-	late    bool // it no longer counts, though it may still win
+	late    bool // plans no longer rely on it, though it may still win
 	dropped bool // the loop has cancelled it, so its error is not the host's fault
 	ended   bool
 

@@ -29,7 +29,7 @@ func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Resul
 			switch {
 			case shardio.Damaged(err):
 				result.Bad = append(result.Bad, at)
-			case job.Spot: // a good end says nothing of the rest
+			case job.Spot: // a good last block does not show that the whole shard is good
 			case err != nil:
 				result.Silent = append(result.Silent, at)
 			default:
@@ -39,7 +39,7 @@ func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Resul
 			}
 		}
 		if at.Index == catalog.CopyIndex {
-			read() // the job has memory for one at a time
+			read() // the job has memory for only one staged copy at a time
 		} else {
 			reads.Go(read)
 		}
@@ -81,8 +81,8 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 	return nil
 }
 
-// judge reads a piece until it is good, has been bad twice, or has had four
-// tries. So a byte flipped on the way condemns nothing.
+// judge reads a piece until it is good, has been bad twice, or has had four tries,
+// so that a byte flipped in transit does not get a good piece blamed.
 func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
 	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
 		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)

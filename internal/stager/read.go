@@ -15,10 +15,10 @@ import (
 	"granary/internal/shardio"
 )
 
-// buffers has four sizes to each doubling, so a buffer is at most a quarter too long.
+// buffers has a pool for each size. There are four sizes to each doubling, so a buffer is at most a quarter too long.
 var buffers [33][4]sync.Pool
 
-// borrow returns n bytes of any content. Fresh memory would cost a page fault for every 4 KiB.
+// borrow returns n bytes that may hold old data. They are reused because fresh memory costs a page fault for every 4 KiB.
 func borrow(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8

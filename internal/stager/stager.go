@@ -1,5 +1,9 @@
 // Package stager is the role that holds bundles until they are placed. It is a
 // piece store, and it runs the leader's jobs: placing, copying, repair and audits.
+//
+// A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces
+// under its name, records the receipts, and deletes the pieces that this condemns. A job
+// that checks only reads, and reports what it found for the leader to act on.
 package stager
 
 import (
@@ -71,7 +75,7 @@ func New(cfg Config) (*Stager, error) {
 // Register adds the store's routes.
 func (s *Stager) Register(mux *http.ServeMux) { s.store.Register(mux) }
 
-// Ready fails while the stager's folder is unusable, or is another's.
+// Ready fails while the stager's folder is unusable, or belongs to another node.
 func (s *Stager) Ready() error {
 	_, err := s.store.Health()
 	return err
@@ -82,7 +86,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	health, err := s.store.Health()
 	if err == nil {
 		if health.WantsStamp {
-			health.Boot = 0 // the leader takes a node that joins for the first time to hold nothing, so let it probe this one
+			health.Boot = 0 // the leader assumes that a node which joins for the first time holds nothing, so make it probe this one
 		}
 		err = s.Cluster.Join(ctx, catalog.Node{Name: s.Name, Role: catalog.Stager, URL: s.URL, Boot: health.Boot, Disk: health.Disk})
 	}
@@ -108,8 +112,8 @@ func (s *Stager) Run(ctx context.Context) error {
 	return s.Cluster.Run(ctx)
 }
 
-// watchDisk keeps copies that the disk has lost from taking staging room for ever.
-// It rests longer the longer a count takes.
+// watchDisk recounts the store, so that copies which the disk has lost do not take
+// staging room for ever. The longer a count takes, the longer the pause after it.
 func (s *Stager) watchDisk(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -120,7 +124,7 @@ func (s *Stager) watchDisk(ctx context.Context) {
 	}
 }
 
-// cutOffAfter is the time for ten probes, to as many hosts.
+// cutOffAfter is how long without an answer from any host means that this stager is cut off. Ten probes fit in it.
 const cutOffAfter = 2500 * time.Millisecond
 
 // watchHosts probes hosts at random. The leader's own probes cannot tell it that

@@ -49,7 +49,8 @@ func (s *Stager) run(ctx context.Context, job upkeep.Job, result *upkeep.Result)
 	writing, cancel := context.WithTimeout(ctx, patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
 	cancel()
-	// The two records came from the leader apart, so a bit cannot have flipped in both. With a wrong key, all 30 shards would be lost.
+	// The job and the attempt each brought their own copy of the record, so a bit that flipped
+	// in one shows as a difference. Shards sealed with a wrong key would all be lost.
 	if g.Key != job.Generation.Key || g.Ref != job.Generation.Ref {
 		wrote, failure = shardio.Placement{}, erasure.ErrMemory
 	}
@@ -75,7 +76,7 @@ func (s *Stager) run(ctx context.Context, job upkeep.Job, result *upkeep.Result)
 		s.delete(ctx, strays)
 	}
 	if result.Stored < len(wrote.Receipts) || failure != nil {
-		_ = s.Cluster.Refresh(ctx) // an old roster is the likely cause, and the heartbeat renews it anyway
+		_ = s.Cluster.Refresh(ctx) // the likely cause is an old roster; if this fails, the next heartbeat renews it
 	}
 	return failure
 }
@@ -108,7 +109,7 @@ func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation
 	if err != nil {
 		return shardio.Placement{}, err
 	}
-	if verify(g.Ref, stored) != nil { // it changed on its way to the disk
+	if verify(g.Ref, stored) != nil { // the bytes changed in memory while they were being written
 		return shardio.Placement{}, erasure.ErrMemory
 	}
 	return shardio.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil

@@ -8,10 +8,9 @@ import (
 
 // Edges lets a run of a body that starts or ends inside a frame be checked without
 // the rest of that frame. Each value is the checksum of the cut frame up to the cut.
-//
-// The values must come from a pass that went on to the frame's end and found it
-// right. They then prove as much as the table does, which a checksum made after
-// the check would not.
+// The values must come from a pass that went on to the frame's end and found it right.
+// They then prove as much as the table does. A checksum of the run, made after the
+// check, would not: it would cover any bit that flipped in between.
 type Edges struct{ Start, End uint32 }
 
 // ChunkAt is the chunk whose frame holds byte off of the body, or Chunks() if none does.

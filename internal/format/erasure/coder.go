@@ -30,11 +30,11 @@ var blocks pool.Of[Block]
 // Free gives the block back.
 func (b *Block) Free() { blocks.Put(b) }
 
-// plain is where the block's bytes lie, sealed or not.
+// plain is the part of the block that holds its content. Sealing and opening happen in place.
 func (b *Block) plain(st Stripe) []byte { return b[headerLen : headerLen+st.BlockLen()] }
 
-// code is the 10+20 code. Callers run in parallel already, and a cache of
-// inversions would grow with the 30 million ways to choose 10 shards.
+// code is the 10+20 code. It starts no goroutines, since callers run in parallel already.
+// It caches no inversions, since there are 30 million ways to choose 10 shards.
 var code = sync.OnceValue(func() reedsolomon.Encoder {
 	return must.Get(reedsolomon.New(Data, Shards-Data, reedsolomon.WithCauchyMatrix(),
 		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
@@ -99,7 +99,7 @@ func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) 
 
 // Decode fills the part of dst that lies in the stripe, where dst stands for the
 // stored bundle's bytes from off. have holds blocks from ReadBlock by shard
-// index: either the Holders of that part, or any Data.
+// index. They must include all the Holders of that part, or else any ten shards.
 func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) error {
 	st := c.Stripe(stripe)
 	var shards [Shards][]byte

@@ -13,7 +13,7 @@ import (
 	"granary/internal/pool"
 )
 
-// sharedFrom is the number of parity shards from which one pass for all 20 beats a pass for each.
+// sharedFrom is the number of wanted parity shards from which coding all 20 together is cheaper than coding each alone.
 const sharedFrom = 6
 
 // Encoder writes the shards of one bundle, each at its own receiver's pace.
@@ -21,9 +21,9 @@ const sharedFrom = 6
 // Coding all parity in one pass over a stripe is several times cheaper than a
 // pass for each shard, but holding all 30 shards would take three times the
 // bundle. So the first writer to reach a stripe codes it for everyone, and each
-// block is freed as its writer takes it. Memory follows how far the writers lag
-// the leader, and a stalled one pins only its own shard. A shard that is written
-// a second time is coded alone.
+// block is freed as its writer takes it. Memory grows only as far as the writers lag
+// behind the fastest, and a stalled one holds only its own shard. A shard that is
+// written a second time is coded alone.
 type Encoder struct {
 	coder   *Coder
 	sealer  *sealer
@@ -34,6 +34,7 @@ type Encoder struct {
 	fate    *flip.Fate
 }
 
+// parity holds one stripe's parity blocks until their writers take them.
 type parity struct {
 	mu     sync.Mutex
 	coded  bool
@@ -173,7 +174,7 @@ var (
 	halfCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(Data) })
 )
 
-// splitCode cuts the code into ones that yield n parity shards each. Coding the identity matrix reveals its rows.
+// splitCode cuts the code into codes that yield n parity shards each. It gets the code's matrix by coding the identity matrix.
 func splitCode(n int) (codes []reedsolomon.Encoder) {
 	rows := make([][]byte, Shards)
 	for i := range rows {

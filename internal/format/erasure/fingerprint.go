@@ -19,8 +19,8 @@ var ErrMemory = errors.New("checked bytes have changed in memory, so this machin
 //
 // A block's fingerprint is the checksum of its fold: the XOR of its slices of
 // foldLen bytes. Folding and coding are both linear, so coding the folds of the ten
-// data blocks gives the folds of all 30. What each parity block must be therefore
-// follows from the chunk table, at 3% of the cost of coding the stripe again.
+// data blocks gives the folds of all 30. So the right fingerprint of each parity block
+// follows from checked data, at 3% of the cost of coding the stripe again.
 type Fingerprints []uint32
 
 // foldLen is not a power of two, since faults in memory tend to repeat at such

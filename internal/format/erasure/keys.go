@@ -27,10 +27,10 @@ const GenerationKey = 0
 // Shard names a shard of a generation.
 type Shard struct {
 	Index   int
-	Attempt uint64 // that wrote it
+	Attempt uint64 // the attempt that wrote it
 }
 
-// sealer is a key and what goes with it.
+// sealer seals and opens blocks under one key.
 type sealer struct {
 	version byte
 	aead    cipher.AEAD

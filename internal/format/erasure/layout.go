@@ -1,5 +1,9 @@
 // Package erasure turns a stored bundle into 30 encrypted shards, any 10 of
 // which give back any range of it. It does no I/O. docs/formats.md has the format.
+//
+// Each block is sealed alone, so any range can be read and authenticated without the
+// rest. A seal shows only who wrote a block, so the encoder also checks every block
+// against its expected fingerprint. A bit that flips in memory is thus never stored.
 package erasure
 
 import "granary/internal/format/bundle"

@@ -26,7 +26,7 @@ func Cut(data []byte) int {
 	for _, b := range data[MinChunkLen-gearWindow : MinChunkLen-1] {
 		h = h<<1 + gear[b]
 	}
-	// Four bytes a turn, until a turn holds a cut. The last loop then finds it.
+	// Hash four bytes at a time until one of them is a cut. The last loop then finds which.
 	rest := data[MinChunkLen-1:]
 	for ; len(rest) > 4; rest = rest[4:] {
 		g0, g2 := gear[rest[0]], gear[rest[2]]

@@ -37,8 +37,8 @@ const (
 // FrameHeader is the start of a frame.
 type FrameHeader struct {
 	Scheme Scheme
-	Len    int // of the whole frame, header included
-	Size   int // of the decoded chunk
+	Len    int // the length of the whole frame, header included
+	Size   int // the length of the decoded chunk
 }
 
 // ParseFrameHeader reads the header at the start of b.

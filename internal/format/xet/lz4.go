@@ -88,9 +88,9 @@ func endsInLiterals(block []byte) bool {
 	return false
 }
 
-// mayEndInMatch spares most blocks that walk. A final match copies at least the
-// last 4 bytes, and its offset is followed by nothing, by one byte of length, or
-// by several of which all but the last are 255.
+// mayEndInMatch is a quick test that saves most blocks from endsInLiterals. A final match
+// copies at least the last 4 bytes, and its offset is followed by nothing, by one byte
+// of length, or by several of which all but the last are 255.
 func mayEndInMatch(block, decoded []byte) bool {
 	n, last := len(block), len(decoded)-4
 	if n < 3 || last < 0 || block[n-2] == 255 {

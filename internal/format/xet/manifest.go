@@ -113,14 +113,14 @@ func (l Listing) Append(b []byte) []byte {
 func ReadManifest(src io.Reader) ([]File, error) { return ReadManifestWithin(src, nil) }
 
 // ReadManifestWithin is ReadManifest for a caller that bounds its memory. If admit is
-// set, it is told of more files and terms before they are held, and may refuse them.
+// set, it is asked before more files and terms are kept in memory, and may refuse them.
 func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]File, error) {
 	r := newRecordReader(src)
 	r.admit = admit
 	files := r.files()
 	listed := map[Hash]bool{}
 	r.listings(func(l Listing) {
-		if r.hold(0, 1); r.err == nil { // a listed bundle takes less than a term
+		if r.hold(0, 1); r.err == nil { // a listed bundle is charged as a term, which is larger
 			listed[l.Bundle] = true
 		}
 	})
@@ -145,7 +145,7 @@ type recordReader struct {
 	admit func(files, terms int) error
 }
 
-// hold fails the reader unless it may keep so many more files and terms.
+// hold asks admit for room for this many more files and terms, and fails the reader if it is refused.
 func (r *recordReader) hold(files, terms int) {
 	if r.admit != nil && r.err == nil {
 		r.err = r.admit(files, terms)

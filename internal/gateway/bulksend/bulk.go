@@ -29,15 +29,16 @@ var turns = sync.OnceValue(func() chan struct{} {
 	return make(chan struct{}, cores-(cores+4)/8)
 })
 
-// Extent says that some bytes also lie in a file, from where the kernel can send
-// them without a copy. It may read them long after Send has returned, so the
-// file's pages must never change. The zero Extent says nothing.
+// Extent says where some bytes also lie in a file, from which the kernel can send
+// them without a copy. The kernel may read them long after Send has returned, so the
+// file's memory must never be overwritten. The zero Extent means that there is no file.
 type Extent struct {
 	FD  int
 	Off int64
 }
 
-// batchLen is how much is encrypted in one turn. The records are collected and sent afterwards, so that the turn cannot block.
+// batchLen is how much is encrypted in one turn. The TLS records are collected
+// and sent afterwards, so that the turn cannot block.
 const batchLen = 128 << 10
 
 var batches pool.Of[[batchLen + 8<<10]byte]
@@ -104,22 +105,22 @@ type conn struct {
 	*net.TCPConn
 	raw    syscall.RawConn
 	secure bool
-	unsent int // the socket's limit, or 0 before the first Send
+	unsent int // the socket's limit on unsent bytes, or 0 before the first Send
 
 	// Without TLS, the bytes that Send is passing through net/http.
 	sending []byte
 	extent  Extent
 
-	mu    sync.Mutex // TLS also writes from the goroutine that reads
+	mu    sync.Mutex // guards batch, since TLS also writes from the goroutine that reads
 	batch []byte     // not nil while Send collects records
 }
 
 // senders counts the calls of Send under way, which is about the number of full sockets.
 var senders atomic.Int64
 
-// limitUnsent shares a budget among the sockets. Left alone, each holds 4 MiB,
-// and a few thousand exhaust the kernel's memory for TCP, which then drops the
-// packets of every connection. A low limit costs CPU, so it falls only as needed.
+// limitUnsent shares a budget of unsent bytes among the sockets. By default each holds 4 MiB,
+// and a few thousand exhaust the kernel's memory for TCP, which then drops the packets
+// of every connection. A low limit costs CPU, so it is lowered only as far as needed.
 func (c *conn) limitUnsent(senders int64) {
 	const budget, least, most = 1 << 30, 256 << 10, 4 << 20
 	limit := min(max(int(budget)>>bits.Len64(uint64(senders)), least), most)
@@ -141,7 +142,7 @@ func (c *conn) Write(p []byte) (int, error) {
 			return len(p), nil
 		}
 	} else if s := c.sending; len(p) > 0 && len(s) > 0 && &p[len(p)-1] == &s[len(s)-1] {
-		// net/http's buffer has taken the start, or nothing.
+		// p is the end of what Send is passing. net/http may have taken the start into its buffer.
 		return c.writeInTurns(p, Extent{c.extent.FD, c.extent.Off + int64(len(s)-len(p))})
 	}
 	return c.TCPConn.Write(p)

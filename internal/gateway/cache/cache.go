@@ -1,6 +1,17 @@
-// Package cache serves bundles to a gateway from checked memory. Behind the
-// memory are the gateway's disk, the gateway that owns the bundle, and the
-// origin. docs/cache.md has the design.
+// Package cache serves bundles to a gateway from checked memory. All gateways form
+// one cache, so the hosts send a bundle about once, however many clients pull it.
+//
+// The unit is a page: one stripe of a body, or a chunk table. A read looks for it in
+// this gateway's memory, on its disk, at the gateway that owns it, and last at the
+// origin, which is a staged copy or the shards. One fill fetches a run of missing
+// pages for all who wait for them. A page that this gateway does not own is borrowed.
+//
+// A page is checked against the chunk table whenever it enters memory, and again when
+// its last check is older than trustedFor. It starts and ends inside chunks, so its two
+// bundle.Edges travel with it, in its file's name and between gateways. A page that
+// fails the check is dropped, and looked for in the next place.
+//
+// The types peers, memory and policy explain who owns a page, and what stays in memory and on disk.
 package cache
 
 import (
@@ -27,7 +38,7 @@ const PageLen = erasure.StripeLen
 // MinSize is the smallest cache.
 const MinSize = 32 << 20
 
-// Origin is what the cache needs of an origin.Reader.
+// Origin is what the cache needs of a bundleread.Reader.
 type Origin interface {
 	Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 	Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error
@@ -36,7 +47,7 @@ type Origin interface {
 
 // Config describes a gateway's cache.
 type Config struct {
-	Dir     string // the cache's own folder
+	Dir     string // the bytes of memory and disk together
 	Size    int64  // of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
 	Cluster *remote.Client
@@ -44,18 +55,18 @@ type Config struct {
 }
 
 // Cache is one gateway's part of the shared cache. Its reads fail with
-// origin.ErrGone, origin.ErrUnreadable or the context's error.
+// bundleread.ErrGone, bundleread.ErrUnreadable or the context's error.
 type Cache struct {
 	origin Origin
 	peers  *peers
 	disk   disk
 
-	ctx  context.Context // of work that outlives its caller
+	ctx  context.Context // for work that outlives its caller
 	stop context.CancelFunc
 
-	// Loads queue in order of arrival. Each source has its own queue, so that
-	// gateways waiting for each other cannot use up the turns of those they wait for.
-	// A body's pages wait for its table, so tables from peers have their own queue too.
+	// Loads queue in order of arrival, with one queue for each place that they read from.
+	// Otherwise loads that wait for another gateway could use up the turns which that gateway
+	// is waiting for. Pages of a body wait for its table, so tables from peers queue apart too.
 	diskTurns, peerTurns, tableTurns, originTurns *semaphore.Weighted
 
 	unsaved   chan *page
@@ -134,7 +145,7 @@ const diskPatience = 250 * time.Millisecond
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	c.handing.Store(ref, true)
 	defer c.startHandover(ref)
-	var pages []*page // all made at once, so that a reader who comes meanwhile waits for them
+	var pages []*page // all are created first, so that a reader who comes meanwhile waits for them
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
 		if !c.holds(keyOf(ref, i)) {

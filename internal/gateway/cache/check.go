@@ -8,8 +8,8 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// trustedFor is how long a page in memory is served before it is checked again. A crowd
-// shares one check, and a bit that flips while a page lies unused reaches nobody.
+// trustedFor is how long a page in memory is served before it is checked again. Many
+// readers share one check, and a bit that flips while a page lies unused is caught.
 const trustedFor = 10 * time.Second
 
 // pageCheck checks the pages of one bundle against its chunk table.
@@ -18,7 +18,7 @@ type pageCheck struct {
 	table bundle.Table // not needed for the table's own page
 }
 
-// checkFor returns the check for page i, and loads the table if that takes it.
+// checkFor returns the check for page i. For a page of the body, it loads the table.
 func (c *Cache) checkFor(ctx context.Context, ref bundle.Ref, i int) (check pageCheck, err error) {
 	if check.ref = ref; i != tableIndex {
 		check.table, err = c.Table(ctx, ref)

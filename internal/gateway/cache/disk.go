@@ -18,14 +18,14 @@ import (
 
 // disk is a folder with one file for each page. A file's name holds its key and
 // its edges, so there is no index and nothing to sync: whatever a crash or a
-// bad disk does to a file is found when it is read and meets the chunk table.
+// bad disk does to a file is found when it is read and checked against the chunk table.
 type disk string
 
 const (
 	diskFolder = "pages-v2"
 	nameFormat = "%016x_%016x_%d_%08x_%08x"
 
-	// uncheckedFolder is the first release's. Its pages never met the chunk table, and have no edges to do so with.
+	// uncheckedFolder holds the first release's pages. They were never checked against the chunk table, and lack the edges for that.
 	uncheckedFolder = "pages-v1"
 )
 
@@ -65,7 +65,7 @@ func (d disk) write(f file, data []byte, evicted []file) error {
 	}
 	d.remove(evicted...)
 	out, err := os.OpenFile(d.path(f), flags, 0o600)
-	if errors.Is(err, fs.ErrNotExist) { // the folder was emptied under us, so this page is the last to fail
+	if errors.Is(err, fs.ErrNotExist) { // someone removed the folder; make it again for the next page
 		return errors.Join(err, os.MkdirAll(string(d), 0o700))
 	} else if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (c *Cache) openDisk(dir string) error {
 	return nil
 }
 
-// errRetry ends a page's load without saying anything about the bundle.
+// errRetry tells a page's readers to look for it again. It does not mean that the bundle is unreadable.
 var errRetry = errors.New("look for the page again")
 
 // loadFile loads p, whose file is f, for everyone who waits for it.
@@ -148,13 +148,13 @@ func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
 		return
 	}
 	c.mu.Lock()
-	_, wanted := c.policy.find(f.key) // or else it was evicted during the read
+	_, wanted := c.policy.find(f.key) // false if it was evicted during the read
 	c.policy.remove(f.key)
 	c.mu.Unlock()
 	if wanted {
 		c.disk.remove(f)
 	}
-	if wanted && !errors.Is(err, fs.ErrNotExist) { // a late removal can take a page that has come back
+	if wanted && !errors.Is(err, fs.ErrNotExist) { // an absent file is no fault: a delayed eviction can remove a page that was saved again
 		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
 	}
 	c.failed(p, errRetry)
@@ -231,6 +231,7 @@ func (c *Cache) save(p *page) {
 		return
 	}
 	c.policy.remove(p.key)
+	// The write failed, or the page was evicted while it ran.
 	doomed := []file{f}
 	if err != nil {
 		diskFailed(err)

@@ -23,8 +23,8 @@ import (
 // three little-endian words: the length of the bytes that follow, and the two edges
 // of the page they belong to. With a length of zero, the second word is a signal.
 //
-// Gateways of the first release ask at another path, and get the page's checksum in
-// place of its edges. They are never asked, since their pages cannot be checked.
+// Gateways of the first release ask at summedPagesPath, and get the page's checksum in
+// place of its edges. We never ask them, since their pages cannot be checked.
 const (
 	pagesPath = "/v2/cache/pages"
 	recordLen = 12
@@ -37,7 +37,7 @@ const (
 const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
 
 const (
-	signalWaiting = iota // tells a slow origin from a stalled gateway
+	signalWaiting = iota // the page is still on its way, so a slow origin does not look like a stalled gateway
 	signalGone
 	signalUnreadable
 	signalNotHeld
@@ -69,7 +69,7 @@ func (s span) check() error {
 
 type pagesRequest struct {
 	Span     span
-	HeldOnly bool
+	HeldOnly bool // the gateway must not fetch pages that it lacks
 }
 
 // Register adds the routes that other gateways call.
@@ -102,12 +102,12 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	}
 	for signal, meaning := range signals {
 		if errors.Is(err, meaning) {
-			_ = out.write(nil, signal, 0) // the caller takes a cut stream for a failure too
+			_ = out.write(nil, signal, 0) // if this fails, the cut stream tells the caller of a failure anyway
 		}
 	}
 }
 
-// recordWriter writes records, and signalWaiting whenever there are none.
+// recordWriter writes records, and a signalWaiting whenever none has been written for waitingEvery.
 type recordWriter struct {
 	mu     sync.Mutex
 	w      http.ResponseWriter
@@ -120,7 +120,7 @@ func newRecordWriter(w http.ResponseWriter, summed bool) *recordWriter {
 	out := &recordWriter{w: w, summed: summed}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, 0) }) // the next page's write fails too
+	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, 0) }) // if this fails, so does the next page's write
 	return out
 }
 
@@ -159,7 +159,7 @@ func (o *recordWriter) close() {
 
 // read fills pages from another gateway, checks each, and calls done with its edges.
 func (p *peers) read(ctx context.Context, from peerSource, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
-	if !p.usable(gateway{Peer: from.Peer}) { // since this fill began to queue
+	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
 		return errNotHeld
 	}
 	defer func() {
@@ -192,16 +192,16 @@ func (p *peers) read(ctx context.Context, from peerSource, check pageCheck, page
 			err = check.run(page, edges)
 		}
 		if err != nil {
-			_, _ = in.Read(make([]byte, 1)) // after a signal, meeting the end keeps the connection
+			_, _ = in.Read(make([]byte, 1)) // reading to the end lets net/http reuse the connection
 			return fmt.Errorf("%s: generation %d: %w", from.Name, check.ref.Gen, err)
 		}
 		done(edges)
 	}
-	_, _ = io.CopyN(io.Discard, in, 64) // likewise
+	_, _ = io.CopyN(io.Discard, in, 64) // read to the end here too
 	return nil
 }
 
-// watched puts off a timer for as long as bytes arrive.
+// watched calls putOff before each read, to restart the timer that detects silence.
 type watched struct {
 	io.Reader
 	putOff func()

@@ -14,7 +14,7 @@ import (
 
 // fill fetches consecutive pages of one bundle for all who wait for them. It
 // belongs to no request, so it finishes whoever hangs up. Each page is released
-// to its readers as it arrives, and a second source starts where the first failed.
+// to its readers as it arrives, and the next place to try goes on where the last failed.
 type fill struct {
 	*Cache
 	ref   bundle.Ref
@@ -24,7 +24,7 @@ type fill struct {
 }
 
 const (
-	// giveUpAfter is how long a source may take over one page.
+	// giveUpAfter is how long another gateway or the origin may take over one page.
 	giveUpAfter = time.Minute
 	// keepUnread is how long pages that were read ahead wait for their reader.
 	keepUnread = 3 * time.Second
@@ -62,13 +62,13 @@ func (f *fill) fetch() (err error) {
 			return err
 		}
 		if errors.Is(err, bundleread.ErrUnreadable) {
-			break // the next gateway would only ask the same one
+			break // the next gateway would only ask the owner that just failed
 		}
 	}
 	return f.try(f.originTurns, f.readOrigin, fromOrigin)
 }
 
-// try runs one source, which calls done with the edges of each page in turn, once it has checked the page.
+// try waits for a turn, and runs read on the pages that are left. read checks each page in order, and calls done with its edges.
 func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from source) error {
 	if err := turns.Acquire(f.ctx, 1); err != nil {
 		return fmt.Errorf("%w: the gateway is stopping", bundleread.ErrUnreadable)
@@ -128,7 +128,7 @@ func (c *Cache) loaded(p *page, edges bundle.Edges, from source) {
 	c.note(p)
 }
 
-// failed ends the wait of a page's readers. Later ones will start afresh.
+// failed gives err to the readers who wait for a page. Later readers start a new load.
 func (c *Cache) failed(p *page, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

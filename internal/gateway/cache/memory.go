@@ -12,25 +12,25 @@ import (
 	"granary/internal/gateway/bulksend"
 )
 
-// page is a piece of a bundle in memory. Its loader writes data, edges and err
-// and then closes ready; after that they never change while it is pinned. The
-// rest is guarded by Cache.mu.
+// page is a part of a bundle in memory. Its loader writes data, edges and err,
+// and then closes ready. After that they never change while the page is pinned.
+// Cache.mu guards the other fields.
 type page struct {
 	key
 	len   int
 	ready chan struct{}
 	data  []byte
-	slot  slot // which holds data, unless the heap does
+	slot  slot // holds data if inSlot; otherwise the heap does
 	edges bundle.Edges
 	err   error
 
-	owned   bool
-	filling bool // it is on its way from another node
-	pins    int
-	passes  int           // to readers
-	lends   int           // pins held while a reader's callback runs, for as long as it likes
-	unread  bool          // one pin waits for the first reader
-	unsaved bool          // one pin waits for the disk
+	owned   bool          // this gateway is its owner
+	filling bool          // it is on its way from another node
+	pins    int           // it cannot be evicted while there are any
+	passes  int           // how often expose has been asked about it
+	lends   int           // how many of the pins belong to readers' callbacks, which may be slow
+	unread  bool          // one of the pins keeps it for its first reader
+	unsaved bool          // one of the pins keeps it until it is on disk
 	queued  bool          // it is in Cache.unsaved
 	checked time.Time     // when it was last known to be right
 	noted   time.Time     // when the policy last heard of it
@@ -51,10 +51,10 @@ func (p *page) cost() int64 {
 // memory holds pages in least-recently-used order. It takes whatever share of
 // the cache's size the disk has not, between least and most.
 //
-// Pages in use cannot be evicted, so each use has an allowance out of inUse():
-// reading ahead takes what is unpinned, slow readers a half and the disk's
-// backlog a quarter. Nobody ever waits for memory. Past their allowance they
-// read one page at a time, copy, or skip the disk.
+// Pinned pages cannot be evicted, so each reason for pinning has an allowance out of
+// inUse(). Slow readers get a half, pages that wait for the disk a quarter, and reading
+// ahead whatever is not pinned. Nobody ever waits for memory. Past the allowance, a slow
+// reader gets a copy, a page may miss the disk, and fills take one page at a time.
 type memory struct {
 	size, least, most int64
 	budget            int64
@@ -80,6 +80,7 @@ func newMemory(size, most int64) (*memory, error) {
 	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err
 }
 
+// inUse is how many bytes may be pinned. In a small cache that is more than the budget.
 func (m *memory) inUse() int64 { return max(m.budget, leastInUse) }
 
 // yieldTo shrinks or grows the budget to fit beside this many bytes on disk.
@@ -139,8 +140,8 @@ func (m *memory) lend(p *page) bool {
 	return true
 }
 
-// expose returns where the kernel can find p, if sending it from there is worth
-// it: that saves a copy each time, but its slot will need new memory afterwards.
+// expose returns where the kernel can find p, if it is worth sending from there. That
+// saves a copy at each send, but the slot needs new memory once the page is evicted.
 func (m *memory) expose(p *page) (_ bulksend.Extent) {
 	const breakEven = 8
 	if p.passes++; !p.inSlot() || !p.slot.exposed && p.passes < breakEven && m.used > m.budget*7/8 {
@@ -150,6 +151,7 @@ func (m *memory) expose(p *page) (_ bulksend.Extent) {
 	return p.slot.Extent
 }
 
+// takeBack undoes lend.
 func (m *memory) takeBack(p *page) {
 	if p.lends--; p.lends == 0 {
 		m.lent -= p.cost()
@@ -208,7 +210,7 @@ func (m *memory) free(p *page) {
 	p.data = nil
 }
 
-// allocate gives a page that the caller is loading its memory.
+// allocate gives memory to a page that the caller is about to load.
 func (c *Cache) allocate(p *page) {
 	if p.data != nil {
 		return

@@ -23,8 +23,8 @@ type membership interface {
 	Roster() *remote.Roster
 }
 
-// share is a run of a bundle's pages that has one owner. With whole bundles, a
-// release of a few dozen would often give one gateway more than it can hold.
+// share is a run of a bundle's pages that has one owner. If whole bundles had owners, a
+// release of a few dozen bundles would often give one gateway more than it can hold.
 type share struct {
 	gen    uint64
 	number int
@@ -32,7 +32,7 @@ type share struct {
 
 const pagesPerShare = 16
 
-// shareOf puts the table in the first share.
+// shareOf returns the share of a page. The table belongs to the first share.
 func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
 
 // peers ranks the gateways for each share by rendezvous hashing. The first is
@@ -42,7 +42,7 @@ type peers struct {
 	rpc     *rpc.Client
 	members membership
 	started time.Time
-	silence time.Duration // after which a gateway counts as stalled
+	silence time.Duration // how long a gateway may send nothing before it counts as stalled
 	view    atomic.Pointer[view]
 	shunned sync.Map // names of gateways that have failed us and not answered since
 }
@@ -138,8 +138,9 @@ func (p *peers) sources(s share, holder rpc.Peer) (list []peerSource) {
 	return list
 }
 
-// shun passes over a gateway until it answers a ping or the roster drops it. One of the first release answers none.
-// The leader would notice a dead one too, but later, and not one that only we cannot reach.
+// shun passes over a gateway until it answers a ping or leaves the roster. A gateway of the
+// first release answers no ping. The leader would notice a dead gateway too, but later,
+// and it would not notice one that only this gateway cannot reach.
 func (p *peers) shun(peer rpc.Peer, cause error) {
 	if _, already := p.shunned.LoadOrStore(peer.Name, true); already {
 		return

@@ -14,21 +14,21 @@ import (
 // A page that it has never seen always gets in, because a release or a pushed
 // checkpoint is about to be read again. Three rules keep that from being LRU:
 //
-//   - A page that was evicted or refused gets back in only if the victim has
-//     been idle half as long again as it has. In a loop larger than the cache
-//     that is never so, and the part that is cached stays cached.
+//   - A page that was evicted or refused gets back in only if the victim has been
+//     idle 1.5 times as long as the page. In a loop larger than the cache that
+//     is never so, and the part that is cached stays cached.
 //   - Pages used again since they came in have half the space to themselves,
 //     out of the reach of a scan.
-//   - Borrowed pages go first and displace no owned ones, since the owner's is
-//     the copy that spares the hosts.
+//   - Borrowed pages go first and displace no owned ones, since it is the owner's
+//     copy that saves reading from the hosts.
 //
 // The last two protect only pages used within staleAfter.
 type policy struct {
 	capacity int64
 	files    map[key]*entry
-	borrowed queue[*entry]
-	once     queue[*entry]
-	again    queue[*entry]
+	borrowed queue[*entry]                  // pages that another gateway owns
+	once     queue[*entry]                  // owned pages that have not been used again, or no longer fit in again
+	again    queue[*entry]                  // owned pages that have been used again
 	ghosts   *simplelru.LRU[key, time.Time] // the last use of pages not held
 }
 
@@ -88,7 +88,7 @@ func (p *policy) admit(f file, owned bool, now time.Time) (evicted []file, ok bo
 	for p.bytes()+f.cost() > p.capacity {
 		v := p.victim(now)
 		if old := p.again.oldest(); seen && owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
-			v = old // having come back, the page is its equal
+			v = old // a page that has come back was used again too, so it may displace such a page
 		}
 		if ok = v != nil; ok {
 			switch borrowed := v.queue == &p.borrowed; {

@@ -30,7 +30,7 @@ func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func
 	return c.newReader(ref, off/PageLen, pagesIn(end)).stream(ctx, off, end, func(p part) error { return fn(p.data) })
 }
 
-// Send is Bytes for a caller that passes the bytes to bulk.Send.
+// Send is Bytes for a caller that passes the bytes to bulksend.Send.
 func (c *Cache) Send(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
 	r := c.newReader(ref, off/PageLen, pagesIn(end))
 	r.exposing = true
@@ -95,10 +95,10 @@ func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) erro
 }
 
 // Expect starts loading byte ranges of ref, given in order, that are likely to
-// be read soon. It returns at once. It uses only memory that readers can spare,
-// and does nothing if the first range is in the cache, as the rest will be too.
+// be read soon. It returns at once, and uses only memory that readers can spare. If
+// the first range is in the cache, it assumes that the rest are too, and does nothing.
 func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
-	var runs []span // joined where their pages touch, to be fetched together
+	var runs []span // ranges are joined where their pages touch, to be fetched together
 	for off, end := range ranges {
 		first, end := off/PageLen, pagesIn(end)
 		if len(runs) == 0 && c.cached(keyOf(ref, end-1)) {
@@ -138,7 +138,7 @@ func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bu
 	return t, err
 }
 
-// spareLen holds a frame, and is what a reader copies at a time when it may not keep a page.
+// spareLen is enough for any frame. It is also how much a reader copies at a time when it may not keep a page pinned.
 const spareLen = PageLen / 4
 
 var spares pool.Of[[spareLen]byte]
@@ -147,9 +147,9 @@ var spares pool.Of[[spareLen]byte]
 type reader struct {
 	*Cache
 	ref        bundle.Ref
-	handing    bool
+	handing    bool // the bundle was pushed here, and its owners do not have it yet
 	first, end int
-	ahead      int      // the pages before it have been looked for
+	ahead      int      // the first page that readAhead has not looked for
 	exposing   bool     // its parts have extents
 	summing    bool     // its parts have checksums
 	heldOnly   bool     // it neither starts a fill nor waits for one
@@ -164,7 +164,7 @@ func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
 
 func (r *reader) owns(page int) bool { return r.handing || r.peers.owns(shareOf(r.ref, page)) }
 
-// load makes sure that every page has been in the cache.
+// load fetches every page that is neither in memory nor on disk.
 func (r *reader) load(ctx context.Context) error {
 	for i := r.first; i < r.end; i++ {
 		r.mu.Lock()
@@ -186,7 +186,7 @@ func (r *reader) load(ctx context.Context) error {
 	return nil
 }
 
-// part is some of a page.
+// part is some bytes of one page.
 type part struct {
 	data   []byte
 	extent bulksend.Extent
@@ -211,7 +211,7 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 }
 
 // pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
-// their share of memory, it gives a copy of only the first few.
+// their share of memory, it gives a copy of at most spareLen bytes. It returns how many it gave.
 func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
 	out := part{data: p.data[from:to], edges: p.edges}
 	if r.summing {
@@ -285,7 +285,7 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			return p, nil
 		}
 		r.release(p)
-		// The fill may have begun before this read, and before a pushed bundle was recorded.
+		// A fill that began before a pushed bundle was recorded finds it gone, so look once more.
 		if errors.Is(err, bundleread.ErrGone) && !doubted {
 			doubted = true
 		} else if !errors.Is(err, errRetry) {

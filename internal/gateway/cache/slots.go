@@ -9,11 +9,11 @@ import (
 	"granary/internal/gateway/bulksend"
 )
 
-// slot is PageLen bytes of memory that the collector neither scans nor doubles.
+// slot is PageLen bytes outside the Go heap, so the collector neither scans them nor keeps headroom for them.
 type slot struct {
 	data []byte
 	bulksend.Extent
-	backed  bool // it has memory
+	backed  bool // the kernel has allocated its memory
 	exposed bool // a socket may refer to its memory
 }
 
@@ -26,9 +26,9 @@ type slot struct {
 type slots struct {
 	fd       int
 	size     int64
-	warm     []slot // ready for use
-	scrap    []slot // exposed or surplus, and waiting to be emptied
-	cold     []slot // empty
+	warm     []slot // slots that are ready for use
+	scrap    []slot // slots that were exposed or are surplus, and wait to be emptied
+	cold     []slot // slots that have no memory
 	scrapped chan struct{}
 }
 
@@ -77,7 +77,7 @@ func (s *slots) grow() error {
 	if err != nil {
 		return err
 	}
-	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // fails only where there are none
+	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // this fails only if the kernel has no huge pages
 	for off := length - slotStride; off >= 0; off -= slotStride {
 		s.cold = append(s.cold, slot{data: region[off : off+PageLen : off+PageLen], Extent: bulksend.Extent{FD: s.fd, Off: s.size + int64(off)}})
 	}
@@ -113,7 +113,7 @@ func (s *slot) prepare() {
 		s.empty()
 	}
 	if !s.backed {
-		_ = unix.Madvise(s.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+		_ = unix.Madvise(s.data, unix.MADV_POPULATE_WRITE) // this saves 160 page faults; if it fails, they simply happen
 		s.backed = true
 	}
 }

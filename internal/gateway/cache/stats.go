@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// source is a way that bytes come into memory or leave it.
+// source is a way that bytes enter or leave the cache's memory. Each kind is counted.
 type source int
 
 const (

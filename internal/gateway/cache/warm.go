@@ -14,7 +14,7 @@ import (
 // loadRequest asks a gateway to bring pages into its cache.
 type loadRequest struct {
 	Span   span
-	Holder rpc.Peer // who has them, if known
+	Holder rpc.Peer // a gateway that is known to have the pages, if any
 }
 
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
@@ -37,7 +37,7 @@ func (c *Cache) Warm(ctx context.Context, ref bundle.Ref, off, end int) error {
 			if above, _ := c.peers.ranked(shareOf(ref, s.First)); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
 				return nil
 			}
-			_, err := c.serveLoad(ctx, req) // which finds the next owner, or the reason
+			_, err := c.serveLoad(ctx, req) // a read from here goes on to the next owner, or gives the real error
 			return err
 		})
 	}

@@ -14,19 +14,20 @@ import (
 )
 
 const (
-	// reserveLate is when a stager that has not answered a reservation is doubted.
+	// reserveLate is how long to wait for reservations before asking further stagers.
 	reserveLate = 100 * time.Millisecond
-	// reserveFor is when it is given up, if the others have no room.
+	// reserveFor is how long to wait for three reservations in all.
 	reserveFor = 2 * time.Second
 	// copyLate is the least time that a copy may lag behind the first to finish.
 	copyLate = 100 * time.Millisecond
 	// copyFor bounds the wait for copies once the body is whole.
 	copyFor = 2 * time.Minute
 
+	// pollRoom is about how often the bundle at the front of the line asks for room.
 	pollRoom = 40 * time.Millisecond
 
-	// A bundle longer than small reserves headroom too, and so leaves that much
-	// free. Fair turns are no use to a small upload while nothing drains.
+	// A bundle longer than small reserves headroom beyond its length, which stays free for
+	// small bundles. Otherwise they could not get in while staging is full and not draining.
 	small    = 8 << 20
 	headroom = 2 * small
 )
@@ -65,16 +66,17 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *s
 // race is one try at three copies. It first reserves room on three stagers, all
 // or none, so that uploads never sit on part of the room and starve each other.
 // Then it sends the bytes. In both phases a stager that fails is replaced at
-// once, and one that lags behind the first to finish is joined by a spare. When
-// the gateway's own link is the limit, some copy always lags and spares make it
-// worse, so they are rationed, except for a copy that is far behind.
+// once, and one that lags behind the first to finish is joined by a spare.
+//
+// When the gateway's own link is the limit, some copy always lags and spares make it
+// worse. So spares come out of a budget, unless a copy is far behind.
 type race struct {
 	*Writer
 	put    piece.Put
 	src    *source
 	spares []remote.Member
 	events chan event
-	send   chan struct{} // closed once three have reserved
+	send   chan struct{} // closed once three stagers have reserved room
 	wait   sync.WaitGroup
 
 	running  map[catalog.NodeID]bool
@@ -82,7 +84,7 @@ type race struct {
 	receipts []catalog.Receipt
 }
 
-// event is a copy's reservation, or its end.
+// event says that a stager has reserved room, or else that its copy has ended.
 type event struct {
 	node     catalog.NodeID
 	reserved bool
@@ -90,6 +92,7 @@ type event struct {
 	err      error
 }
 
+// race returns errNoRoom, or calls reserved and sends the copies.
 func (w *Writer) race(ctx context.Context, put piece.Put, src *source, reserved func()) ([]catalog.Receipt, error) {
 	r := &race{Writer: w, put: put, src: src, spares: w.stagers.ranked(), send: make(chan struct{}),
 		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
@@ -132,6 +135,7 @@ func (r *race) reserve(ctx context.Context) error {
 	return nil
 }
 
+// finish waits for three receipts. The time that the first takes decides when the others are late.
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
 	var late, overdue, limit <-chan time.Time

@@ -17,12 +17,12 @@ const (
 	largestBuffer  = 66 << 20
 )
 
-// memory lends buffers within a budget. They lie outside the Go heap, where
-// the collector would let as much garbage pile up beside them, and are reused,
-// since faulting one in costs as much as checking the bundle in it.
+// memory lends buffers within a budget. The buffers lie outside the Go heap, because the
+// collector lets garbage grow in proportion to the heap. They are reused, because the
+// page faults of a new one cost as much as checking the bundle in it.
 //
-// A flow that already has a buffer gets another only if it leaves half of what
-// the flow then holds free. So one upload can take two thirds of the budget,
+// A flow that already has a buffer gets another only if the memory left free is at least
+// half of what the flow then holds. So one upload can take two thirds of the budget,
 // and a newcomer still finds room.
 type memory struct {
 	budget int64
@@ -34,7 +34,7 @@ type memory struct {
 	spare    map[int][][]byte // by size
 	released chan struct{}
 
-	kept sync.Map // resend to *[]byte
+	kept sync.Map // buffers set aside by keep, as *[]byte by resend
 }
 
 // resend names a bundle that its client is about to send again.
@@ -60,6 +60,7 @@ func (m *memory) keep(r resend, buf []byte) {
 	})
 }
 
+// claim returns the buffer that was kept for r, or nil.
 func (m *memory) claim(r resend) []byte {
 	if buf, ok := m.kept.LoadAndDelete(r); ok {
 		return *buf.(*[]byte)
@@ -112,6 +113,7 @@ func (m *memory) acquire(ctx context.Context, flow Flow, n int64) ([]byte, error
 	return buf, err
 }
 
+// take returns a spare buffer or maps a new one, after unmapping spares of other sizes to stay within the budget.
 func (m *memory) take(size int) ([]byte, error) {
 	if buf := m.pop(size); buf != nil {
 		return buf, nil

@@ -13,11 +13,11 @@ import (
 
 // source is a bundle on its way through the gateway. Three stages overlap on
 // one buffer: the socket fills it, a checker follows frame by frame, and the
-// copies to stagers follow the checker. The table, without which a stager keeps
-// nothing, exists only once the whole body has matched its hash.
+// copies to stagers follow the checker. A stager keeps nothing until it has the
+// table, which exists only once the whole body has matched its hash.
 type source struct {
 	buf     []byte
-	readers sync.WaitGroup // that may outlive the upload
+	readers sync.WaitGroup // goroutines that may still read buf after the upload is answered
 
 	mu      sync.Mutex
 	checked int
@@ -52,9 +52,10 @@ func (s *source) advance(checked int, table bundle.Table) {
 	}
 }
 
-// body and table may be used once whole is closed.
+// body returns the checked bytes. It and s.table may be used once whole is closed.
 func (s *source) body() []byte { return s.buf[:s.checked] }
 
+// await waits until the body is whole. A body that is whole counts even if ctx has ended.
 func (s *source) await(ctx context.Context) error {
 	select {
 	case <-s.whole:
@@ -68,8 +69,8 @@ func (s *source) await(ctx context.Context) error {
 	}
 }
 
-// matches reports whether the body is byte for byte that of a generation, which
-// it is not if the client compressed it differently. It waits for the body if it may be.
+// matches reports whether the body is byte for byte that of a generation, which it is not
+// if the client compressed it differently. Unless the length rules that out, it waits for the body.
 func (s *source) matches(ctx context.Context, ref bundle.Ref) bool {
 	return int(ref.BodyLen) <= len(s.buf) && s.await(ctx) == nil && s.table.Ref(ref.Gen, ref.Hash) == ref
 }

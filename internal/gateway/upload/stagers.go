@@ -38,7 +38,7 @@ func (s *stagers) ranked() []remote.Member {
 	defer s.mu.Unlock()
 	now := time.Now()
 	cost := func(m remote.Member) int64 {
-		// Fullness is up to a second old, so it must not outweigh what is known now.
+		// Fullness is up to a second old, so it weighs only as much as a few copies under way.
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
 		if !m.Up || now.Before(s.shunned[m.ID]) {
 			cost += 1 << 50

@@ -9,10 +9,10 @@ import (
 	"granary/internal/piece"
 )
 
-// tidyFor bounds the removal of leftovers. The leader's survey finds what it misses.
+// tidyFor bounds the removal of leftovers. The leader's inventories find what is left after that.
 const tidyFor = 30 * time.Second
 
-// abandon closes an attempt and deletes its copies, unless the catalog did take them.
+// abandon closes an attempt and deletes its copies, except any that the catalog has recorded.
 func (w *Writer) abandon(o catalog.Outcome) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
 	defer cancel()

@@ -1,6 +1,9 @@
 // Package upload is the gateway's side of an upload: it checks a bundle as it
-// arrives, syncs it on three stagers, and has the catalog record it. When
-// staging or memory is short, uploads wait their turn instead of failing.
+// arrives, syncs it on three stagers, and has the catalog record it.
+//
+// When memory or staging is short, uploads wait their turn instead of failing. A bundle
+// waits first for a buffer (memory.go), and then in a fair line for room on three
+// stagers (line.go). No byte is sent until all three have reserved room (copies.go).
 package upload
 
 import (
@@ -82,8 +85,8 @@ type Upload struct {
 	Len  int64 // of Body, at most MaxBody
 	Body io.Reader
 
-	// Received, if set, is called once Body has been read to its end. The wait
-	// that follows can last MaxWait, so the caller must keep its client alive.
+	// Received, if set, is called once Body has been read to its end. The wait that
+	// follows can last MaxWait, so the caller must keep its client from timing out.
 	Received func()
 	// Checked, if set, gets the bytes of a new generation while the stagers sync
 	// it, which may yet fail. Put does not wait for it. body is valid only during the call.
@@ -134,9 +137,9 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	return ref, nil
 }
 
-// admit finds memory for the body. A client will not wait unread, so if there is
-// none in time it drops the body, holds the upload until there is, and keeps
-// that memory for the resend: a client has only five.
+// admit finds memory for the body. A client does not wait long while its body is unread.
+// So if no memory comes in time, admit discards the body, holds the request until there
+// is memory, and keeps that memory for the resend, since a client resends only five times.
 func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	again := resend{u.Flow, u.Hash, u.Len}
 	if buf := w.memory.claim(again); buf != nil {
@@ -241,9 +244,9 @@ func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, src *sour
 	}
 }
 
-// AwaitRoom holds a write token back while the flow's bundles are queueing or
-// it could not have the memory for one. It gives up after MaxWait or with ctx;
-// issue the token either way, since a refused one breaks the client's process.
+// AwaitRoom delays a write token while the flow's bundles are stuck in line, or there is
+// no memory for its next one. It gives up after MaxWait or when ctx ends. Issue the
+// token either way, since a refused token breaks the client's process.
 func (w *Writer) AwaitRoom(ctx context.Context, flow Flow) {
 	ctx, cancel := context.WithTimeout(ctx, MaxWait)
 	defer cancel()
