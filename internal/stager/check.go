@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/clock"
 	"granary/internal/control/upkeep"
+	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -117,7 +118,8 @@ func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Locat
 	if err != nil {
 		return err
 	}
+	defer body.Close()
 	stored, release := borrow(g.Ref.Len())
 	defer release()
-	return readCopy(body, g.Ref, stored)
+	return bundle.ReadStored(g.Ref, body, stored)
 }

@@ -2,7 +2,6 @@ package stager
 
 import (
 	"context"
-	"io"
 	"math/bits"
 	"sync"
 
@@ -39,7 +38,8 @@ func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, 
 		}
 		f, err := s.store.Open(piece.NameAt(at))
 		if err == nil {
-			err = readCopy(f, g.Ref, stored)
+			err = bundle.ReadStored(g.Ref, f, stored)
+			f.Close()
 		}
 		if err == nil {
 			return nil
@@ -49,21 +49,4 @@ func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, 
 		}
 	}
 	return s.origin.Stored(ctx, g.Ref, stored)
-}
-
-// readCopy reads a staged copy into stored, closes it, and checks it.
-func readCopy(r io.ReadCloser, ref bundle.Ref, stored []byte) error {
-	defer r.Close()
-	if _, err := io.ReadFull(r, stored); err != nil {
-		return err
-	}
-	return verify(ref, stored)
-}
-
-func verify(ref bundle.Ref, stored []byte) error {
-	table, err := bundle.ParseTable(ref, stored[ref.BodyLen:])
-	if err != nil {
-		return err
-	}
-	return table.Check(0, table.Chunks(), stored[:ref.BodyLen])
 }

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/control/upkeep"
 	"granary/internal/dev/sim/flip"
+	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -109,7 +110,7 @@ func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation
 	if err != nil {
 		return shardio.Placement{}, err
 	}
-	if verify(g.Ref, stored) != nil { // the bytes changed in memory while they were being written
+	if bundle.CheckStored(g.Ref, stored) != nil { // the bytes changed in memory while they were being written
 		return shardio.Placement{}, erasure.ErrMemory
 	}
 	return shardio.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil

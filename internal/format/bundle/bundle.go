@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"granary/internal/format/xet"
 )
@@ -65,6 +66,23 @@ func ParseTable(ref Ref, raw []byte) (Table, error) {
 		return nil, fmt.Errorf("chunk table has version %d, which this release cannot read", v)
 	}
 	return t, nil
+}
+
+// CheckStored checks a whole stored bundle: its table against ref, and its body against the table.
+func CheckStored(ref Ref, stored []byte) error {
+	t, err := ParseTable(ref, stored[ref.BodyLen:])
+	if err != nil {
+		return err
+	}
+	return t.Check(0, t.Chunks(), stored[:ref.BodyLen])
+}
+
+// ReadStored fills stored, of ref.Len() bytes, from r and checks it.
+func ReadStored(ref Ref, r io.Reader, stored []byte) error {
+	if _, err := io.ReadFull(r, stored); err != nil {
+		return err
+	}
+	return CheckStored(ref, stored)
 }
 
 // Append returns t with one more chunk, given as stored and as decoded. A nil Table is empty.
