@@ -3,9 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -245,16 +243,8 @@ func (s *spell) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog
 	if err != nil {
 		return err
 	}
-	stored := make([]byte, g.Ref.Len())
-	_, err = io.ReadFull(body, stored)
-	if err := errors.Join(err, body.Close()); err != nil {
-		return err
-	}
-	table, err := bundle.ParseTable(g.Ref, stored[g.Ref.BodyLen:])
-	if err != nil {
-		return err
-	}
-	return table.Check(0, table.Chunks(), stored[:g.Ref.BodyLen])
+	defer body.Close()
+	return bundle.ReadStored(g.Ref, body, make([]byte, g.Ref.Len()))
 }
 
 // orphanWarnings tells the operator that bundles which look lost may yet be found.
