@@ -56,14 +56,14 @@ func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, 
 		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
 	}
 	r.direct = blocks < erasure.Data
-	r.rankSources()
+	r.rankShards()
 	f.gets.budget.Earn(min(blocks, erasure.Data))
 
 	r.lastTick = time.Now()
 	err = hedge.Run(ctx, r, r.events, tick)
 	r.finish()
-	for i, src := range r.sources {
-		if src.damaged {
+	for i, shard := range r.shards {
+		if shard.damaged {
 			damaged = append(damaged, Location(g, i))
 		}
 	}
@@ -89,7 +89,7 @@ type reading struct {
 	first, next, end int // the stripes wanted are [first, end), and those before next are decoded
 	stripes          []stripe
 	direct           bool // fetch only the data shards that hold the range
-	sources          [erasure.Shards]source
+	shards           [erasure.Shards]shardState
 	finished         []progress // the streams that ended well, which stay part of the pack
 	// underWay is set once the first streams have been opened.
 	underWay      bool
@@ -145,10 +145,10 @@ func (r *reading) Handle(ctx context.Context, e event) (replan bool, _ error) {
 
 // open starts a stream of shard index, from stripe at up to end.
 func (r *reading) open(ctx context.Context, index, at, end int) {
-	src, off := &r.sources[index], r.coder.ShardOffset(at)
-	ctx, t := begin(ctx, r.gets, src.host.Name, index, r.coder.ShardOffset(end)-off)
-	s, peer, name := &stream{transfer: t, at: at, end: end}, src.host.Peer(), shardName(r.gen, index)
-	src.stream, src.opened, r.running = s, src.opened+1, r.running+1
+	shard, off := &r.shards[index], r.coder.ShardOffset(at)
+	ctx, t := begin(ctx, r.gets, shard.host.Name, index, r.coder.ShardOffset(end)-off)
+	s, peer, name := &stream{transfer: t, at: at, end: end}, shard.host.Peer(), shardName(r.gen, index)
+	shard.stream, shard.opened, r.running = s, shard.opened+1, r.running+1
 	fetch := func() error {
 		body, err := r.client.Get(ctx, peer, name, off, t.total)
 		if err != nil {
@@ -215,9 +215,9 @@ func (s *stripe) free() {
 
 // finish ends the streams that still run, and gives back their blocks.
 func (r *reading) finish() {
-	for _, src := range r.sources {
-		if src.stream != nil {
-			src.stream.drop()
+	for _, shard := range r.shards {
+		if shard.stream != nil {
+			shard.stream.drop()
 		}
 	}
 	for r.running > 0 {

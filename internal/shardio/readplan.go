@@ -17,8 +17,8 @@ import (
 // maxStrikes is how many failures at one stripe rule a shard out for it. A corrupt block counts as half that many.
 const maxStrikes = 6
 
-// source is what one read knows of one shard.
-type source struct {
+// shardState is what one read knows of one shard.
+type shardState struct {
 	host    remote.Member
 	usable  bool    // its host is known, and has not said that the shard is absent or short
 	cost    float64 // lower is better
@@ -31,34 +31,34 @@ type source struct {
 	retryAt time.Time
 }
 
-func (s *source) canServe(stripe int) bool {
+func (s *shardState) canServe(stripe int) bool {
 	return s.usable && s.strikes[stripe] < maxStrikes
 }
 
-// rankSources gives each shard its cost, and gives up a direct read if a host that it needs is slow.
-func (r *reading) rankSources() {
+// rankShards gives each shard its cost, and gives up a direct read if a host that it needs is slow.
+func (r *reading) rankShards() {
 	const suspect = 1000 // seconds added to rank a shard after all the others
 	roster, now := r.roster(), time.Now()
 	size := r.coder.ShardOffset(r.end) - r.coder.ShardOffset(r.first)
 	var costs []float64
-	for i := range r.sources {
-		src := &r.sources[i]
-		if src.host, src.usable = holder(roster, r.gen, i); !src.usable {
+	for i := range r.shards {
+		shard := &r.shards[i]
+		if shard.host, shard.usable = holder(roster, r.gen, i); !shard.usable {
 			continue
 		}
-		src.cost = (r.gets.expect(src.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
-		if !src.host.Up || r.gen.Shards[i].Missing {
-			src.cost += suspect
+		shard.cost = (r.gets.expect(shard.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
+		if !shard.host.Up || r.gen.Shards[i].Missing {
+			shard.cost += suspect
 		}
 		if i < erasure.Data {
-			src.cost *= 0.9 // it needs no decoding
+			shard.cost *= 0.9 // it needs no decoding
 		}
-		costs = append(costs, src.cost)
+		costs = append(costs, shard.cost)
 	}
 	if slices.Sort(costs); len(costs) >= erasure.Data {
 		for _, st := range r.stripes {
-			for i, src := range r.sources[:erasure.Data] {
-				r.direct = r.direct && (st.holders&(1<<i) == 0 || src.cost <= gain*costs[erasure.Data-1])
+			for i, shard := range r.shards[:erasure.Data] {
+				r.direct = r.direct && (st.holders&(1<<i) == 0 || shard.cost <= gain*costs[erasure.Data-1])
 			}
 		}
 	}
@@ -67,8 +67,8 @@ func (r *reading) rankSources() {
 // expected is the shards whose blocks of stripe s have arrived, or will from a stream on time.
 func (r *reading) expected(s int) shardSet {
 	set := r.stripe(s).have
-	for i := range r.sources {
-		if st := r.sources[i].stream; st != nil && !st.late && !st.dropped && st.at <= s && s < st.end {
+	for i := range r.shards {
+		if st := r.shards[i].stream; st != nil && !st.late && !st.dropped && st.at <= s && s < st.end {
 			set |= 1 << i
 		}
 	}
@@ -95,13 +95,13 @@ func (r *reading) Plan(ctx context.Context) error {
 		r.direct = false
 		st, best := r.stripe(s), -1
 		hope := st.have
-		for i := range r.sources {
-			src := &r.sources[i]
-			if !src.canServe(s) || st.have&(1<<i) != 0 {
+		for i := range r.shards {
+			shard := &r.shards[i]
+			if !shard.canServe(s) || st.have&(1<<i) != 0 {
 				continue
 			}
 			hope |= 1 << i
-			if src.stream == nil && !now.Before(src.retryAt) && (best < 0 || src.before(&r.sources[best])) {
+			if shard.stream == nil && !now.Before(shard.retryAt) && (best < 0 || shard.before(&r.shards[best])) {
 				best = i
 			}
 		}
@@ -112,17 +112,17 @@ func (r *reading) Plan(ctx context.Context) error {
 			}
 			return fmt.Errorf("generation %d: %w%s", r.gen.Ref.Gen, ErrUnreadable, quote(r.lastErr))
 		}
-		r.open(ctx, best, s, r.reach(s))
+		r.open(ctx, best, s, r.streamEnd(s))
 	}
 	return nil
 }
 
-// reach returns where a stream should end that starts at stripe s, which is short of blocks.
+// streamEnd returns where a stream should end that starts at stripe s, which is short of blocks.
 //
 // The first streams take half of a long range each, since 20 hosts send it in
 // half the time and 10 are still spare. Later ones take less, so that several
 // spares share what a late host left, and win back the time that it took to notice.
-func (r *reading) reach(s int) int {
+func (r *reading) streamEnd(s int) int {
 	const shortest = 8 // stripes: below this, a request costs more than it saves
 	parts := 2
 	if r.underWay {
@@ -138,7 +138,7 @@ func (r *reading) reach(s int) int {
 	return end
 }
 
-func (s *source) before(o *source) bool {
+func (s *shardState) before(o *shardState) bool {
 	return cmp.Or(cmp.Compare(s.opened, o.opened), cmp.Compare(s.cost, o.cost)) < 0
 }
 
@@ -149,7 +149,7 @@ func (r *reading) openHolder(ctx context.Context, s int) bool {
 		if lacking&(1<<i) == 0 {
 			continue
 		}
-		if src := r.sources[i]; !src.usable || src.opened > 0 {
+		if shard := r.shards[i]; !shard.usable || shard.opened > 0 {
 			return false
 		}
 		end := r.end
@@ -169,9 +169,9 @@ func (r *reading) breakStalls(now time.Time) {
 	if r.slowestAnswer == 0 {
 		patience = 8 // nobody has answered, so they may all be far away
 	}
-	for _, src := range r.sources {
-		if src.stream != nil && src.stream.progress(now).silence > min(patience*float64(src.strikes[src.stream.at]+1), 10) {
-			src.stream.cancel(errStalled)
+	for _, shard := range r.shards {
+		if shard.stream != nil && shard.stream.progress(now).silence > min(patience*float64(shard.strikes[shard.stream.at]+1), 10) {
+			shard.stream.cancel(errStalled)
 		}
 	}
 }
@@ -185,9 +185,9 @@ func (r *reading) Judge() error {
 	var streams []*stream
 	var all []progress
 	untried := false
-	for _, src := range r.sources {
-		if untried = untried || src.usable && src.opened == 0 && !src.served; src.stream != nil && !src.stream.dropped {
-			streams, all = append(streams, src.stream), append(all, src.stream.progress(now))
+	for _, shard := range r.shards {
+		if untried = untried || shard.usable && shard.opened == 0 && !shard.served; shard.stream != nil && !shard.stream.dropped {
+			streams, all = append(streams, shard.stream), append(all, shard.stream.progress(now))
 		}
 	}
 	usual := r.gets.usualSpeed()
@@ -217,29 +217,29 @@ func (r *reading) Judge() error {
 
 // settle handles a stream that has ended. After a failure the shard gets strikes and a pause.
 func (r *reading) settle(s *stream, err error) {
-	src := &r.sources[s.index]
-	src.stream, r.running = nil, r.running-1
+	shard := &r.shards[s.index]
+	shard.stream, r.running = nil, r.running-1
 	failed := err != nil && !s.dropped || Damaged(err)
 	s.score(r.gets, failed)
 	if err == nil {
-		src.opened, src.served = src.opened-1, true // it is as good a choice as before
+		shard.opened, shard.served = shard.opened-1, true // it is as good a choice as before
 		t := s.progress(time.Now())
 		r.finished, r.slowestAnswer = append(r.finished, t), max(r.slowestAnswer, t.latency)
 	}
 	if !failed {
 		return
 	}
-	if src.strikes == nil {
-		src.strikes = map[int]int{}
+	if shard.strikes == nil {
+		shard.strikes = map[int]int{}
 	}
-	r.lastErr, src.retryAt = err, time.Now().Add(tick<<min(src.strikes[s.at], maxStrikes))
-	src.damaged = src.damaged || Damaged(err)
+	r.lastErr, shard.retryAt = err, time.Now().Add(tick<<min(shard.strikes[s.at], maxStrikes))
+	shard.damaged = shard.damaged || Damaged(err)
 	switch {
 	case errors.Is(err, bundle.ErrCorrupt):
-		src.strikes[s.at] += maxStrikes / 2
+		shard.strikes[s.at] += maxStrikes / 2
 	case Damaged(err):
-		src.usable = false
+		shard.usable = false
 	default:
-		src.strikes[s.at]++
+		shard.strikes[s.at]++
 	}
 }

@@ -61,7 +61,7 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 	defer cancel()
 	stored, release := borrow(g.Ref.Len())
 	defer release()
-	err := s.origin.Stored(ctx, g.Ref, stored)
+	err := s.bundles.Stored(ctx, g.Ref, stored)
 	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
 		result.Wrong = append(result.Wrong, shardio.Locations(g)...)
 	}

@@ -48,5 +48,5 @@ func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, 
 			result.Bad = append(result.Bad, at)
 		}
 	}
-	return s.origin.Stored(ctx, g.Ref, stored)
+	return s.bundles.Stored(ctx, g.Ref, stored)
 }

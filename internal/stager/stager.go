@@ -45,10 +45,10 @@ type Config struct {
 // Stager serves the staged copies in one folder, and works for the leader.
 type Stager struct {
 	Config
-	store  *piece.Store
-	stores piece.Client
-	fleet  *shardio.Fleet
-	origin *bundleread.Reader
+	store   *piece.Store
+	stores  piece.Client
+	fleet   *shardio.Fleet
+	bundles *bundleread.Reader
 
 	// room bounds the bundles held in memory, even if two leaders hand out jobs.
 	// It is half of Memory: the rest is for their parity shards.
@@ -68,7 +68,7 @@ func New(cfg Config) (*Stager, error) {
 		return nil, err
 	}
 	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
-	return &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, origin: bundleread.New(cfg.Cluster, f),
+	return &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]upkeep.Ticket{}}, nil
 }
 

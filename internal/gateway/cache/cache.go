@@ -73,7 +73,7 @@ type Cache struct {
 	handovers chan bundle.Ref
 	handing   sync.Map // the refs of pushed bundles, which count as owned until their owners have them
 	reads     atomic.Uint64
-	counts    [sources]atomic.Int64
+	counts    [trafficKinds]atomic.Int64
 
 	mu     sync.Mutex
 	memory *memory

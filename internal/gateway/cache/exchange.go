@@ -158,7 +158,7 @@ func (o *recordWriter) close() {
 }
 
 // read fills pages from another gateway, checks each, and calls done with its edges.
-func (p *peers) read(ctx context.Context, from peerSource, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
+func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
 		return errNotHeld
 	}

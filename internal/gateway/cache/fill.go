@@ -19,8 +19,8 @@ type fill struct {
 	*Cache
 	ref   bundle.Ref
 	check pageCheck
-	from  []peerSource // to try before the origin
-	pages []*page      // still to load; the fill has a pin on each
+	from  []lender // to try before the origin
+	pages []*page  // still to load; the fill has a pin on each
 }
 
 const (
@@ -69,7 +69,7 @@ func (f *fill) fetch() (err error) {
 }
 
 // try waits for a turn, and runs read on the pages that are left. read checks each page in order, and calls done with its edges.
-func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from source) error {
+func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, done func(bundle.Edges)) error, from traffic) error {
 	if err := turns.Acquire(f.ctx, 1); err != nil {
 		return fmt.Errorf("%w: the gateway is stopping", bundleread.ErrUnreadable)
 	}
@@ -119,7 +119,7 @@ func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
 }
 
 // loaded releases a page to its readers.
-func (c *Cache) loaded(p *page, edges bundle.Edges, from source) {
+func (c *Cache) loaded(p *page, edges bundle.Edges, from traffic) {
 	c.count(from, p.len)
 	c.mu.Lock()
 	defer c.mu.Unlock()

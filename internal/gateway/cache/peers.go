@@ -111,8 +111,8 @@ func (p *peers) ranked(s share) (above, below []gateway) {
 	return all[:n], all[n:]
 }
 
-// peerSource is a gateway to ask. One that does not outrank us is asked only for what it already holds.
-type peerSource struct {
+// lender is a gateway to ask for pages. One that does not outrank us is asked only for what it already holds.
+type lender struct {
 	rpc.Peer
 	heldOnly bool
 }
@@ -123,17 +123,17 @@ const (
 	newFor = 15 * time.Minute
 )
 
-// sources lists the gateways to try before the origin.
-func (p *peers) sources(s share, holder rpc.Peer) (list []peerSource) {
+// lenders lists the gateways to try before the origin.
+func (p *peers) lenders(s share, holder rpc.Peer) (list []lender) {
 	if holder.URL != "" {
-		list = append(list, peerSource{holder, true})
+		list = append(list, lender{holder, true})
 	}
 	above, below := p.ranked(s)
 	for _, g := range above[:min(len(above), maxOwnersTried)] {
-		list = append(list, peerSource{g.Peer, false})
+		list = append(list, lender{g.Peer, false})
 	}
 	if len(above) == 0 && len(below) > 0 && time.Since(p.started) < newFor && below[0].Peer != holder {
-		list = append(list, peerSource{below[0].Peer, true})
+		list = append(list, lender{below[0].Peer, true})
 	}
 	return list
 }

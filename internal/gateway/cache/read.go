@@ -327,7 +327,7 @@ func (r *reader) readAhead(i int) {
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
 	first, owned := shareOf(r.ref, i), r.owns(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.sources(first, r.holder)}
+	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.lenders(first, r.holder)}
 	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
 		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break

@@ -5,18 +5,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// source is a way that bytes enter or leave the cache's memory. Each kind is counted.
-type source int
+// traffic is a way that bytes enter or leave the cache's memory. Each kind is counted.
+type traffic int
 
 const (
-	fromDisk source = iota
+	fromDisk traffic = iota
 	fromPeer
 	fromOrigin
 	fromPush
 	served
 	toPeer
 	copied
-	sources
+	trafficKinds
 )
 
 var (
@@ -33,7 +33,7 @@ var (
 	peerFailures = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "granary_cache_peer_failures_total", Help: "Times that another gateway was passed over after failing or stalling."})
 
-	counters = [sources]prometheus.Counter{
+	counters = [trafficKinds]prometheus.Counter{
 		fromDisk:   loadedBytes.WithLabelValues("disk"),
 		fromPeer:   loadedBytes.WithLabelValues("peer"),
 		fromOrigin: loadedBytes.WithLabelValues("origin"),
@@ -44,7 +44,7 @@ var (
 	}
 )
 
-func (c *Cache) count(s source, n int) {
+func (c *Cache) count(s traffic, n int) {
 	c.counts[s].Add(int64(n))
 	counters[s].Add(float64(n))
 }

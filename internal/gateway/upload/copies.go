@@ -35,25 +35,25 @@ const (
 // errNoRoom means that fewer than three stagers gave a reservation. No byte was sent.
 var errNoRoom = errors.New("no room")
 
-// stage writes three copies of src under an open attempt. When there is no room it waits in line.
-func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *source) ([]catalog.Receipt, error) {
-	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: src.storedLen(), AtMost: true}
+// stage writes three copies of in under an open attempt. When there is no room it waits in line.
+func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, in *incoming) ([]catalog.Receipt, error) {
+	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small {
 		put.Len += headroom
 	}
 	if w.line.empty() {
-		if receipts, err := w.race(ctx, put, src, func() {}); !errors.Is(err, errNoRoom) {
+		if receipts, err := w.race(ctx, put, in, func() {}); !errors.Is(err, errNoRoom) {
 			return receipts, err
 		}
 	}
-	t := w.line.join(flow, src.storedLen())
+	t := w.line.join(flow, in.storedLen())
 	leave := sync.OnceFunc(func() { w.line.leave(t) })
 	defer leave()
 	for {
 		if err := w.line.turn(ctx, t); err != nil {
 			return nil, err
 		}
-		if receipts, err := w.race(ctx, put, src, leave); !errors.Is(err, errNoRoom) {
+		if receipts, err := w.race(ctx, put, in, leave); !errors.Is(err, errNoRoom) {
 			return receipts, err
 		}
 		// The jitter keeps gateways from taking each other's last stager for ever.
@@ -73,7 +73,7 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, src *s
 type race struct {
 	*Writer
 	put    piece.Put
-	src    *source
+	in     *incoming
 	spares []remote.Member
 	events chan event
 	send   chan struct{} // closed once three stagers have reserved room
@@ -93,8 +93,8 @@ type event struct {
 }
 
 // race returns errNoRoom, or calls reserved and sends the copies.
-func (w *Writer) race(ctx context.Context, put piece.Put, src *source, reserved func()) ([]catalog.Receipt, error) {
-	r := &race{Writer: w, put: put, src: src, spares: w.stagers.ranked(), send: make(chan struct{}),
+func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]catalog.Receipt, error) {
+	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(), send: make(chan struct{}),
 		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
 	r.events = make(chan event, 2*len(r.spares))
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,7 +109,7 @@ func (w *Writer) race(ctx context.Context, put piece.Put, src *source, reserved 
 		return r.receipts, err
 	}
 	// A bit that flipped in the buffer since its check would be in all three copies.
-	return r.receipts, src.table.Check(0, src.table.Chunks(), src.body())
+	return r.receipts, in.table.Check(0, in.table.Chunks(), in.body())
 }
 
 func (r *race) reserve(ctx context.Context) error {
@@ -139,7 +139,7 @@ func (r *race) reserve(ctx context.Context) error {
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
 	var late, overdue, limit <-chan time.Time
-	for whole := r.src.whole; len(r.receipts) < catalog.Copies; {
+	for whole := r.in.whole; len(r.receipts) < catalog.Copies; {
 		if !r.fill(ctx) {
 			return errSpoilt
 		}
@@ -234,7 +234,7 @@ func (r *race) copy(ctx context.Context, to remote.Member) (piece.Receipt, error
 	case <-ctx.Done():
 		return piece.Receipt{}, ctx.Err()
 	}
-	if err := r.src.copyTo(ctx, upload); err != nil {
+	if err := r.in.copyTo(ctx, upload); err != nil {
 		return piece.Receipt{}, err
 	}
 	return upload.Commit()

@@ -11,7 +11,7 @@ import (
 func TestBodyThatChangesAfterItsCheckIsNotRecorded(t *testing.T) {
 	r := newRig(t, 0)
 	body, hash := randomBundle(1, 1)
-	src := checkedSource(body, bundle.Table(nil).Append(hash, body, body))
+	src := alreadyChecked(body, bundle.Table(nil).Append(hash, body, body))
 	body[100] ^= 1
 	_, err := r.record(t.Context(), Upload{Hash: hash, Len: int64(len(body))}, src)
 	r.control.View(func(v *catalog.View) {

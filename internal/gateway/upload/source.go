@@ -11,11 +11,11 @@ import (
 	"granary/internal/format/xet"
 )
 
-// source is a bundle on its way through the gateway. Three stages overlap on
+// incoming is a bundle on its way through the gateway. Three stages overlap on
 // one buffer: the socket fills it, a checker follows frame by frame, and the
 // copies to stagers follow the checker. A stager keeps nothing until it has the
 // table, which exists only once the whole body has matched its hash.
-type source struct {
+type incoming struct {
 	buf     []byte
 	readers sync.WaitGroup // goroutines that may still read buf after the upload is answered
 
@@ -31,38 +31,38 @@ const step = 1 << 20
 
 var footer = []byte("XETBLOB")
 
-func newSource(buf []byte) *source {
-	return &source{buf: buf, moved: make(chan struct{}), whole: make(chan struct{})}
+func newIncoming(buf []byte) *incoming {
+	return &incoming{buf: buf, moved: make(chan struct{}), whole: make(chan struct{})}
 }
 
-func checkedSource(body []byte, table bundle.Table) *source {
-	s := newSource(body)
-	s.advance(len(body), table)
-	return s
+func alreadyChecked(body []byte, table bundle.Table) *incoming {
+	in := newIncoming(body)
+	in.advance(len(body), table)
+	return in
 }
 
-func (s *source) advance(checked int, table bundle.Table) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.checked, s.table = checked, table
-	close(s.moved)
-	s.moved = make(chan struct{})
+func (in *incoming) advance(checked int, table bundle.Table) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.checked, in.table = checked, table
+	close(in.moved)
+	in.moved = make(chan struct{})
 	if table != nil {
-		close(s.whole)
+		close(in.whole)
 	}
 }
 
-// body returns the checked bytes. It and s.table may be used once whole is closed.
-func (s *source) body() []byte { return s.buf[:s.checked] }
+// body returns the checked bytes. It and in.table may be used once whole is closed.
+func (in *incoming) body() []byte { return in.buf[:in.checked] }
 
 // await waits until the body is whole. A body that is whole counts even if ctx has ended.
-func (s *source) await(ctx context.Context) error {
+func (in *incoming) await(ctx context.Context) error {
 	select {
-	case <-s.whole:
+	case <-in.whole:
 	case <-ctx.Done():
 	}
 	select {
-	case <-s.whole:
+	case <-in.whole:
 		return nil
 	default:
 		return context.Cause(ctx)
@@ -71,23 +71,23 @@ func (s *source) await(ctx context.Context) error {
 
 // matches reports whether the body is byte for byte that of a generation, which it is not
 // if the client compressed it differently. Unless the length rules that out, it waits for the body.
-func (s *source) matches(ctx context.Context, ref bundle.Ref) bool {
-	return int(ref.BodyLen) <= len(s.buf) && s.await(ctx) == nil && s.table.Ref(ref.Gen, ref.Hash) == ref
+func (in *incoming) matches(ctx context.Context, ref bundle.Ref) bool {
+	return int(ref.BodyLen) <= len(in.buf) && in.await(ctx) == nil && in.table.Ref(ref.Gen, ref.Hash) == ref
 }
 
 // storedLen is the most that the body and its table can take.
-func (s *source) storedLen() int64 {
-	return int64(len(s.buf) + bundle.TableLen(min(len(s.buf)/(xet.FrameHeaderLen+1), xet.MaxBundleChunks)))
+func (in *incoming) storedLen() int64 {
+	return int64(len(in.buf) + bundle.TableLen(min(len(in.buf)/(xet.FrameHeaderLen+1), xet.MaxBundleChunks)))
 }
 
 // receive reads the body and checks it against hash.
-func (s *source) receive(body io.Reader, hash xet.Hash) error {
-	filled, verdict := make(chan int, len(s.buf)/step+1), make(chan error, 1)
-	go func() { verdict <- s.check(filled, hash) }()
+func (in *incoming) receive(body io.Reader, hash xet.Hash) error {
+	filled, verdict := make(chan int, len(in.buf)/step+1), make(chan error, 1)
+	go func() { verdict <- in.check(filled, hash) }()
 	var err error
-	for at := 0; at < len(s.buf) && err == nil; {
-		end := min(at+step, len(s.buf))
-		if _, err = io.ReadFull(body, s.buf[at:end]); err == nil {
+	for at := 0; at < len(in.buf) && err == nil; {
+		end := min(at+step, len(in.buf))
+		if _, err = io.ReadFull(body, in.buf[at:end]); err == nil {
 			at = end
 			filled <- at
 		}
@@ -99,15 +99,15 @@ func (s *source) receive(body io.Reader, hash xet.Hash) error {
 	return fmt.Errorf("reading the bundle: %w", err)
 }
 
-func (s *source) check(filled <-chan int, want xet.Hash) error {
+func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	decoder := xet.Decoders.Get()
 	defer xet.Decoders.Put(decoder)
 	var tree xet.Tree
 	var table bundle.Table
 	at, end := 0, 0
 	for end = range filled {
-		for end-at >= xet.FrameHeaderLen && !bytes.HasPrefix(s.buf[at:end], footer) {
-			h, err := xet.ParseFrameHeader(s.buf[at:end])
+		for end-at >= xet.FrameHeaderLen && !bytes.HasPrefix(in.buf[at:end], footer) {
+			h, err := xet.ParseFrameHeader(in.buf[at:end])
 			if err != nil {
 				return err
 			}
@@ -117,7 +117,7 @@ func (s *source) check(filled <-chan int, want xet.Hash) error {
 			if n := table.Chunks(); n == xet.MaxBundleChunks || table.DecodedOffset(n)+h.Size > xet.MaxBundleDecoded {
 				return fmt.Errorf("%w: a bundle may hold %d chunks and %d bytes", xet.ErrMalformed, xet.MaxBundleChunks, xet.MaxBundleDecoded)
 			}
-			frame := s.buf[at : at+h.Len]
+			frame := in.buf[at : at+h.Len]
 			chunk, err := decoder.Decode(frame)
 			if err != nil {
 				return err
@@ -127,26 +127,26 @@ func (s *source) check(filled <-chan int, want xet.Hash) error {
 			table = table.Append(hash, frame, chunk)
 			at += h.Len
 		}
-		s.advance(at, nil)
+		in.advance(at, nil)
 	}
-	if at == 0 || end < len(s.buf) || at < end && !bytes.HasPrefix(s.buf[at:], footer) {
+	if at == 0 || end < len(in.buf) || at < end && !bytes.HasPrefix(in.buf[at:], footer) {
 		return fmt.Errorf("%w: the bundle ends inside a chunk", xet.ErrMalformed)
 	}
 	if got := tree.BundleHash(); got != want {
 		return fmt.Errorf("%w: the chunks of bundle %s hash to %s", xet.ErrMalformed, want, got)
 	}
-	s.advance(at, table)
+	in.advance(at, table)
 	return nil
 }
 
 // copyTo writes the body as it is checked, then the table.
-func (s *source) copyTo(ctx context.Context, w io.Writer) error {
+func (in *incoming) copyTo(ctx context.Context, w io.Writer) error {
 	for sent := 0; ; {
-		s.mu.Lock()
-		checked, table, moved := s.checked, s.table, s.moved
-		s.mu.Unlock()
+		in.mu.Lock()
+		checked, table, moved := in.checked, in.table, in.moved
+		in.mu.Unlock()
 		if sent < checked {
-			if _, err := w.Write(s.buf[sent:checked]); err != nil {
+			if _, err := w.Write(in.buf[sent:checked]); err != nil {
 				return err
 			}
 			sent = checked

@@ -302,7 +302,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(body)
 	f.Add([]byte("XETBLOB."))
 	f.Fuzz(func(t *testing.T, in []byte) {
-		src := newSource(make([]byte, len(in)))
+		src := newIncoming(make([]byte, len(in)))
 		if err := src.receive(bytes.NewReader(in), hash); err == nil {
 			must.Do(src.table.Check(0, 2, src.body()))
 		} else if !errors.Is(err, xet.ErrMalformed) {

@@ -108,19 +108,19 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if err != nil {
 		return bundle.Ref{}, err
 	}
-	src := newSource(buf[:u.Len])
+	in := newIncoming(buf[:u.Len])
 	release := func() {
-		src.readers.Wait()
+		in.readers.Wait()
 		w.memory.release(u.Flow, buf)
 	}
 	var ref bundle.Ref
 	staged := make(chan error, 1)
 	go func() {
 		var err error
-		ref, err = w.record(ctx, u, src)
+		ref, err = w.record(ctx, u, in)
 		staged <- err
 	}()
-	if err := src.receive(u.Body, u.Hash); err != nil {
+	if err := in.receive(u.Body, u.Hash); err != nil {
 		cancel()
 		<-staged //nolint:errcheck // it only repeats the cancellation
 		release()
@@ -164,7 +164,7 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 
 // record opens a generation, stages it and records it, and starts over with a
 // new one whenever a stager's restart or a long wait has spoilt the last.
-func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref, error) {
+func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref, error) {
 	for try := 0; ; try++ {
 		open, err := remote.Do(ctx, w.cluster, catalog.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
 		if err != nil {
@@ -172,19 +172,19 @@ func (w *Writer) record(ctx context.Context, u Upload, src *source) (bundle.Ref,
 		}
 		o := catalog.Outcome{Attempt: open.Gen, Gen: open.Gen}
 		if open.Stored {
-			err = src.await(ctx)
-		} else if open.Weak != nil && src.matches(ctx, *open.Weak) {
-			err = w.addCopies(ctx, u.Flow, open.Weak.Gen, src)
+			err = in.await(ctx)
+		} else if open.Weak != nil && in.matches(ctx, *open.Weak) {
+			err = w.addCopies(ctx, u.Flow, open.Weak.Gen, in)
 		} else {
-			src.readers.Go(func() {
-				if u.Checked != nil && src.await(ctx) == nil {
-					u.Checked(src.table.Ref(open.Gen, u.Hash), src.table, src.body())
+			in.readers.Go(func() {
+				if u.Checked != nil && in.await(ctx) == nil {
+					u.Checked(in.table.Ref(open.Gen, u.Hash), in.table, in.body())
 				}
 			})
-			o.Receipts, err = w.stage(ctx, u.Flow, o, src)
+			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
 		}
 		if err == nil {
-			cmd := catalog.RecordUpload{Ref: src.table.Ref(o.Gen, u.Hash), Single: src.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
+			cmd := catalog.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
 			_, _ = rand.Read(cmd.Key[:]) // it never fails
 			var done catalog.Uploaded
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
@@ -216,18 +216,18 @@ func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table b
 	if err := table.Check(0, table.Chunks(), body); err != nil {
 		return err
 	}
-	return w.addCopies(ctx, flow, ref.Gen, checkedSource(body, table))
+	return w.addCopies(ctx, flow, ref.Gen, alreadyChecked(body, table))
 }
 
-// addCopies stages src, which must be the generation's bytes, until the generation is durable.
-func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, src *source) error {
+// addCopies stages in, which must be the generation's bytes, until the generation is durable.
+func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, in *incoming) error {
 	for try := 0; ; try++ {
 		opened, err := remote.Do(ctx, w.cluster, catalog.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
 		if err != nil || len(opened) == 0 {
 			return err // a generation that is gone is for the commit to report
 		}
 		o := catalog.Outcome{Attempt: opened[0].Attempt, Gen: gen}
-		if o.Receipts, err = w.stage(ctx, flow, o, src); err == nil {
+		if o.Receipts, err = w.stage(ctx, flow, o, in); err == nil {
 			var done []catalog.Recorded
 			if done, err = remote.Do(ctx, w.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{o}}); err == nil {
 				go w.delete(done[0].Condemned)
