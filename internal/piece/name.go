@@ -9,22 +9,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 
 	"granary/internal/catalog"
 )
 
 // Copy is the Index of a staged copy. Shards have the indexes from 0 to 29.
 const Copy = catalog.CopyIndex
-
-var (
-	// ErrFull means that the store has no room for the piece.
-	ErrFull = errors.New("no room for the piece")
-	// ErrNotFound means that the store does not hold the piece.
-	ErrNotFound = errors.New("no such piece")
-	// ErrShort means that the piece ends before the range that was asked for.
-	ErrShort = errors.New("the piece is too short")
-)
 
 // Name names a piece. A name is never reused for other bytes.
 type Name struct {
@@ -68,46 +58,4 @@ func parseName(s string) (Name, bool) {
 	}
 	n := Name{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), b[16]}
 	return n, n.String() == s
-}
-
-// Put describes a piece that is about to be written.
-type Put struct {
-	Name   Name
-	Len    int64 // the piece's length, which is reserved before the first byte is read
-	AtMost bool  // Len is only an upper bound, and the piece may end sooner
-	Repair bool  // the piece may use the part of the capacity that is kept back for repair
-}
-
-// Receipt says that a piece is synced to disk.
-type Receipt struct {
-	Boot uint64 // the incarnation of the store that holds it
-}
-
-// MaxBatch is the most pieces in one page of a list, or in one delete request.
-const MaxBatch = 10_000
-
-// Range selects the pieces of the generations from FromGen up to but not including ToGen.
-type Range struct {
-	FromGen, ToGen uint64
-	After          *Name // if set, only later names: the last one of the previous page
-	Limit          int   // 0 means MaxBatch
-}
-
-func (r Range) holds(n Name) bool {
-	return n.Gen >= r.FromGen && n.Gen < r.ToGen && (r.After == nil || n.Compare(*r.After) > 0)
-}
-
-func (r Range) limit() int { return min(cmp.Or(max(r.Limit, 0), MaxBatch), MaxBatch) }
-
-// Info is a listed piece.
-type Info struct {
-	Name Name
-	Size int64
-}
-
-// Page is the start of a Range, in name order.
-type Page struct {
-	Boot   uint64
-	Pieces []Info
-	More   bool // the range goes on after the last of Pieces
 }

@@ -1,7 +1,9 @@
 package shardio
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -161,4 +163,34 @@ func (s *scores) report(now time.Time) (slow []HostScore) {
 		}
 	}
 	return slow
+}
+
+// ScoresReport is the name under which heartbeats carry Scores.
+const ScoresReport = "host-scores"
+
+// Scores is what one process has seen of the hosts lately. To keep heartbeats
+// small it names only the hosts that it avoids.
+type Scores struct {
+	Slow []HostScore // the worst first, and at most 128
+}
+
+// HostScore is how a host performs, in its worse direction.
+type HostScore struct {
+	Name           string
+	Latency        time.Duration
+	BytesPerSecond int64
+	Slowness       float64 // the expected time for a full shard, as a multiple of the usual
+	Failing        bool    // requests to it have failed or been given up lately
+}
+
+// Scores returns the current scores.
+func (f *Fleet) Scores() Scores {
+	slow := append(f.puts.report(time.Now()), f.gets.report(time.Now())...)
+	slices.SortFunc(slow, func(a, b HostScore) int { return cmp.Compare(b.Slowness, a.Slowness) })
+	named := map[string]bool{}
+	slow = slices.DeleteFunc(slow, func(h HostScore) bool {
+		defer func() { named[h.Name] = true }()
+		return named[h.Name] || len(named) >= 128
+	})
+	return Scores{slow}
 }

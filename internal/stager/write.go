@@ -152,3 +152,24 @@ func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
 		}
 	}
 }
+
+// load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
+func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *upkeep.Result) error {
+	for at := range g.Pieces() {
+		if at.Node != s.Cluster.Self().ID {
+			continue
+		}
+		f, err := s.store.Open(piece.NameAt(at))
+		if err == nil {
+			err = bundle.ReadStored(g.Ref, f, stored)
+			f.Close()
+		}
+		if err == nil {
+			return nil
+		}
+		if shardio.Damaged(err) {
+			result.Bad = append(result.Bad, at)
+		}
+	}
+	return s.bundles.Stored(ctx, g.Ref, stored)
+}

@@ -17,11 +17,9 @@ package cache
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -136,50 +134,6 @@ func each[T any](ctx context.Context, work <-chan T, do func(T)) {
 			return
 		}
 	}
-}
-
-// diskPatience is how long Add waits, in all, for a disk that has fallen behind.
-const diskPatience = 250 * time.Millisecond
-
-// Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
-func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
-	c.handing.Store(ref, true)
-	defer c.startHandover(ref)
-	var pages []*page // all are created first, so that a reader who comes meanwhile waits for them
-	c.mu.Lock()
-	for i := tableIndex; i < pagesIn(len(body)); i++ {
-		if !c.holds(keyOf(ref, i)) {
-			pages = append(pages, c.memory.create(ref, i, true))
-		}
-	}
-	c.mu.Unlock()
-	impatient := time.Now().Add(diskPatience)
-	for _, p := range pages {
-		for c.diskIsBehind() && time.Now().Before(impatient) {
-			time.Sleep(time.Millisecond)
-		}
-		c.allocate(p)
-		if edges, err := copyPushed(p, ref, table, body); err == nil {
-			c.loaded(p, edges, fromPush)
-		} else {
-			c.failed(p, errRetry)
-		}
-		c.release(p)
-	}
-}
-
-// copyPushed fills p from a bundle in memory, and checks the copy.
-func copyPushed(p *page, ref bundle.Ref, table bundle.Table, body []byte) (edges bundle.Edges, _ error) {
-	var startErr, endErr error
-	if p.index == tableIndex {
-		copy(p.data, table)
-	} else {
-		off := p.index * PageLen
-		copy(p.data, body[off:])
-		edges.Start, startErr = table.EdgeAt(body, off)
-		edges.End, endErr = table.EdgeAt(body, off+p.len)
-	}
-	return edges, errors.Join(startErr, endErr, pageCheck{ref, table}.run(p, edges))
 }
 
 // Drop forgets everything.

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,35 +58,4 @@ func (c *Cache) callLoad(ctx context.Context, owner rpc.Peer, req loadRequest) e
 	defer cancel()
 	_, err := loadMethod.Call(ctx, c.peers.rpc, owner, req)
 	return err
-}
-
-func (c *Cache) startHandover(ref bundle.Ref) {
-	select {
-	case c.handovers <- ref:
-	default: // the owner will read it from the origin when someone asks
-		c.handing.Delete(ref)
-	}
-}
-
-// handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
-func (c *Cache) handOver(ref bundle.Ref) {
-	defer c.handing.Delete(ref)
-	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {
-		above, _ := c.peers.ranked(shareOf(ref, s.First))
-		if len(above) == 0 {
-			continue
-		}
-		if err := c.callLoad(c.ctx, above[0].Peer, loadRequest{s, c.peers.current().self.Peer}); err != nil {
-			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
-			return
-		}
-		c.mu.Lock()
-		for i := s.First; i < s.End; i++ {
-			c.policy.use(keyOf(ref, i), false, time.Now())
-			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
-				p.owned = false
-			}
-		}
-		c.mu.Unlock()
-	}
 }

@@ -1,17 +1,10 @@
 package stager
 
 import (
-	"context"
 	"math/bits"
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
-	"granary/internal/format/bundle"
-	"granary/internal/piece"
-	"granary/internal/shardio"
 )
 
 // buffers has a pool for each size. There are four sizes to each doubling, so a buffer is at most a quarter too long.
@@ -28,25 +21,4 @@ func borrow(n int64) (buf []byte, release func()) {
 		_ = unix.Madvise(*held, unix.MADV_HUGEPAGE) // only a hint
 	}
 	return (*held)[:n], func() { pool.Put(held) }
-}
-
-// load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
-func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *upkeep.Result) error {
-	for at := range g.Pieces() {
-		if at.Node != s.Cluster.Self().ID {
-			continue
-		}
-		f, err := s.store.Open(piece.NameAt(at))
-		if err == nil {
-			err = bundle.ReadStored(g.Ref, f, stored)
-			f.Close()
-		}
-		if err == nil {
-			return nil
-		}
-		if shardio.Damaged(err) {
-			result.Bad = append(result.Bad, at)
-		}
-	}
-	return s.bundles.Stored(ctx, g.Ref, stored)
 }

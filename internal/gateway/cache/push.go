@@ -1,0 +1,84 @@
+package cache
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"granary/internal/format/bundle"
+)
+
+// diskPatience is how long Add waits, in all, for a disk that has fallen behind.
+const diskPatience = 250 * time.Millisecond
+
+// Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
+func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
+	c.handing.Store(ref, true)
+	defer c.startHandover(ref)
+	var pages []*page // all are created first, so that a reader who comes meanwhile waits for them
+	c.mu.Lock()
+	for i := tableIndex; i < pagesIn(len(body)); i++ {
+		if !c.holds(keyOf(ref, i)) {
+			pages = append(pages, c.memory.create(ref, i, true))
+		}
+	}
+	c.mu.Unlock()
+	impatient := time.Now().Add(diskPatience)
+	for _, p := range pages {
+		for c.diskIsBehind() && time.Now().Before(impatient) {
+			time.Sleep(time.Millisecond)
+		}
+		c.allocate(p)
+		if edges, err := copyPushed(p, ref, table, body); err == nil {
+			c.loaded(p, edges, fromPush)
+		} else {
+			c.failed(p, errRetry)
+		}
+		c.release(p)
+	}
+}
+
+// copyPushed fills p from a bundle in memory, and checks the copy.
+func copyPushed(p *page, ref bundle.Ref, table bundle.Table, body []byte) (edges bundle.Edges, _ error) {
+	var startErr, endErr error
+	if p.index == tableIndex {
+		copy(p.data, table)
+	} else {
+		off := p.index * PageLen
+		copy(p.data, body[off:])
+		edges.Start, startErr = table.EdgeAt(body, off)
+		edges.End, endErr = table.EdgeAt(body, off+p.len)
+	}
+	return edges, errors.Join(startErr, endErr, pageCheck{ref, table}.run(p, edges))
+}
+
+func (c *Cache) startHandover(ref bundle.Ref) {
+	select {
+	case c.handovers <- ref:
+	default: // the owner will read it from the origin when someone asks
+		c.handing.Delete(ref)
+	}
+}
+
+// handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
+func (c *Cache) handOver(ref bundle.Ref) {
+	defer c.handing.Delete(ref)
+	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {
+		above, _ := c.peers.ranked(shareOf(ref, s.First))
+		if len(above) == 0 {
+			continue
+		}
+		if err := c.callLoad(c.ctx, above[0].Peer, loadRequest{s, c.peers.current().self.Peer}); err != nil {
+			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
+			return
+		}
+		c.mu.Lock()
+		for i := s.First; i < s.End; i++ {
+			c.policy.use(keyOf(ref, i), false, time.Now())
+			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
+				p.owned = false
+			}
+		}
+		c.mu.Unlock()
+	}
+}

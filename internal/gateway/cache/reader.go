@@ -1,0 +1,232 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"granary/internal/bundleread"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/bulksend"
+	"granary/internal/pool"
+	"granary/internal/rpc"
+)
+
+// spareLen is enough for any frame. It is also how much a reader copies at a time when it may not keep a page pinned.
+const spareLen = PageLen / 4
+
+var spares pool.Of[[spareLen]byte]
+
+// reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
+type reader struct {
+	*Cache
+	ref        bundle.Ref
+	handing    bool // the bundle was pushed here, and its owners do not have it yet
+	first, end int
+	ahead      int      // the first page that readAhead has not looked for
+	exposing   bool     // its parts have extents
+	summing    bool     // its parts have checksums
+	heldOnly   bool     // it neither starts a fill nor waits for one
+	holder     rpc.Peer // a gateway that is known to have the pages, if any
+}
+
+func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
+	c.reads.Add(1)
+	_, handing := c.handing.Load(ref)
+	return &reader{Cache: c, ref: ref, handing: handing, first: first, end: end, ahead: first}
+}
+
+func (r *reader) owns(page int) bool { return r.handing || r.peers.owns(shareOf(r.ref, page)) }
+
+// load fetches every page that is neither in memory nor on disk.
+func (r *reader) load(ctx context.Context) error {
+	for i := r.first; i < r.end; i++ {
+		r.mu.Lock()
+		k := keyOf(r.ref, i)
+		_, saved := r.policy.find(k)
+		if saved = saved && r.memory.pages[k] == nil; saved {
+			r.readAhead(i)
+		}
+		r.mu.Unlock()
+		if saved {
+			continue
+		}
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		r.release(p)
+	}
+	return nil
+}
+
+// part is some bytes of one page.
+type part struct {
+	data   []byte
+	extent bulksend.Extent
+	edges  bundle.Edges // of the whole page
+	sum    uint32       // of the whole page, if the reader is summing
+}
+
+// visit passes fn bytes [from, to) of page i.
+func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error) error {
+	for from < to {
+		p, err := r.get(ctx, i)
+		if err != nil {
+			return err
+		}
+		n, err := r.pass(p, from, to, fn)
+		if err != nil {
+			return err
+		}
+		from += n
+	}
+	return nil
+}
+
+// pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
+// their share of memory, it gives a copy of at most spareLen bytes. It returns how many it gave.
+func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
+	out := part{data: p.data[from:to], edges: p.edges}
+	if r.summing {
+		out.sum = bundle.Checksum(p.data)
+	}
+	r.mu.Lock()
+	lent := r.memory.lend(p)
+	if lent && r.exposing {
+		out.extent = r.memory.expose(p)
+		out.extent.Off += int64(from)
+	}
+	r.mu.Unlock()
+	if lent {
+		defer func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.memory.takeBack(p)
+			r.memory.unpin(p)
+		}()
+		return to - from, fn(out)
+	}
+	spare := spares.Get()
+	defer spares.Put(spare)
+	out.data = spare[:copy(spare[:], out.data)]
+	r.release(p)
+	r.count(copied, len(out.data))
+	return len(out.data), fn(out)
+}
+
+// get returns page i, loaded and pinned.
+func (r *reader) get(ctx context.Context, i int) (*page, error) {
+	k, owned := keyOf(r.ref, i), r.owns(i)
+	for doubted := false; ; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		r.mu.Lock()
+		if p := r.memory.pages[k]; r.heldOnly && (!r.holds(k) || p != nil && p.filling) {
+			r.mu.Unlock()
+			return nil, errNotHeld
+		}
+		if !r.holds(k) {
+			r.ahead = r.startFill(i, max(r.window(), 1))
+		}
+		p, f, fromFile := r.memory.pages[k], file{}, false
+		if p == nil {
+			f, fromFile = r.policy.find(k)
+			p = r.memory.create(r.ref, i, owned)
+		} else {
+			r.memory.pin(p)
+			r.memory.read(p)
+		}
+		p.owned = owned
+		r.readAhead(i)
+		loaded, trusted := !p.checked.IsZero(), time.Since(p.checked) < trustedFor
+		if loaded {
+			r.note(p)
+		}
+		r.mu.Unlock()
+
+		var err error
+		if fromFile {
+			r.loadFile(r.ref, p, f)
+		}
+		if !loaded {
+			err = p.await(ctx)
+		} else if !trusted {
+			err = r.recheck(ctx, p)
+		}
+		if err == nil {
+			return p, nil
+		}
+		r.release(p)
+		// A fill that began before a pushed bundle was recorded finds it gone, so look once more.
+		if errors.Is(err, bundleread.ErrGone) && !doubted {
+			doubted = true
+		} else if !errors.Is(err, errRetry) {
+			return nil, err
+		}
+	}
+}
+
+// await returns once the page's load has ended.
+func (p *page) await(ctx context.Context) error {
+	select {
+	case <-p.ready:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// window is how many pages one fill may take: half of what is left to pin. The caller holds mu.
+func (r *reader) window() int { return int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen) }
+
+// readAhead starts a fill for the next missing pages, once they are closer than a window. The caller holds mu.
+func (r *reader) readAhead(i int) {
+	const leastWorthwhile = 4
+	for r.ahead = max(r.ahead, i+1); r.ahead < r.end; {
+		window := r.window()
+		if r.ahead-i > window || window < leastWorthwhile {
+			return
+		}
+		if r.holds(keyOf(r.ref, r.ahead)) {
+			r.ahead++
+		} else {
+			r.ahead = r.startFill(r.ahead, window)
+		}
+	}
+}
+
+// startFill fetches up to n missing pages in a row, from i, and returns the index
+// after them. Only a fill from the origin goes on into the next share. The caller holds mu.
+func (r *reader) startFill(i, n int) int {
+	first, owned := shareOf(r.ref, i), r.owns(i)
+	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.lenders(first, r.holder)}
+	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
+		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
+			break
+		}
+		p := r.memory.create(r.ref, i, owned)
+		p.filling, p.unread = true, true
+		r.memory.pin(p)
+		f.pages = append(f.pages, p)
+	}
+	go f.run()
+	return i
+}
+
+func (r *reader) stream(ctx context.Context, off, end int, fn func(part) error) error {
+	if off < 0 || off > end || end > int(r.ref.BodyLen) {
+		return fmt.Errorf("generation %d has no bytes %d to %d", r.ref.Gen, off, end)
+	}
+	for i := off / PageLen; off < end; i++ {
+		next := min((i+1)*PageLen, end)
+		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, fn); err != nil {
+			return err
+		}
+		r.count(served, next-off)
+		off = next
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package piece
+
+import (
+	"cmp"
+	"errors"
+)
+
+var (
+	// ErrFull means that the store has no room for the piece.
+	ErrFull = errors.New("no room for the piece")
+	// ErrNotFound means that the store does not hold the piece.
+	ErrNotFound = errors.New("no such piece")
+	// ErrShort means that the piece ends before the range that was asked for.
+	ErrShort = errors.New("the piece is too short")
+)
+
+// Put describes a piece that is about to be written.
+type Put struct {
+	Name   Name
+	Len    int64 // the piece's length, which is reserved before the first byte is read
+	AtMost bool  // Len is only an upper bound, and the piece may end sooner
+	Repair bool  // the piece may use the part of the capacity that is kept back for repair
+}
+
+// Receipt says that a piece is synced to disk.
+type Receipt struct {
+	Boot uint64 // the incarnation of the store that holds it
+}
+
+// MaxBatch is the most pieces in one page of a list, or in one delete request.
+const MaxBatch = 10_000
+
+// Range selects the pieces of the generations from FromGen up to but not including ToGen.
+type Range struct {
+	FromGen, ToGen uint64
+	After          *Name // if set, only later names: the last one of the previous page
+	Limit          int   // 0 means MaxBatch
+}
+
+func (r Range) holds(n Name) bool {
+	return n.Gen >= r.FromGen && n.Gen < r.ToGen && (r.After == nil || n.Compare(*r.After) > 0)
+}
+
+func (r Range) limit() int { return min(cmp.Or(max(r.Limit, 0), MaxBatch), MaxBatch) }
+
+// Info is a listed piece.
+type Info struct {
+	Name Name
+	Size int64
+}
+
+// Page is the start of a Range, in name order.
+type Page struct {
+	Boot   uint64
+	Pieces []Info
+	More   bool // the range goes on after the last of Pieces
+}
