@@ -188,7 +188,7 @@ func (p *placer) cycle(ctx context.Context, hosts piece.Client, i int, g catalog
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 			defer cancel()
 			// A stalled host deletes too: only its answer hangs.
-			_ = hosts.Delete(ctx, host.Peer(), []piece.Name{{Gen: g.Ref.Gen, Attempt: attempt, Index: at.Index}})
+			_ = hosts.Delete(ctx, host.Peer(), []piece.Name{piece.NameAt(at)})
 		})
 	}
 	return nil

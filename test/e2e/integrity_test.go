@@ -15,6 +15,7 @@ import (
 	"granary/internal/control/upkeep"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/node"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
 	"granary/test/cluster"
@@ -81,7 +82,7 @@ func (w weights) sealWrongly(first, end int) {
 	for at := range g.Pieces() {
 		if int(at.Index) >= first && int(at.Index) < end {
 			host, _ := client.Roster().Member(at.Node)
-			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", upkeep.PieceName(at).String()))
+			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", piece.NameAt(at).String()))
 			must(t, err)
 			must(t, os.WriteFile(paths[0], wrong[at.Index], 0o600))
 		}

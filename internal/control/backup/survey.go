@@ -139,7 +139,7 @@ func (s *survey) locate(x index, segment int) catalog.Generation {
 // disbelieve forgets claims that a read has shown to be false.
 func (s *survey) disbelieve(damaged []catalog.Location) {
 	for _, at := range damaged {
-		name := piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
+		name := piece.NameAt(at)
 		s.holdings[name] = slices.DeleteFunc(s.holdings[name], func(h holding) bool { return h.host.ID == at.Node })
 	}
 }

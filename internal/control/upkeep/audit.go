@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -94,7 +95,7 @@ func (s *spell) recordFindings(ctx context.Context, r Result, lives map[catalog.
 		run := s.live.strike(at, time.Now())
 		s.mu.Unlock()
 		if run&(run-1) == 0 { // ever more rarely
-			slog.Warn("piece is absent or corrupt", "on", s.picture.Load().node(at.Node).Name, "piece", PieceName(at).String(), "lately", run)
+			slog.Warn("piece is absent or corrupt", "on", s.picture.Load().node(at.Node).Name, "piece", piece.NameAt(at).String(), "lately", run)
 		}
 	}
 	found, err := s.matching(r.Good, func(p catalog.Piece) bool { return p.Missing && !p.Wrong })
@@ -153,7 +154,7 @@ func (s *spell) distrust(unkept []catalog.Location) {
 	for _, at := range unkept {
 		if run := s.live.strike(at, time.Now()); run > 0 && run <= sickAt {
 			s.live.nodes[at.Node].strikes = sickAt
-			slog.Warn("host acknowledged a shard and did not keep it", "on", s.live.nodes[at.Node].Name, "piece", PieceName(at).String())
+			slog.Warn("host acknowledged a shard and did not keep it", "on", s.live.nodes[at.Node].Name, "piece", piece.NameAt(at).String())
 		}
 	}
 }

@@ -204,7 +204,7 @@ func (s *spell) authenticate(ctx context.Context, n catalog.Node, g catalog.Gene
 		g.Shards[at.Index] = catalog.Piece{Node: n.ID, Attempt: at.Attempt}
 		return shardio.NewWithRoster(s.Cluster.RPC, func() *remote.Roster { return s.picture.Load().roster }).SpotCheck(ctx, g, int(at.Index))
 	}
-	body, err := s.stores.Get(ctx, n.Peer(), PieceName(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
+	body, err := s.stores.Get(ctx, n.Peer(), piece.NameAt(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
 	if err != nil {
 		return err
 	}

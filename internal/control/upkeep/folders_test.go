@@ -165,13 +165,13 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 			return must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.picture.Load().node(hosts[0]).Node})).strays
 		}
 		listed := catalog.Location{Node: hosts[1], Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: 1}
-		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(PieceName(listed))).Name()))
+		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(piece.NameAt(listed))).Name()))
 		write := func(host catalog.NodeID) {
-			must.Get(r.disks[host].Put(piece.Put{Name: PieceName(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
+			must.Get(r.disks[host].Put(piece.Put{Name: piece.NameAt(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
 		}
 		sweep() // of any spare that the placement left
 		write(hosts[0])
-		must.Do(r.disks[listed.Node].Delete(PieceName(listed)))
+		must.Do(r.disks[listed.Node].Delete(piece.NameAt(listed)))
 		if sweep() != 0 || len(r.live.folderWarnings()) == 0 {
 			t.Fatal("a shard that was moved to another host was swept, or kept in silence")
 		}

@@ -126,9 +126,9 @@ func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from u
 			w.to, w.last = g.Ref.Gen, false
 			break
 		}
-		for at, piece := range g.Pieces() {
+		for at, listed := range g.Pieces() {
 			if list, ok := w.pieces[at.Node]; ok {
-				w.pieces[at.Node] = append(list, expected{PieceName(at), pieceLen(g.Ref, at), piece.Missing})
+				w.pieces[at.Node] = append(list, expected{piece.NameAt(at), pieceLen(g.Ref, at), listed.Missing})
 				pieces++
 			}
 		}
@@ -300,7 +300,7 @@ func (s *spell) deleteCondemned(ctx context.Context, n catalog.Node, pieces []ca
 		err := s.read(func(v *catalog.View) {
 			for _, at := range batch {
 				if v.Condemned(at) {
-					names = append(names, PieceName(at))
+					names = append(names, piece.NameAt(at))
 				} else {
 					s.noteOrphan(v, at)
 				}

@@ -89,14 +89,9 @@ type Result struct {
 	Unkept  []catalog.Location // shards that were acknowledged and could not be read back, and so were not recorded
 }
 
-// PieceName is what a piece is called on its node.
-func PieceName(at catalog.Location) piece.Name {
-	return piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
-}
-
 func locate(node catalog.NodeID, names []piece.Name) (pieces []catalog.Location) {
 	for _, n := range names {
-		pieces = append(pieces, catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
+		pieces = append(pieces, n.On(node))
 	}
 	return pieces
 }

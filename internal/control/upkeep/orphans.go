@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
+	"granary/internal/piece"
 	"granary/internal/shardio"
 )
 
@@ -218,7 +219,7 @@ func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]cat
 				good = append(good, at)
 			} else if failures[at.Node]++; shardio.Damaged(err) {
 				o.on(at.Node).damaged[at] = lives[at.Node]
-				slog.Warn("a piece that lost commands wrote is damaged, and is left alone", "on", p.node(at.Node).Name, "piece", PieceName(at).String())
+				slog.Warn("a piece that lost commands wrote is damaged, and is left alone", "on", p.node(at.Node).Name, "piece", piece.NameAt(at).String())
 			}
 			return nil
 		})
@@ -239,7 +240,7 @@ func (s *spell) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog
 	defer s.orphans.copying.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := s.stores.Get(ctx, s.picture.Load().node(at.Node).Peer(), PieceName(at), 0, g.Ref.Len())
+	body, err := s.stores.Get(ctx, s.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

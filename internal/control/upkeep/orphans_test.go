@@ -32,7 +32,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 		var shard bytes.Buffer
 		must.Do(encoder.WriteShard(&shard, int(i)))
 		shard.Bytes()[shard.Len()-1] ^= i & 1
-		must.Get(r.disks[at.Node].Put(piece.Put{Name: PieceName(at), Len: int64(shard.Len())}, &shard))
+		must.Get(r.disks[at.Node].Put(piece.Put{Name: piece.NameAt(at), Len: int64(shard.Len())}, &shard))
 		moved, old = append(moved, at), append(old, catalog.Location{Node: at.Node + 3, Gen: at.Gen, Attempt: at.Gen, Index: i})
 	}
 	expect := func(want ...bool) {
@@ -40,7 +40,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 		must.Get(r.inventory(r.ctx, catalog.Host, r.picture.Load().reachable(catalog.Host)[:3]))
 		must.Do(r.adoptOrphans(r.ctx))
 		for i, at := range moved {
-			must.Do(must.Get(r.disks[at.Node].Open(PieceName(at))).Close())
+			must.Do(must.Get(r.disks[at.Node].Open(piece.NameAt(at))).Close())
 			if got := len(must.Get(r.listed([]catalog.Location{at}, false))) == 1; got != want[i] {
 				t.Errorf("whether %+v is listed should be %v", at, want[i])
 			}

@@ -41,7 +41,7 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece
 				sweep = append(sweep, at) // for deleteCondemned to turn down
 			case !exists && at.Attempt <= v.Node(n.ID).Unexplained:
 				spared++
-			case !exists || sizes[PieceName(at)] != pieceLen(g.Ref, at):
+			case !exists || sizes[piece.NameAt(at)] != pieceLen(g.Ref, at):
 				sweep = append(sweep, at)
 			case near.Copies < catalog.Copies && near.Shards < ampleShards:
 				spared++
@@ -56,7 +56,7 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece
 	defer cancel()
 	silent := map[catalog.NodeID]bool{}
 	for _, d := range doubtful {
-		if s.allInPlace(ctx, d.twins, sizes[PieceName(d.at)], silent) {
+		if s.allInPlace(ctx, d.twins, sizes[piece.NameAt(d.at)], silent) {
 			sweep = append(sweep, d.at)
 		} else {
 			spared++
@@ -68,7 +68,7 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece
 // twinsOf lists the pieces that g lists on other nodes under the name of the one at the given place.
 func twinsOf(g *catalog.Generation, at catalog.Location) (twins []catalog.Location) {
 	for listed := range g.Pieces() {
-		if listed.Node != at.Node && PieceName(listed) == PieceName(at) {
+		if listed.Node != at.Node && piece.NameAt(listed) == piece.NameAt(at) {
 			twins = append(twins, listed)
 		}
 	}
@@ -87,7 +87,7 @@ func (s *spell) allInPlace(ctx context.Context, pieces []catalog.Location, size 
 		asking, cancel := context.WithTimeout(ctx, hubPatient)
 		page, err := s.list(asking, n.Node, piece.Range{FromGen: at.Gen, ToGen: at.Gen + 1})
 		cancel()
-		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: PieceName(at), Size: size}) {
+		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: piece.NameAt(at), Size: size}) {
 			return false
 		}
 	}
