@@ -32,7 +32,7 @@ func (s *standIns) handler() http.Handler {
 		rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 			return rpc.Health{Boot: s.boots[host].Load(), Capacity: 1 << 45}, nil
 		})
-		rpc.Method[piece.Range, piece.Page]("/v1/list").Handle(mux, func(_ context.Context, r piece.Range) (piece.Page, error) { return s.list(host, r), nil })
+		rpc.Method[piece.Range, piece.ListPage]("/v1/list").Handle(mux, func(_ context.Context, r piece.Range) (piece.ListPage, error) { return s.list(host, r), nil })
 		rpc.Method[[]piece.Name, struct{}]("/v1/delete").Handle(mux, func(context.Context, []piece.Name) (struct{}, error) { return struct{}{}, nil })
 		prefix := fmt.Sprint("/", host)
 		all.HandleFunc(prefix+"/", func(w http.ResponseWriter, r *http.Request) {
@@ -52,8 +52,8 @@ func (s *standIns) add(gen uint64) {
 	s.added = slices.Insert(s.added, at, gen)
 }
 
-func (s *standIns) list(host int, r piece.Range) piece.Page {
-	page, size := piece.Page{Boot: s.boots[host].Load()}, erasure.ShardLen(ref(0, xet.Hash{}))
+func (s *standIns) list(host int, r piece.Range) piece.ListPage {
+	page, size := piece.ListPage{Boot: s.boots[host].Load()}, erasure.ShardLen(ref(0, xet.Hash{}))
 	if r.After != nil {
 		r.FromGen = r.After.Gen + 1
 	}

@@ -62,18 +62,18 @@ func (c Client) Stamp(ctx context.Context, peer rpc.Peer, boot uint64) error {
 
 // List returns the first page of r. It checks that the names are in r and in strict
 // order, and that a page with More is full, so paging always advances.
-func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (Page, error) {
+func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (ListPage, error) {
 	page, err := call(ctx, c, peer, listMethod, r, maxPageReply)
 	if err != nil {
-		return Page{}, err
+		return ListPage{}, err
 	}
 	if !page.answers(r) {
-		return Page{}, fmt.Errorf("%s sent a list that does not answer the request", peer.Name)
+		return ListPage{}, fmt.Errorf("%s sent a list that does not answer the request", peer.Name)
 	}
 	return page, nil
 }
 
-func (p Page) answers(r Range) bool {
+func (p ListPage) answers(r Range) bool {
 	for _, piece := range p.Pieces {
 		if !r.holds(piece.Name) || piece.Size < 0 {
 			return false

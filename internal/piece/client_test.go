@@ -131,10 +131,10 @@ func TestClientRefusesLies(t *testing.T) {
 	}
 	a, b := Info{Name: Name{Gen: 1}}, Info{Name: Name{Gen: 2}}
 	for what, page := range map[string]any{
-		"out of order": Page{Pieces: []Info{b, a}},
-		"repeated":     Page{Pieces: []Info{a, a}},
-		"out of range": Page{Pieces: []Info{{Name: Name{Gen: 9}}}},
-		"endless":      Page{More: true},
+		"out of order": ListPage{Pieces: []Info{b, a}},
+		"repeated":     ListPage{Pieces: []Info{a, a}},
+		"out of range": ListPage{Pieces: []Info{{Name: Name{Gen: 9}}}},
+		"endless":      ListPage{More: true},
 		"huge":         map[string]any{"padding": make([]byte, maxPageReply)},
 	} {
 		c, peer := answering(page)

@@ -49,8 +49,8 @@ type Info struct {
 	Size int64
 }
 
-// Page is the start of a Range, in name order.
-type Page struct {
+// ListPage is the start of a Range, in name order.
+type ListPage struct {
 	Boot   uint64
 	Pieces []Info
 	More   bool // the range goes on after the last of Pieces

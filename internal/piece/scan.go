@@ -124,26 +124,26 @@ func (s *Store) prepare() error {
 }
 
 // List returns the first page of r.
-func (s *Store) List(r Range) (Page, error) {
+func (s *Store) List(r Range) (ListPage, error) {
 	s.mu.Lock()
 	h, err := s.health()
 	buckets := slices.Sorted(maps.Keys(s.buckets))
 	s.mu.Unlock()
 	if err != nil {
-		return Page{}, err
+		return ListPage{}, err
 	}
 	from := r.FromGen
 	if r.After != nil {
 		from = max(from, r.After.Gen)
 	}
-	page := Page{Boot: h.Boot}
+	page := ListPage{Boot: h.Boot}
 	for _, b := range buckets {
 		if b < from>>bucketBits || b > r.ToGen>>bucketBits {
 			continue
 		}
 		pieces, err := s.scan(b, r, r.limit()+1-len(page.Pieces))
 		if err != nil {
-			return Page{}, err
+			return ListPage{}, err
 		}
 		if page.Pieces = append(page.Pieces, pieces...); len(page.Pieces) > r.limit() {
 			page.Pieces, page.More = page.Pieces[:r.limit()], true
@@ -151,7 +151,7 @@ func (s *Store) List(r Range) (Page, error) {
 		}
 	}
 	if s.lacks(s.tmp(h.Boot)) {
-		return Page{}, errors.New("the folder changed while it was being listed")
+		return ListPage{}, errors.New("the folder changed while it was being listed")
 	}
 	return page, nil
 }

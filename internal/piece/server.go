@@ -17,7 +17,7 @@ import (
 const PiecePath = "/v1/pieces/"
 
 const (
-	listMethod   rpc.Method[Range, Page]      = "/v1/list"
+	listMethod   rpc.Method[Range, ListPage]  = "/v1/list"
 	deleteMethod rpc.Method[[]Name, struct{}] = "/v1/delete"
 	stampMethod  rpc.Method[uint64, struct{}] = "/v1/stamp"
 
@@ -29,7 +29,7 @@ const (
 func (s *Store) Register(mux *http.ServeMux) {
 	mux.HandleFunc("PUT "+PiecePath+"{name}", route(s.servePut))
 	mux.HandleFunc("GET "+PiecePath+"{name}", route(s.serveGet))
-	listMethod.Handle(mux, func(_ context.Context, r Range) (Page, error) { return s.List(r) })
+	listMethod.Handle(mux, func(_ context.Context, r Range) (ListPage, error) { return s.List(r) })
 	deleteMethod.Handle(mux, func(_ context.Context, names []Name) (struct{}, error) {
 		return struct{}{}, s.Delete(names...)
 	})

@@ -172,7 +172,7 @@ func (s *spell) compare(ctx context.Context, n catalog.Node, w window) (found fi
 }
 
 // list returns a page from the incarnation of the node that n describes.
-func (s *spell) list(ctx context.Context, n catalog.Node, r piece.Range) (page piece.Page, err error) {
+func (s *spell) list(ctx context.Context, n catalog.Node, r piece.Range) (page piece.ListPage, err error) {
 	err = s.call(ctx, n, func(ctx context.Context) (err error) {
 		page, err = s.stores.List(ctx, n.Peer(), r)
 		return err
@@ -184,7 +184,7 @@ func (s *spell) list(ctx context.Context, n catalog.Node, r piece.Range) (page p
 }
 
 // reappeared lists the pieces that are marked as missing, and are on the page with the right size.
-func reappeared(want []expected, page piece.Page) (names []piece.Name) {
+func reappeared(want []expected, page piece.ListPage) (names []piece.Name) {
 	for _, have := range page.Pieces {
 		i, ok := slices.BinarySearchFunc(want, have.Name, func(e expected, n piece.Name) int { return e.name.Compare(n) })
 		if ok && want[i].missing && want[i].size == have.Size {
@@ -223,7 +223,7 @@ func (s *spell) welcomeBack(ctx context.Context, n catalog.Node, pieces []catalo
 
 // mergePage matches a page with the start of want. It returns the rest of want,
 // what the node newly lacks, and what it holds besides.
-func mergePage(want []expected, page piece.Page) (rest []expected, lacks, extra []piece.Name) {
+func mergePage(want []expected, page piece.ListPage) (rest []expected, lacks, extra []piece.Name) {
 	pass := func(good bool) {
 		if !good && !want[0].missing {
 			lacks = append(lacks, want[0].name)

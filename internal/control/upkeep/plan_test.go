@@ -145,7 +145,7 @@ func TestMergingPagesFindsEveryDifference(t *testing.T) {
 			n := min(1+rng.IntN(10), len(have))
 			more = n < len(have)
 			var l, e []piece.Name
-			want, l, e = mergePage(want, piece.Page{Pieces: have[:n], More: more})
+			want, l, e = mergePage(want, piece.ListPage{Pieces: have[:n], More: more})
 			have, lacks, extra = have[n:], append(lacks, l...), append(extra, e...)
 		}
 		if !slices.Equal(lacks, lacking) || !slices.Equal(extra, stray) {

@@ -22,7 +22,7 @@ type stray struct {
 //
 // That the catalog has condemned a piece is not enough. It lists places, and a
 // folder can be moved or copied to a place that it does not list.
-func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Name, page piece.Page) (sweep []catalog.Location, spared int, err error) {
+func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Name, page piece.ListPage) (sweep []catalog.Location, spared int, err error) {
 	if len(unlisted) == 0 {
 		return nil, 0, nil
 	}
