@@ -26,8 +26,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Only {{ $value }} control nodes vote, and the catalog needs 3."
+      - alert: GranaryReplicasDiffer
+        expr: max(granary_raft_replicas_differ) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The control nodes hold different catalogs, and have not healed. granary control compare names them.
       - alert: GranaryTooFewStagers
-        expr: sum(granary_nodes{role="stager",state!~"down|lost"}) < 4
+        expr: sum(granary_nodes{role="stager",state=~"up|unknown|verifying"}) < 4
         for: 5m
         labels: {severity: page}
         annotations:
@@ -40,6 +46,27 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests fail. The gateways' logs give the reasons."
+      - alert: GranaryReplicaReplaced
+        expr: max(max_over_time(granary_raft_replicas_differ[1h])) > 0 unless max(granary_raft_replicas_differ) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A control node's catalog differed within the last hour. The leader's log names it; test its memory and disk.
+      - alert: GranaryStagerMemoryFaults
+        expr: increase(granary_stager_memory_faults_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Bytes changed in the memory of {{ $labels.instance }}. Drain that stager, and test its memory."
+      - alert: GranaryWrongRebuilds
+        expr: increase(granary_wrong_rebuilds_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} rebuilt wrong bytes from shards, and did not use them. Run granary fsck --deep; if it finds nothing, test that node's memory."
+      - alert: GranaryGatewayShortOfMemory
+        expr: granary_gateway_requests_waiting_for_memory > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Requests keep waiting for memory on {{ $labels.instance }}. Raise its --memory, or add gateways."
       - alert: GranaryBacklogOld
         expr: granary_backlog_age_seconds > 900
         for: 5m
