@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -122,11 +123,11 @@ func leads(view consensus.Status) bool { return view.Self == view.Leader }
 
 // survey asks the control nodes, and those they know of. It waits out an election,
 // during which followers still name the leader that has died.
-func survey(ctx context.Context, client *rpc.Client, controls []rpc.Peer) []consensus.Status {
-	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		views := consensus.Survey(ctx, client, controls)
-		if slices.ContainsFunc(views, leads) || time.Now().After(deadline) || ctx.Err() != nil {
-			return views
+func survey(ctx context.Context, client *rpc.Client, controls []rpc.Peer) (views []consensus.Status) {
+	deadline := time.Now().Add(5 * time.Second)
+	for range clock.Tries(ctx, clock.Forever, clock.Steady(100*time.Millisecond)) {
+		if views = consensus.Survey(ctx, client, controls); slices.ContainsFunc(views, leads) || time.Now().After(deadline) {
+			break
 		}
 		for _, view := range views {
 			for _, m := range view.Members {
@@ -136,6 +137,7 @@ func survey(ctx context.Context, client *rpc.Client, controls []rpc.Peer) []cons
 			}
 		}
 	}
+	return views
 }
 
 type controlReplace struct {

@@ -1,4 +1,4 @@
-// Package clock waits in a way that a context can end.
+// Package clock sleeps and retries, in ways that a context can end.
 package clock
 
 import (

@@ -14,10 +14,9 @@ const relockEvery = 500 * time.Millisecond
 // with its folder, where it would keep that folder's owner from starting. So the node
 // lets it go, and locks whatever folder is at its path now.
 func holdDir(ctx context.Context, dir string) (release func(), _ error) {
-	lock, err := LockDir(dir)
-	if err != nil && clock.Sleep(ctx, 3*relockEvery) == nil { // another node may be about to let it go
-		lock, err = LockDir(dir)
-	}
+	var lock *os.File
+	// Another node may be about to let the lock go.
+	err := clock.Retry(ctx, 2, clock.Steady(3*relockEvery), func() (err error) { lock, err = LockDir(dir); return err })
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -45,12 +46,6 @@ func list(ctx context.Context, c piece.Client, peer rpc.Peer, r piece.Range) (pi
 }
 
 // persist tries f a few times, as any host may fail any one request.
-func persist(ctx context.Context, f func() error) (err error) {
-	for try := range 4 {
-		time.Sleep(time.Duration(try) * 200 * time.Millisecond)
-		if err = f(); err == nil || ctx.Err() != nil {
-			break
-		}
-	}
-	return err
+func persist(ctx context.Context, f func() error) error {
+	return clock.Retry(ctx, 4, clock.Rising(200*time.Millisecond), f)
 }

@@ -109,7 +109,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 	if period < time.Minute {
 		return
 	}
-	first, retry := time.Now().Add(min(period, retryAfter)), time.Duration(0)
+	first, failures := time.Now().Add(min(period, retryAfter)), 0
 	for {
 		state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
 		due := first
@@ -124,10 +124,10 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Error("catalog backup failed", "err", err)
-			retry = min(max(2*retry, 5*time.Second), period, retryAfter)
-			wait = retry
+			failures++
+			wait = clock.Doubling(5*time.Second, min(period, retryAfter))(failures)
 		} else {
-			retry = 0
+			failures = 0
 		}
 		if clock.Sleep(ctx, wait) != nil {
 			return

@@ -319,7 +319,7 @@ func (s *spell) deleteCondemned(ctx context.Context, n catalog.Node, pieces []ca
 }
 
 // call tries a few times, and gives up as soon as probes find the node down.
-func (s *spell) call(ctx context.Context, n catalog.Node, do func(context.Context) error) (err error) {
+func (s *spell) call(ctx context.Context, n catalog.Node, do func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -327,15 +327,11 @@ func (s *spell) call(ctx context.Context, n catalog.Node, do func(context.Contex
 		}
 		cancel()
 	}()
-	for range callTries {
-		try, stop := context.WithTimeout(ctx, callTime)
-		err = do(try)
-		stop()
-		if err == nil || clock.Sleep(ctx, tick) != nil {
-			break
-		}
-	}
-	return err
+	return clock.Retry(ctx, callTries, clock.Steady(tick), func() error {
+		ctx, stop := context.WithTimeout(ctx, callTime)
+		defer stop()
+		return do(ctx)
+	})
 }
 
 // reachable lists the nodes of a role that an inventory can ask.

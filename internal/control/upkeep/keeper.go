@@ -110,10 +110,8 @@ func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp
 // Lead does the leader's work until ctx ends.
 func (k *Keeper) Lead(ctx context.Context) {
 	s := newSpell(ctx, k.cfg)
-	for s.refresh() != nil {
-		if clock.Sleep(ctx, tick) != nil {
-			return
-		}
+	if clock.Retry(ctx, clock.Forever, clock.Steady(tick), s.refresh) != nil {
+		return
 	}
 	k.current.Store(s)
 	defer k.current.CompareAndSwap(s, nil)

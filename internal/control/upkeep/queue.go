@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 )
 
 const (
@@ -160,7 +161,7 @@ func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now ti
 		if next.Kind <= Place {
 			longest = 2 * time.Second
 		}
-		next.notBefore = now.Add(min(tick<<min(last.failures, 20), longest))
+		next.notBefore = now.Add(clock.Doubling(tick, longest)(next.failures))
 		if w := q.workers[by]; w != nil && next.Kind.Writes() {
 			w.failedAt = now
 		}

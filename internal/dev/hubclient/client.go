@@ -18,6 +18,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"granary/internal/clock"
 )
 
 // ErrWrongBytes marks a download that completed with other bytes than the hub listed.
@@ -128,27 +130,24 @@ type Request struct {
 // Do sends r and hands a reply with a status under 300 to read, which may be nil.
 // An error from read counts as a broken connection unless it says otherwise.
 func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) error) error {
-	for failures := 1; ; failures++ {
+	var err error
+	pause := func(failures int) time.Duration { return min(r.retry(failures, err), cmp.Or(c.MaxPause, time.Hour)) }
+	for try := range clock.Tries(ctx, maxTries, pause) {
 		if r.prepare != nil {
 			if err := r.prepare(&r); err != nil {
 				return err
 			}
 		}
-		err := c.try(ctx, r, read)
-		if err == nil {
+		if err = c.try(ctx, r, read); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("%s: %w", r.Step, err)
 		miss := r.Step == StepDedup && Status(err) == http.StatusTooManyRequests
-		if r.retry == nil || failures == maxTries || !Retryable(err) || miss {
+		if r.retry == nil || try+1 == maxTries || !Retryable(err) || miss {
 			return err
 		}
-		select {
-		case <-time.After(min(r.retry(failures, err), cmp.Or(c.MaxPause, time.Hour))):
-		case <-ctx.Done():
-			return errors.Join(err, ctx.Err())
-		}
 	}
+	return errors.Join(err, ctx.Err())
 }
 
 func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) (err error) {

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
 	"granary/internal/dev/sim"
@@ -38,11 +39,12 @@ func (o *Options) Run(ctx context.Context) error {
 	if s.layout, err = openLayout(*o); err != nil {
 		return err
 	}
-	ports, err := Reserve(s.layout.ports())
+	var ports Reservation
 	// The nodes of an `up` that was just killed take a moment to die.
-	for try := 0; errors.Is(err, syscall.EADDRINUSE) && s.layout.Token != "" && try < 50; try++ {
-		time.Sleep(100 * time.Millisecond)
-		ports, err = Reserve(s.layout.ports())
+	for range clock.Tries(ctx, 51, clock.Steady(100*time.Millisecond)) {
+		if ports, err = Reserve(s.layout.ports()); !errors.Is(err, syscall.EADDRINUSE) || s.layout.Token == "" {
+			break
+		}
 	}
 	if err != nil {
 		return err
