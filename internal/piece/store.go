@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -110,8 +112,10 @@ func (s *Store) follow() error {
 		return nil
 	}
 	// A swap is several renames. Making the folder again between two of them would spoil it.
-	for try := 0; try < 50 && s.lacks(filepath.Dir(s.root)); try++ {
-		time.Sleep(10 * time.Millisecond)
+	for range clock.Tries(context.Background(), 51, clock.Steady(10*time.Millisecond)) {
+		if !s.lacks(filepath.Dir(s.root)) {
+			break
+		}
 	}
 	return s.load()
 }

@@ -1,6 +1,7 @@
 package stager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,15 +88,17 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 // judge reads a piece until it is good, has been bad twice, or has had four
 // tries. So a byte flipped on the way condemns nothing.
 func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
-	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
-		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
+	bad := 0
+	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at); damaged(err) {
-			bad++
+			if bad++; bad == 2 {
+				return got, err
+			}
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
-			break
+			return got, err
 		}
 	}
-	return got, err
+	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
 }
 
 func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Location) (erasure.Fingerprints, error) {
