@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote/remotetest"
 )
 
 // Whatever a host has been through, a shard that commits refuse is replaced, and so
@@ -55,9 +56,11 @@ func TestHostThatKeepsCrashingBeforeItsInventoryIsLost(t *testing.T) {
 func TestDomainIsVitalOnceTooFewShardsAreOutsideIt(t *testing.T) {
 	w := newWatch(40, 2)
 	w.cap = 18
+	control := remotetest.New(t)
 	for lost, want := range []bool{false, false, false, false, false, false, true} {
 		c := newSurvey(w.picture())
-		if c.add(nil, placedOn(1, 1)); c.vital["0"] != want || c.vital["1"] {
+		control.View(func(v *catalog.View) { c.add(v, placedOn(1, 1)) })
+		if c.vital["0"] != want || c.vital["1"] {
 			t.Fatalf("with %d of the other domain's 15 shards lost, the vital domains are %v", lost, c.vital)
 		}
 		w.records[2*lost+1].Lost = true
