@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/expirable"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/control/upkeep"
@@ -34,8 +32,8 @@ type Reader struct {
 	store   piece.Client
 	fleet   *shardio.Fleet
 	telling chan struct{} // bounds the reports under way
-	records *expirable.LRU[uint64, catalog.Generation]
-	tables  *expirable.LRU[bundle.Ref, bundle.Table]
+	records recent[uint64, catalog.Generation]
+	tables  recent[bundle.Ref, bundle.Table]
 }
 
 const (
@@ -50,8 +48,8 @@ const (
 func New(c *remote.Client, f *shardio.Fleet) *Reader {
 	return &Reader{
 		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
-		records: expirable.NewLRU[uint64, catalog.Generation](recordsKept, nil, keptFor),
-		tables:  expirable.NewLRU[bundle.Ref, bundle.Table](tablesKept, nil, keptFor),
+		records: newRecent[uint64, catalog.Generation](recordsKept),
+		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
 	}
 }
 

@@ -1,0 +1,30 @@
+package bundleread
+
+import (
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"granary/internal/must"
+)
+
+// recent is a cache whose entries hold for keptFor. The library's own expiring cache starts a goroutine that never ends.
+type recent[K comparable, V any] struct{ *lru.Cache[K, dated[V]] }
+
+type dated[V any] struct {
+	value V
+	added time.Time
+}
+
+func newRecent[K comparable, V any](entries int) recent[K, V] {
+	return recent[K, V]{must.Get(lru.New[K, dated[V]](entries))}
+}
+
+func (r recent[K, V]) Add(key K, value V) { r.Cache.Add(key, dated[V]{value, time.Now()}) }
+
+func (r recent[K, V]) Get(key K) (value V, ok bool) {
+	if entry, ok := r.Cache.Get(key); ok && time.Since(entry.added) <= keptFor {
+		return entry.value, true
+	}
+	return value, false
+}
