@@ -94,6 +94,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 		memory: m, policy: newPolicy(cfg.Size - m.least),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.peers.ctx = c.ctx
 	if err := c.openDisk(cfg.Dir); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/rpc"
 )
@@ -39,6 +40,7 @@ func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0
 // its owner. A gateway waits only for those that outrank it, and all agree on
 // the order even when they disagree on who is up, so waits cannot form a circle.
 type peers struct {
+	ctx     context.Context // ends when the cache stops
 	rpc     *rpc.Client
 	members membership
 	started time.Time
@@ -149,8 +151,10 @@ func (p *peers) shun(peer rpc.Peer, cause error) {
 	go func() {
 		defer p.shunned.Delete(peer.Name)
 		for slices.ContainsFunc(p.current().others, func(g gateway) bool { return g.Peer == peer }) {
-			time.Sleep(time.Second)
-			ctx, cancel := context.WithTimeout(context.Background(), p.silence)
+			if clock.Sleep(p.ctx, time.Second) != nil {
+				return
+			}
+			ctx, cancel := context.WithTimeout(p.ctx, p.silence)
 			_, err := pingMethod.Call(ctx, p.rpc, peer, struct{}{})
 			cancel()
 			if err == nil {
