@@ -92,6 +92,7 @@ func (n *Node) Routes() http.Handler {
 
 // Run serves until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
+	defer n.client.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
 	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/dev/sim"
 	"granary/internal/rpc"
 )
@@ -96,13 +97,14 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		return none, m.client.Refresh(ctx)
 	})
 	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		return work(ctx)
 	}}
 }
 
 func (m member) warnUntilJoined(ctx context.Context) {
-	for time.Sleep(10 * time.Second); ctx.Err() == nil && m.client.Self().ID == 0; time.Sleep(time.Minute) {
+	for clock.Sleep(ctx, 10*time.Second); ctx.Err() == nil && m.client.Self().ID == 0; clock.Sleep(ctx, time.Minute) {
 		slog.Warn("waiting to join: check the key, the addresses and `granary control status`", "controls", Peers(m.client.Controls()))
 	}
 }

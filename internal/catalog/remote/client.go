@@ -35,6 +35,8 @@ type Client struct {
 	version  atomic.Int64  // the cluster's, as last heard
 	barrier  barrier
 	answers  *answers
+	closed   chan struct{}
+	close    func()
 
 	self    atomic.Pointer[catalog.Node]
 	roster  atomic.Pointer[Roster]
@@ -43,10 +45,14 @@ type Client struct {
 
 // New returns a client that starts from these control nodes and learns of others.
 func New(client *rpc.Client, controls []rpc.Peer) *Client {
-	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers()}
+	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers(), closed: make(chan struct{})}
+	c.close = sync.OnceFunc(func() { close(c.closed) })
 	c.roster.Store(NewRoster(nil, 0))
 	return c
 }
+
+// Close stops calls from waiting for a leader. That ends the shared ones, which outlive their callers.
+func (c *Client) Close() { c.close() }
 
 // Do runs a command exactly once. If ctx ends first, it may or may not have run.
 // A refusal is a *catalog.Error. See ForClient for a command that a client asked for.

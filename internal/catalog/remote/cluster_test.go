@@ -19,7 +19,7 @@ import (
 
 // through returns a client whose requests pass through h on their way to the catalog.
 func through(t *testing.T, control *remotetest.Control, h http.HandlerFunc) *remote.Client {
-	return remote.New(rpc.NewClient(control.Secret, "gateway-0"), []rpc.Peer{control.Serve(t, "control-0", h)})
+	return remotetest.Dial(t, rpc.NewClient(control.Secret, "gateway-0"), control.Serve(t, "control-0", h))
 }
 
 func newEpoch(t *testing.T, c *remote.Client) {
@@ -128,7 +128,7 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 		}
 		control.Mux.ServeHTTP(w, r)
 	}))
-	c := remote.New(rpc.NewClient(control.Secret, "gateway-0"), []rpc.Peer{old, next})
+	c := remotetest.Dial(t, rpc.NewClient(control.Secret, "gateway-0"), old, next)
 	newEpoch(t, c)
 	paused.Store(true)
 	must.Get(remote.CallLong(t.Context(), c, remote.QueryMethod, catalog.NewRequest(catalog.GetEpoch{})))

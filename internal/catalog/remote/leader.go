@@ -149,6 +149,8 @@ func call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp]
 		select {
 		case <-changed:
 		case <-time.After(searchEvery):
+		case <-c.closed:
+			return out, fmt.Errorf("this node is stopping (%v): %w", err.Error(), context.Canceled)
 		case <-ctx.Done():
 			return out, fmt.Errorf("%w (%v): %w", ErrUnavailable, err.Error(), ctx.Err())
 		}

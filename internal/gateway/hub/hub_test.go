@@ -105,6 +105,7 @@ func TestAnotherGatewayIsNeverBehind(t *testing.T) {
 
 func TestCutOffGatewayGivesNoAnswerThatPassesForOne(t *testing.T) {
 	nowhere := remote.New(rpc.NewClient(rpc.NewSecret(), "gateway-0"), nil)
+	defer nowhere.Close()
 	for agent, want := range map[string]int{"hf_hub/2.9.0": 307, "curl/8.0": 503} {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", model, nil)

@@ -38,6 +38,7 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 		t.Fatal(err)
 	}
 	c := &Control{Secret: rpc.NewSecret(), Mux: http.NewServeMux(), db: db}
+	t.Cleanup(func() { _ = db.Close() }) // it runs after the servers have stopped
 	if version > catalog.V1 {
 		if _, err := c.propose(t.Context(), catalog.Entry{Request: catalog.NewRequest(catalog.RaiseVersion{To: version})}); err != nil {
 			t.Fatal(err)
@@ -76,7 +77,14 @@ func (c *Control) Serve(t testing.TB, name string, h http.Handler) rpc.Peer {
 
 // Client returns a client of the catalog for the named node.
 func (c *Control) Client(t testing.TB, name string) *remote.Client {
-	return remote.New(rpc.NewClient(c.Secret, name), []rpc.Peer{c.Serve(t, "control-0", c.Mux)})
+	return Dial(t, rpc.NewClient(c.Secret, name), c.Serve(t, "control-0", c.Mux))
+}
+
+// Dial is remote.New for a client that lasts as long as the test.
+func Dial(t testing.TB, caller *rpc.Client, controls ...rpc.Peer) *remote.Client {
+	client := remote.New(caller, controls)
+	t.Cleanup(client.Close)
+	return client
 }
 
 // View runs f on the current state.
