@@ -9,6 +9,8 @@ JS_CLIENT = $(GRANARY_VENVS)/js/node_modules/.package-lock.json
 ARCHIVE  = granary-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER  ?= .tools/golangci-lint
 SCRIPTS  = $(shell find bench test -name '*.py')
+# The binary must build for these too. Nodes run only on Linux; the operator's commands run on all.
+ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
@@ -47,6 +49,7 @@ $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 
 lint: $(LINTER) .tools/python/bin/mypy clients
 	go vet ./...
+	for target in $(ALSO_FOR); do GOOS=$${target%/*} GOARCH=$${target#*/} CGO_ENABLED=0 go vet ./cmd/granary || exit; done
 	$(LINTER) run --build-tags extra
 	.tools/python/bin/ruff check --no-cache $(SCRIPTS)
 	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"granary/internal/fair"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/linux"
 	"granary/internal/rpc"
 )
 
@@ -87,7 +89,7 @@ func (p *public) stop(srv *http.Server) {
 
 // run builds a role on the locked folder, and serves it until ctx ends.
 func (c Common) run(ctx context.Context, role string, heap Size, build func() (service, error)) error {
-	if err := CheckName(role, c.Name); err != nil {
+	if err := cmp.Or(linux.Require(), CheckName(role, c.Name)); err != nil {
 		return err
 	}
 	c.setUpLog()

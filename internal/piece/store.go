@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"granary/internal/clock"
+	"granary/internal/linux"
 	"granary/internal/rpc"
 )
 
@@ -204,7 +204,7 @@ func (w *writeBehind) Write(p []byte) (int, error) {
 	const batch = 2 << 20
 	n, err := w.file.Write(p)
 	if w.written += int64(n); w.written-w.started >= batch {
-		_ = unix.SyncFileRange(int(w.file.Fd()), w.started, batch, unix.SYNC_FILE_RANGE_WRITE) // the sync reports any failure
+		_ = linux.StartWriting(int(w.file.Fd()), w.started, batch) // the sync reports any failure
 		w.started += batch
 	}
 	return n, err

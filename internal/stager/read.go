@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/control/upkeep"
 	"granary/internal/format/bundle"
+	"granary/internal/linux"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -27,7 +28,7 @@ func borrow(n int64) (buf []byte, release func()) {
 	held, ok := pool.Get().(*[]byte)
 	if !ok {
 		held = new(make([]byte, steps<<shift))
-		_ = unix.Madvise(*held, unix.MADV_HUGEPAGE) // only a hint
+		_ = unix.Madvise(*held, linux.HugePages) // only a hint
 	}
 	return (*held)[:n], func() { pool.Put(held) }
 }

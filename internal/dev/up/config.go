@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/control/upkeep"
+	"granary/internal/linux"
 	"granary/internal/node"
 )
 
@@ -66,9 +66,7 @@ func (o *Options) Validate() error {
 
 // memoryShare divides a third of the machine's memory between the nodes of a role.
 func (s *supervisor) memoryShare(role string, most node.Size) node.Size {
-	var info syscall.Sysinfo_t
-	_ = syscall.Sysinfo(&info) // it fails only on a bad pointer
-	share := node.Size(info.Totalram) * node.Size(info.Unit) / 3 / node.Size(len(s.layout.role(role)))
+	share := node.Size(linux.TotalMemory()) / 3 / node.Size(len(s.layout.role(role)))
 	return min(max(share, node.MinGatewayMemory), most)
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"granary/internal/linux"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -51,7 +53,7 @@ func Reserve(ports []*int) (r Reservation, err error) {
 
 // bind holds one port. A port of our own may still have closed connections on it.
 func (r *Reservation) bind(port int, own bool) error {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|linux.CloseOnExec, 0)
 	if err != nil {
 		return err
 	}

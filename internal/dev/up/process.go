@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"granary/internal/linux"
 )
 
 // process is one run of a node.
@@ -32,7 +34,7 @@ func spawn(m *member, binary, config, log string) (*process, error) {
 	defer out.Close()
 	cmd := exec.Command(binary, "node", m.Role, "--config", config)
 	cmd.Stdout, cmd.Stderr = out, out
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = linux.Dependent()
 	if m.Role == "host" {
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2") // thousands share this machine
 	}

@@ -18,12 +18,16 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
 	"granary/internal/dev/sim"
+	"granary/internal/linux"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
 
 // Run runs the cluster until ctx ends.
 func (o *Options) Run(ctx context.Context) error {
+	if err := linux.Require(); err != nil {
+		return err
+	}
 	lock, err := node.LockDir(o.Dir)
 	if err != nil {
 		return err

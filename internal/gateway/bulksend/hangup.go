@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"granary/internal/linux"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -17,7 +19,7 @@ func HungUp(ctx context.Context) bool {
 	}
 	closed := true // if Control fails, the socket is gone
 	_ = c.raw.Control(func(socket uintptr) {
-		asked := []unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}
+		asked := []unix.PollFd{{Fd: int32(socket), Events: linux.PollPeerClosed}}
 		n, err := unix.Poll(asked, 0)
 		for errors.Is(err, unix.EINTR) {
 			n, err = unix.Poll(asked, 0)

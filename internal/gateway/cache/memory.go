@@ -3,13 +3,11 @@ package cache
 import (
 	"cmp"
 	"container/list"
-	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/linux"
 )
 
 // page is a piece of a bundle in memory. Its loader writes data, edges and err
@@ -70,11 +68,7 @@ type memory struct {
 const leastInUse = 64 << 20
 
 func newMemory(size, most int64) (*memory, error) {
-	var machine unix.Sysinfo_t
-	if err := unix.Sysinfo(&machine); err != nil {
-		return nil, fmt.Errorf("find the size of memory: %w", err)
-	}
-	most = min(cmp.Or(most, int64(machine.Totalram)*int64(machine.Unit)/8), size)
+	most = min(cmp.Or(most, linux.TotalMemory()/8), size)
 	least := min(max(size/20, 16<<20), most)
 	slots, err := newSlots()
 	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/gateway/bulksend"
+	"granary/internal/linux"
 )
 
 // slot is PageLen bytes of memory that the collector neither scans nor doubles.
@@ -38,7 +39,7 @@ const (
 )
 
 func newSlots() (slots, error) {
-	fd, err := unix.MemfdCreate("granary-cache", unix.MFD_CLOEXEC)
+	fd, err := linux.MemoryFile("granary-cache")
 	return slots{fd: fd, scrapped: make(chan struct{}, 1)}, err
 }
 
@@ -77,7 +78,7 @@ func (s *slots) grow() error {
 	if err != nil {
 		return err
 	}
-	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // fails only where there are none
+	_ = unix.Madvise(region, linux.NoHugePages) // fails only where there are none
 	for off := length - slotStride; off >= 0; off -= slotStride {
 		s.cold = append(s.cold, slot{data: region[off : off+PageLen : off+PageLen], Extent: bulksend.Extent{FD: s.fd, Off: s.size + int64(off)}})
 	}
@@ -99,7 +100,7 @@ func (s *slots) put(one slot, keep bool) {
 
 func (s *slot) empty() {
 	for {
-		if err := unix.Fallocate(s.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.Off, slotStride); !errors.Is(err, unix.EINTR) {
+		if err := linux.PunchHole(s.FD, s.Off, slotStride); !errors.Is(err, unix.EINTR) {
 			mustHaveMemory(err)
 			break
 		}
@@ -113,7 +114,7 @@ func (s *slot) prepare() {
 		s.empty()
 	}
 	if !s.backed {
-		_ = unix.Madvise(s.data, unix.MADV_POPULATE_WRITE) // saves 160 faults, which happen by themselves if it fails
+		_ = unix.Madvise(s.data, linux.PopulateWrite) // saves 160 faults, which happen by themselves if it fails
 		s.backed = true
 	}
 }

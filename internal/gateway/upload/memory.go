@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/format/xet"
+	"granary/internal/linux"
 )
 
 const (
@@ -128,7 +129,7 @@ func (m *memory) take(size int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mapping an upload buffer: %w", err)
 	}
-	_ = unix.Madvise(buf, unix.MADV_HUGEPAGE) // only a hint
+	_ = unix.Madvise(buf, linux.HugePages) // only a hint
 	m.mapped += int64(size)
 	return buf, nil
 }

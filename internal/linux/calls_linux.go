@@ -1,0 +1,41 @@
+package linux
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Flags for poll, socket and madvise.
+const (
+	PollPeerClosed = unix.POLLRDHUP
+	CloseOnExec    = unix.SOCK_CLOEXEC
+	HugePages      = unix.MADV_HUGEPAGE
+	NoHugePages    = unix.MADV_NOHUGEPAGE
+	PopulateWrite  = unix.MADV_POPULATE_WRITE
+)
+
+// TotalMemory is the size of the machine's memory, in bytes.
+func TotalMemory() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // it fails only on a bad pointer
+	return int64(info.Totalram) * int64(info.Unit)
+}
+
+// MemoryFile opens a new file that exists only in memory.
+func MemoryFile(name string) (fd int, _ error) { return unix.MemfdCreate(name, unix.MFD_CLOEXEC) }
+
+// PunchHole frees a range of a file, which then reads as zeros.
+func PunchHole(fd int, off, n int64) error {
+	return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, n)
+}
+
+// StartWriting has the disk begin to write a range of a file. It makes nothing durable.
+func StartWriting(fd int, off, n int64) error {
+	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// Dependent describes a child process that has a group of its own, and is killed when its parent ends.
+func Dependent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package linux
+
+import "syscall"
+
+// These only let the binary build. Require keeps them from being used.
+const PollPeerClosed, CloseOnExec, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0
+
+func TotalMemory() int64                   { panic(Require()) }
+func MemoryFile(string) (int, error)       { return -1, Require() }
+func PunchHole(int, int64, int64) error    { return Require() }
+func StartWriting(int, int64, int64) error { return Require() }
+func Dependent() *syscall.SysProcAttr      { panic(Require()) }

@@ -1,0 +1,18 @@
+// Package linux holds the system calls that only Linux has.
+//
+// Nodes run only on Linux, but the binary also builds for other systems, so that the operator's
+// commands work there. On those, Require refuses to start a node, and nothing else here is reached.
+package linux
+
+import (
+	"fmt"
+	"runtime"
+)
+
+// Require fails on any other system.
+func Require() error {
+	if runtime.GOOS != "linux" {
+		return fmt.Errorf("nodes run only on Linux, and this is %s: from here, use the commands that operate a hub", runtime.GOOS)
+	}
+	return nil
+}
