@@ -29,8 +29,8 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // Config describes a control node.
 type Config struct {
-	Raft   consensus.Config // Machine and AfterCensus are filled in
-	Keeper upkeep.Settings
+	Raft   consensus.Config // Machine and AfterRollCall are filled in
+	Upkeep upkeep.Settings
 	Secret rpc.Secret // seals backups
 }
 
@@ -46,7 +46,7 @@ type Node struct {
 
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
-	cfg.Raft.Machine, cfg.Raft.AfterCensus = catalog.Machine{}, leaveGap
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{}, leaveGap
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -54,9 +54,9 @@ func Open(cfg Config) (*Node, error) {
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
 	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
+		View: n.view, Applied: raft.Applied, Settings: cfg.Upkeep})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
-		GCGrace: cmp.Or(cfg.Keeper.GCGrace, upkeep.DefaultGCGrace)})
+		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	return n, nil
 }
 

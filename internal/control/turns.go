@@ -43,15 +43,15 @@ func newTurns() *turns {
 	return &turns{largeCommands: fair.NewPool(1), queries: fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), payers: map[uint64]*fair.Pool{}}
 }
 
-// attempt runs a request with an allowance. Zero is the whole budget.
-type attempt func(context.Context, catalog.Work) (catalog.Reply, error)
+// runner runs a request with an allowance. Zero is the whole budget.
+type runner func(context.Context, catalog.Work) (catalog.Reply, error)
 
 func overAllowance(reply catalog.Reply) bool {
 	return reply.Err != nil && reply.Err.Code == catalog.OverAllowance
 }
 
 // command proposes a command in its turn. The hub's own commands come in bounded steps, and never wait.
-func (t *turns) command(ctx context.Context, req catalog.Request, propose attempt) (catalog.Reply, error) {
+func (t *turns) command(ctx context.Context, req catalog.Request, propose runner) (catalog.Reply, error) {
 	payer := req.Payer()
 	if payer == 0 {
 		return propose(ctx, 0)
@@ -81,7 +81,7 @@ func (t *turns) command(ctx context.Context, req catalog.Request, propose attemp
 
 // untilApplied proposes nothing for a caller that has left. But it outwaits one that
 // leaves later, whose command is in the log all the same and must still count against it.
-func untilApplied(ctx context.Context, allowance catalog.Work, propose attempt) (catalog.Reply, error) {
+func untilApplied(ctx context.Context, allowance catalog.Work, propose runner) (catalog.Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return catalog.Reply{}, err
 	}
@@ -100,7 +100,7 @@ func (t *turns) poolOf(payer uint64) *fair.Pool {
 }
 
 // query answers a small query at once, and any other in its turn.
-func (t *turns) query(ctx context.Context, req catalog.Request, answer attempt) (catalog.Reply, error) {
+func (t *turns) query(ctx context.Context, req catalog.Request, answer runner) (catalog.Reply, error) {
 	if reply, err := answer(ctx, smallAllowance); !overAllowance(reply) {
 		return reply, err
 	}

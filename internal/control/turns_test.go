@@ -24,7 +24,7 @@ func newSlowLog(t *testing.T) slowLog {
 	return log
 }
 
-func (log slowLog) costing(work catalog.Work) attempt {
+func (log slowLog) costing(work catalog.Work) runner {
 	return func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
 		var reply catalog.Reply
 		done, applied := work, make(chan struct{})

@@ -62,7 +62,7 @@ func (f *Control) build() (service, error) {
 		Secret: secret,
 		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
 			RPC: rpc.NewClient(secret, f.Name), CacheSize: int64(f.Memory) / 4},
-		Keeper: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
+		Upkeep: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
 			StagerLostAfter: f.StagerLostAfter, AuditEvery: f.AuditEvery, RepairBandwidth: int64(f.RepairBandwidth)},
 	})
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"math/big"
 	"time"
+
+	"granary/internal/must"
 )
 
 // Secret is the cluster's root secret. Control nodes, stagers and gateways hold
@@ -86,11 +88,7 @@ func (s Secret) authority() (*x509.Certificate, ed25519.PrivateKey) {
 	// Folders are stamped with this id, so it must not follow the library's default.
 	sum := sha256.Sum256(key.Public().(ed25519.PublicKey))
 	t.SubjectKeyId = sum[:20]
-	cert, err := x509.ParseCertificate(sign(t, t, key, key))
-	if err != nil {
-		panic(err)
-	}
-	return cert, key
+	return must.Get(x509.ParseCertificate(sign(t, t, key, key))), key
 }
 
 func certTemplate(name string) *x509.Certificate {
@@ -100,9 +98,5 @@ func certTemplate(name string) *x509.Certificate {
 
 // sign panics on a name that is not ASCII: names are validated where they enter.
 func sign(cert, parent *x509.Certificate, key, parentKey ed25519.PrivateKey) []byte {
-	der, err := x509.CreateCertificate(rand.Reader, cert, parent, key.Public(), parentKey)
-	if err != nil {
-		panic(err)
-	}
-	return der
+	return must.Get(x509.CreateCertificate(rand.Reader, cert, parent, key.Public(), parentKey))
 }

@@ -27,10 +27,10 @@ type Member struct {
 type Roster struct {
 	Members   []Member
 	DomainCap int
-	// Stamp is a digest of the hosts, their room aside. Hosts are most of a
+	// HostsSum is a digest of the hosts, their room aside. Hosts are most of a
 	// roster and seldom change, so a node that has them is not sent them again.
-	Stamp uint64
-	byID  map[catalog.NodeID]int
+	HostsSum uint64 `cbor:"Stamp"`
+	byID     map[catalog.NodeID]int
 }
 
 // NewRoster indexes members.
@@ -42,25 +42,25 @@ func NewRoster(members []Member, domainCap int) *Roster {
 	return r
 }
 
-// Stamped is NewRoster for the leader, which sends it with For.
-func Stamped(members []Member, domainCap int) *Roster {
+// Summed is NewRoster for the leader, which sends it with For.
+func Summed(members []Member, domainCap int) *Roster {
 	r := NewRoster(members, domainCap)
 	var h maphash.Hash
-	h.SetSeed(stampSeed)
+	h.SetSeed(sumSeed)
 	for _, m := range r.WithRole(catalog.Host) {
 		m.Used, m.Capacity = 0, 0
 		maphash.WriteComparable(&h, m)
 	}
-	r.Stamp = h.Sum64() | 1
+	r.HostsSum = h.Sum64() | 1
 	return r
 }
 
-var stampSeed = maphash.MakeSeed()
+var sumSeed = maphash.MakeSeed()
 
 // For is the answer to a heartbeat. It leaves out the hosts if the sender has them.
 func (r *Roster) For(beat Heartbeat) Roster {
 	reply := *r
-	if beat.Stamp == r.Stamp {
+	if beat.HostsSum == r.HostsSum {
 		reply.Members = append(r.WithRole(catalog.Stager), r.WithRole(catalog.Gateway)...)
 	}
 	return reply
@@ -87,9 +87,9 @@ func (r *Roster) WithRole(role catalog.Role) (members []Member) {
 
 // Heartbeat is what a stager or gateway tells the leader. It stays out of the log.
 type Heartbeat struct {
-	Node    catalog.NodeID
-	Stamp   uint64                     // of the roster that it has, or zero to be sent all
-	Reports map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
+	Node     catalog.NodeID
+	HostsSum uint64                     `cbor:"Stamp"` // of the roster that it has, or zero to be sent all
+	Reports  map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
 }
 
 // HeartbeatMethod is served by the leader.
@@ -122,7 +122,7 @@ func (c *Client) Report(name string, value func() any) { c.reports.Store(name, v
 func (c *Client) Refresh(ctx context.Context) error { return c.beat(ctx, &Roster{}) }
 
 func (c *Client) beat(ctx context.Context, have *Roster) error {
-	beat := Heartbeat{c.Self().ID, have.Stamp, map[string]cbor.RawMessage{}}
+	beat := Heartbeat{c.Self().ID, have.HostsSum, map[string]cbor.RawMessage{}}
 	for name, value := range c.reports.Range {
 		beat.Reports[name.(string)] = catalog.Marshal(value.(func() any)())
 	}
@@ -130,12 +130,12 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 	if err != nil {
 		return err
 	}
-	if r.Stamp != 0 && r.Stamp == have.Stamp {
+	if r.HostsSum != 0 && r.HostsSum == have.HostsSum {
 		r.Members = append(r.Members, have.WithRole(catalog.Host)...)
 		slices.SortFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	}
 	now := NewRoster(r.Members, r.DomainCap)
-	now.Stamp = r.Stamp
+	now.HostsSum = r.HostsSum
 	c.roster.Store(now)
 	return nil
 }

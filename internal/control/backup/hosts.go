@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"granary/internal/catalog"
 	"granary/internal/clock"
 	"granary/internal/piece"
@@ -15,37 +13,35 @@ import (
 
 const (
 	callTimeout = 20 * time.Second
-	fanOut      = 256
+
 	// maxPages bounds what one host can make us read for one range.
 	maxPages = 8
 )
 
 var allBackups = piece.Range{FromGen: Reserved, ToGen: math.MaxUint64}
 
-// each runs f on all the nodes, many at once.
-func each(nodes []catalog.Node, f func(i int, n catalog.Node)) {
-	var g errgroup.Group
-	g.SetLimit(fanOut)
-	for i, n := range nodes {
-		g.Go(func() error { f(i, n); return nil })
-	}
-	_ = g.Wait()
+// persist tries f a few times, as any host may fail any one request.
+func persist(ctx context.Context, f func() error) error {
+	return clock.Retry(ctx, 4, clock.Rising(200*time.Millisecond), f)
 }
 
-func list(ctx context.Context, c piece.Client, peer rpc.Peer, r piece.Range) (pieces []piece.Info, _ error) {
-	for range maxPages {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := c.List(ctx, peer, r)
-		cancel()
-		if pieces = append(pieces, page.Pieces...); err != nil || !page.More {
+// list returns the pieces of backups that a host has. After an error it returns those found so far.
+func list(ctx context.Context, c piece.Client, host catalog.Node) (pieces []piece.Info, _ error) {
+	pages := 0
+	for page, err := range piece.Pages(allBackups, func(r piece.Range) (piece.Page, error) { return c.List(ctx, host.Peer(), r) }) {
+		pieces = append(pieces, page.Pieces...)
+		if pages++; err != nil || pages == maxPages {
 			return pieces, err
 		}
-		r.After = &pieces[len(pieces)-1].Name
 	}
 	return pieces, nil
 }
 
-// persist tries f a few times, as any host may fail any one request.
-func persist(ctx context.Context, f func() error) error {
-	return clock.Retry(ctx, 4, clock.Rising(200*time.Millisecond), f)
+// onEach runs call for every host, many at once, and gives each callTimeout. The errors are in the hosts' order.
+func onEach(ctx context.Context, hosts []catalog.Node, call func(context.Context, catalog.Node) error) []error {
+	return rpc.Each(hosts, func(host catalog.Node) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return call(ctx, host)
+	})
 }

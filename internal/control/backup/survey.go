@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/piece"
@@ -39,25 +40,22 @@ func newSurvey(c piece.Client, secret rpc.Secret) *survey {
 
 // ask adds what these hosts hold, and returns how many answered.
 func (s *survey) ask(ctx context.Context, hosts []catalog.Node) (answered int) {
-	lists, errs := make([][]piece.Info, len(hosts)), make([]error, len(hosts))
-	each(hosts, func(i int, host catalog.Node) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		errs[i] = persist(ctx, func() (err error) {
-			lists[i], err = list(ctx, s.store, host.Peer(), allBackups)
+	var mu sync.Mutex
+	onEach(ctx, hosts, func(ctx context.Context, host catalog.Node) error {
+		var pieces []piece.Info
+		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
+		mu.Lock()
+		defer mu.Unlock()
+		if s.asked[host.Name] = err == nil; err != nil {
+			s.lastErr = err
 			return err
-		})
-	})
-	for i, host := range hosts {
-		if s.asked[host.Name] = errs[i] == nil; errs[i] != nil {
-			s.lastErr = errs[i]
-			continue
 		}
 		answered++
-		for _, p := range lists[i] {
+		for _, p := range pieces {
 			s.holdings[p.Name] = append(s.holdings[p.Name], holding{host, p.Size})
 		}
-	}
+		return nil
+	})
 	return answered
 }
 

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -235,37 +234,29 @@ func (w *Writer) hosts() (all, up []catalog.Node) {
 }
 
 // spread gives hosts the index, so that a restore can start from any, and returns how many took it.
-func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int64 {
+func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int {
 	sealed := x.seal(w.cfg.Secret)
-	var stored atomic.Int64
-	each(hosts, func(_ int, host catalog.Node) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		err := persist(ctx, func() error {
+	errs := onEach(ctx, hosts, func(ctx context.Context, host catalog.Node) error {
+		return persist(ctx, func() error {
 			_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(x.ID), Len: int64(len(sealed)), Repair: true},
 				func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
 			return err
 		})
-		if err == nil {
-			stored.Add(1)
-		}
 	})
-	return stored.Load()
+	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
 }
 
 // prune deletes condemned backups. A host that misses it catches up at the next.
 func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
 	_, up := w.hosts()
-	each(up, func(_ int, host catalog.Node) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		pieces, _ := list(ctx, w.store, host.Peer(), allBackups)
+	onEach(ctx, up, func(ctx context.Context, host catalog.Node) error {
+		pieces, _ := list(ctx, w.store, host)
 		var names []piece.Name
 		for _, p := range pieces {
 			if id := p.Name.Gen &^ Reserved; id > host.Unexplained && state.Condemned(id) {
 				names = append(names, p.Name)
 			}
 		}
-		_ = w.store.Delete(ctx, host.Peer(), names)
+		return w.store.Delete(ctx, host.Peer(), names)
 	})
 }

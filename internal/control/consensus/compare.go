@@ -125,7 +125,7 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 	defer n.comparing.Unlock()
 	order := digestOrder{rand.Uint64(), from}
 	var members []rpc.Peer
-	if _, err := n.asLeader(func(g *group, _ *spell) error {
+	if _, err := n.asLeader(func(g *group, _ *tenure) error {
 		switch {
 		case n.Version() < compareSince:
 			return refuse("control nodes can be compared once the upgrade is finished")
@@ -140,12 +140,7 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 
 	ctx, cancel := context.WithTimeout(ctx, digestWait)
 	defer cancel()
-	digests := make([]digest, len(members))
-	var calls sync.WaitGroup
-	for i, p := range members {
-		calls.Go(func() { digests[i], _ = fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round) })
-	}
-	calls.Wait()
+	digests := rpc.Each(members, func(p rpc.Peer) digest { d, _ := fetchDigest.Call(ctx, n.cfg.RPC, p, order.Round); return d })
 	c := compare(members, digests)
 	if len(c.Agree) == 0 {
 		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")

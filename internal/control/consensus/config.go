@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -59,8 +60,8 @@ func quorum(voters int) int { return voters/2 + 1 }
 
 // config is the membership as of a log index: all that a new Raft id needs to start.
 type config struct {
-	Era      uint64   // names one census; messages from another era are dropped
-	Term     uint64   // the highest term that the census saw
+	Era      uint64   // names one roll call; messages from another era are dropped
+	Term     uint64   // the highest term that the roll call saw
 	Floor    position // the newest log that it saw; no vote goes to an older one
 	Lossy    bool     // the operator accepted that commits may be missing from it
 	Index    uint64   // changes up to here are included, or belong to an earlier era
@@ -74,7 +75,7 @@ func (c config) state() *pb.ConfState {
 }
 
 // shutsOut reports whether a group that has a leader has no use for an id that runs under its own config.
-// Two censuses may both give the id a seat, but it cannot hear the era in which it did not start.
+// Two roll calls may both give the id a seat, but it cannot hear the era in which it did not start.
 func (c config) shutsOut(id uint64, own config) bool {
 	return c.Era != own.Era || c.Seats.holding(id) < 0 && c.Index >= own.Index
 }
@@ -108,12 +109,9 @@ func (ss seats) changeTo(next seats) *pb.ConfChangeV2 {
 // decodeChange returns nil seats for the entry that leaves a joint configuration.
 func decodeChange(e *pb.Entry) (cc *pb.ConfChangeV2, next seats) {
 	cc = new(pb.ConfChangeV2)
-	err := proto.Unmarshal(e.GetData(), cc)
-	if err == nil && len(cc.GetContext()) > 0 {
-		err = cbor.Unmarshal(cc.GetContext(), &next)
-	}
-	if err != nil {
-		panic(err)
+	must.Do(proto.Unmarshal(e.GetData(), cc))
+	if len(cc.GetContext()) > 0 {
+		must.Do(cbor.Unmarshal(cc.GetContext(), &next))
 	}
 	return cc, next
 }

@@ -52,7 +52,7 @@ type group struct {
 	conf     config
 	contacts map[uint64]contact // by Raft id
 	links    map[rpc.Peer]*link
-	spell    *spell    // while leading and caught up
+	tenure   *tenure   // while leading and caught up
 	incoming *incoming // the snapshot that Raft is being offered
 	hurry    struct {
 		term  uint64
@@ -94,7 +94,7 @@ func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
 func (g *group) close() {
 	g.stop()
 	g.mu.Lock()
-	g.endSpell()
+	g.endTenure()
 	g.mu.Unlock()
 	g.wg.Wait()
 }
@@ -110,8 +110,8 @@ func (g *group) do(f func()) {
 	f()
 	for g.raft.HasReady() && g.ctx.Err() == nil {
 		ready := g.raft.Ready()
-		if st := g.raft.BasicStatus(); g.spell != nil && (st.RaftState != raft.StateLeader || st.GetTerm() != g.spell.term) {
-			g.endSpell()
+		if st := g.raft.BasicStatus(); g.tenure != nil && (st.RaftState != raft.StateLeader || st.GetTerm() != g.tenure.term) {
+			g.endTenure()
 		}
 		for _, m := range ready.Messages {
 			g.route(m)

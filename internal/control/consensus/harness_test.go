@@ -78,7 +78,7 @@ type testCluster struct {
 	mu      sync.Mutex
 	members []*testMember
 	cut     map[[2]string]bool // from, to
-	muted   string             // takes part in a census, but not in Raft
+	muted   string             // takes part in a roll call, but not in Raft
 }
 
 type testMember struct {
@@ -157,7 +157,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterCensus: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -213,10 +214,4 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(max(term, last.Term, s.conf.Term)), Commit: &applied.Index}, s.conf.state(), nil
 }
 
-func marshal(m proto.Message) []byte {
-	b, err := proto.Marshal(m)
-	if err != nil {
-		panic(err)
-	}
-	return b
-}
+func marshal(m proto.Message) []byte { return must.Get(proto.Marshal(m)) }

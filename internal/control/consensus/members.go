@@ -44,7 +44,7 @@ func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err err
 func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats, error)) (conf config, err error) {
 	for {
 		applied, done := n.Applied(), false
-		sp, err := n.asLeader(func(g *group, _ *spell) error {
+		ten, err := n.asLeader(func(g *group, _ *tenure) error {
 			next, err := edit(g, slices.Clone(g.conf.Seats))
 			if err != nil {
 				return err
@@ -57,7 +57,7 @@ func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats,
 		if err != nil || done {
 			return conf, err
 		}
-		if _, err := await(ctx, sp, applied); err != nil {
+		if _, err := await(ctx, ten, applied); err != nil {
 			return conf, err
 		}
 	}
@@ -65,31 +65,31 @@ func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats,
 
 // proposeSeats does nothing while another change is under way, as next would not include it.
 func (g *group) proposeSeats(next seats) {
-	if !g.spell.changing && len(g.conf.Outgoing) == 0 {
-		g.spell.changing = g.raft.ProposeConfChange(g.conf.Seats.changeTo(next)) == nil
+	if !g.tenure.changing && len(g.conf.Outgoing) == 0 {
+		g.tenure.changing = g.raft.ProposeConfChange(g.conf.Seats.changeTo(next)) == nil
 	}
 }
 
 // tendMembers is the leader's work at each tick. It gives learners that have
-// caught up their seat's vote, and stores the roster if a census changed it.
+// caught up their seat's vote, and stores the roster if a roll call changed it.
 func (g *group) tendMembers() {
-	sp := g.spell
-	if sp == nil {
+	ten := g.tenure
+	if ten == nil {
 		return
 	}
 	next := slices.Clone(g.conf.Seats)
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if i := next.holding(id); pr.IsLearner && i >= 0 && g.answering(id) && pr.Match >= max(sp.caughtUp, g.conf.Index) {
+		if i := next.holding(id); pr.IsLearner && i >= 0 && g.answering(id) && pr.Match >= max(ten.caughtUp, g.conf.Index) {
 			next[i].Voter, next[i].Learner = id, 0
 		}
 	})
-	if st := g.raft.BasicStatus(); sp.age%electionTicks == 0 {
-		sp.caughtUp = st.GetCommit()
+	if st := g.raft.BasicStatus(); ten.age%electionTicks == 0 {
+		ten.caughtUp = st.GetCommit()
 		if since := g.writing.Load(); g.full.Load() || since != nil && time.Since(*since) > hungDisk {
 			g.handOver()
 		}
 	}
-	sp.age++
+	ten.age++
 	g.store.mu.RLock()
 	stored := g.store.roster
 	g.store.mu.RUnlock()
@@ -129,7 +129,7 @@ func (g *group) handOver() bool {
 // resign hands over the lead before a shutdown, and stays briefly to vote for the heir.
 func (g *group) resign() {
 	waiting := false
-	g.do(func() { waiting = g.spell != nil && g.handOver() })
+	g.do(func() { waiting = g.tenure != nil && g.handOver() })
 	for deadline := time.Now().Add(silence * 2); waiting && time.Now().Before(deadline); time.Sleep(tick / 10) {
 		g.do(func() {
 			lead := g.raft.BasicStatus().Lead

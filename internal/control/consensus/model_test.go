@@ -1,7 +1,7 @@
 package consensus
 
 // A model of the rejoin protocol that runs in one goroutine with no clock, so a
-// seed replays it exactly. Raft, the census and the membership changes are the real
+// seed replays it exactly. Raft, the roll call and the membership changes are the real
 // ones. The disks, the network and the loops of rejoin.go, members.go and group.go
 // are modelled, with every point at which they wait as a separate step.
 
@@ -57,7 +57,7 @@ type modelNode struct {
 
 	id      uint64 // zero while down
 	waiting *report
-	asked   census // the survey under way
+	asked   rollCall // the survey under way
 	unasked []int
 	decided *config // by the first of the two surveys
 
@@ -66,7 +66,7 @@ type modelNode struct {
 	appends, applies []*pb.Message
 	incoming         *modelMessage // the snapshot being installed
 	current          bool
-	leads            uint64 // the term of its spell
+	leads            uint64 // the term of its tenure
 	changing         bool
 	caughtUp         uint64
 }
@@ -144,7 +144,7 @@ func orZero[T any](p *T) *T {
 // askOne takes the next report of a waiting node's survey, and acts on it as findSeat does.
 func (n *modelNode) askOne() {
 	if len(n.unasked) == 0 {
-		n.asked, n.unasked = census{roster: n.peers, reports: map[rpc.Peer]report{}}, n.rng.Perm(len(n.nodes))
+		n.asked, n.unasked = rollCall{roster: n.peers, reports: map[rpc.Peer]report{}}, n.rng.Perm(len(n.nodes))
 	}
 	other := n.nodes[n.unasked[0]]
 	n.unasked = n.unasked[1:]
@@ -163,15 +163,15 @@ func (n *modelNode) askOne() {
 		n.post(modelMessage{to: slices.Index(n.peers, r.Leader), from: slices.Index(n.peers, n.peer), join: &joinRequest{n.peer.Name, n.id, n.disk.at(n.disk.applied)}})
 	case len(n.unasked) == 0:
 		if n.bug == "elect after hearing from four" && len(n.asked.reports) == 4 {
-			n.asked.verdicts.gone = map[string]rpc.Peer{}
+			n.asked.declarations.gone = map[string]rpc.Peer{}
 			for _, p := range n.peers {
-				n.asked.verdicts.gone[p.Name] = rpc.Peer{}
+				n.asked.declarations.gone[p.Name] = rpc.Peer{}
 			}
 		}
 		conf, wait := n.asked.decide()
 		first := n.decided
 		if n.decided = nil; wait == "" && first != nil && first.Era == conf.Era {
-			n.censuses++
+			n.rollCalls++
 			n.start(conf)
 		} else if wait == "" && first == nil {
 			n.decided = &conf
@@ -360,7 +360,7 @@ func (n *modelNode) noteApplied() {
 
 // watch gives up the id when Node.watch would. With deadlocked, its timer has run out.
 func (n *modelNode) watch(deadlocked bool) {
-	c := census{roster: n.peers, reports: map[rpc.Peer]report{}}
+	c := rollCall{roster: n.peers, reports: map[rpc.Peer]report{}}
 	for _, other := range n.nodes {
 		r, ok := other.report()
 		if !ok {

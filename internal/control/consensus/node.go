@@ -4,7 +4,7 @@
 // A node cannot tell that its disk is old, so it trusts nothing across a restart.
 // Each start takes a new Raft id and waits for a seat (rejoin.go). A leader seats
 // it as a learner and later swaps it for its dead predecessor (members.go). With
-// too few voters left for that, all members take part in a census (census.go).
+// too few voters left for that, all members take part in a roll call (rollcall.go).
 package consensus
 
 import (
@@ -52,11 +52,11 @@ type Config struct {
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
-	// AfterCensus, if set, may return a command that each leader of an era puts before
-	// all others. Commits may be missing after any census but a new cluster's, since
+	// AfterRollCall, if set, may return a command that each leader of an era puts before
+	// all others. Commits may be missing after any roll call but a new cluster's, since
 	// old disks cannot be told from new. lossy says that the operator has accepted a
 	// loss, and version is that of the state.
-	AfterCensus func(era uint64, lossy bool, version int) []byte
+	AfterRollCall func(era uint64, lossy bool, version int) []byte
 
 	compareEvery time.Duration
 	fs           vfs.FS
@@ -83,11 +83,11 @@ type Node struct {
 	opened   chan error // gets the outcome of open
 	founding bool
 
-	store      atomic.Pointer[store]
-	group      atomic.Pointer[group]  // while it has a seat
-	waiting    atomic.Pointer[report] // while it has none
-	verdicts   atomic.Pointer[verdicts]
-	leaderless atomic.Pointer[Status]
+	store        atomic.Pointer[store]
+	group        atomic.Pointer[group]  // while it has a seat
+	waiting      atomic.Pointer[report] // while it has none
+	declarations atomic.Pointer[declarations]
+	leaderless   atomic.Pointer[Status]
 
 	applied, elected signal
 
@@ -105,7 +105,7 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, disk: &patientFS{FS: cfg.fs}, opened: make(chan error, 1), founding: cfg.Bootstrap}
 	n.cfg.fs = n.disk
 	n.store.Store(unopenedStore())
-	n.verdicts.Store(&verdicts{})
+	n.declarations.Store(&declarations{})
 	n.leaderless.Store(&Status{Waiting: "Looking for the other control nodes."})
 
 	// On a full disk the opening goes on behind, so that the node can say why it waits.
@@ -269,7 +269,7 @@ func (n *Node) View(f func(pebble.Reader) error) error {
 	return g.store.view(f)
 }
 
-// Era changes at each census, which is the only way that the state can go back. It is zero without a seat.
+// Era changes at each roll call, which is the only way that the state can go back. It is zero without a seat.
 func (n *Node) Era() uint64 {
 	if g := n.group.Load(); g != nil {
 		return g.era

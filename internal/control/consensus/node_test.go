@@ -64,18 +64,18 @@ func TestCutOffLeaderAnswersNothing(t *testing.T) {
 	c.expect("k", "old")
 }
 
-func TestLeadEndsWithTheSpell(t *testing.T) {
+func TestLeadEndsWithTheTenure(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	spells := make(chan context.Context, 100)
+	tenures := make(chan context.Context, 100)
 	for i := range 3 {
-		go c.node(i).Lead(t.Context(), func(ctx context.Context) { spells <- ctx })
+		go c.node(i).Lead(t.Context(), func(ctx context.Context) { tenures <- ctx })
 	}
-	first := <-spells
+	first := <-tenures
 	c.members[c.leader()].stop()
 	<-first.Done()
 	select {
-	case <-spells:
+	case <-tenures:
 	case <-time.After(patience):
 		t.Fatal("no second spell")
 	}

@@ -11,7 +11,7 @@ import (
 var (
 	leading        = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_leading", Help: "1 while this node leads."})
 	appliedIndex   = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_applied_index", Help: "The last log entry applied."})
-	spells         = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_elections_won_total", Help: "Times this node became leader."})
+	tenures        = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_elections_won_total", Help: "Times this node became leader."})
 	damagedStores  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_damaged_total", Help: "Times this node found its files damaged and started empty."})
 	replicasDiffer = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_raft_replicas_differ", Help: "Control nodes whose state differed from the others' when this node last compared them."})
 	snapshotBytes  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_raft_snapshot_sent_bytes_total", Help: "Bytes of catalog sent to nodes that were too far behind."})

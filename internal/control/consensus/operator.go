@@ -3,11 +3,10 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
-	"sync"
 
 	"granary/internal/rpc"
 )
@@ -67,12 +66,7 @@ func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Ch
 func Survey(ctx context.Context, c *rpc.Client, peers []rpc.Peer) []Status {
 	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
 	defer cancel()
-	statuses := make([]Status, len(peers))
-	var wg sync.WaitGroup
-	for i, p := range peers {
-		wg.Go(func() { statuses[i], _ = ReadStatus.Call(ctx, c, p, struct{}{}) })
-	}
-	wg.Wait()
+	statuses := rpc.Each(peers, func(p rpc.Peer) Status { st, _ := ReadStatus.Call(ctx, c, p, struct{}{}); return st })
 	return slices.DeleteFunc(statuses, func(st Status) bool { return st.Self == "" })
 }
 
@@ -160,5 +154,14 @@ func checkPeer(p rpc.Peer) error {
 }
 
 func refuse(format string, args ...any) error {
-	return &rpc.Error{Status: http.StatusConflict, Message: fmt.Sprintf(format, args...)}
+	return rpc.Errorf(http.StatusConflict, format, args...)
+}
+
+// declare records the operator's change for the next roll call.
+func (n *Node) declare(change Change) {
+	old := n.declarations.Load()
+	next := declarations{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
+	maps.Copy(next.gone, old.gone)
+	next.gone[change.Old] = change.New
+	n.declarations.Store(&next)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -25,7 +24,7 @@ const (
 	deadlock = 10 * time.Second
 )
 
-// newID avoids 0, the ids that a census gives to absent members, and Raft's own.
+// newID avoids 0, the ids that a roll call gives to absent members, and Raft's own.
 func newID() uint64 { return 1<<32 + rand.Uint64N(1<<62) }
 
 func (n *Node) report(context.Context, struct{}) (r report, err error) {
@@ -52,8 +51,8 @@ func (g *group) leader() uint64 {
 }
 
 // survey asks the roster and any others for reports, and stops early at one that is enough.
-func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (census, *report) {
-	c := census{roster, map[rpc.Peer]report{}, *n.verdicts.Load()}
+func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (rollCall, *report) {
+	c := rollCall{roster, map[rpc.Peer]report{}, *n.declarations.Load()}
 	peers := map[rpc.Peer]bool{}
 	for _, p := range slices.Concat(c.members(), others) {
 		peers[p] = true
@@ -88,7 +87,7 @@ func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough fun
 }
 
 // findSeat waits, with a fresh id and the log standing still, until the id has a
-// seat: as a learner from a leader, or as a voter from a census.
+// seat: as a learner from a leader, or as a voter from a roll call.
 func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	roster, err := s.newestRoster()
 	if err != nil {
@@ -109,7 +108,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 		case found != nil && seated(*found):
 			return self.ID, *found.Conf, nil
 		case found != nil:
-			n.verdicts.Store(&verdicts{})
+			n.declarations.Store(&declarations{})
 			call, cancel := context.WithTimeout(ctx, 2*askTimeout)
 			conf, err := join.Call(call, n.cfg.RPC, found.Leader, joinRequest{n.cfg.Self, self.ID, applied})
 			cancel()
@@ -120,7 +119,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 		case c.newest().Roster != nil && !slices.Equal(c.newest().Roster, roster):
 			roster = c.newest().Roster
 		default:
-			if conf, ok := n.found(ctx, c, self.ID); ok {
+			if conf, ok := n.startEra(ctx, c, self.ID); ok {
 				return self.ID, conf, nil
 			}
 		}
@@ -128,9 +127,9 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	return 0, config{}, context.Cause(ctx)
 }
 
-// found starts a new era if the census allows it. It asks everyone a second time:
+// startEra starts a new era if the roll call allows it. It asks everyone a second time:
 // an id that was waiting both times was waiting in between, so all were at once.
-func (n *Node) found(ctx context.Context, c census, id uint64) (config, bool) {
+func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, bool) {
 	conf, wait := c.decide()
 	if wait == "" && conf.Seats.holding(id) < 0 {
 		wait = n.cfg.Self + " is not a member. Once there is a leader, add it with `granary control add`."
@@ -164,7 +163,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 		})
 		if lead != raft.None {
 			allHeard = time.Now()
-			n.verdicts.Store(&verdicts{})
+			n.declarations.Store(&declarations{})
 			if lead == g.id || time.Since(last.at) < silence {
 				continue
 			}
@@ -206,13 +205,4 @@ func (n *Node) checkLeader(ctx context.Context, g *group, lead uint64, peer rpc.
 			}
 		})
 	}
-}
-
-// declare records the operator's verdict for the next census.
-func (n *Node) declare(change Change) {
-	old := n.verdicts.Load()
-	next := verdicts{map[string]rpc.Peer{}, old.acceptLoss || change.AcceptLoss}
-	maps.Copy(next.gone, old.gone)
-	next.gone[change.Old] = change.New
-	n.verdicts.Store(&next)
 }

@@ -29,8 +29,8 @@ type model struct {
 	committed []*pb.Entry
 	frozen    [5]bool // takes no step, and its messages wait
 
-	ids, proposals      uint64
-	censuses, snapshots int
+	ids, proposals       uint64
+	rollCalls, snapshots int
 }
 
 func newModel(seed uint64, bug string) *model {
@@ -210,18 +210,18 @@ func runHistory(seed uint64, bug string) (m *model, violation any) {
 
 func TestRejoinModelNeverForgetsACommit(t *testing.T) {
 	t.Parallel()
-	var entries, ids, censuses, snapshots int
+	var entries, ids, rollCalls, snapshots int
 	for seed := *firstHistory; seed < *firstHistory+uint64(*histories); seed++ {
 		m, violation := runHistory(seed, "")
 		if violation != nil {
 			t.Fatalf("-history %d: %v", seed, violation)
 		}
-		entries, ids, censuses, snapshots = entries+len(m.committed), ids+int(m.ids), censuses+m.censuses, snapshots+m.snapshots
+		entries, ids, rollCalls, snapshots = entries+len(m.committed), ids+int(m.ids), rollCalls+m.rollCalls, snapshots+m.snapshots
 	}
-	t.Logf("%d entries, %d ids, %d censuses and %d snapshots", entries, ids, censuses, snapshots)
+	t.Logf("%d entries, %d ids, %d roll calls and %d snapshots", entries, ids, rollCalls, snapshots)
 }
 
-// In this history one node starts in an era that nobody else joins, while the next census seats the same id.
+// In this history one node starts in an era that nobody else joins, while the next roll call seats the same id.
 func TestNodeLeavesAnEraThatNobodyJoined(t *testing.T) {
 	if _, violation := runHistory(1213, ""); violation != nil {
 		t.Fatal(violation)

@@ -80,7 +80,7 @@ func (g *group) sendSnapshot(peer rpc.Peer, m *pb.Message) {
 	g.do(func() { g.raft.ReportSnapshot(m.GetTo(), outcome) })
 }
 
-// writeSnapshot calls abandon if the spell ends first.
+// writeSnapshot calls abandon if the tenure ends first.
 func (g *group) writeSnapshot(w io.Writer, m *pb.Message, abandon func()) error {
 	h := snapshotHeader{From: g.id, To: m.GetTo(), Term: m.GetTerm()}
 	g.applying.Lock() // so that conf matches the state
@@ -91,12 +91,12 @@ func (g *group) writeSnapshot(w io.Writer, m *pb.Message, abandon func()) error 
 		}
 	}()
 	return g.store.view(func(r pebble.Reader) error {
-		var sp *spell
-		g.do(func() { h.Envelope, h.Conf, sp = g.envelope(), g.conf, g.spell })
+		var ten *tenure
+		g.do(func() { h.Envelope, h.Conf, ten = g.envelope(), g.conf, g.tenure })
 		g.applying.Unlock()
 		locked = false
-		if sp != nil {
-			defer context.AfterFunc(sp.ctx, abandon)()
+		if ten != nil {
+			defer context.AfterFunc(ten.ctx, abandon)()
 		}
 		if err := errors.Join(get(r, keyApplied, &h.At), get(r, keyRoster, &h.Roster)); err != nil {
 			return err
@@ -189,9 +189,9 @@ func (s *store) replace(t *tables, at position, roster []rpc.Peer) error {
 	defer s.readers.Unlock()
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	s.stamp++
+	s.marker++
 	err := errors.Join(t.add(keyApplied, encode(at)), t.add(keyBase, encode(at)), t.add(keyRoster, encode(roster)),
-		t.add(numbered(prefixStamp, s.stamp), nil), t.finish())
+		t.add(numbered(prefixMarker, s.marker), nil), t.finish())
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ const (
 )
 
 // explain records what Status says while there is no leader.
-func (n *Node) explain(c census, wait string) {
+func (n *Node) explain(c rollCall, wait string) {
 	st := Status{Waiting: wait}
 	for _, p := range c.members() {
 		m := Member{p, StateDown}

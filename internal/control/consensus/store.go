@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -29,8 +30,8 @@ var (
 )
 
 const (
-	prefixStamp = 0x05
-	prefixLog   = 0x06
+	prefixMarker = 0x05
+	prefixLog    = 0x06
 )
 
 func numbered(prefix byte, n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefix}, n) }
@@ -53,7 +54,7 @@ func (p position) before(q position) bool {
 //
 // Pebble checks every block, but takes a bad record in its MANIFEST for the end
 // of the file. It can then drop a flushed table and replay newer writes on top:
-// a hole, not a prefix. So each write adds a stamp and deletes the one before.
+// a hole, not a prefix. So each write adds a marker and deletes the one before.
 // A hole leaves two.
 type store struct {
 	db   *pebble.DB
@@ -69,7 +70,7 @@ type store struct {
 	tableBytes atomic.Int64 // as of the last scrub
 
 	writing sync.Mutex
-	stamp   uint64
+	marker  uint64
 
 	mu      sync.RWMutex
 	term    uint64
@@ -154,10 +155,10 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 }
 
 func (s *store) load() error {
-	var version, stamps int
-	err := scan(s.db, []byte{prefixStamp}, []byte{prefixStamp + 1}, func(key, _ []byte) error {
-		s.stamp = binary.BigEndian.Uint64(key[1:])
-		stamps++
+	var version, markers int
+	err := scan(s.db, []byte{prefixMarker}, []byte{prefixMarker + 1}, func(key, _ []byte) error {
+		s.marker = binary.BigEndian.Uint64(key[1:])
+		markers++
 		return nil
 	})
 	if err = errors.Join(err, get(s.db, keyVersion, &version)); err != nil {
@@ -165,11 +166,11 @@ func (s *store) load() error {
 	}
 	s.version.Store(int64(version))
 	switch {
-	case version == 0 && stamps == 0:
+	case version == 0 && markers == 0:
 		return s.raiseVersion(1)
 	case version > rpc.Supported:
 		return fmt.Errorf("%w: it is at version %d, and this release supports %d", errFormat, version, rpc.Supported)
-	case version == 0 || stamps != 1:
+	case version == 0 || markers != 1:
 		return errors.New("some writes are missing from the middle")
 	}
 	return errors.Join(get(s.db, keyTerm, &s.term), get(s.db, keyApplied, &s.applied),
@@ -223,9 +224,9 @@ func (s *store) commit(b *pebble.Batch) error {
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
-	_ = b.Delete(numbered(prefixStamp, s.stamp), nil)
-	s.stamp++
-	_ = b.Set(numbered(prefixStamp, s.stamp), nil, nil)
+	_ = b.Delete(numbered(prefixMarker, s.marker), nil)
+	s.marker++
+	_ = b.Set(numbered(prefixMarker, s.marker), nil, nil)
 	return b.Commit(pebble.NoSync)
 }
 
@@ -258,13 +259,7 @@ func (s *store) room() (full, spent bool) {
 	return err == nil && usage.AvailBytes < reserve, err == nil && usage.AvailBytes < reserve/2
 }
 
-func encode(v any) []byte {
-	b, err := cbor.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return b
-}
+func encode(v any) []byte { return must.Get(cbor.Marshal(v)) }
 
 func put(b *pebble.Batch, key []byte, v any) { _ = b.Set(key, encode(v), nil) }
 

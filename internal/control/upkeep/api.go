@@ -137,6 +137,12 @@ type BundleInfo struct {
 	Reach      *Reach   `json:"within_reach,omitempty"` // nil from a leader of the first release
 }
 
+// Reach counts the pieces of a bundle that could be read now.
+type Reach struct {
+	Copies int `json:"copies"`
+	Shards int `json:"shards"`
+}
+
 // GCReport is what one cleanup pass did.
 type GCReport struct {
 	RetiredFiles   int   `json:"retired_files"`

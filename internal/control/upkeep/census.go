@@ -34,25 +34,25 @@ func (c *census) degraded() (n int64) {
 	return n
 }
 
-// survey is a census under way. It keeps the most urgent repairs, in bounded memory.
-type survey struct {
+// tally is a census under way. It keeps the most urgent repairs, in bounded memory.
+type tally struct {
 	*census
 	p        *picture
 	repairs  []*task
 	rechecks []*task
 }
 
-func newSurvey(p *picture) *survey {
+func newTally(p *picture) *tally {
 	c := &census{by: p, draining: map[catalog.NodeID]int64{}, unmovable: map[catalog.NodeID]int64{}, vital: map[string]bool{}}
 	for _, n := range p.nodes {
 		if n.Draining {
 			c.draining[n.ID] = 0
 		}
 	}
-	return &survey{census: c, p: p}
+	return &tally{census: c, p: p}
 }
 
-func (c *survey) add(v *catalog.View, g *catalog.Generation) {
+func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 	p := c.p
 	_, moving := p.crowded(g)
 	if len(c.draining) > 0 && c.countDraining(g) {
@@ -99,7 +99,7 @@ func (c *survey) add(v *catalog.View, g *catalog.Generation) {
 }
 
 // countDraining counts g's pieces on draining nodes, and reports whether there are any.
-func (c *survey) countDraining(g *catalog.Generation) (found bool) {
+func (c *tally) countDraining(g *catalog.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
 		// The wrong shards of a lost bundle still give all its chunks but a few.
@@ -117,15 +117,15 @@ func (c *survey) countDraining(g *catalog.Generation) (found bool) {
 	return found
 }
 
-func (c *survey) addRepair(job Job) {
+func (c *tally) addRepair(job Job) {
 	if c.repairs = append(c.repairs, c.p.task(job)); len(c.repairs) == 2*maxWaiting {
 		c.trim()
 	}
 }
 
-func (c *survey) trim() {
+func (c *tally) trim() {
 	if len(c.repairs) > maxWaiting {
-		slices.SortFunc(c.repairs, func(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) })
+		slices.SortFunc(c.repairs, byUrgency)
 		c.repairs = slices.Delete(c.repairs, maxWaiting, len(c.repairs))
 	}
 }
@@ -135,8 +135,8 @@ const walkGens = 1 << 14
 
 // walk calls visit, which must not block, for up to limit generations from the
 // given one. It returns where to go on, or 0 at the end.
-func (s *spell) walk(from uint64, limit int, visit func(*catalog.View, *catalog.Generation)) (next uint64, err error) {
-	err = s.read(func(v *catalog.View) {
+func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *catalog.Generation)) (next uint64, err error) {
+	err = l.read(func(v *catalog.View) {
 		for g := range v.Generations(from) {
 			if limit--; limit < 0 {
 				next = g.Ref.Gen
@@ -153,46 +153,41 @@ const quickCensus = 200 * time.Millisecond
 
 // recount takes a census if the last may be out of date, and refills the repair
 // queue from it. A healthy hub takes none: new bundles are whole when placed.
-func (s *spell) recount(ctx context.Context) (*census, error) {
-	if err := acquire(ctx, s.counting); err != nil {
+func (l *leader) recount(ctx context.Context) (*census, error) {
+	if err := acquire(ctx, l.counting); err != nil {
 		return nil, err
 	}
-	defer func() { <-s.counting }()
-	marks, p := s.marks.Load(), s.picture.Load()
-	meta, err := s.meta()
+	defer func() { <-l.counting }()
+	marks, p := l.marks.Load(), l.picture.Load()
+	meta, err := l.meta()
 	if err != nil {
 		return nil, err
 	}
-	if old := s.census.Load(); old != nil {
+	if old := l.census.Load(); old != nil {
 		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm() || p.lopsided() && (len(old.vital) == 0) == (meta.Placed > 0)
 		if old.by.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
 			current := *old
 			current.began = time.Now()
-			s.census.Store(&current)
+			l.census.Store(&current)
 			return &current, nil
 		}
 		if old.took > quickCensus && time.Since(old.began) < 2*old.took {
 			return old, nil
 		}
 	}
-	c := newSurvey(p)
+	c := newTally(p)
 	c.step, c.marks, c.began = meta.Step, marks, time.Now()
 	for from := uint64(1); from != 0; {
-		if from, err = s.walk(from, walkGens, c.add); err != nil || ctx.Err() != nil {
+		if from, err = l.walk(from, walkGens, c.add); err != nil || ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
 	c.trim()
 	c.took = time.Since(c.began)
-	s.mu.Lock()
-	s.queue.replace(Repair, c.repairs)
-	s.mu.Unlock()
-	s.offer(c.rechecks...)
-	s.census.Store(c.census)
+	l.mu.Lock()
+	l.queue.replace(Repair, c.repairs)
+	l.mu.Unlock()
+	l.offer(c.rechecks...)
+	l.census.Store(c.census)
 	return c.census, nil
-}
-
-// calm reports whether every node whose new pieces could count is within reach.
-func (p *picture) calm() bool {
-	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.Boot != 0 && !n.Lost && !n.up })
 }

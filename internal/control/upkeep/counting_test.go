@@ -58,7 +58,7 @@ func TestDomainIsVitalOnceTooFewShardsAreOutsideIt(t *testing.T) {
 	w.cap = 18
 	control := remotetest.New(t)
 	for lost, want := range []bool{false, false, false, false, false, false, true} {
-		c := newSurvey(w.picture())
+		c := newTally(w.picture())
 		control.View(func(v *catalog.View) { c.add(v, placedOn(1, 1)) })
 		if c.vital["0"] != want || c.vital["1"] {
 			t.Fatalf("with %d of the other domain's 15 shards lost, the vital domains are %v", lost, c.vital)

@@ -24,48 +24,48 @@ const (
 // round trip and a slow tail, but not so many that every shard looks late.
 // Repair gets half of that, and a quarter of its share while users are served.
 // The caller holds s.mu.
-func (s *spell) limits(now time.Time) limits {
-	p := s.picture.Load()
+func (l *leader) limits(now time.Time) limits {
+	p := l.picture.Load()
 	hosts := int64(p.hosts)
 	place := max(hosts/4, 8) * fullBundle
-	repair, rate := place/2, cmp.Or(s.RepairBandwidth, max(hosts, 1)*hostBudget)
-	if now.Sub(s.busyAt) < busyFor && !s.queue.urgent() {
+	repair, rate := place/2, cmp.Or(l.RepairBandwidth, max(hosts, 1)*hostBudget)
+	if now.Sub(l.busyAt) < busyFor && !l.queue.urgent() {
 		repair, rate = repair/4, rate/4
 	}
 	return limits{[kinds]int64{Copy: place, Place: place, Repair: repair, Recheck: repair / 2, Audit: repair}, rate, p.suits}
 }
 
-func (s *spell) dispatch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if now := time.Now(); now.Sub(s.began) > gatherPollFor {
-		s.queue.assign(s.limits(now), now)
+func (l *leader) dispatch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now := time.Now(); now.Sub(l.began) > gatherPollFor {
+		l.queue.assign(l.limits(now), now)
 	}
 }
 
-func (s *spell) offer(tasks ...*task) {
-	s.mu.Lock()
+func (l *leader) offer(tasks ...*task) {
+	l.mu.Lock()
 	for _, t := range tasks {
-		s.queue.offer(t)
+		l.queue.offer(t)
 	}
-	s.mu.Unlock()
-	s.dispatch()
+	l.mu.Unlock()
+	l.dispatch()
 }
 
 // watchStaged queues each bundle as soon as it is staged, and looks at all of them again every second.
-func (s *spell) watchStaged() {
+func (l *leader) watchStaged() {
 	var seen map[uint64]bool
 	var renew time.Time
 	for {
-		applied, began := s.Applied(), time.Now()
+		applied, began := l.Applied(), time.Now()
 		all := began.After(renew)
 		if all {
 			renew = began.Add(time.Second)
 		}
-		p, now := s.picture.Load(), make(map[uint64]bool, len(seen))
+		p, now := l.picture.Load(), make(map[uint64]bool, len(seen))
 		var tasks []*task
 		fresh := false
-		s.failed("reading the staged bundles", s.read(func(v *catalog.View) {
+		l.failed("reading the staged bundles", l.read(func(v *catalog.View) {
 			for gen := range v.Staged(0) {
 				if now[gen] = true; seen[gen] && !all {
 					continue
@@ -83,39 +83,39 @@ func (s *spell) watchStaged() {
 			}
 		}))
 		if seen = now; fresh {
-			s.noteBusy()
+			l.noteBusy()
 		}
 		if len(tasks) > 0 {
-			s.offer(tasks...)
+			l.offer(tasks...)
 		}
-		if clock.Sleep(s.ctx, 4*time.Since(began)) != nil { // a long backlog may take a fifth of a core
+		if clock.Sleep(l.ctx, 4*time.Since(began)) != nil { // a long backlog may take a fifth of a core
 			return
 		}
 		select {
 		case <-applied:
 		case <-time.After(time.Until(renew)):
-		case <-s.ctx.Done():
+		case <-l.ctx.Done():
 		}
 	}
 }
 
-func (s *spell) noteBusy() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.busyAt = time.Now()
+func (l *leader) noteBusy() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.busyAt = time.Now()
 }
 
-func (s *spell) poll(ctx context.Context, p Poll) ([]Job, error) {
+func (l *leader) poll(ctx context.Context, p Poll) ([]Job, error) {
 	if p.Stager == 0 || p.Memory <= 0 {
 		return nil, rpc.Errorf(http.StatusBadRequest, "a poll must name its stager and its memory")
 	}
-	s.mu.Lock()
-	w := s.queue.arrive(p, time.Now())
+	l.mu.Lock()
+	w := l.queue.arrive(p, time.Now())
 	wake := w.wake
-	s.mu.Unlock()
+	l.mu.Unlock()
 	for timeout := time.After(pollHold); ; {
-		s.dispatch()
-		jobs, dropped, err := s.handOut(w, wake)
+		l.dispatch()
+		jobs, dropped, err := l.handOut(w, wake)
 		if len(jobs) > 0 || err != nil {
 			return jobs, err
 		} else if dropped {
@@ -126,8 +126,8 @@ func (s *spell) poll(ctx context.Context, p Poll) ([]Job, error) {
 		case <-timeout:
 			return nil, nil
 		case <-ctx.Done():
-			s.mu.Lock()
-			defer s.mu.Unlock()
+			l.mu.Lock()
+			defer l.mu.Unlock()
 			if w.wake == wake { // it has probably died
 				w.hungUp, w.lapses = true, time.Now().Add(3*tick)
 			}
@@ -137,14 +137,14 @@ func (s *spell) poll(ctx context.Context, p Poll) ([]Job, error) {
 }
 
 // handOut plans the tasks given to w from the catalog as it is now, and drops those with nothing left to do.
-func (s *spell) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if w.wake != wake {
 		return nil, false, nil // a later poll has taken over
 	}
-	p := s.picture.Load()
-	err = s.read(func(v *catalog.View) {
+	p := l.picture.Load()
+	err = l.read(func(v *catalog.View) {
 		for _, t := range w.tasks {
 			if t.sent {
 				continue
@@ -157,7 +157,7 @@ func (s *spell) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool
 				}
 			}
 			if !ok {
-				s.queue.end(t, t.ID)
+				l.queue.end(t, t.ID)
 				if dropped = true; t.report != nil {
 					t.report(Result{})
 				}
@@ -177,23 +177,23 @@ func (s *spell) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool
 	return jobs, dropped, err
 }
 
-func (s *spell) done(ctx context.Context, r Result) (none struct{}, err error) {
-	s.mu.Lock()
+func (l *leader) done(ctx context.Context, r Result) (none struct{}, err error) {
+	l.mu.Lock()
 	var t *task
 	var lives map[catalog.NodeID]uint32
-	if w := s.queue.workers[r.Stager]; w != nil && w.tasks[r.ID] != nil {
+	if w := l.queue.workers[r.Stager]; w != nil && w.tasks[r.ID] != nil {
 		t = w.tasks[r.ID]
 		lives = t.lives
 	}
-	s.mu.Unlock()
-	if err := s.recordFindings(ctx, r, lives); err != nil || t == nil {
-		s.marks.Add(1)
+	l.mu.Unlock()
+	if err := l.recordFindings(ctx, r, lives); err != nil || t == nil {
+		l.marks.Add(1)
 		return none, err
 	}
 
 	var next *task
-	if err := s.read(func(v *catalog.View) {
-		p := s.picture.Load()
+	if err := l.read(func(v *catalog.View) {
+		p := l.picture.Load()
 		g, _ := v.Generation(t.Gen)
 		if job, ok := p.plan(&g, t.Kind); ok {
 			next = p.task(job)
@@ -201,28 +201,28 @@ func (s *spell) done(ctx context.Context, r Result) (none struct{}, err error) {
 	}); err != nil {
 		return none, err
 	}
-	defer s.dispatch()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.queue.end(t, r.ID) {
+	defer l.dispatch()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.queue.end(t, r.ID) {
 		return none, nil
 	}
 	outcome := "ok"
 	if r.Error != "" {
 		outcome = "failed"
 		if t.failures&(t.failures-1) == 0 { // ever more rarely
-			slog.Warn("job failed", "kind", t.Kind.String(), "generation", t.Gen, "stager", s.picture.Load().node(r.Stager).Name, "error", r.Error)
+			slog.Warn("job failed", "kind", t.Kind.String(), "generation", t.Gen, "stager", l.picture.Load().node(r.Stager).Name, "error", r.Error)
 		}
 	}
 	jobsDone.WithLabelValues(t.Kind.String(), outcome).Inc()
 	if t.Kind == Repair {
-		s.rebuilt.Add(int64(r.Stored))
+		l.rebuilt.Add(int64(r.Stored))
 	}
 	if t.report != nil {
 		t.report(r)
 	}
 	if next != nil {
-		s.queue.retry(t, next, r.Stager, r.Stored > 0, time.Now())
+		l.queue.retry(t, next, r.Stager, r.Stored > 0, time.Now())
 	}
 	return none, nil
 }

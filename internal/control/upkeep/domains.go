@@ -6,16 +6,16 @@ import (
 )
 
 // respellDomains joins the failure domains that the first release stored under several spellings.
-func (s *spell) respellDomains() error {
+func (l *leader) respellDomains() error {
 	rename := catalog.RenameDomains{To: map[string]string{}}
-	for _, n := range s.picture.Load().nodes {
+	for _, n := range l.picture.Load().nodes {
 		if n.Domain != n.site {
 			rename.To[n.Domain] = n.site
 		}
 	}
-	m, err := s.meta()
+	m, err := l.meta()
 	if err == nil && len(rename.To) > 0 && m.Version >= catalog.V2 {
-		_, err = remote.Do(s.ctx, s.Cluster, rename)
+		_, err = remote.Do(l.ctx, l.Cluster, rename)
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 
 // elect gives the rig a new leader, which has only the catalog to go by.
 func (r *rig) elect() {
-	r.spell = newSpell(r.ctx, r.Config)
+	r.leader = newLeader(r.ctx, r.Config)
 	must.Do(r.refresh())
 }
 
@@ -20,7 +20,7 @@ func (r *rig) hear(silent int) {
 	for id, n := range r.live.nodes {
 		now := time.Now()
 		if int(id) > len(r.live.nodes)-silent {
-			r.live.observe(id, rpc.Health{}, context.DeadlineExceeded, n.Life, now, now.Add(hostPatient))
+			r.live.observe(id, rpc.Health{}, context.DeadlineExceeded, n.Life, now, now.Add(hostPatience))
 		} else {
 			r.live.observe(id, rpc.Health{Boot: n.Boot, Capacity: 1 << 30}, nil, n.Life, now, now.Add(time.Hour))
 		}

@@ -23,18 +23,18 @@ type checkup struct {
 }
 
 // fsck brings the catalog up to date with what nodes hold, and then judges each file by its weakest bundle.
-func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err error) {
-	if err := s.confirm(ctx); err != nil {
+func (l *leader) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err error) {
+	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
-	bad, c := s.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
-	if _, c.unreached, err = s.inventoryAll(ctx); err != nil {
+	bad, c := l.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
+	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
 	for from := uint64(1); req.Deep && from != 0; {
 		var tasks []*task
-		p := s.picture.Load()
-		if from, err = s.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
+		p := l.picture.Load()
+		if from, err = l.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
 			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), rebuilt))
 		}); err != nil {
 			return r, err
@@ -44,25 +44,25 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 				c.unreached[n.ID] = true
 			}
 		}
-		if err := s.auditDeeply(ctx, tasks, c); err != nil {
+		if err := l.auditDeeply(ctx, tasks, c); err != nil {
 			return r, err
 		}
 	}
-	if err := s.confirm(ctx); err != nil {
+	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
-	p := s.picture.Load()
-	r = FsckReport{Bundles: p.bundles, BadPieces: s.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
-	return r, s.judgeFiles(ctx, c, &r)
+	p := l.picture.Load()
+	r = FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
+	return r, l.judgeFiles(ctx, c, &r)
 }
 
 // auditDeeply runs the tasks, and again those whose stager could read enough shards and still gave no verdict.
-func (s *spell) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
+func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
 	const tries = 4
 	var failure string
 	for range tries {
 		var again []*task
-		s.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
+		l.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
 			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
 				t.failedOn = append(t.failedOn, r.Stager)
 				again, failure = append(again, t), r.Error
@@ -115,14 +115,14 @@ type weakFile struct {
 	sum  catalog.SHA256
 }
 
-func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error {
+func (l *leader) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error {
 	var weak []weakFile
 	var repo catalog.RepoID
 	var from catalog.SHA256
 	for more := true; more; {
 		more = false
-		p, n := s.picture.Load(), 0
-		if err := cmp.Or(ctx.Err(), s.read(func(v *catalog.View) {
+		p, n := l.picture.Load(), 0
+		if err := cmp.Or(ctx.Err(), l.read(func(v *catalog.View) {
 			for id, info := range v.CommittedFiles(0, repo, from) {
 				if n++; n > walkFiles {
 					repo, from, more = id, info.SHA256, true
@@ -146,7 +146,7 @@ func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error 
 		slices.SortStableFunc(weak, func(a, b weakFile) int { return slack(a.Shards, a.Copies) - slack(b.Shards, b.Copies) })
 		weak = weak[:min(len(weak), maxProblems)]
 	}
-	return s.read(func(v *catalog.View) {
+	return l.read(func(v *catalog.View) {
 		for _, f := range weak {
 			f.Repo, f.Path = v.NameFile(f.repo, f.sum)
 			r.Problems = append(r.Problems, f.FileProblem)

@@ -20,7 +20,7 @@ import (
 
 // rig is a leader with none of its loops running, a real catalog, and real stores.
 type rig struct {
-	*spell
+	*leader
 	control *remotetest.Control
 	disks   map[catalog.NodeID]*piece.Store
 	dirs    map[catalog.NodeID]string
@@ -32,7 +32,7 @@ func newRig(t testing.TB, hosts, real int) *rig { return newRigAt(t, catalog.Lat
 
 func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
 	r := &rig{control: remotetest.NewAt(t, version), disks: map[catalog.NodeID]*piece.Store{}, dirs: map[catalog.NodeID]string{}, boots: map[catalog.NodeID]uint64{}}
-	r.spell = newSpell(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Settings: Settings{}.withDefaults(),
+	r.leader = newLeader(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Settings: Settings{}.withDefaults(),
 		View: func(f func(*catalog.View) error) (err error) {
 			r.control.View(func(v *catalog.View) { err = f(v) })
 			return err

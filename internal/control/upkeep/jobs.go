@@ -2,8 +2,6 @@ package upkeep
 
 import (
 	"granary/internal/catalog"
-	"granary/internal/format/bundle"
-	"granary/internal/format/erasure"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -32,15 +30,6 @@ func (k Kind) String() string { return [...]string{"copy", "place", "repair", "r
 
 // Writes reports whether the job needs an attempt.
 func (k Kind) Writes() bool { return k <= Repair }
-
-// depth is how thoroughly a task checks its pieces.
-type depth uint8
-
-const (
-	wholePiece depth = iota // each is read and authenticated
-	lastBlock               // only the end of each is
-	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
-)
 
 // Ticket identifies a job.
 type Ticket struct {
@@ -92,18 +81,4 @@ type Result struct {
 // PieceName is what a piece is called on its node.
 func PieceName(at catalog.Location) piece.Name {
 	return piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
-}
-
-func locate(node catalog.NodeID, names []piece.Name) (pieces []catalog.Location) {
-	for _, n := range names {
-		pieces = append(pieces, catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
-	}
-	return pieces
-}
-
-func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
-	if at.Index == catalog.CopyIndex {
-		return ref.Len()
-	}
-	return erasure.ShardLen(ref)
 }

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	probeTries  = 3                // failures in a row that make a node down
-	hostPatient = 10 * time.Second // a slow host takes seconds to answer, and is not down
-	hubPatient  = 2 * time.Second
-	sickAt      = 3 // bad pieces
+	probeTries   = 3                // failures in a row that make a node down
+	hostPatience = 10 * time.Second // a slow host takes seconds to answer, and is not down
+	hubPatience  = 2 * time.Second
+	sickAt       = 3 // bad pieces
 )
 
 // vitals is what this leader has seen of one node.
@@ -45,12 +45,12 @@ type vitals struct {
 	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
 
 	listedIn  uint32 // the Life in which it last had an inventory of its own
-	strange   string // why its folder does not match the catalog, in this life
+	whyWrong  string // why its folder does not match the catalog, in this life
 	spared    int    // unlisted pieces that its last inventory left alone
 	site      string // its failure domain's canonical name
 	answersTo uint64 // the serial of the key with which it last answered
 
-	bad       int64 // pieces, this spell
+	bad       int64 // pieces, this tenure
 	strikes   int   // bad pieces in the present run of them
 	badAt     time.Time
 	searching bool
@@ -61,14 +61,14 @@ func (n *vitals) up() bool { return n.failures < probeTries && (n.probed || !n.L
 
 // unconfirmed reports whether the node is up only for want of proof that it is not.
 func (n *vitals) unconfirmed(now time.Time) bool {
-	return n.up() && (!n.probed || n.failures > 0 || now.Sub(n.probeAt) > hubPatient)
+	return n.up() && (!n.probed || n.failures > 0 || now.Sub(n.probeAt) > hubPatience)
 }
 
 func (n *vitals) patience() time.Duration {
 	if n.Role == catalog.Host {
-		return hostPatient
+		return hostPatience
 	}
-	return hubPatient
+	return hubPatience
 }
 
 // liveness turns probes into judgements: up, down, lost, or "the fault is ours".
@@ -111,18 +111,18 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 			n = &vitals{heard: now, excused: now}
 		} else if r.Life != n.Life || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
-			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.strange == "" {
+			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.whyWrong == "" {
 				n.unlistable = now // it may claim a new incarnation at every probe
 			}
-			n.strange = ""
+			n.whyWrong = ""
 		}
 		if r.Domain != n.Domain {
 			n.site = catalog.CanonicalDomain(r.Domain)
 		}
-		if gap > hubPatient { // the leader stalled, so that much of the silence may be its own
+		if gap > hubPatience { // the leader stalled, so that much of the silence may be its own
 			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
 		}
-		if r.Verified || n.strange != "" || !n.up() && (r.Lost || l.cutOff) {
+		if r.Verified || n.whyWrong != "" || !n.up() && (r.Lost || l.cutOff) {
 			n.unlistable = time.Time{}
 		} else if !n.up() && !n.unlistable.IsZero() {
 			// The clock only stands still, or a node that keeps crashing before its inventory would count for ever.
@@ -187,7 +187,7 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 		if shunned && now.Sub(n.unlistable) > 5*delay {
 			shunned, n.unlistable = false, time.Time{}
 		}
-		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= hubPatient && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
+		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= hubPatience && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
 		switch {
 		case silent || shunned:
 			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {
@@ -213,7 +213,7 @@ func (l *liveness) disk(n *vitals) uint64 {
 // progress, or for the short time in which hosts come back after the hub was cut off.
 func (l *liveness) awaited(n *vitals, now time.Time) bool {
 	switch {
-	case n.Verified || n.Lost || n.strange != "":
+	case n.Verified || n.Lost || n.whyWrong != "":
 		return false
 	case !n.up():
 		return n.Role == catalog.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
@@ -247,7 +247,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
 				silent++
-			} else if !n.Draining && n.strange == "" && !l.sick(n, now) {
+			} else if !n.Draining && n.whyWrong == "" && !l.sick(n, now) {
 				well++
 			}
 		}
@@ -264,18 +264,18 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 			n.excused = now
 		}
 		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
-		st.awaited, st.stranger, st.site = l.awaited(n, now), n.strange != "", n.site
+		st.awaited, st.wrongFolder, st.site = l.awaited(n, now), n.whyWrong != "", n.site
 		m := remote.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
 		if n.health.Boot == 0 {
 			m.Capacity = 1 << 40 // not known yet, which must not read as full
 		}
 		// Stagers may reach hosts that the leader cannot, and a sick host beats none.
-		m.Up = !r.Lost && !st.stranger && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
+		m.Up = !r.Lost && !st.wrongFolder && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
 		st.target = m.Up && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		p.add(st, m)
 	}
 	p.largestShare = p.mostInOneDomain()
-	p.roster = remote.Stamped(p.members, p.domainCap)
+	p.roster = remote.Summed(p.members, p.domainCap)
 	return p
 }
 

@@ -30,8 +30,8 @@ func gauge(name, help string, labels ...string) *prometheus.GaugeVec {
 	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, labels)
 }
 
-func (s *spell) publishMetrics() error {
-	st, err := s.describe()
+func (l *leader) publishMetrics() error {
+	st, err := l.describe()
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,12 @@ func (s *spell) publishMetrics() error {
 		shardsGauge.WithLabelValues(strconv.Itoa(shards)).Set(float64(n))
 	}
 	var used, capacity int64
+	nodes := map[[2]string]float64{}
 	for _, n := range st.Nodes {
+		for _, state := range []NodeState{Up, Unknown, Verifying, Sick, Down, Lost} {
+			nodes[[2]string{string(n.Role), string(state)}] += 0
+		}
+		nodes[[2]string{string(n.Role), string(n.State)}]++
 		if n.Role == catalog.Host && n.State != Lost {
 			used, capacity = used+n.Used, capacity+n.Capacity
 		}
@@ -52,13 +57,6 @@ func (s *spell) publishMetrics() error {
 		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes,
 		"hosts_used": used, "hosts_capacity": capacity} {
 		bytesGauge.WithLabelValues(of).Set(float64(n))
-	}
-	nodes := map[[2]string]float64{}
-	for _, n := range st.Nodes {
-		for _, state := range []NodeState{Up, Unknown, Verifying, Sick, Down, Lost} {
-			nodes[[2]string{string(n.Role), string(state)}] += 0
-		}
-		nodes[[2]string{string(n.Role), string(n.State)}]++
 	}
 	for labels, n := range nodes {
 		nodesGauge.WithLabelValues(labels[:]...).Set(n)

@@ -66,16 +66,16 @@ func (o *orphans) whole(v *catalog.View, p *picture, g *catalog.Generation) bool
 }
 
 // noteOrphan takes a piece that a node holds and that is not condemned.
-func (s *spell) noteOrphan(v *catalog.View, at catalog.Location) {
+func (l *leader) noteOrphan(v *catalog.View, at catalog.Location) {
 	if !v.Orphan(at) {
 		return
 	}
-	o := s.orphans
+	o := l.orphans
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	g, _ := v.Generation(at.Gen)
 	switch n := o.on(at.Node); {
-	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, s.picture.Load(), &g):
+	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, l.picture.Load(), &g):
 	case len(n.waiting) < orphansPerNode:
 		n.waiting[at] = true
 	default:
@@ -99,17 +99,17 @@ func paced(step func() error) func() error {
 // searchForOrphans gives each node of a role an inventory after a gap, whenever
 // it first answers. The catalog is told once none of the node's orphans waits
 // any more, so a new leader goes on where this one stops.
-func (s *spell) searchForOrphans(role catalog.Role) error {
+func (l *leader) searchForOrphans(role catalog.Role) error {
 	var due, fresh []catalog.Node
 	var done catalog.NodesSearched
-	if err := s.read(func(v *catalog.View) {
+	if err := l.read(func(v *catalog.View) {
 		if done.Gap = v.LastGap().To; done.Gap != 0 {
-			due = slices.DeleteFunc(s.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
+			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
 		}
 	}); err != nil {
 		return err
 	}
-	o := s.orphans
+	o := l.orphans
 	o.mu.Lock()
 	for _, node := range due {
 		switch n := o.on(node.ID); {
@@ -120,7 +120,7 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 		}
 	}
 	o.mu.Unlock()
-	found, err := s.inventory(s.ctx, role, fresh)
+	found, err := l.inventory(l.ctx, role, fresh)
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
@@ -128,7 +128,7 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {
-		_, err = remote.Do(s.ctx, s.Cluster, done)
+		_, err = remote.Do(l.ctx, l.Cluster, done)
 	}
 	return err
 }
@@ -136,8 +136,8 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 // adoptOrphans reads each waiting orphan that its generation has a use for, and
 // has the good ones listed. One that has no use yet waits until its generation
 // is whole, since the piece in its place may yet be found missing.
-func (s *spell) adoptOrphans(ctx context.Context) error {
-	o := s.orphans
+func (l *leader) adoptOrphans(ctx context.Context) error {
+	o := l.orphans
 	if err := acquire(ctx, o.adopting); err != nil {
 		return err
 	}
@@ -151,15 +151,15 @@ func (s *spell) adoptOrphans(ctx context.Context) error {
 	slices.SortFunc(waiting, func(a, b catalog.Location) int { return cmp.Compare(a.Gen, b.Gen) })
 	total, failures := 0, map[catalog.NodeID]int{}
 	for batch := range slices.Chunk(waiting, stepPieces) {
-		cmd, wanted, err := s.sortOrphans(batch)
+		cmd, wanted, err := l.sortOrphans(batch)
 		if err != nil {
 			return err
 		}
-		if cmd.Found = s.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
+		if cmd.Found = l.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
 			continue
 		}
-		adopted, err := remote.Do(ctx, s.Cluster, cmd)
-		s.marks.Add(1)
+		adopted, err := remote.Do(ctx, l.Cluster, cmd)
+		l.marks.Add(1)
 		if total += adopted; err != nil {
 			return err
 		}
@@ -172,10 +172,10 @@ func (s *spell) adoptOrphans(ctx context.Context) error {
 
 // sortOrphans forgets those that need no more thought. It returns the command
 // for the rest, and those that must be read first, with their generations.
-func (s *spell) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
+func (l *leader) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
 	cmd.Lives, wanted = map[catalog.NodeID]uint32{}, map[catalog.Location]catalog.Generation{}
-	err = s.read(func(v *catalog.View) {
-		p, o := s.picture.Load(), s.orphans
+	err = l.read(func(v *catalog.View) {
+		p, o := l.picture.Load(), l.orphans
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		for _, at := range batch {
@@ -197,9 +197,9 @@ func (s *spell) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, 
 }
 
 // goodOrphans reads the pieces. It counts failures by node, so that one bad host holds up no others.
-func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
-	p, o := s.picture.Load(), s.orphans
-	hosts := shardio.NewWithRoster(s.Cluster.RPC, func() *remote.Roster { return p.roster })
+func (l *leader) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
+	p, o := l.picture.Load(), l.orphans
+	hosts := l.shardReader(p)
 	var reads errgroup.Group
 	reads.SetLimit(orphansAtOnce)
 	for at, g := range pieces {
@@ -210,9 +210,9 @@ func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]cat
 			continue
 		}
 		reads.Go(func() error {
-			err := s.checkOrphan(ctx, hosts, g, at)
+			err := l.checkOrphan(ctx, hosts, g, at)
 			if shardio.Damaged(err) { // a byte may have flipped on the way
-				err = s.checkOrphan(ctx, hosts, g, at)
+				err = l.checkOrphan(ctx, hosts, g, at)
 			}
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -230,18 +230,16 @@ func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]cat
 }
 
 // checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
-func (s *spell) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
+func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
 	if at.Index != catalog.CopyIndex {
-		g.Shards = make(catalog.Pieces, catalog.Shards)
-		g.Shards[at.Index] = catalog.Piece{Node: at.Node, Attempt: at.Attempt}
-		_, err := hosts.Check(ctx, g, int(at.Index))
+		_, err := hosts.Check(ctx, withOnly(g, at), int(at.Index))
 		return err
 	}
-	s.orphans.copying.Lock()
-	defer s.orphans.copying.Unlock()
+	l.orphans.copying.Lock()
+	defer l.orphans.copying.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := s.stores.Get(ctx, s.picture.Load().node(at.Node).Peer(), PieceName(at), 0, g.Ref.Len())
+	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), PieceName(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

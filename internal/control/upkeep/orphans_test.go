@@ -41,7 +41,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 		must.Do(r.adoptOrphans(r.ctx))
 		for i, at := range moved {
 			must.Do(must.Get(r.disks[at.Node].Open(PieceName(at))).Close())
-			if got := len(must.Get(r.listed([]catalog.Location{at}, false))) == 1; got != want[i] {
+			if got := len(must.Get(r.matching([]catalog.Location{at}, notMissing))) == 1; got != want[i] {
 				t.Errorf("whether %+v is listed should be %v", at, want[i])
 			}
 		}

@@ -98,7 +98,7 @@ func TestSurveyKeepsTheRepairsNearestToLoss(t *testing.T) {
 	w := newWatch(100, 0)
 	w.silence(1, 15, true)
 	w.pass(65)
-	c, n := newSurvey(w.picture()), 3*maxWaiting
+	c, n := newTally(w.picture()), 3*maxWaiting
 	var v *catalog.View
 	remotetest.New(t).View(func(empty *catalog.View) { v = empty })
 	for gen := range n {
@@ -144,9 +144,12 @@ func TestMergingPagesFindsEveryDifference(t *testing.T) {
 		for more := true; more; {
 			n := min(1+rng.IntN(10), len(have))
 			more = n < len(have)
-			var l, e []piece.Name
-			want, l, e = mergePage(want, piece.Page{Pieces: have[:n], More: more})
-			have, lacks, extra = have[n:], append(lacks, l...), append(extra, e...)
+			var d difference
+			want, d = mergePage(want, piece.Page{Pieces: have[:n], More: more})
+			have, lacks = have[n:], append(lacks, d.lacks...)
+			for _, e := range d.extra {
+				extra = append(extra, e.Name)
+			}
 		}
 		if !slices.Equal(lacks, lacking) || !slices.Equal(extra, stray) {
 			t.Fatalf("seed %d: found %v lacking and %v stray, want %v and %v", seed, lacks, extra, lacking, stray)

@@ -14,14 +14,14 @@ import (
 )
 
 // refresh publishes a new picture.
-func (s *spell) refresh() error {
-	s.refreshing.Lock()
-	defer s.refreshing.Unlock()
+func (l *leader) refresh() error {
+	l.refreshing.Lock()
+	defer l.refreshing.Unlock()
 	var records []catalog.Node
 	var meta catalog.Meta
 	var noted map[catalog.NodeID]catalog.Silence
-	first := s.picture.Load() == nil
-	if err := s.View(func(v *catalog.View) (err error) {
+	first := l.picture.Load() == nil
+	if err := l.View(func(v *catalog.View) (err error) {
 		if meta = *v.Meta(); first {
 			noted = v.Silences()
 		}
@@ -30,15 +30,15 @@ func (s *spell) refresh() error {
 	}); err != nil {
 		return err
 	}
-	s.mu.Lock()
+	l.mu.Lock()
 	now := time.Now()
 	if first {
-		s.live.sync(records, now)
-		s.live.inherit(noted, now)
+		l.live.sync(records, now)
+		l.live.inherit(noted, now)
 	}
-	p := s.live.look(records, meta, now)
-	s.mu.Unlock()
-	if old := s.picture.Load(); old != nil {
+	p := l.live.look(records, meta, now)
+	l.mu.Unlock()
+	if old := l.picture.Load(); old != nil {
 		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
 			p.version++
 		}
@@ -46,25 +46,25 @@ func (s *spell) refresh() error {
 			slog.Warn("most hosts are silent: none will be declared lost until that ends")
 		}
 	}
-	s.picture.Store(p)
+	l.picture.Store(p)
 	return nil
 }
 
-func (s *spell) startProbes() error {
-	if err := s.refresh(); err != nil {
+func (l *leader) startProbes() error {
+	if err := l.refresh(); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	now := time.Now()
-	for _, n := range s.live.nodes {
+	for _, n := range l.live.nodes {
 		if !n.probing && !now.Before(n.probeAt) {
 			n.probing = true
 			node, patience := n.Node, n.patience()
-			s.work.Go(func() {
-				s.probe(s.ctx, node, patience)
-				s.mu.Lock()
-				defer s.mu.Unlock()
+			l.work.Go(func() {
+				l.probe(l.ctx, node, patience)
+				l.mu.Lock()
+				defer l.mu.Unlock()
 				n.probing = false
 			})
 		}
@@ -73,13 +73,13 @@ func (s *spell) startProbes() error {
 }
 
 // probe says nothing about the node if ctx ends first.
-func (s *spell) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
+func (l *leader) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
 	began := time.Now()
-	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return s.probeWithKeys(ctx, n) })
+	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return l.probeWithKeys(ctx, n) })
 	if ctx.Err() == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.live.observe(n.ID, h, err, n.Life, began, time.Now())
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.live.observe(n.ID, h, err, n.Life, began, time.Now())
 	}
 }
 
@@ -111,60 +111,56 @@ func keepAsking(ctx context.Context, patience time.Duration, ask func(context.Co
 }
 
 // probeNow probes the chosen nodes out of turn, and waits for at most the given time.
-func (s *spell) probeNow(ctx context.Context, wait time.Duration, choose func(*vitals) bool) error {
+func (l *leader) probeNow(ctx context.Context, wait time.Duration, choose func(*vitals) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var probes sync.WaitGroup
-	s.mu.Lock()
-	for _, n := range s.live.nodes {
+	l.mu.Lock()
+	for _, n := range l.live.nodes {
 		if choose(n) {
 			node, patience := n.Node, n.patience()
-			probes.Go(func() { s.probe(ctx, node, patience) })
+			probes.Go(func() { l.probe(ctx, node, patience) })
 		}
 	}
-	s.mu.Unlock()
+	l.mu.Unlock()
 	probes.Wait()
-	return s.refresh()
+	return l.refresh()
 }
 
 // recordNodes tells the catalog which nodes have restarted, returned, stayed silent or been lost.
-func (s *spell) recordNodes() error {
-	if err := s.noteSilences(); err != nil {
+func (l *leader) recordNodes() error {
+	if err := l.noteSilences(); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	booted, lost := s.live.changes(time.Now())
-	doubted, boots := s.live.doubts(time.Now()), s.live.bootsCommand(booted)
-	s.mu.Unlock()
+	l.mu.Lock()
+	booted, lost := l.live.changes(time.Now())
+	doubted, boots := l.live.doubts(time.Now()), l.live.bootsCommand(booted)
+	l.mu.Unlock()
 	if len(booted)+len(lost)+len(doubted) == 0 {
 		return nil
 	}
 	if len(doubted) > 0 {
-		if _, err := remote.Do(s.ctx, s.Cluster, catalog.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
+		if _, err := remote.Do(l.ctx, l.Cluster, catalog.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		for id, n := range s.live.nodes {
-			if heard, ok := doubted[id]; ok {
-				n.doubted = heard
-			}
+		for id, heard := range doubted {
+			l.withVitals(id, func(v *vitals) { v.doubted = heard })
 		}
-		s.mu.Unlock()
 	}
 	if len(booted) > 0 {
-		if _, err := remote.Do(s.ctx, s.Cluster, boots); err != nil {
+		if _, err := remote.Do(l.ctx, l.Cluster, boots); err != nil {
 			return err
 		}
 	}
 	if len(lost) > 0 {
-		if _, err := remote.Do(s.ctx, s.Cluster, catalog.NodesLost{IDs: lost}); err != nil {
+		if _, err := remote.Do(l.ctx, l.Cluster, catalog.NodesLost{IDs: lost}); err != nil {
 			return err
 		}
 		for _, id := range lost {
-			slog.Warn("node is lost", "name", s.picture.Load().node(id).Name)
+			slog.Warn("node is lost", "name", l.picture.Load().node(id).Name)
 		}
 	}
-	return s.refresh()
+	return l.refresh()
 }
 
 // bootsCommand adds the disks to the incarnations that probes found.
@@ -186,42 +182,42 @@ func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesB
 	return c
 }
 
-func (s *spell) noteSilences() error {
+func (l *leader) noteSilences() error {
 	var noted map[catalog.NodeID]catalog.Silence
-	err := s.read(func(v *catalog.View) { noted = v.Silences() })
-	s.mu.Lock()
-	hosts, due := s.live.silences(noted, time.Now())
-	s.mu.Unlock()
+	err := l.read(func(v *catalog.View) { noted = v.Silences() })
+	l.mu.Lock()
+	hosts, due := l.live.silences(noted, time.Now())
+	l.mu.Unlock()
 	if err == nil && due {
-		_, err = remote.Do(s.ctx, s.Cluster, catalog.NoteSilences{Hosts: hosts})
+		_, err = remote.Do(l.ctx, l.Cluster, catalog.NoteSilences{Hosts: hosts})
 	}
 	return err
 }
 
 // moved reports whether the picture has an old address for the node, which would tell it that it has lost its name.
-func (s *spell) moved(id catalog.NodeID) (moved bool) {
-	_ = s.read(func(v *catalog.View) { moved = v.Node(id).URL != s.picture.Load().node(id).URL }) // the next picture is right anyway
+func (l *leader) moved(id catalog.NodeID) (moved bool) {
+	_ = l.read(func(v *catalog.View) { moved = v.Node(id).URL != l.picture.Load().node(id).URL }) // the next picture is right anyway
 	return moved
 }
 
-func (s *spell) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Roster, error) {
-	if int(beat.Node) >= len(s.picture.Load().nodes) || beat.Node != 0 && s.moved(beat.Node) {
-		if err := s.refresh(); err != nil {
+func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Roster, error) {
+	if int(beat.Node) >= len(l.picture.Load().nodes) || beat.Node != 0 && l.moved(beat.Node) {
+		if err := l.refresh(); err != nil {
 			return remote.Roster{}, err
 		}
 	}
 	var load uint64
 	_ = catalog.Unmarshal(beat.Reports[LoadReport], &load) // a stager sends none
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if n := s.live.nodes[beat.Node]; n != nil {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n := l.live.nodes[beat.Node]; n != nil {
 		if load != n.load {
-			s.busyAt = time.Now()
+			l.busyAt = time.Now()
 		}
 		if n.Role == catalog.Gateway { // nothing rests on reaching one
 			n.excused = time.Now()
 		}
 		n.reports, n.load = beat.Reports, load
 	}
-	return s.picture.Load().roster.For(beat), nil
+	return l.picture.Load().roster.For(beat), nil
 }

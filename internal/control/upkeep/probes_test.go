@@ -16,14 +16,14 @@ func TestProbeOutlastsHungRequests(t *testing.T) {
 		for hangs, want := range map[int32]error{0: nil, 6: nil, 100: context.DeadlineExceeded} {
 			var asked atomic.Int32
 			began := time.Now()
-			h, err := keepAsking(t.Context(), hostPatient, func(ctx context.Context) (rpc.Health, error) {
+			h, err := keepAsking(t.Context(), hostPatience, func(ctx context.Context) (rpc.Health, error) {
 				if asked.Add(1) <= hangs {
 					<-ctx.Done()
 					return rpc.Health{}, ctx.Err()
 				}
 				return rpc.Health{Boot: 7}, nil
 			})
-			if !errors.Is(err, want) || err == nil && (h.Boot != 7 || asked.Load() != hangs+1) || time.Since(began) > hostPatient {
+			if !errors.Is(err, want) || err == nil && (h.Boot != 7 || asked.Load() != hangs+1) || time.Since(began) > hostPatience {
 				t.Errorf("with %d hung: %+v, %v after %d asks and %v", hangs, h, err, asked.Load(), time.Since(began))
 			}
 		}

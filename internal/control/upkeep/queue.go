@@ -20,6 +20,15 @@ const (
 	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
 )
 
+// depth is how thoroughly a task checks its pieces.
+type depth uint8
+
+const (
+	wholePiece depth = iota // each is read and authenticated
+	lastBlock               // only the end of each is
+	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
+)
+
 // task is a job that waits or runs.
 type task struct {
 	Ticket
@@ -39,6 +48,8 @@ type task struct {
 	sent      bool
 	lives     map[catalog.NodeID]uint32 // of the nodes to be checked, when it was sent
 }
+
+func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
 
 type taskKey struct {
 	kind Kind
@@ -86,7 +97,8 @@ func newQueue(maxBackoff time.Duration) *queue {
 	return &queue{unique: map[taskKey]*task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff}
 }
 
-// offer adds a task, or refreshes its twin. It reports whether the queue has the task now.
+// offer adds a task if there is room, or updates the one of the same kind and generation.
+// It reports whether the queue has the task now.
 func (q *queue) offer(t *task) bool {
 	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
 		if old.worker == nil {
@@ -249,7 +261,7 @@ func (q *queue) assign(lim limits, now time.Time) {
 	for kind := range kinds {
 		if q.unsorted[kind] {
 			q.unsorted[kind] = false
-			slices.SortFunc(q.waiting[kind], func(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) })
+			slices.SortFunc(q.waiting[kind], byUrgency)
 		}
 		if q.assignKind(kind, lim, now) {
 			q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool { return t.worker != nil })

@@ -24,10 +24,10 @@ func (l *liveness) unseen(n *vitals) bool { return n.inherited && !l.settled }
 // silences returns what the catalog should note, and whether that differs enough from what it
 // has. One step covers every host: a few a minute while any is silent, and never two a second.
 func (l *liveness) silences(noted map[catalog.NodeID]catalog.Silence, now time.Time) (hosts map[catalog.NodeID]catalog.Silence, due bool) {
-	if !l.settled || now.Sub(l.synced) > hubPatient || now.Sub(l.notedAt) < time.Second {
+	if !l.settled || now.Sub(l.synced) > hubPatience || now.Sub(l.notedAt) < time.Second {
 		return nil, false
 	}
-	hosts, grain := map[catalog.NodeID]catalog.Silence{}, min(hostPatient, l.settings.HostLostAfter/15)
+	hosts, grain := map[catalog.NodeID]catalog.Silence{}, min(hostPatience, l.settings.HostLostAfter/15)
 	for id, n := range l.nodes {
 		if total := now.Sub(n.heard); n.Role == catalog.Host && !n.Lost && n.Boot != 0 && !n.up() && total >= grain {
 			hosts[id] = catalog.Silence{Total: total, Counted: min(total, now.Sub(n.excused))}

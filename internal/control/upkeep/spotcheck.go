@@ -52,10 +52,10 @@ func (r *recentWrites) takeOlder(than time.Time) map[uint64][]catalog.Location {
 }
 
 // spotCheck asks hosts for the end of a shard that they were given a while ago: five minutes, by default.
-func (s *spell) spotCheck(now time.Time) error {
+func (l *leader) spotCheck(now time.Time) error {
 	var tasks []*task
-	p, due := s.picture.Load(), s.queue.writes.takeOlder(now.Add(-s.HostLostAfter/12))
-	err := s.read(func(v *catalog.View) {
+	p, due := l.picture.Load(), l.queue.writes.takeOlder(now.Add(-l.HostLostAfter/12))
+	err := l.read(func(v *catalog.View) {
 		for gen, shards := range due {
 			g, _ := v.Generation(gen)
 			t := p.task(Job{Ticket: Ticket{Kind: Audit, Gen: gen}, Generation: g})
@@ -64,7 +64,7 @@ func (s *spell) spotCheck(now time.Time) error {
 		}
 	})
 	if len(tasks) > 0 {
-		s.offer(tasks...)
+		l.offer(tasks...)
 	}
 	return err
 }

@@ -11,16 +11,16 @@ import (
 	"granary/internal/format/xet"
 )
 
-func (s *spell) status(ctx context.Context, _ struct{}) (Status, error) {
-	if err := s.lookAround(ctx, 3*tick); err != nil {
+func (l *leader) status(ctx context.Context, _ struct{}) (Status, error) {
+	if err := l.lookAround(ctx, 3*tick); err != nil {
 		return Status{}, err
 	}
-	if c := s.census.Load(); s.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
-		if _, err := s.recount(ctx); err != nil {
+	if c := l.census.Load(); l.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
+		if _, err := l.recount(ctx); err != nil {
 			return Status{}, err
 		}
 	}
-	return s.describe()
+	return l.describe()
 }
 
 // smallFleet is the most nodes that are all probed for each status.
@@ -28,34 +28,34 @@ const smallFleet = 128
 
 // lookAround brings the picture up to date before an answer, so that whoever has
 // just killed or restarted a node is not told that all is well.
-func (s *spell) lookAround(ctx context.Context, wait time.Duration) error {
-	if err := s.confirm(ctx); err != nil {
+func (l *leader) lookAround(ctx context.Context, wait time.Duration) error {
+	if err := l.confirm(ctx); err != nil {
 		return err
 	}
-	if err := s.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+	if err := l.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
 		return err
 	}
 	// A dead host refuses at once, and a slow one must not hold up every answer.
-	small := len(s.picture.Load().members) <= smallFleet
-	if err := s.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
+	small := len(l.picture.Load().members) <= smallFleet
+	if err := l.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
 		return err
 	}
-	return s.recordNodes()
+	return l.recordNodes()
 }
 
 // describe puts together what is known, without waiting for anything.
-func (s *spell) describe() (Status, error) {
-	out := Status{Leader: s.Name, Warnings: []string{}}
-	now, p, c := time.Now(), s.picture.Load(), s.census.Load()
+func (l *leader) describe() (Status, error) {
+	out := Status{Leader: l.Name, Warnings: []string{}}
+	now, p, c := time.Now(), l.picture.Load(), l.census.Load()
 	if c == nil {
-		c, out.Pending.Census = &census{by: p, began: s.began}, true
+		c, out.Pending.Census = &census{by: p, began: l.began}, true
 	}
-	if err := s.read(func(v *catalog.View) {
+	if err := l.read(func(v *catalog.View) {
 		m := v.Meta()
 		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.exposed, m.Staged), min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
-		if b, _ := (catalog.GetBackups{}).Run(v); len(b.Kept) > 0 {
+		if b := v.Backups(); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
 		n := 0
@@ -76,13 +76,13 @@ func (s *spell) describe() (Status, error) {
 	out.ShardsLeft[catalog.Shards] = out.Bundles.Placed - out.Bundles.Degraded
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	out.Staging.Placing = s.queue.running[Place]
-	out.Repair = RepairStatus{c.waiting, c.bytes, s.queue.running[Repair], s.queue.running[Recheck] + s.queue.running[Audit],
-		s.rebuilt.Load(), s.audited.Load(), s.badPieces.Load(), s.limits(now).rate}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	out.Staging.Placing = l.queue.running[Place]
+	out.Repair = RepairStatus{c.waiting, c.bytes, l.queue.running[Repair], l.queue.running[Recheck] + l.queue.running[Audit],
+		l.rebuilt.Load(), l.audited.Load(), l.badPieces.Load(), l.limits(now).rate}
 	for _, st := range p.nodes {
-		n := s.live.nodes[st.ID]
+		n := l.live.nodes[st.ID]
 		if n == nil {
 			continue
 		}
@@ -116,7 +116,7 @@ func (s *spell) describe() (Status, error) {
 		out.Nodes = append(out.Nodes, node)
 	}
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), s.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), l.live.folderWarnings())...)
 	return out, nil
 }
 
@@ -139,12 +139,12 @@ func warnings(p *picture, c *census) (all []string) {
 	return all
 }
 
-func (s *spell) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
-	if err := s.lookAround(ctx, 3*tick); err != nil {
+func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
+	if err := l.lookAround(ctx, 3*tick); err != nil {
 		return nil, err
 	}
-	p, out := s.picture.Load(), make([]BundleInfo, len(hashes))
-	return out, s.read(func(v *catalog.View) {
+	p, out := l.picture.Load(), make([]BundleInfo, len(hashes))
+	return out, l.read(func(v *catalog.View) {
 		for i, hash := range hashes {
 			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
 			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}, new(Reach(health(&g, p.reaches)))}

@@ -32,8 +32,8 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 	r.probe(r.ctx, host, time.Minute)
 
 	k := &Keeper{}
-	k.current.Store(r.spell)
-	handle(k, r.control.Mux, StatusMethod, (*spell).status)
+	k.current.Store(r.leader)
+	handle(k, r.control.Mux, StatusMethod, (*leader).status)
 	st, err := StatusMethod.Call(r.ctx, r.Cluster.RPC, r.Cluster.Leader(), struct{}{})
 	if err != nil || st.Nodes[3].Error == "" {
 		t.Fatalf("got %+v, %v", st.Nodes, err)
@@ -58,7 +58,7 @@ func TestNewLeaderNeitherSkipsNorRepeatsCleanup(t *testing.T) {
 	passesAfterElection := func(every time.Duration) uint64 {
 		cfg := r.Config
 		cfg.GCEvery = every
-		s := newSpell(r.ctx, cfg)
+		s := newLeader(r.ctx, cfg)
 		must.Do(s.refresh())
 		must.Do(s.cleanIfDue())
 		return must.Get(s.meta()).Pass

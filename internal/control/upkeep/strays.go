@@ -11,42 +11,31 @@ import (
 // ampleShards is how many shards must be within reach for an unlisted piece of the same bundle to be worth nothing.
 const ampleShards = 2 * catalog.ShardsNeeded
 
-// stray is a condemned piece that a node holds, with the listed pieces that have the same name.
-type stray struct {
-	at    catalog.Location
-	twins []catalog.Location
-}
-
 // sortStrays holds back, of the unlisted pieces on a page, the condemned ones that could
 // be the last means of rebuilding a bundle. It counts those, and returns the rest.
 //
 // That the catalog has condemned a piece is not enough. It lists places, and a
 // folder can be moved or copied to a place that it does not list.
-func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Name, page piece.Page) (sweep []catalog.Location, spared int, err error) {
+func (l *leader) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Info) (sweep []catalog.Location, spared int, err error) {
 	if len(unlisted) == 0 {
 		return nil, 0, nil
 	}
-	sizes := make(map[piece.Name]int64, len(page.Pieces))
-	for _, have := range page.Pieces {
-		sizes[have.Name] = have.Size
-	}
-	var doubtful []stray
-	p := s.picture.Load()
-	err = s.read(func(v *catalog.View) {
-		for _, at := range locate(n.ID, unlisted) {
-			g, exists := v.Generation(at.Gen)
-			near, twins := health(&g, p.reaches), twinsOf(&g, at)
-			switch {
+	var doubtful []sighting
+	p := l.picture.Load()
+	err = l.read(func(v *catalog.View) {
+		for _, have := range unlisted {
+			seen, g := identify(v, n.ID, have)
+			switch at, near := seen.at, health(&g, p.reaches); {
 			case !v.Condemned(at):
 				sweep = append(sweep, at) // for deleteCondemned to turn down
-			case !exists && at.Attempt <= v.Node(n.ID).Unexplained:
+			case !seen.stored && at.Attempt <= v.Node(n.ID).Unexplained:
 				spared++
-			case !exists || sizes[PieceName(at)] != pieceLen(g.Ref, at):
+			case !seen.fits:
 				sweep = append(sweep, at)
 			case near.Copies < catalog.Copies && near.Shards < ampleShards:
 				spared++
-			case len(twins) > 0:
-				doubtful = append(doubtful, stray{at, twins})
+			case len(seen.twins) > 0:
+				doubtful = append(doubtful, seen)
 			default:
 				sweep = append(sweep, at)
 			}
@@ -56,7 +45,7 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece
 	defer cancel()
 	silent := map[catalog.NodeID]bool{}
 	for _, d := range doubtful {
-		if s.allInPlace(ctx, d.twins, sizes[PieceName(d.at)], silent) {
+		if l.twinsInPlace(ctx, d, silent) {
 			sweep = append(sweep, d.at)
 		} else {
 			spared++
@@ -65,29 +54,19 @@ func (s *spell) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece
 	return sweep, spared, err
 }
 
-// twinsOf lists the pieces that g lists on other nodes under the name of the one at the given place.
-func twinsOf(g *catalog.Generation, at catalog.Location) (twins []catalog.Location) {
-	for listed := range g.Pieces() {
-		if listed.Node != at.Node && PieceName(listed) == PieceName(at) {
-			twins = append(twins, listed)
-		}
-	}
-	return twins
-}
-
-// allInPlace asks the nodes whether they have the pieces now. The picture cannot
+// twinsInPlace asks the nodes of a piece's twins whether they have them now. The picture cannot
 // tell, since two folders may have been swapped after the last probe of one of them.
 // Nodes that fail are added to silent, and not asked again.
-func (s *spell) allInPlace(ctx context.Context, pieces []catalog.Location, size int64, silent map[catalog.NodeID]bool) bool {
-	for _, at := range pieces {
-		n := s.picture.Load().node(at.Node)
+func (l *leader) twinsInPlace(ctx context.Context, seen sighting, silent map[catalog.NodeID]bool) bool {
+	for _, at := range seen.twins {
+		n := l.picture.Load().node(at.Node)
 		if !n.up || silent[n.ID] {
 			return false
 		}
-		asking, cancel := context.WithTimeout(ctx, hubPatient)
-		page, err := s.list(asking, n.Node, piece.Range{FromGen: at.Gen, ToGen: at.Gen + 1})
+		asking, cancel := context.WithTimeout(ctx, hubPatience)
+		page, err := l.list(asking, n.Node, piece.Range{FromGen: at.Gen, ToGen: at.Gen + 1})
 		cancel()
-		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: PieceName(at), Size: size}) {
+		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: PieceName(at), Size: seen.size}) {
 			return false
 		}
 	}
@@ -95,12 +74,38 @@ func (s *spell) allInPlace(ctx context.Context, pieces []catalog.Location, size 
 }
 
 // noteSpared keeps, for the operator, how many pieces an inventory left alone on each node.
-func (s *spell) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.NodeID]error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.NodeID]error) {
 	for id, pieces := range spared {
-		if n := s.live.nodes[id]; n != nil && failed[id] == nil {
-			n.spared = pieces
+		if failed[id] == nil {
+			l.withVitals(id, func(v *vitals) { v.spared = pieces })
 		}
 	}
+}
+
+// deleteCondemned is the one way in which the keeper deletes from a node.
+func (l *leader) deleteCondemned(ctx context.Context, n catalog.Node, pieces []catalog.Location) (deleted int, _ error) {
+	if l.picture.Load().node(n.ID).wrongFolder {
+		return 0, nil
+	}
+	for batch := range slices.Chunk(pieces, stepPieces) {
+		var names []piece.Name
+		err := l.read(func(v *catalog.View) {
+			for _, at := range batch {
+				if v.Condemned(at) {
+					names = append(names, PieceName(at))
+				} else {
+					l.noteOrphan(v, at)
+				}
+			}
+		})
+		if err == nil {
+			err = l.call(ctx, n, func(ctx context.Context) error { return l.stores.Delete(ctx, n.Peer(), names) })
+		}
+		if err != nil {
+			return deleted, err
+		}
+		deleted += len(names)
+		piecesDeleted.Add(float64(len(names)))
+	}
+	return deleted, nil
 }

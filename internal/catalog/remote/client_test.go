@@ -164,7 +164,7 @@ func TestRosterStaysWholeWhenHostsAreLeftOut(t *testing.T) {
 		for _, ok := c.Roster().Member(id); !ok; _, ok = c.Roster().Member(id) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if r := c.Roster(); len(r.Members) != i+1 || len(r.For(remote.Heartbeat{Stamp: r.Stamp}).Members) != min(i, 1) {
+		if r := c.Roster(); len(r.Members) != i+1 || len(r.For(remote.Heartbeat{HostsSum: r.HostsSum}).Members) != min(i, 1) {
 			t.Fatalf("after adding %s the roster is %+v", n.Name, r.Members)
 		}
 	}

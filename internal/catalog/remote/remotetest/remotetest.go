@@ -60,7 +60,7 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 		for _, n := range nodes {
 			r.Members = append(r.Members, remote.Member{Node: n, Up: true, Capacity: 1 << 40})
 		}
-		return remote.Stamped(r.Members, r.DomainCap).For(beat), err
+		return remote.Summed(r.Members, r.DomainCap).For(beat), err
 	})
 	return c
 }

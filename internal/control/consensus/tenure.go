@@ -13,8 +13,8 @@ import (
 // ticketSize is the prefix of each command that finds its proposer.
 const ticketSize = 8
 
-// spell is one term as leader, from the moment the term's first entry is applied.
-type spell struct {
+// tenure is one term as leader, from the moment the term's first entry is applied.
+type tenure struct {
 	term uint64
 	ctx  context.Context
 	end  context.CancelFunc
@@ -35,67 +35,67 @@ type confirmation struct {
 	index uint64
 }
 
-// answer starts a spell at the term's first entry, and afterwards hands results to proposers.
+// answer starts a tenure at the term's first entry, and afterwards hands results to proposers.
 func (g *group) answer(e *pb.Entry, result []byte) {
 	if st := g.raft.BasicStatus(); st.RaftState != raft.StateLeader || st.GetTerm() != e.GetTerm() {
 		return
 	}
-	switch sp := g.spell; {
-	case sp == nil:
-		g.spell = &spell{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 it could hand over, and drop its first command
-		g.spell.ctx, g.spell.end = context.WithCancel(g.ctx)
+	switch ten := g.tenure; {
+	case ten == nil:
+		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 it could hand over, and drop its first command
+		g.tenure.ctx, g.tenure.end = context.WithCancel(g.ctx)
 		g.tendMembers() // so that no command precedes the roster in the log
-		g.proposeAfterCensus()
+		g.proposeAfterRollCall()
 		g.node.elected.fire()
 		slog.Info("leading", "term", e.GetTerm())
-		spells.Inc()
+		tenures.Inc()
 		leading.Set(1)
 	case len(e.GetData()) == 0 || e.GetType() != pb.EntryNormal:
-		sp.changing = false // Raft turns a change that it refuses into an empty entry
+		ten.changing = false // Raft turns a change that it refuses into an empty entry
 	default:
 		ticket := binary.BigEndian.Uint64(e.GetData())
-		sp.proposals[ticket] <- result
-		delete(sp.proposals, ticket)
+		ten.proposals[ticket] <- result
+		delete(ten.proposals, ticket)
 	}
 }
 
-func (g *group) proposeAfterCensus() {
-	if after := g.node.cfg.AfterCensus; after != nil && g.conf.Floor.Index > 0 {
+func (g *group) proposeAfterRollCall() {
+	if after := g.node.cfg.AfterRollCall; after != nil && g.conf.Floor.Index > 0 {
 		if cmd := after(g.era, g.conf.Lossy, int(g.store.version.Load())); cmd != nil {
-			g.spell.proposals[0] = make(chan []byte, 1)
+			g.tenure.proposals[0] = make(chan []byte, 1)
 			_ = g.raft.Propose(append(make([]byte, ticketSize), cmd...))
 		}
 	}
 }
 
-func (g *group) endSpell() {
-	if g.spell != nil {
-		g.spell.end()
-		g.spell = nil
+func (g *group) endTenure() {
+	if g.tenure != nil {
+		g.tenure.end()
+		g.tenure = nil
 		leading.Set(0)
 	}
 }
 
-// asLeader runs f under Raft's lock if the node is in a spell.
-func (n *Node) asLeader(f func(*group, *spell) error) (*spell, error) {
-	var sp *spell
+// asLeader runs f under Raft's lock if the node is in a tenure.
+func (n *Node) asLeader(f func(*group, *tenure) error) (*tenure, error) {
+	var ten *tenure
 	err := ErrNotLeader
 	if g := n.group.Load(); g != nil {
 		g.do(func() {
-			if sp = g.spell; sp != nil {
-				err = f(g, sp)
+			if ten = g.tenure; ten != nil {
+				err = f(g, ten)
 			}
 		})
 	}
-	return sp, err
+	return ten, err
 }
 
-// await receives from ch, unless the spell or ctx ends first.
-func await[T any](ctx context.Context, sp *spell, ch <-chan T) (v T, err error) {
+// await receives from ch, unless the tenure or ctx ends first.
+func await[T any](ctx context.Context, ten *tenure, ch <-chan T) (v T, err error) {
 	select {
 	case v = <-ch:
 		return v, nil
-	case <-sp.ctx.Done():
+	case <-ten.ctx.Done():
 		return v, ErrNotLeader
 	case <-ctx.Done():
 		return v, ctx.Err()
@@ -109,46 +109,43 @@ func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 		return nil, fmt.Errorf("a catalog command of %d bytes is over the limit of %d", len(cmd), MaxCommand)
 	}
 	data, result := append(make([]byte, ticketSize, ticketSize+len(cmd)), cmd...), make(chan []byte, 1)
-	sp, err := n.asLeader(func(g *group, sp *spell) error {
-		if g.raft.BasicStatus().LeadTransferee != raft.None {
-			return ErrNotLeader
-		}
-		if g.failure.Load() != nil {
+	ten, err := n.asLeader(func(g *group, ten *tenure) error {
+		if g.raft.BasicStatus().LeadTransferee != raft.None || g.failure.Load() != nil {
 			return ErrNotLeader
 		}
 		if g.outOfRoom() {
 			return ErrDiskFull
 		}
-		sp.tickets++
-		binary.BigEndian.PutUint64(data, sp.tickets)
-		if len(sp.proposals) >= maxProposals || g.raft.Propose(data) != nil {
+		ten.tickets++
+		binary.BigEndian.PutUint64(data, ten.tickets)
+		if len(ten.proposals) >= maxProposals || g.raft.Propose(data) != nil {
 			return ErrBusy
 		}
-		sp.proposals[sp.tickets] = result
+		ten.proposals[ten.tickets] = result
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return await(ctx, sp, result)
+	return await(ctx, ten, result)
 }
 
 // Confirm returns once the leader's state holds everything committed before the call.
 func (n *Node) Confirm(ctx context.Context) error {
 	var c *confirmation
 	var s *store
-	sp, err := n.asLeader(func(g *group, sp *spell) error {
-		if sp.next == nil {
-			sp.next = &confirmation{done: make(chan struct{})}
+	ten, err := n.asLeader(func(g *group, ten *tenure) error {
+		if ten.next == nil {
+			ten.next = &confirmation{done: make(chan struct{})}
 		}
-		c, s = sp.next, g.store
+		c, s = ten.next, g.store
 		g.startConfirmation()
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if _, err := await(ctx, sp, c.done); err != nil {
+	if _, err := await(ctx, ten, c.done); err != nil {
 		return err
 	}
 	for {
@@ -156,7 +153,7 @@ func (n *Node) Confirm(ctx context.Context) error {
 		if _, applied, _ := s.progress(); applied.Index >= c.index {
 			return nil
 		}
-		if _, err := await(ctx, sp, more); err != nil {
+		if _, err := await(ctx, ten, more); err != nil {
 			return err
 		}
 	}
@@ -164,28 +161,28 @@ func (n *Node) Confirm(ctx context.Context) error {
 
 // startConfirmation needs no retry: every heartbeat repeats the question.
 func (g *group) startConfirmation() {
-	if sp := g.spell; sp.inFlight == nil && sp.next != nil {
-		sp.inFlight, sp.next = sp.next, nil
+	if ten := g.tenure; ten.inFlight == nil && ten.next != nil {
+		ten.inFlight, ten.next = ten.next, nil
 		g.raft.ReadIndex(nil)
 	}
 }
 
 func (g *group) confirmed(read raft.ReadState) {
-	if sp := g.spell; sp != nil {
-		sp.inFlight.index = read.Index
-		close(sp.inFlight.done)
-		sp.inFlight = nil
+	if ten := g.tenure; ten != nil {
+		ten.inFlight.index = read.Index
+		close(ten.inFlight.done)
+		ten.inFlight = nil
 		g.startConfirmation()
 	}
 }
 
-// Lead runs f for each spell as leader, until ctx ends. The context given to f ends with the spell.
+// Lead runs f for each tenure as leader, until ctx ends. The context given to f ends with the tenure.
 func (n *Node) Lead(ctx context.Context, f func(ctx context.Context)) {
 	for ctx.Err() == nil {
 		elected := n.elected.next()
-		if sp, err := n.asLeader(func(*group, *spell) error { return nil }); err == nil {
+		if ten, err := n.asLeader(func(*group, *tenure) error { return nil }); err == nil {
 			during, cancel := context.WithCancel(ctx)
-			unhook := context.AfterFunc(sp.ctx, cancel)
+			unhook := context.AfterFunc(ten.ctx, cancel)
 			f(during)
 			<-during.Done()
 			unhook()

@@ -24,13 +24,13 @@ type report struct {
 	Founding bool // the cluster is new or just restored, so empty nodes have lost nothing
 }
 
-// verdicts is what the operator has declared while there was no leader.
-type verdicts struct {
+// declarations is what the operator has declared while there was no leader.
+type declarations struct {
 	gone       map[string]rpc.Peer // by old name; the replacement, or the zero Peer
 	acceptLoss bool
 }
 
-// census decides whether the nodes may elect a leader although too few voters
+// roll call decides whether the nodes may elect a leader although too few voters
 // are left running. It is pure.
 //
 // Every member must have stopped Raft, so that nothing more can commit. A
@@ -38,20 +38,20 @@ type verdicts struct {
 // empty, so the newest log holds them all. That log becomes the floor below
 // which nobody gets a vote, and the ids in the reports become the voters.
 //
-// Any node may take a census. Equal reports give equal configs. Unequal ones give
+// Any node may take a roll call. Equal reports give equal configs. Unequal ones give
 // different eras, and as an id starts in only one, only one can have a quorum.
-// That needs the reports to have all been true at one instant: see Node.found.
-type census struct {
-	roster   []rpc.Peer
-	reports  map[rpc.Peer]report
-	verdicts verdicts
+// That needs the reports to have all been true at one instant: see Node.startEra.
+type rollCall struct {
+	roster       []rpc.Peer
+	reports      map[rpc.Peer]report
+	declarations declarations
 }
 
 // members applies the operator's replacements to the roster.
-func (c census) members() []rpc.Peer {
+func (c rollCall) members() []rpc.Peer {
 	members := slices.Clone(c.roster)
 	for i, p := range members {
-		if next := c.verdicts.gone[p.Name]; next.Name != "" {
+		if next := c.declarations.gone[p.Name]; next.Name != "" {
 			members[i] = next
 		}
 	}
@@ -59,7 +59,7 @@ func (c census) members() []rpc.Peer {
 }
 
 // newest is the report with the newest log.
-func (c census) newest() (newest report) {
+func (c rollCall) newest() (newest report) {
 	for _, p := range c.members() {
 		if r := c.reports[p]; newest.Last.before(r.Last) {
 			newest = r
@@ -69,13 +69,13 @@ func (c census) newest() (newest report) {
 }
 
 // silent explains the wait for members that have not answered, or returns "".
-func (c census) silent() string {
+func (c rollCall) silent() string {
 	var names []string
 	heard := 0
 	for i, p := range c.members() {
 		if _, ok := c.reports[p]; ok {
 			heard++
-		} else if _, gone := c.verdicts.gone[c.roster[i].Name]; !gone {
+		} else if _, gone := c.declarations.gone[c.roster[i].Name]; !gone {
 			names = append(names, p.Name)
 		}
 	}
@@ -92,7 +92,7 @@ func (c census) silent() string {
 }
 
 // decide returns the new era's config, or the reason to keep waiting.
-func (c census) decide() (conf config, wait string) {
+func (c rollCall) decide() (conf config, wait string) {
 	if wait := c.silent(); wait != "" {
 		return conf, wait
 	}
@@ -119,7 +119,7 @@ func (c census) decide() (conf config, wait string) {
 		return conf, "Every control node is empty, and empty nodes never form a cluster by themselves. " +
 			"Bring back their folders, or stop them and run `granary control restore`. " +
 			"For a new cluster, create an empty file named `bootstrap` in each one's folder and restart it."
-	case len(lost) >= quorum(len(c.roster)) && !c.verdicts.acceptLoss:
+	case len(lost) >= quorum(len(c.roster)) && !c.declarations.acceptLoss:
 		return conf, fmt.Sprintf("There is no leader. The folders of %s are empty or gone, and the latest commits may have been on those alone. "+
 			"Bring one back, or go on from the newest that is left with `granary control replace %s --accept-loss`.", strings.Join(lost, ", "), lost[0])
 	}
@@ -133,7 +133,7 @@ func (c census) decide() (conf config, wait string) {
 }
 
 // outvoted reports whether, by the reports of all members, conf's era has too few voters left ever to elect.
-func (c census) outvoted(conf config) bool {
+func (c rollCall) outvoted(conf config) bool {
 	alive := 0
 	for _, r := range c.reports {
 		if conf.Seats.votes(r.ID) && r.Conf == nil || r.Conf != nil && r.Conf.Era == conf.Era && r.Conf.Seats.votes(r.ID) {

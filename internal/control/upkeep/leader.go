@@ -1,0 +1,205 @@
+// Package upkeep is the leader's background work. It probes nodes, hands jobs
+// to stagers, compares what nodes hold with the catalog, and runs cleanup.
+//
+// One tenure as leader hands the next only how long hosts have been silent. Safety rests on
+// none of its state: only the catalog accepts or condemns a piece. So a deposed leader
+// that wakes with old plans can waste work, but not data.
+//
+// The decisions are in liveness.go, plan.go and queue.go, which do no I/O.
+package upkeep
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// Config connects a Keeper to its control node.
+type Config struct {
+	Name    string // the control node's
+	Cluster *remote.Client
+	// View runs a function on a snapshot of the local catalog.
+	View func(func(*catalog.View) error) error
+	// Applied returns a channel that is closed once a further entry has been applied.
+	Applied func() <-chan struct{}
+	Settings
+}
+
+// Keeper does nothing outside Lead.
+type Keeper struct {
+	cfg     Config
+	current atomic.Pointer[leader]
+}
+
+// New returns a Keeper that does not lead yet.
+func New(cfg Config) *Keeper {
+	cfg.Settings = cfg.withDefaults()
+	return &Keeper{cfg: cfg}
+}
+
+// tenure is the state of one unbroken time as leader.
+type leader struct {
+	Config
+	ctx    context.Context
+	work   sync.WaitGroup
+	stores piece.Client
+	began  time.Time
+
+	picture    atomic.Pointer[picture]
+	refreshing sync.Mutex // orders pictures
+	census     atomic.Pointer[census]
+	counting   chan struct{} // held during a census
+	cleaning   chan struct{} // held during a cleanup pass
+	orphans    *orphans
+
+	marks                       atomic.Int64 // counts changes to pieces that a census must see
+	rebuilt, audited, badPieces atomic.Int64
+
+	mu       sync.Mutex
+	live     *liveness
+	queue    *queue
+	searches int       // of hosts for bad shards
+	busyAt   time.Time // when a push or a pull was last seen
+}
+
+func newLeader(ctx context.Context, cfg Config) *leader {
+	now := time.Now()
+	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
+		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), orphans: newOrphans(),
+		live: newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
+}
+
+// Register adds the leader's routes.
+func (k *Keeper) Register(mux *http.ServeMux) {
+	handle(k, mux, remote.HeartbeatMethod, (*leader).heartbeat)
+	handle(k, mux, PollMethod, (*leader).poll)
+	handle(k, mux, DoneMethod, (*leader).done)
+	handle(k, mux, SuspectMethod, (*leader).suspect)
+	handle(k, mux, StatusMethod, (*leader).status)
+	handle(k, mux, InspectMethod, (*leader).inspect)
+	handle(k, mux, GCMethod, (*leader).gc)
+	handle(k, mux, FsckMethod, (*leader).fsck)
+}
+
+// handle serves m during a tenure, and sends the caller elsewhere if the tenure ends first.
+func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp], serve func(*leader, context.Context, Req) (Resp, error)) {
+	m.Handle(mux, func(ctx context.Context, in Req) (out Resp, err error) {
+		l := k.current.Load()
+		if l == nil {
+			return out, remote.ErrNotLeader
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(l.ctx, cancel)()
+		if out, err = serve(l, ctx, in); l.ctx.Err() != nil {
+			err = remote.ErrNotLeader
+		}
+		return out, err
+	})
+}
+
+// Lead does the leader's work until ctx ends.
+func (k *Keeper) Lead(ctx context.Context) {
+	l := newLeader(ctx, k.cfg)
+	if clock.Retry(ctx, clock.Forever, clock.Steady(tick), l.refresh) != nil {
+		return
+	}
+	k.current.Store(l)
+	defer k.current.CompareAndSwap(l, nil)
+
+	l.every(tick, "probing", l.startProbes)
+	l.every(tick, "recording nodes", l.recordNodes)
+	l.every(tick, "handing out jobs", func() error { l.dispatch(); return nil })
+	l.every(tick, "starting inventories", l.startInventories())
+	l.every(5*tick, "counting bundles", func() error { _, err := l.recount(ctx); return err })
+	l.every(tick, "recording hosts' keys", l.recordKeys)
+	l.every(time.Second, "respelling failure domains", l.respellDomains)
+	l.every(time.Second, "closing stale attempts", l.closeStaleAttempts)
+	l.every(time.Second, "releasing references", l.releaser())
+	l.every(time.Second, "cleaning up", l.cleanIfDue)
+	l.every(time.Second, "searching stagers for orphans", paced(func() error { return l.searchForOrphans(catalog.Stager) }))
+	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(catalog.Host) }))
+	l.every(time.Second, "adopting orphans", paced(func() error { return l.adoptOrphans(ctx) }))
+	l.every(time.Second, "auditing", l.auditor())
+	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
+	l.every(time.Second, "publishing metrics", l.publishMetrics)
+	l.work.Go(l.watchStaged)
+	l.work.Wait()
+	clearMetrics()
+}
+
+const tick = 100 * time.Millisecond
+
+// every runs step again and again, with a pause between, until the tenure ends.
+func (l *leader) every(pause time.Duration, what string, step func() error) {
+	l.work.Go(func() {
+		for {
+			wait := pause
+			if l.failed(what, step()) {
+				wait = max(pause, time.Second)
+			}
+			if clock.Sleep(l.ctx, wait) != nil {
+				return
+			}
+		}
+	})
+}
+
+// failed logs an error of background work, which is always tried again.
+func (l *leader) failed(what string, err error) bool {
+	if err != nil && l.ctx.Err() == nil {
+		slog.Warn(what+" failed", "error", err)
+	}
+	return err != nil
+}
+
+// read is View for a function that cannot fail.
+func (l *leader) read(f func(*catalog.View)) error {
+	return l.View(func(v *catalog.View) error { f(v); return nil })
+}
+
+func (l *leader) meta() (m catalog.Meta, err error) {
+	err = l.read(func(v *catalog.View) { m = *v.Meta() })
+	return m, err
+}
+
+// withVitals runs f on a node's vitals under the lock, unless the node has been removed.
+func (l *leader) withVitals(id catalog.NodeID, f func(*vitals)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if v := l.live.nodes[id]; v != nil {
+		f(v)
+	}
+}
+
+// confirm makes sure that the local catalog and the picture hold everything
+// committed so far, which a deposed leader's may not.
+func (l *leader) confirm(ctx context.Context) error {
+	latest, err := l.Cluster.Versions(ctx)
+	if err != nil {
+		return err
+	}
+	if m, err := l.meta(); err != nil || m.Step < latest.Step {
+		return remote.ErrNotLeader
+	}
+	return l.refresh()
+}
+
+// acquire takes a place in a semaphore, unless ctx ends first.
+func acquire(ctx context.Context, places chan<- struct{}) error {
+	select {
+	case places <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

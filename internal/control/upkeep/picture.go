@@ -1,0 +1,152 @@
+package upkeep
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+)
+
+// standing is a node's record and the leader's judgement of it.
+type standing struct {
+	catalog.Node
+	up     bool
+	sick   bool
+	gone   bool // lost, or due to be but for the hub being cut off
+	target bool // it can take a new piece
+
+	awaited     bool   // an inventory will soon say which of its pieces count
+	wrongFolder bool   // its folder does not match the catalog, and is left alone
+	site        string // its failure domain, however that is spelt
+}
+
+func (n *standing) state() NodeState {
+	switch {
+	case n.Lost:
+		return Lost
+	case !n.up || n.Boot == 0:
+		return Down
+	case n.wrongFolder:
+		return WrongFolder
+	case !n.Verified:
+		return Verifying
+	case n.sick:
+		return Sick
+	}
+	return Up
+}
+
+// picture is every node's standing at one moment. It is never modified once published.
+type picture struct {
+	nodes        []standing // by id; zero for a removed node
+	members      []remote.Member
+	roster       *remote.Roster
+	domainCap    int
+	largestShare int // see mostInOneDomain
+	cutOff       bool
+	bundles      int64
+	version      int // changes when any standing does
+
+	hosts   int              // that are targets
+	targets map[string]int   // the same, by domain
+	stagers []catalog.NodeID // that are targets
+}
+
+func (p *picture) add(n standing, m remote.Member) {
+	p.nodes[n.ID], p.members = n, append(p.members, m)
+	switch {
+	case n.target && n.Role == catalog.Host:
+		p.hosts++
+		p.targets[n.Domain]++
+	case n.target && n.Role == catalog.Stager:
+		p.stagers = append(p.stagers, n.ID)
+	}
+}
+
+// newcomer stands for a node that joined after the picture was taken.
+var newcomer = standing{Node: catalog.Node{ID: ^catalog.NodeID(0), Verified: true}, up: true}
+
+func (p *picture) node(id catalog.NodeID) *standing {
+	if int(id) >= len(p.nodes) {
+		return &newcomer
+	}
+	return &p.nodes[id]
+}
+
+// holds reports whether a piece needs no replacing: it counts, or its node's inventory is about to decide that.
+func (p *picture) holds(piece catalog.Piece) bool {
+	n := p.node(piece.Node)
+	return n.Counts(piece) || n.awaited && !piece.Missing
+}
+
+// remains is holds, less what the operator should be told is gone.
+func (p *picture) remains(piece catalog.Piece) bool {
+	return p.holds(piece) && !p.node(piece.Node).gone
+}
+
+// reaches reports whether a piece counts and could be read now.
+func (p *picture) reaches(piece catalog.Piece) bool {
+	n := p.node(piece.Node)
+	return n.up && n.Proves(piece)
+}
+
+// health counts the pieces that pass a test.
+func health(g *catalog.Generation, test func(catalog.Piece) bool) catalog.Health {
+	count := func(pieces catalog.Pieces) (n int) {
+		for _, piece := range pieces {
+			if test(piece) {
+				n++
+			}
+		}
+		return n
+	}
+	return catalog.Health{Copies: count(g.Copies), Shards: count(g.Shards)}
+}
+
+// proves reports whether the catalog would free staged copies on the strength of a piece.
+func (p *picture) proves(piece catalog.Piece) bool { return p.node(piece.Node).Proves(piece) }
+
+// keeps reports whether one of g's shards can stay as it is. While g takes up
+// staging, which uploads wait for, any shard that would not free it is replaced.
+func (p *picture) keeps(g *catalog.Generation, shard catalog.Piece) bool {
+	if len(g.Copies) > 0 {
+		return p.proves(shard)
+	}
+	return p.holds(shard)
+}
+
+// reachable lists the nodes of a role that an inventory can ask.
+func (p *picture) reachable(role catalog.Role) (nodes []catalog.Node) {
+	for _, n := range p.nodes {
+		if n.Role == role && n.up && !n.Lost && n.Boot != 0 {
+			nodes = append(nodes, n.Node)
+		}
+	}
+	return nodes
+}
+
+// calm reports whether every node whose new pieces could count is within reach.
+func (p *picture) calm() bool {
+	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.Boot != 0 && !n.Lost && !n.up })
+}
+
+func (p *picture) names(ids map[catalog.NodeID]bool) []string {
+	names := []string{}
+	for _, n := range p.nodes {
+		if ids[n.ID] {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// answeringTargets counts the hosts that can take shards and answer the leader.
+// picture.hosts can be higher: while most hosts are silent, they all stay targets.
+func (p *picture) answeringTargets() (hosts int) {
+	for _, n := range p.nodes {
+		if n.Role == catalog.Host && n.target && n.up {
+			hosts++
+		}
+	}
+	return hosts
+}
