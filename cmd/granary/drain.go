@@ -37,7 +37,7 @@ func (c *drainCmd) Run(ctx context.Context) error {
 }
 
 const (
-	// stuckFor lets a host restart without ending the wait.
+	// stuckFor is how long pieces must be stuck before the wait ends. It is long enough for a host to restart.
 	stuckFor    = 10 * time.Second
 	remindEvery = 2 * time.Minute
 )

@@ -49,8 +49,8 @@ func (c *hostKey) Run(ctx context.Context) error {
 	return nil
 }
 
-// issue writes one key, and then tells the leader, if there is one. In that order no
-// failure leaves a host with its old key refused and no new one.
+// issue writes one key, and then tells the leader, if there is one. In that order, no failure can leave a host
+// with its old key refused and no new one.
 func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.Client, name string, added bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

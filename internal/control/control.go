@@ -1,5 +1,5 @@
-// Package control is the control role: the catalog on Raft, served to the other
-// nodes, with the keeper and backups running on whichever node leads.
+// Package control is the control role. It runs the catalog on Raft and serves it to the other nodes. Upkeep and
+// backups run on whichever control node leads.
 package control
 
 import (
@@ -60,7 +60,8 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-// leaveGap returns the command that passes over the numbers which lost commands may have issued.
+// leaveGap returns the command that skips the numbers which lost commands may have issued, or nil if none is
+// needed.
 func leaveGap(era uint64, lossy bool, version int) []byte {
 	const neverStale = 1 << 62
 	e := catalog.Entry{After: neverStale, Time: time.Now().UTC()}
@@ -160,7 +161,8 @@ func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, er
 	return reply, elsewhere(err)
 }
 
-// elsewhere makes the caller try again: whatever stops this node, another may serve.
+// elsewhere turns an error into one that makes the caller try again, since another control node may be able to
+// serve it.
 func elsewhere(err error) error {
 	switch {
 	case err == nil:

@@ -19,12 +19,12 @@ const (
 	// payerAllowance bounds the small and medium allowances of one payer's commands in the log.
 	payerAllowance = 2 * mediumAllowance
 
-	// proposeWithin only keeps a turn from being held for ever.
+	// proposeWithin bounds a proposal, so that no turn is held for ever.
 	proposeWithin = time.Minute
 	maxRest       = 3 * time.Second
 )
 
-// turns shares the leader's time between payers, so that one who sends many
+// turns shares the leader's time between payers: the users to whom requests are charged. A payer who sends many
 // requests at once, each within its budget, delays only its own.
 //
 // Commands are applied in the order of the log, so what matters is how much work one
@@ -79,8 +79,8 @@ func (t *turns) command(ctx context.Context, req catalog.Request, propose runner
 	return untilApplied(ctx, 0, propose)
 }
 
-// untilApplied proposes nothing for a caller that has left. But it outwaits one that
-// leaves later, whose command is in the log all the same and must still count against it.
+// untilApplied proposes a command, unless its caller has left already. It goes on waiting if the caller leaves
+// later, because the command is in the log all the same and must count against its payer.
 func untilApplied(ctx context.Context, allowance catalog.Work, propose runner) (catalog.Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return catalog.Reply{}, err

@@ -18,9 +18,9 @@ import (
 type Size int64
 
 var (
-	// sizeForm has no commas, which are decimal points to some and separate thousands to others.
+	// sizeForm allows no commas, which some people read as decimal points and others as separating thousands.
 	sizeForm = regexp.MustCompile(`^(?i:\d+ ?b?|\d+(\.\d+)? ?[kmgtpe]i?b?)$`)
-	// misleadingSize is a unit of bits, or a point that some would read as separating thousands.
+	// misleadingSize matches a unit of bits, and a point that could be read as separating thousands.
 	misleadingSize = regexp.MustCompile(`[KMGTPE]i?b$|^[1-9]\d{0,2}\.\d{3}\D`)
 )
 

@@ -14,8 +14,8 @@ import (
 	"granary/internal/rpc"
 )
 
-// contents names what each role keeps in its folder. It is all that gives away
-// the role of a folder of the first release, which has no stamp.
+// contents names what each role keeps in its folder. A folder of the first release has no stamp, so this is the
+// only sign of its role.
 var contents = map[string]string{"control": "db", "gateway": "pages-v1", "stager": "pieces-v1", "host": "pieces-v1"}
 
 // folder returns the node's folder, unless it is another's.
@@ -41,8 +41,8 @@ func (c Common) holds(name string) bool {
 	return err == nil
 }
 
-// guarded builds a control node or gateway on its own folder. Neither can change folders
-// as it runs, as a piece store can, so it stops if another's folder takes the place of its own.
+// guarded builds a control node or gateway on its own folder. Unlike a piece store, neither can change folders
+// while it runs. So it stops if another node's folder takes the place of its own.
 //
 // An empty folder is stamped at once. One of the first release is stamped when the
 // node is ready, which shows that the cluster has accepted what is in it.
@@ -67,7 +67,8 @@ func (c Common) guarded(role string, access Access, build func() (service, error
 	return s, err
 }
 
-// watchFolder ends the process if the folder becomes another's. An orderly stop would write to it.
+// watchFolder ends the process at once if the folder becomes another node's, because an orderly stop would write
+// to that folder.
 func watchFolder(ctx context.Context, folder piece.Folder, ready func(context.Context) error) {
 	for stamped := false; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
 		disk, err := folder.Disk()

@@ -13,9 +13,9 @@ import (
 
 const relockEvery = 500 * time.Millisecond
 
-// holdDir is LockDir for a node, whose folder may be moved while it runs. A lock moves
-// with its folder, where it would keep that folder's owner from starting. So the node
-// lets it go, and locks whatever folder is at its path now.
+// holdDir is LockDir for a node, whose folder may be moved while it runs. The lock would move with the folder, and
+// keep out the node that should use the folder next. So holdDir lets that lock go, and locks whatever folder is at
+// the path now.
 func holdDir(ctx context.Context, dir string) (release func(), _ error) {
 	var lock *os.File
 	// Another node may be about to let the lock go.

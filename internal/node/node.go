@@ -1,4 +1,7 @@
-// Package node runs one role as a process: its flags, key, listeners and shutdown.
+// Package node runs one role as a process: its flags, key, folder, listeners and shutdown.
+//
+// A node locks its folder, and refuses one that is stamped as another node's. It has up to three listeners: one
+// for other nodes, one for operators, and on a gateway one for clients.
 package node
 
 import (
@@ -82,7 +85,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 	return member{secret, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
-// Refresh makes a stager or gateway fetch the roster now. It fails until the node has joined.
+// Refresh makes a stager or gateway fetch the roster now. It fails until that node has joined.
 const Refresh rpc.Method[struct{}, struct{}] = "/v1/node/refresh"
 
 // service serves the routes that register adds.
@@ -118,7 +121,7 @@ func (m member) ready(ctx context.Context) error {
 		return errors.New("the cluster does not use this process: its log says why")
 	}
 	if _, err := m.client.Versions(ctx); err != nil {
-		return remote.ErrUnavailable // without the addresses in err, as clients can ask
+		return remote.ErrUnavailable // err names addresses, and any client can see this answer
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ import (
 // Callers retry elsewhere, so it is short.
 const closeTime = 2 * time.Second
 
-// service is what a role gives to serve.
+// service is the routes and the background work of one role.
 type service struct {
 	id     rpc.Identity
 	routes http.Handler                // for other nodes
@@ -41,7 +41,7 @@ type service struct {
 	public *public                     // only on a gateway
 }
 
-// public is a gateway's side for clients.
+// public is what a gateway serves to clients.
 type public struct {
 	listen  string
 	handler http.Handler
@@ -54,7 +54,7 @@ type public struct {
 
 // routes adds the health checks, which a load balancer makes on the clients' port.
 func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
-	ops = api.Limit(fair.NewPool(0), ops) // they reserve nothing, but can be sent a body that stalls
+	ops = api.Limit(fair.NewPool(0), ops) // health checks need no memory, but a body that stalls must still be cut off
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if stopping.Load() {
 			// The client then reconnects, to another gateway, before its connection is closed under it.
@@ -71,8 +71,8 @@ func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
 	})
 }
 
-// stop goes on accepting clients until the requests that are under way after the
-// notice have finished. A refused connection makes the stock client use its old copy.
+// stop waits out the notice, and then for the requests that are under way. It accepts new clients all that time,
+// because a refused connection makes the stock client use its old copy of a file.
 func (p *public) stop(srv *http.Server) {
 	time.Sleep(p.notice)
 	deadline, finished := time.Now().Add(p.wait), make(chan struct{})
@@ -93,7 +93,7 @@ func (c Common) run(ctx context.Context, role string, heap Size, build func() (s
 		return err
 	}
 	c.setUpLog()
-	signal.Ignore(syscall.SIGHUP) // a request to reload, which only a gateway with a certificate heeds
+	signal.Ignore(syscall.SIGHUP) // SIGHUP asks for a reload, which only a gateway with a certificate does
 	debug.SetMemoryLimit(int64(heap))
 	release, err := holdDir(ctx, c.Dir)
 	if err != nil {

@@ -1,6 +1,8 @@
-// Package rpc carries calls between nodes: HTTP/1.1, with CBOR for records and
-// raw bodies for bulk. A caller proves itself with a token that opens only the
-// callee; over TLS the callee proves its name with a certificate.
+// Package rpc carries calls between nodes: HTTP/1.1, with CBOR for records and raw bodies for bulk data.
+//
+// Every credential is derived from the cluster's Secret. A caller proves itself with a token that opens only the
+// callee, so a host learns nothing that opens another node. Over TLS the callee proves its name with a
+// certificate.
 package rpc
 
 import (
@@ -91,7 +93,8 @@ func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
 	return c.do(peer, req, true)
 }
 
-// do sends the request once more, if it may, on learning that the peer has a later key.
+// do sends the request. If the peer turns out to have a later key and mayRepeat is set, it sends the request once
+// more.
 func (c *Client) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Response, error) {
 	l := c.link(peer)
 	req.Header.Set("Authorization", l.auth)

@@ -2,7 +2,7 @@ package rpc
 
 // Health is a node's answer to the leader's probe.
 type Health struct {
-	Boot     uint64 // the incarnation: random, and new at every start of the process
+	Boot     uint64 // names this run of the node: it is random, and new at every start
 	Used     int64  // bytes held or reserved
 	Capacity int64  // the most that Used can reach, given the cap and the disk
 

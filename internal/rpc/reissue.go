@@ -23,7 +23,7 @@ const keyHeader = "Granary-Key"
 // NextKey is the serial for a key that replaces the given one.
 func NextKey(last uint64) uint64 { return max(uint64(time.Now().UnixMilli()), last+1) }
 
-// keyName stands for a node's name in all that is derived from its key.
+// keyName is the name from which a node's token and certificate are derived.
 func keyName(name string, serial uint64) string {
 	if serial == 0 {
 		return name
@@ -43,7 +43,7 @@ func parseKeyName(text string) (name string, serial uint64) {
 // KeyOf is the serial with which the client calls the peer now.
 func (c *Client) KeyOf(peer Peer) uint64 { return c.link(peer).serial }
 
-// presented is the key that the callee has, if the outcome of a call says that it has another.
+// presented returns the key that the callee has, if the outcome of a call shows that it is not the expected one.
 func presented(resp *http.Response, err error) (name string, serial uint64) {
 	if wrong, ok := errors.AsType[x509.HostnameError](err); ok && len(wrong.Certificate.DNSNames) == 1 {
 		return parseKeyName(wrong.Certificate.DNSNames[0])
@@ -54,8 +54,8 @@ func presented(resp *http.Response, err error) (name string, serial uint64) {
 	return "", 0
 }
 
-// follow takes the callee's word for which key it has, or explains why it is refused.
-// The word proves nothing, but over TLS the next handshake does, before any token is sent.
+// follow switches to the key that the callee claims to have, or explains why that key is refused. The claim proves
+// nothing, but over TLS the next handshake does, before any token is sent.
 func (c *Client) follow(peer Peer, old *link, name string, serial uint64) error {
 	const clockError = 24 * time.Hour
 	switch {

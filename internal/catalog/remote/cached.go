@@ -56,7 +56,7 @@ func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, erro
 	return cached(ctx, c, q, 0, math.MaxUint64)
 }
 
-// sharedFor bounds a call that outlives the caller who started it.
+// sharedFor bounds a call that many callers share. It goes on even if the one who started it has left.
 const sharedFor = 30 * time.Second
 
 // flight is one call that many callers wait for.
@@ -64,7 +64,7 @@ type flight struct {
 	done  chan struct{}
 	value any
 	err   error
-	step  uint64 // of the state that was read
+	step  uint64 // the catalog's step when the value was read
 	read  bool   // false if the call failed
 	size  int
 }
@@ -95,15 +95,16 @@ func newAnswers() *answers {
 	return a
 }
 
-// LimitCache lowers the encoded size of the answers that are kept. Decoded, they take up to 2.5 times as much.
+// LimitCache lowers the limit on the encoded size of the answers that are kept. Decoded, they take up to 2.5 times
+// as much.
 func (c *Client) LimitCache(bytes int) {
 	c.answers.mu.Lock()
 	defer c.answers.mu.Unlock()
 	c.answers.most = min(bytes, answerBytes)
 }
 
-// enter forgets everything when the era changes. If disks were lost or old, the
-// catalog has gone back, and answers from its lost future would pass for current.
+// enter forgets every answer when the era changes. The catalog may then have gone back to an earlier step, and
+// answers from the steps that it lost would look current.
 func (a *answers) enter(era uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -113,8 +114,8 @@ func (a *answers) enter(era uint64) {
 	}
 }
 
-// cached returns a value read at step valueSince or later, a refusal read at
-// step refusalSince or later, or whatever a call begun after this one brings.
+// cached answers a query from the cache if it can. A cached value must have been read at step valueSince or later,
+// and a cached refusal at refusalSince or later. Otherwise it waits for a call that began after this one did.
 func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], valueSince, refusalSince uint64) (out R, _ error) {
 	req := catalog.NewRequest(q)
 	id := sha256.Sum256(append([]byte(req.Op), req.Args...))

@@ -1,6 +1,11 @@
-// Package remote is how stagers and gateways reach the control nodes: commands
-// and queries on the catalog, and the roster of nodes. Calls are held and
-// retried through elections until their context ends.
+// Package remote is how stagers and gateways reach the control nodes: commands and queries on the catalog, and the
+// roster of nodes. Calls are held and retried through elections until their context ends.
+//
+// Do runs a command exactly once, however often it is resent. Read is linearizable, and costs the leader a query.
+// The cached reads (Fresh, Stable and Granted) are linearizable for what they promise, yet the leader's load
+// follows only the number of nodes. Each waits for a confirmation that began after it did, and a client has one
+// under way at a time. The confirmation says at which steps things last changed, which tells the client which of
+// its cached answers still hold.
 package remote
 
 import (
@@ -31,8 +36,8 @@ type Client struct {
 
 	leaders  *leaders
 	step     atomic.Uint64 // the latest catalog step heard of
-	lastStep atomic.Uint64 // that of the last reply, which falls if the catalog has lost steps
-	version  atomic.Int64  // the cluster's, as last heard
+	lastStep atomic.Uint64 // the step of the last reply, which falls if the catalog has lost steps
+	version  atomic.Int64  // the cluster's version, as last heard
 	barrier  barrier
 	answers  *answers
 	closed   chan struct{}

@@ -26,7 +26,7 @@ func ForClient(ctx context.Context, hungUp func() bool) context.Context {
 func InAnyOrder(ctx context.Context) context.Context { return ForClient(ctx, nil) }
 
 const (
-	// A reservation makes other requests wait, so it is for one that keeps being overtaken.
+	// A reservation makes other requests wait, so a command asks for one only after it has been overtaken this often.
 	overtakenBeforeReserving = 3
 	reservedPause            = 10 * time.Millisecond
 )
@@ -39,7 +39,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	}
 	fence := catalog.Fence{Arrived: arrived.Step, Connected: arrived.Step}
 	for overtaken := 0; ; {
-		// The step must be read before the connection is.
+		// The step is read before the connection is checked, so the client was still connected at that step.
 		fence.Connected = max(fence.Connected, c.lastStep.Load())
 		if hungUp() {
 			return catalog.Reply{}, ErrHungUp

@@ -19,8 +19,8 @@ import (
 // The name stays with the one that the leader can reach. The other waits, says
 // why, and takes the name as soon as the first has stopped answering.
 
-// silentBeats is how many rosters in a row must show a name's holder down before it
-// loses the name. One could be from before the leader had probed a new holder.
+// silentBeats is how many rosters in a row must show a name's holder as down before it loses the name. A single
+// one could date from before the leader first probed that holder.
 const silentBeats = 3
 
 // Join registers this node by Name, Role, URL, Boot and Disk, and fetches the
@@ -92,7 +92,7 @@ func (c *Client) register(ctx context.Context, self catalog.Node) error {
 	return c.Refresh(ctx)
 }
 
-// Displaced says why the cluster does not know this process by the name under which it joined.
+// Displaced returns an error if this process has lost the name under which it joined. The error says why.
 func (c *Client) Displaced() error {
 	self := c.Self()
 	if m, listed := c.Roster().Member(self.ID); self.ID == 0 || listed && m.URL == self.URL {

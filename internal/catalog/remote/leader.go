@@ -27,9 +27,9 @@ const ClaimMethod rpc.Method[struct{}, Claim] = "/v1/catalog/claim"
 var ErrUnavailable = errors.New("the control nodes are not answering")
 
 const (
-	searchEvery = 50 * time.Millisecond  // while calls are failing
-	doubtAfter  = 250 * time.Millisecond // of silence, before asking whether the leader has changed
-	firstTry    = 4 * time.Second        // doubled for each try that runs out
+	searchEvery = 50 * time.Millisecond  // how often to look for the leader while calls are failing
+	doubtAfter  = 250 * time.Millisecond // how long a call goes unanswered before the client asks whether the leader has changed
+	firstTry    = 4 * time.Second        // the time limit of a call's first try, which doubles each time it runs out
 )
 
 // leaders tracks which control node leads. It is only a hint: a node that has
@@ -91,7 +91,7 @@ func (l *leaders) ask(peer rpc.Peer) {
 	if peer == l.leader {
 		l.term = 0
 	}
-	for _, p := range claim.Controls { // a follower may be the only one we know to name a new leader
+	for _, p := range claim.Controls { // a new leader may be known to us only through a follower
 		if !slices.Contains(l.known, p) {
 			l.known = append(l.known, p)
 		}

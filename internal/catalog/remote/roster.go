@@ -27,8 +27,8 @@ type Member struct {
 type Roster struct {
 	Members   []Member
 	DomainCap int
-	// HostsSum is a digest of the hosts, their room aside. Hosts are most of a
-	// roster and seldom change, so a node that has them is not sent them again.
+	// HostsSum is a digest of the hosts, apart from their Used and Capacity. Hosts are most of a roster and seldom
+	// change, so a node that has them is not sent them again.
 	HostsSum uint64 `cbor:"Stamp"`
 	byID     map[catalog.NodeID]int
 }
@@ -42,7 +42,7 @@ func NewRoster(members []Member, domainCap int) *Roster {
 	return r
 }
 
-// Summed is NewRoster for the leader, which sends it with For.
+// Summed is NewRoster with HostsSum set. The leader makes its rosters this way, and sends them with For.
 func Summed(members []Member, domainCap int) *Roster {
 	r := NewRoster(members, domainCap)
 	var h maphash.Hash
@@ -88,7 +88,7 @@ func (r *Roster) WithRole(role catalog.Role) (members []Member) {
 // Heartbeat is what a stager or gateway tells the leader. It stays out of the log.
 type Heartbeat struct {
 	Node     catalog.NodeID
-	HostsSum uint64                     `cbor:"Stamp"` // of the roster that it has, or zero to be sent all
+	HostsSum uint64                     `cbor:"Stamp"` // that of the sender's roster, or zero to be sent every host
 	Reports  map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
 }
 
@@ -97,10 +97,10 @@ const HeartbeatMethod rpc.Method[Heartbeat, Roster] = "/v1/heartbeat"
 
 const (
 	heartbeatEvery = 500 * time.Millisecond
-	// searchBeats is how often a node asks after the control nodes even though
-	// the leader answers, so that it knows of replacements before it needs them.
+	// Once in searchBeats heartbeats a node asks after the control nodes, even though the leader answers. So it knows
+	// of replacements before it needs them.
 	searchBeats = 4
-	// wholeBeats is how often it asks for the hosts anyway, to learn their room.
+	// Once in wholeBeats heartbeats it asks for all the hosts, to learn how full they are.
 	wholeBeats = 10
 )
 

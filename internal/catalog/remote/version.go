@@ -33,7 +33,8 @@ type Upgrade struct {
 // UpgradeMethod is served by the leader.
 const UpgradeMethod rpc.Method[struct{}, Upgrade] = "/v1/catalog/upgrade"
 
-// Upgrade asks the leader. One of the first release does not know the question, and is itself behind.
+// Upgrade asks the leader how far the upgrade has got. A leader of the first release does not know the question,
+// and is itself behind.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	upgrade, err := Call(ctx, c, UpgradeMethod, struct{}{})
 	if rpc.Status(err) == http.StatusNotFound {

@@ -32,7 +32,7 @@ func (w *Writer) tend(ctx context.Context) {
 				mended, mendedAt = hosts, began
 			}
 		}
-		// In a large fleet some host has always just restarted, so the pause follows the cost.
+		// Among many hosts, one has always just restarted. So the pause grows with the time that mending takes.
 		next := min(max(10*time.Since(began), 200*time.Millisecond), retryAfter)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("looking after the catalog's backups failed", "err", err)
@@ -42,8 +42,8 @@ func (w *Writer) tend(ctx context.Context) {
 	}
 }
 
-// settle leaves no backup in doubt: it adopts those that lost commands took,
-// and gives up one that nobody is writing. The caller holds w.taking.
+// settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
+// one that was left unfinished. The caller holds w.taking.
 func (w *Writer) settle(ctx context.Context) (catalog.Backups, error) {
 	state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
 	if err == nil && state.Unsearched != 0 {
@@ -73,7 +73,7 @@ func (w *Writer) search(ctx context.Context, state catalog.Backups) (found []cat
 	for _, id := range s.openIndexes(ctx) {
 		if i := slices.IndexFunc(state.Kept, func(k catalog.Backup) bool { return k.ID == id }); i >= 0 {
 			found = append(found, state.Kept[i])
-		} else if holders := len(s.holdings[indexName(id)]); !state.Condemned(id) && holders > catalog.Shards-catalog.ShardsNeeded { // too many to be lying
+		} else if holders := len(s.holdings[indexName(id)]); !state.Condemned(id) && holders > catalog.Shards-catalog.ShardsNeeded { // so many hosts are unlikely all to lie
 			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", holders, id, s.lastErr)
 		}
 	}
@@ -150,8 +150,8 @@ func (w *Writer) shortfall(s *survey, x index, segment int) (g catalog.Generatio
 	return g, wanted
 }
 
-// renew takes a backup if one that is kept has outlived the grace, which then
-// goes. With a short grace there is no schedule to do that.
+// renew takes a backup if a kept one has outlived the grace, so that the old one can be deleted. With a short
+// grace no backups are scheduled, so nothing else would replace it.
 func (w *Writer) renew(ctx context.Context, none struct{}) (struct{}, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()

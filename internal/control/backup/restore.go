@@ -55,7 +55,8 @@ func (r Restore) Run(ctx context.Context) (catalog.Backup, error) {
 	})
 }
 
-// amend makes the copy a catalog of this release that knows it has lost commands, and that has the newest list of hosts.
+// amend brings the restored catalog up to this release's version, marks it as having lost commands, and adds the
+// newest list of hosts.
 func (r Restore) amend(db *pebble.DB, b catalog.Backup, hosts []catalog.Node, floor uint64) error {
 	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
 		return err
@@ -87,15 +88,15 @@ func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
 // idGap is more steps than a catalog takes in years.
 const idGap = 1 << 36
 
-// floorFor is above every step and log entry since the backup. The clock's part
-// covers an earlier restore of the same backup, which left no other trace.
+// floorFor returns a number above every step and log index that can have been used since the backup. It also grows
+// with the clock, to be above an earlier restore of the same backup, which left no other trace.
 func floorFor(id uint64, now time.Time) uint64 {
 	seconds := max(now.Unix()-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), 0)
 	return max(id+idGap, uint64(seconds)<<20)
 }
 
-// findHosts asks the given hosts for their backups, and then all the hosts that
-// the newest one names. It returns those hosts, under numbers of its own.
+// findHosts asks the given hosts for their backups, and then all the hosts that the newest backup names. It
+// returns all those hosts, with ids that hold only for this restore.
 func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []catalog.Node) {
 	var named []catalog.Node
 	for _, p := range r.Hosts {

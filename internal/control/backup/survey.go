@@ -134,7 +134,7 @@ func (s *survey) locate(x index, segment int) catalog.Generation {
 	return g
 }
 
-// disbelieve forgets claims that a read has shown to be false.
+// disbelieve forgets that hosts hold the shards which a read has found damaged.
 func (s *survey) disbelieve(damaged []catalog.Location) {
 	for _, at := range damaged {
 		name := piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
@@ -142,12 +142,13 @@ func (s *survey) disbelieve(damaged []catalog.Location) {
 	}
 }
 
-// segmentReader is the part of fleet.Fleet that reads.
+// segmentReader reads a generation from its shards.
 type segmentReader interface {
 	Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(int)) ([]catalog.Location, error)
 }
 
-// read returns a segment's checked bytes in buf, trying other holders as long as some turn out to lie.
+// read returns a segment's checked bytes in buf. While reads find damaged shards, it tries again with other
+// holders.
 func (s *survey) read(ctx context.Context, hosts segmentReader, x index, segment int, buf []byte) ([]byte, error) {
 	data := buf[:x.Segments[segment].Ref.BodyLen]
 	return data, persist(ctx, func() error {

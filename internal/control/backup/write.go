@@ -28,16 +28,16 @@ import (
 	"granary/internal/shardio"
 )
 
-// TakeMethod has the leader take a backup now. Call it with cluster.CallLong.
+// TakeMethod has the leader take a backup now. Call it with remote.CallLong.
 const TakeMethod rpc.Method[struct{}, catalog.Backup] = "/v1/backup"
 
-// RenewMethod has the leader replace backups that have outlived the grace, so
-// that cleanup can free what they need. Call it with cluster.CallLong.
+// RenewMethod has the leader replace backups that have outlived the grace, so that cleanup can free the bundles
+// that only they need. Call it with remote.CallLong.
 const RenewMethod rpc.Method[struct{}, struct{}] = "/v1/backup/renew"
 
 const (
 	usualPeriod = time.Hour
-	retryAfter  = 10 * time.Minute // at most; also the age at which a new cluster takes its first
+	retryAfter  = 10 * time.Minute // the longest pause after a failure, and also the wait before a cluster's first backup
 )
 
 var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_timestamp_seconds",
@@ -60,7 +60,7 @@ type Writer struct {
 	taking sync.Mutex
 }
 
-// NewWriter returns a Writer that takes none by itself outside Lead.
+// NewWriter returns a Writer. It takes backups by itself only during Lead.
 func NewWriter(cfg Config) *Writer {
 	return &Writer{cfg: cfg, fleet: shardio.NewWithRoster(cfg.Cluster.RPC, cfg.Cluster.Roster), store: piece.Client{RPC: cfg.Cluster.RPC}}
 }
@@ -74,7 +74,7 @@ func (w *Writer) Register(mux *http.ServeMux) {
 	RenewMethod.Handle(mux, w.renew)
 }
 
-// conflict keeps the caller from sending a failed request again.
+// conflict gives an error a status that keeps the caller from sending the request again.
 func conflict(err error) error {
 	if err != nil {
 		err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
@@ -102,7 +102,8 @@ func (w *Writer) Lead(ctx context.Context) {
 	w.takeOnSchedule(ctx)
 }
 
-// takeOnSchedule returns at once if the grace is only minutes: backups would expire as soon as taken.
+// takeOnSchedule takes a backup in each period until ctx ends. It takes none if the grace is only minutes, as they
+// would expire as soon as they were taken.
 func (w *Writer) takeOnSchedule(ctx context.Context) {
 	period := min(usualPeriod, w.cfg.GCGrace/4)
 	if period < time.Minute {
@@ -246,7 +247,7 @@ func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int 
 	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
 }
 
-// prune deletes condemned backups. A host that misses it catches up at the next.
+// prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
 func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
 	_, up := w.hosts()
 	onEach(ctx, up, func(ctx context.Context, host catalog.Node) error {

@@ -60,11 +60,11 @@ func quorum(voters int) int { return voters/2 + 1 }
 
 // config is the membership as of a log index: all that a new Raft id needs to start.
 type config struct {
-	Era      uint64   // names one roll call; messages from another era are dropped
+	Era      uint64   // names the roll call that formed this group; messages from another era are dropped
 	Term     uint64   // the highest term that the roll call saw
-	Floor    position // the newest log that it saw; no vote goes to an older one
-	Lossy    bool     // the operator accepted that commits may be missing from it
-	Index    uint64   // changes up to here are included, or belong to an earlier era
+	Floor    position // the end of the newest log that the roll call saw; no vote goes to an older log
+	Lossy    bool     // the operator accepted that the log may lack commits
+	Index    uint64   // membership changes up to this index are in Seats, or belong to an earlier era
 	Seats    seats    // replaced, never edited
 	Outgoing []uint64 // the old voters, during a joint change
 }
@@ -74,8 +74,9 @@ func (c config) state() *pb.ConfState {
 	return &pb.ConfState{Voters: voters, Learners: learners, VotersOutgoing: c.Outgoing, AutoLeave: new(len(c.Outgoing) > 0)}
 }
 
-// shutsOut reports whether a group that has a leader has no use for an id that runs under its own config.
-// Two roll calls may both give the id a seat, but it cannot hear the era in which it did not start.
+// shutsOut reports whether a node should give up its id, given c from a group that has a leader, and its own
+// config. It should if it has lost its seat. It also should if the eras differ: two roll calls may both seat the
+// id, but it hears only the era in which it started.
 func (c config) shutsOut(id uint64, own config) bool {
 	return c.Era != own.Era || c.Seats.holding(id) < 0 && c.Index >= own.Index
 }

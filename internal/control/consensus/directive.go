@@ -13,7 +13,7 @@ type directive struct {
 	Skip   uint64       `cbor:",omitempty"` // the index of an earlier entry; see skip.go
 }
 
-// directiveTicket stands where a command has its proposer's ticket.
+// directiveTicket starts a directive's entry, where a command's entry has its ticket.
 var directiveTicket = bytes.Repeat([]byte{0xff}, ticketSize)
 
 func directiveIn(e *pb.Entry) (d directive, ok bool) {

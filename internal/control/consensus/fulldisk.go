@@ -24,14 +24,13 @@ func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // patientFS makes a write that finds the disk full wait until there is room.
 //
-// A node stops taking changes while it still has a reserve (see store.room), but
-// another program can take that too, and a quota does not show as free space.
-// Pebble panics if it cannot write its log or manifest. With this it sees only a
-// slow disk, and the node, which sees one with no room, hands over and says why.
+// A node stops taking changes while it still has a reserve (see store.room). But another program can use up that
+// reserve, and a quota does not show as free space. Pebble panics if it cannot write its log or manifest. Through
+// this, Pebble sees only a slow disk. The node sees a disk with no room, so it hands over the lead and says why.
 type patientFS struct {
 	vfs.FS
-	waiting atomic.Int32 // operations
-	logged  atomic.Int64 // when, in seconds
+	waiting atomic.Int32 // how many operations are waiting for room
+	logged  atomic.Int64 // when the full disk was last logged, in Unix seconds
 }
 
 // stalled reports whether some operation is waiting for room.
@@ -55,8 +54,8 @@ func (fs *patientFS) retry(op func() error) error {
 	return err
 }
 
-// await returns the outcome of some work. Once ctx has ended it does not wait
-// for work that is waiting for room: to the files, giving that up is a crash.
+// await returns the outcome of some work. If ctx has ended and the work is waiting for room, await abandons it,
+// which leaves the files as a crash would.
 func (fs *patientFS) await(ctx context.Context, outcome <-chan error) (done bool, err error) {
 	for {
 		select {
@@ -126,8 +125,8 @@ type patientFile struct {
 	vfs.File
 	fs       *patientFS
 	table    bool
-	synced   int64  // bytes
-	unsynced []byte // those that follow
+	synced   int64  // how many bytes have been synced
+	unsynced []byte // the bytes written since
 }
 
 func (f *patientFile) Write(p []byte) (written int, err error) {

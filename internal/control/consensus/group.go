@@ -33,7 +33,7 @@ type group struct {
 	node  *Node
 	store *store
 	id    uint64
-	era   uint64 // conf's, which never changes
+	era   uint64 // the same as conf.Era, which never changes
 	ctx   context.Context
 	stop  context.CancelFunc
 	wg    sync.WaitGroup
@@ -41,10 +41,10 @@ type group struct {
 	appends, applies mailbox
 	applying         sync.Mutex                // held while the state and conf change; taken before mu
 	sending          atomic.Int32              // snapshots on their way out
-	current          atomic.Bool               // a voter that has applied an entry proposed after it started
-	full             atomic.Bool               // the disk is, so leaders should propose nothing that needs this node
-	spent            atomic.Bool               // it cannot even take what was proposed already
-	failure          atomic.Pointer[failure]   // of the command at which applying has stopped
+	current          atomic.Bool               // this node votes, and has applied an entry that was proposed after it started
+	full             atomic.Bool               // the disk is down to its reserve, so leaders should propose nothing that needs this node
+	spent            atomic.Bool               // half of the reserve is gone too, so this node drops commands that are sent to it
+	failure          atomic.Pointer[failure]   // the panic at which applying has stopped, if it has
 	writing          atomic.Pointer[time.Time] // when the append under way began
 
 	mu       sync.Mutex
@@ -56,7 +56,7 @@ type group struct {
 	incoming *incoming // the snapshot that Raft is being offered
 	hurry    struct {
 		term  uint64
-		ticks int // left
+		ticks int // how many are left in which to campaign early
 	}
 }
 
@@ -311,7 +311,7 @@ func (g *group) hurryElection() {
 	g.hurry.term, g.hurry.ticks = g.raft.BasicStatus().GetTerm(), 2*electionTicks
 }
 
-// campaignInTurn has the seats ask for pre-votes two ticks apart, so that the vote is not split.
+// campaignInTurn makes the seats ask for pre-votes two ticks apart, so that the vote is not split.
 func (g *group) campaignInTurn() {
 	if st := g.raft.BasicStatus(); g.hurry.ticks == 0 || st.Lead != raft.None || st.GetTerm() != g.hurry.term {
 		g.hurry.ticks = 0

@@ -9,8 +9,8 @@ import (
 // maxBatch is where a batch of messages stops growing, in bytes of entries.
 const maxBatch = 4 << 20
 
-// mailbox is a queue that never blocks its sender. Raft's flow control bounds
-// those of the local disk, and group.send those of the network.
+// mailbox is a queue that never blocks its sender. Raft's flow control bounds the mailboxes for the local disk,
+// and group.send bounds those for the network.
 type mailbox struct {
 	ready chan struct{}
 	mu    sync.Mutex

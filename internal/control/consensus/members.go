@@ -22,8 +22,8 @@ type joinRequest struct {
 	Applied position
 }
 
-// admit seats a restarted node as a learner. The entry that does so is proposed
-// after the restart and committed without it, which proves this leader current.
+// admit seats a restarted node as a learner. The entry that does so is proposed after the restart, and is
+// committed without that node. That proves that this leader is current.
 func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err error) {
 	return n.changeSeats(ctx, func(g *group, ss seats) (seats, error) {
 		i := ss.named(req.Name)
@@ -40,7 +40,7 @@ func (n *Node) admit(ctx context.Context, req joinRequest) (conf config, err err
 	})
 }
 
-// changeSeats proposes edit's result until edit leaves the applied seats as they are.
+// changeSeats proposes the seats that edit returns, again and again, until edit finds nothing left to change.
 func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats, error)) (conf config, err error) {
 	for {
 		applied, done := n.Applied(), false

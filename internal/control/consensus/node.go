@@ -1,10 +1,17 @@
 // Package consensus replicates a deterministic state machine over the control
 // nodes with Raft, keeping the log and the state in one Pebble store.
 //
-// A node cannot tell that its disk is old, so it trusts nothing across a restart.
-// Each start takes a new Raft id and waits for a seat (rejoin.go). A leader seats
-// it as a learner and later swaps it for its dead predecessor (members.go). With
-// too few voters left for that, all members take part in a roll call (rollcall.go).
+// A node cannot tell that its disk is old, so it trusts nothing across a restart. Each start takes a new Raft id
+// and waits for a seat (rejoin.go). A leader seats it as a learner, and makes it a voter in place of its dead
+// predecessor once it has caught up (members.go). Raft therefore sees only nodes that stop for good, and never a
+// log that shrinks.
+//
+// With too few voters left for that, every member must answer a roll call (rollcall.go), and the newest log wins.
+// That starts a new era. It is the only way in which the state can go back, which it does if most of the disks
+// were old or empty.
+//
+// Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
+// damaged or differs sets its store aside, starts empty and catches up.
 package consensus
 
 import (
@@ -52,10 +59,9 @@ type Config struct {
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
-	// AfterRollCall, if set, may return a command that each leader of an era puts before
-	// all others. Commits may be missing after any roll call but a new cluster's, since
-	// old disks cannot be told from new. lossy says that the operator has accepted a
-	// loss, and version is that of the state.
+	// AfterRollCall, if set, may return a command that each leader of an era proposes before all others. Commits may
+	// be missing after any roll call but a new cluster's first, since an old disk cannot be told from a current one.
+	// lossy says that the operator has accepted a loss, and version is that of the state.
 	AfterRollCall func(era uint64, lossy bool, version int) []byte
 
 	compareEvery time.Duration
@@ -85,7 +91,7 @@ type Node struct {
 
 	store        atomic.Pointer[store]
 	group        atomic.Pointer[group]  // while it has a seat
-	waiting      atomic.Pointer[report] // while it has none
+	waiting      atomic.Pointer[report] // while it has no seat
 	declarations atomic.Pointer[declarations]
 	leaderless   atomic.Pointer[Status]
 
@@ -108,7 +114,7 @@ func Open(cfg Config) (*Node, error) {
 	n.declarations.Store(&declarations{})
 	n.leaderless.Store(&Status{Waiting: "Looking for the other control nodes."})
 
-	// On a full disk the opening goes on behind, so that the node can say why it waits.
+	// On a full disk the opening goes on in the background, so that the node can say why it waits.
 	go func() { n.opened <- n.open() }()
 	impatient, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -219,7 +225,7 @@ func (n *Node) run(ctx context.Context) error {
 			if err := setAside(n.cfg.fs, n.cfg.Dir, err); err != nil {
 				return err
 			}
-		case !isFull(err): // which the last table of a snapshot can meet
+		case !isFull(err): // a full disk, which installing a snapshot can meet, only means opening the store again
 			return err
 		}
 		if err := n.openStore(); err != nil {
@@ -269,7 +275,8 @@ func (n *Node) View(f func(pebble.Reader) error) error {
 	return g.store.view(f)
 }
 
-// Era changes at each roll call, which is the only way that the state can go back. It is zero without a seat.
+// Era names the roll call that formed this node's group. The state can go back only when it changes. It is zero
+// while the node has no seat.
 func (n *Node) Era() uint64 {
 	if g := n.group.Load(); g != nil {
 		return g.era

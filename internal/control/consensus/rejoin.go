@@ -19,8 +19,8 @@ const (
 	ask rpc.Method[struct{}, report] = "/v1/raft/report"
 
 	askTimeout = time.Second
-	// deadlock is how long all members may answer, with no leader among them, before
-	// they start over. Raft can be stuck with enough voters alive, if some died mid-swap.
+	// deadlock is how long all members may answer, with no leader among them, before they hold a roll call. Raft can
+	// be stuck although enough voters are alive, if some died during a membership change.
 	deadlock = 10 * time.Second
 )
 
@@ -127,8 +127,8 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	return 0, config{}, context.Cause(ctx)
 }
 
-// startEra starts a new era if the roll call allows it. It asks everyone a second time:
-// an id that was waiting both times was waiting in between, so all were at once.
+// startEra starts a new era if the roll call allows it. It asks every member a second time. An id that was waiting
+// at both times was waiting in between, so there was one instant at which all were.
 func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, bool) {
 	conf, wait := c.decide()
 	if wait == "" && conf.Seats.holding(id) < 0 {
@@ -143,8 +143,8 @@ func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, boo
 	return conf, wait == "" && again.Era == conf.Era
 }
 
-// watch returns when the group's id is of no more use. Giving one up is always
-// safe, since to Raft it is a crash, but it costs a vote until the node is back.
+// watch returns when the group's Raft id is of no more use. Giving an id up is always safe, since Raft sees only a
+// crash. But the group lacks a vote until the node has a seat again.
 func (n *Node) watch(ctx context.Context, g *group) {
 	allHeard, tidied := time.Now(), false
 	for ; ctx.Err() == nil && g.ctx.Err() == nil; clock.Sleep(ctx, tick) {

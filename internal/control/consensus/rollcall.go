@@ -13,11 +13,11 @@ import (
 type report struct {
 	ID uint64 // the Raft id that it runs under, or will run under next
 
-	// While it runs Raft:
+	// Conf and Leader are set while the node runs Raft.
 	Conf   *config
 	Leader rpc.Peer // if it hears from one
 
-	// While it waits, and its log stands still:
+	// The rest are set while the node waits for a seat. Its log does not change meanwhile.
 	Term     uint64
 	Last     position
 	Roster   []rpc.Peer
@@ -26,21 +26,21 @@ type report struct {
 
 // declarations is what the operator has declared while there was no leader.
 type declarations struct {
-	gone       map[string]rpc.Peer // by old name; the replacement, or the zero Peer
+	gone       map[string]rpc.Peer // maps the name of each node that is gone to its replacement, or to the zero Peer
 	acceptLoss bool
 }
 
-// roll call decides whether the nodes may elect a leader although too few voters
-// are left running. It is pure.
+// rollCall is the reports of all members. It decides whether they may elect a leader although too few voters are
+// left running. It does no I/O.
 //
 // Every member must have stopped Raft, so that nothing more can commit. A
 // committed entry is on a quorum of disks and fewer than a quorum are old or
 // empty, so the newest log holds them all. That log becomes the floor below
 // which nobody gets a vote, and the ids in the reports become the voters.
 //
-// Any node may take a roll call. Equal reports give equal configs. Unequal ones give
-// different eras, and as an id starts in only one, only one can have a quorum.
-// That needs the reports to have all been true at one instant: see Node.startEra.
+// Any node may take a roll call. Equal reports give equal configs, and unequal ones give different eras. A Raft id
+// starts in only one era, so only one era can have a quorum. That holds only if all the reports were true at one
+// instant: see Node.startEra.
 type rollCall struct {
 	roster       []rpc.Peer
 	reports      map[rpc.Peer]report
@@ -132,7 +132,8 @@ func (c rollCall) decide() (conf config, wait string) {
 	return conf, ""
 }
 
-// outvoted reports whether, by the reports of all members, conf's era has too few voters left ever to elect.
+// outvoted reports whether conf's era has too few voters left ever to elect a leader, going by the reports of all
+// members.
 func (c rollCall) outvoted(conf config) bool {
 	alive := 0
 	for _, r := range c.reports {

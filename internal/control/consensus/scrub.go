@@ -18,9 +18,9 @@ import (
 // startupScrub is how long a starting node checks its files before it asks for a seat.
 const startupScrub = 2 * time.Second
 
-// scrub checks every table's checksums, at once and then for a hundredth of the
-// time. Otherwise rot in blocks that nobody reads would gather on all the nodes,
-// and the first snapshot would find it on one sender after another.
+// scrub checks every table's checksums when the store opens, and then spends a hundredth of the time doing so
+// again. Otherwise rot in blocks that nobody reads would gather on all the nodes, and the first snapshot would
+// find it on one sender after another.
 func (s *store) scrub(ctx context.Context, passed func()) {
 	for ctx.Err() == nil {
 		start := time.Now()

@@ -26,7 +26,8 @@ import (
 // Skip is served by the leader. It takes the index of the entry that fails everywhere.
 const Skip rpc.Method[uint64, struct{}] = "/v1/raft/skip"
 
-// prefixSkipped and an index record a skipped entry. The key travels with the machine's state.
+// prefixSkipped, followed by an index, is the key that records a skipped entry. It is copied with the machine's
+// state.
 const prefixSkipped = 0xff
 
 // failure is a command's panic.
@@ -75,7 +76,7 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 				return g.apply(e, true)
 			}
 		}
-		// The others may have had the order a moment earlier.
+		// Another member may only have read the order to skip a moment sooner, so it takes five rounds to give up.
 		if name := g.whoApplied(f.index); name != "" {
 			if passed++; passed == 5 {
 				return fmt.Errorf("%w, although %s has applied it. If that happens again, start this node on an empty folder", f, name)
@@ -112,7 +113,8 @@ func (g *group) whoApplied(index uint64) string {
 	return ""
 }
 
-// orderSkip needs an answer from every member, because one that is silent may have applied the command and acknowledged it.
+// orderSkip logs the order to skip an entry. It needs an answer from every member, because one that is silent may
+// have applied the command and acknowledged it.
 func (n *Node) orderSkip(ctx context.Context, index uint64) (none struct{}, err error) {
 	g := n.group.Load()
 	if g == nil {

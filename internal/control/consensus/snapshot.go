@@ -80,7 +80,7 @@ func (g *group) sendSnapshot(peer rpc.Peer, m *pb.Message) {
 	g.do(func() { g.raft.ReportSnapshot(m.GetTo(), outcome) })
 }
 
-// writeSnapshot calls abandon if the tenure ends first.
+// writeSnapshot writes the header and the state. It calls abandon if the tenure ends first.
 func (g *group) writeSnapshot(w io.Writer, m *pb.Message, abandon func()) error {
 	h := snapshotHeader{From: g.id, To: m.GetTo(), Term: m.GetTerm()}
 	g.applying.Lock() // so that conf matches the state

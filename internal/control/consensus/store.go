@@ -21,7 +21,7 @@ import (
 
 // A snapshot replaces every key from keyApplied on.
 var (
-	keyVersion = []byte{0x00} // the machine's
+	keyVersion = []byte{0x00} // the version of the machine's state
 	keyTerm    = []byte{0x01}
 	keyApplied = []byte{0x02}
 	keyBase    = []byte{0x03} // the entry before the first one in the log
@@ -52,10 +52,9 @@ func (p position) before(q position) bool {
 // whatever survives a crash is a prefix of what was written. Only log appends
 // are synced; the state is rebuilt from them.
 //
-// Pebble checks every block, but takes a bad record in its MANIFEST for the end
-// of the file. It can then drop a flushed table and replay newer writes on top:
-// a hole, not a prefix. So each write adds a marker and deletes the one before.
-// A hole leaves two.
+// Pebble checks every block, but takes a bad record in its MANIFEST for the end of the file. It can then drop a
+// flushed table and replay newer writes on top, which leaves a hole in the middle of the writes. To detect that,
+// each write adds a marker and deletes the one before. A store with a hole has two markers.
 type store struct {
 	db   *pebble.DB
 	opts *pebble.Options
@@ -115,7 +114,7 @@ func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	return loadStore(fs, dir, cacheSize)
 }
 
-// isDamage tells bad contents from a machine that cannot open good ones.
+// isDamage reports whether err means that the files are bad, and not that this machine cannot open good ones.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno == syscall.ENOENT || errno == syscall.EIO
@@ -207,8 +206,8 @@ func (s *store) check(err error) error {
 	return err
 }
 
-// absorb, when deferred, stops a panic that a failed store explains. Raft and
-// the machine both panic on a read error.
+// absorb, when deferred, recovers from a panic if the store has failed. Raft and the machine both panic on a read
+// error.
 func (s *store) absorb() {
 	if s.ctx.Err() != nil {
 		_ = recover()
@@ -250,9 +249,9 @@ func (s *store) view(f func(pebble.Reader) error) (err error) {
 	return s.check(f(snap))
 }
 
-// room reports whether the disk is down to the reserve that Pebble needs to flush
-// and compact, and whether half of that is gone too. Stopping there lets the node
-// go on voting and answering, which it cannot while a write waits: see patientFS.
+// room reports whether the disk is down to the reserve that Pebble needs to flush and compact, and whether half of
+// that reserve is gone too. A node that stops taking changes there can go on voting and answering. It cannot do so
+// once a write has to wait: see patientFS.
 func (s *store) room() (full, spent bool) {
 	usage, err := s.opts.FS.GetDiskUsage(s.dir)
 	reserve := min(512<<20, usage.TotalBytes/4)

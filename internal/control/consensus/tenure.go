@@ -10,10 +10,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// ticketSize is the prefix of each command that finds its proposer.
+// ticketSize is the length of the ticket: a number in front of each command, by which the leader finds who waits
+// for the result.
 const ticketSize = 8
 
-// tenure is one term as leader, from the moment the term's first entry is applied.
+// tenure is one node's time as leader in one Raft term. It starts when the term's first entry has been applied.
 type tenure struct {
 	term uint64
 	ctx  context.Context
@@ -42,7 +43,7 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	}
 	switch ten := g.tenure; {
 	case ten == nil:
-		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 it could hand over, and drop its first command
+		g.tenure = &tenure{term: e.GetTerm(), proposals: map[uint64]chan []byte{}, caughtUp: e.GetIndex(), age: 1} // at age 0 tendMembers could hand over the lead at once
 		g.tenure.ctx, g.tenure.end = context.WithCancel(g.ctx)
 		g.tendMembers() // so that no command precedes the roster in the log
 		g.proposeAfterRollCall()
@@ -159,7 +160,8 @@ func (n *Node) Confirm(ctx context.Context) error {
 	}
 }
 
-// startConfirmation needs no retry: every heartbeat repeats the question.
+// startConfirmation asks a quorum whether this node still leads, unless that is being asked already. It needs no
+// retry, as every heartbeat repeats the question.
 func (g *group) startConfirmation() {
 	if ten := g.tenure; ten.inFlight == nil && ten.next != nil {
 		ten.inFlight, ten.next = ten.next, nil

@@ -20,11 +20,12 @@ const (
 	linkIdle  = time.Minute
 )
 
-// envelope names its sender because a node that is behind must answer a leader it has not heard of.
+// envelope is a batch of Raft messages. It names its sender, because a node that is behind must answer a leader
+// that it has not heard of.
 type envelope struct {
 	Era      uint64
 	From     rpc.Peer
-	Full     bool // the sender's disk is
+	Full     bool // the sender's disk is full
 	Messages [][]byte
 }
 
@@ -112,7 +113,7 @@ func (g *group) carry(ctx context.Context, peer rpc.Peer, lane *mailbox) {
 		_, err := deliver.Call(call, g.node.cfg.RPC, peer, env)
 		cancel()
 		if err != nil {
-			lane.take(math.MaxInt) // stale by now
+			lane.take(math.MaxInt) // drop what has queued up meanwhile; Raft sends what is still needed
 			g.do(func() { g.raft.ReportUnreachable(msgs[0].GetTo()) })
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"granary/internal/rpc"
 )
 
-// The leader's routes for operators and readers. Call GCMethod and FsckMethod
-// with cluster.CallLong, and the others with cluster.Call.
+// The leader's routes for operators and readers. Call GCMethod and FsckMethod with remote.CallLong, and the others
+// with remote.Call.
 const (
 	StatusMethod  rpc.Method[struct{}, Status]         = "/v1/keeper/status"
 	InspectMethod rpc.Method[[]xet.Hash, []BundleInfo] = "/v1/keeper/inspect"
@@ -62,16 +62,16 @@ type BundleCounts struct {
 // Pending is what the counts do not cover yet. Unless it is zero, Degraded, Exposed and Lost may be too low.
 type Pending struct {
 	Census bool `json:"census"` // this leader has not finished its first count
-	// Nodes whose pieces were counted, but which are Unknown or have since gone out of reach.
+	// Hosts and Stagers count the nodes that are Unknown, or have gone out of reach since the last census.
 	Hosts   int `json:"hosts"`
 	Stagers int `json:"stagers"`
 }
 
 // StagingStatus sums the stagers that are not lost.
 type StagingStatus struct {
-	Used              int64   `json:"used_bytes"` // every copy
+	Used              int64   `json:"used_bytes"` // counts each staged copy
 	Capacity          int64   `json:"capacity_bytes"`
-	BacklogBytes      int64   `json:"backlog_bytes"` // each bundle once
+	BacklogBytes      int64   `json:"backlog_bytes"` // counts each staged bundle once
 	BacklogAgeSeconds float64 `json:"backlog_age_seconds"`
 	Placing           int     `json:"placing"`
 }
@@ -85,7 +85,7 @@ type RepairStatus struct {
 	ShardsRebuilt  int64 `json:"shards_rebuilt"`
 	BundlesAudited int64 `json:"bundles_audited"`
 	BadPieces      int64 `json:"bad_pieces"`       // found absent or corrupt
-	BytesPerSecond int64 `json:"bytes_per_second"` // the budget now
+	BytesPerSecond int64 `json:"bytes_per_second"` // the most that repair may use at present
 }
 
 // NodeState is one word for how a node is.
@@ -121,8 +121,8 @@ type NodeStatus struct {
 	ProbeSeconds  float64 `json:"probe_seconds"`
 	SilentSeconds float64 `json:"silent_seconds,omitempty"`
 	BadPieces     int64   `json:"bad_pieces,omitempty"`
-	Error         string  `json:"error,omitempty"` // of the last probe; a host chooses the text
-	// Reports is the node's last heartbeat, by the name given to cluster.Client.Report.
+	Error         string  `json:"error,omitempty"` // why the last probe failed; a host can choose this text
+	// Reports is the node's last heartbeat, by the name given to remote.Client.Report.
 	Reports map[string]cbor.RawMessage `json:"-" cbor:"reports"`
 }
 
@@ -134,7 +134,7 @@ type BundleInfo struct {
 	Size       int64    `json:"size"`
 	Stagers    []string `json:"stagers"`
 	Hosts      []string `json:"hosts"`
-	Reach      *Reach   `json:"within_reach,omitempty"` // nil from a leader of the first release
+	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader runs the first release
 }
 
 // Reach counts the pieces of a bundle that could be read now.
@@ -178,7 +178,7 @@ type FsckReport struct {
 // FileProblem is a file and its weakest bundle.
 type FileProblem struct {
 	Repo   string `json:"repo"`
-	Path   string `json:"path"` // under which it was first committed
+	Path   string `json:"path"` // the path under which the file was first committed
 	SHA256 string `json:"sha256"`
 	Lost   bool   `json:"lost"`
 	Bundle string `json:"bundle"`

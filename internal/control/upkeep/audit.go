@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	maxSuspects = 1 << 12 // in one report
+	maxSuspects = 1 << 12 // the most pieces that one report may name
 	cleanRun    = 64      // good pieces in a row that end the search of a host for more bad ones
 	quietAfter  = 30 * time.Second
 )
 
-// The ranks of audits.
+// The ranks of audits, from the most urgent to the least.
 const (
 	forOperator = iota
 	forSickHost
@@ -52,7 +52,7 @@ func (p *picture) check(g *catalog.Generation, kind Kind, pieces []catalog.Locat
 	return t
 }
 
-// readable lists g's pieces on nodes that are up, and on one node only unless that is 0.
+// readable lists g's pieces on nodes that are up. If only is not 0, it lists just those on that node.
 func (p *picture) readable(g *catalog.Generation, only catalog.NodeID) (pieces []catalog.Location) {
 	for at := range g.Pieces() {
 		if n := p.node(at.Node); n.up && !n.Lost && (only == 0 || only == at.Node) {
@@ -62,9 +62,9 @@ func (p *picture) readable(g *catalog.Generation, only catalog.NodeID) (pieces [
 	return pieces
 }
 
-// auditor returns a step that compares every shard with its bundle once in AuditEvery. It
-// goes round the generations from a random start, since no leader may last a round.
-// A pace above the default is kept only while no user is being served.
+// auditor returns a step that compares every shard with its bundle once in AuditEvery. It starts at a random
+// generation, since leaders may change before a round is done. It goes faster than the default pace only while no
+// user is being served.
 func (l *leader) auditor() func() error {
 	var next uint64
 	var owed float64 // bundles
@@ -104,7 +104,7 @@ func (l *leader) auditor() func() error {
 
 const auditsAtOnce = 64
 
-// auditAll runs the tasks, a bounded number at once, and calls each with one result at a time.
+// auditAll runs the tasks, a bounded number at once. It passes their results to each, one at a time.
 func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each func(*task, Result)) {
 	type outcome struct {
 		t *task
@@ -154,7 +154,8 @@ func (l *leader) auditSuspects() error {
 	return nil
 }
 
-// searchHost goes once round the host's shards from the given generation, or until they look sound.
+// searchHost reads each of a host's shards, starting at the given generation and wrapping around. It stops early
+// after cleanRun good shards in a row.
 func (l *leader) searchHost(id catalog.NodeID, start uint64) (err error) {
 	good, wrapped := 0, false
 	for from := start; !wrapped || from < start; {
@@ -168,7 +169,7 @@ func (l *leader) searchHost(id catalog.NodeID, start uint64) (err error) {
 		}); err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(tasks, 4) { // they all go to one host
+		for batch := range slices.Chunk(tasks, 4) { // few at a time, since every read goes to one host
 			l.auditAll(l.ctx, batch, forSickHost, func(_ *task, r Result) {
 				if good++; len(r.Bad) > 0 {
 					good = 0

@@ -18,9 +18,9 @@ type census struct {
 	took  time.Duration
 
 	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
-	spoilt         int64                 // lost, but no committed file uses them
+	spoilt         int64                 // bundles that cannot be rebuilt, and that no committed file uses
 	exposed, lost  int64
-	waiting, bytes int64                    // for repair, whether or not it can start
+	waiting, bytes int64                    // bundles that need repair, whether or not it can start, and their size
 	stuck          int64                    // of those, how many have no host to go to
 	draining       map[catalog.NodeID]int64 // pieces left
 	unmovable      map[catalog.NodeID]int64 // of those, how many no job can move now
@@ -65,7 +65,7 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 	if near.Shards == catalog.Shards && !moving {
 		return
 	}
-	current := !v.Superseded(g.Ref.Gen) // the others are repaired, but no file of this catalog rests on them
+	current := !v.Superseded(g.Ref.Gen) // a superseded generation is repaired, but only backups need it, so it is not counted
 	if current && g.Placed && near.Shards < catalog.Shards {
 		c.short[near.Shards]++
 	}
@@ -102,7 +102,7 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 func (c *tally) countDraining(g *catalog.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
-		// The wrong shards of a lost bundle still give all its chunks but a few.
+		// A missing piece need not move. The wrong shards of a lost bundle must, since they still give most of its chunks.
 		if !p.node(at.Node).Draining || piece.Missing && (!piece.Wrong || health(g, p.holds).Readable()) {
 			continue
 		}
@@ -151,8 +151,8 @@ func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *catalog
 // quickCensus is how long a census may take and still be run whenever it could differ.
 const quickCensus = 200 * time.Millisecond
 
-// recount takes a census if the last may be out of date, and refills the repair
-// queue from it. A healthy hub takes none: new bundles are whole when placed.
+// recount takes a census if the last one may be out of date, and refills the repair queue from it. A healthy hub
+// needs none, because a new bundle has all its shards when it is placed.
 func (l *leader) recount(ctx context.Context) (*census, error) {
 	if err := acquire(ctx, l.counting); err != nil {
 		return nil, err

@@ -13,10 +13,12 @@ import (
 	"granary/internal/rpc"
 )
 
-// longestAttempt outlasts an upload that is held open while staging is full.
+// longestAttempt is the age at which an attempt is closed. It is longer than any upload can be held while staging
+// is full.
 const longestAttempt = 30 * time.Minute
 
-// closeStaleAttempts gives up the attempts that nobody will finish, which turns their pieces into strays.
+// closeStaleAttempts closes the attempts that nobody will finish. Their pieces become strays, which inventories
+// delete.
 func (l *leader) closeStaleAttempts() error {
 	var stale []uint64
 	err := l.read(func(v *catalog.View) {
@@ -73,7 +75,8 @@ func (l *leader) cleanIfDue() error {
 	return err
 }
 
-// gc runs one pass. What it condemns on a node that does not answer becomes a stray, for a later inventory.
+// gc runs one cleanup pass. A node that does not answer keeps its condemned pieces until a later inventory deletes
+// them.
 func (l *leader) gc(ctx context.Context, _ struct{}) (r GCReport, err error) {
 	if err := acquire(ctx, l.cleaning); err != nil {
 		return r, err
@@ -139,7 +142,8 @@ func (l *leader) deleteAll(ctx context.Context, pieces []catalog.Location) {
 	})
 }
 
-// inventoryAll takes stock of every stager and host, adopts their orphans, and says which could not be asked.
+// inventoryAll gives every stager and host an inventory, and adopts their orphans. It also returns the nodes that
+// it could not ask.
 func (l *leader) inventoryAll(ctx context.Context) (sum inventoried, unreached map[catalog.NodeID]bool, err error) {
 	// A node that has just started or come back should not be passed over.
 	if err := l.probeNow(ctx, time.Second, func(*vitals) bool { return true }); err != nil {

@@ -16,14 +16,13 @@ import (
 const (
 	fullBundle    = 64 << 20
 	hostBudget    = 3e6             // bytes a second that repair may take of each host
-	busyFor       = 2 * time.Second // after a push or a pull
-	gatherPollFor = 2 * tick        // a new leader first hears which jobs are running already
+	busyFor       = 2 * time.Second // how long the hub counts as busy after a push or a pull
+	gatherPollFor = 2 * tick        // a new leader waits this long, to hear which jobs are running already
 )
 
-// limits keeps about seven shards in flight to each host: enough to cover a
-// round trip and a slow tail, but not so many that every shard looks late.
-// Repair gets half of that, and a quarter of its share while users are served.
-// The caller holds s.mu.
+// limits keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
+// many that every shard looks late. Repair gets half as much, and a quarter of that while users are being served.
+// The caller holds l.mu.
 func (l *leader) limits(now time.Time) limits {
 	p := l.picture.Load()
 	hosts := int64(p.hosts)
@@ -88,7 +87,7 @@ func (l *leader) watchStaged() {
 		if len(tasks) > 0 {
 			l.offer(tasks...)
 		}
-		if clock.Sleep(l.ctx, 4*time.Since(began)) != nil { // a long backlog may take a fifth of a core
+		if clock.Sleep(l.ctx, 4*time.Since(began)) != nil { // so that a long backlog takes at most a fifth of a core
 			return
 		}
 		select {
@@ -128,7 +127,7 @@ func (l *leader) poll(ctx context.Context, p Poll) ([]Job, error) {
 		case <-ctx.Done():
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			if w.wake == wake { // it has probably died
+			if w.wake == wake { // the stager hung up on its latest poll, so it has probably died
 				w.hungUp, w.lapses = true, time.Now().Add(3*tick)
 			}
 			return nil, ctx.Err()
@@ -167,7 +166,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped boo
 			for _, at := range job.Check {
 				t.lives[at.Node] = v.Node(at.Node).Life
 			}
-			if t.failures%2 == 1 { // a draining host may not give up its shards
+			if t.failures%2 == 1 { // copying from a draining host may be what failed, so every other try rebuilds
 				job.Write, job.Move = append(job.Write, job.Move...), nil
 			}
 			job.Ticket, job.Rebuild, job.Spot = t.Ticket, t.depth == rebuilt || t.Kind == Recheck, t.depth == lastBlock
@@ -210,7 +209,7 @@ func (l *leader) done(ctx context.Context, r Result) (none struct{}, err error) 
 	outcome := "ok"
 	if r.Error != "" {
 		outcome = "failed"
-		if t.failures&(t.failures-1) == 0 { // ever more rarely
+		if t.failures&(t.failures-1) == 0 { // log only at each power of two
 			slog.Warn("job failed", "kind", t.Kind.String(), "generation", t.Gen, "stager", l.picture.Load().node(r.Stager).Name, "error", r.Error)
 		}
 	}

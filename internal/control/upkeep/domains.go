@@ -36,8 +36,9 @@ func (p *picture) mostInOneDomain() (most int) {
 	return most
 }
 
-// vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one.
-// The caller passes what it knows already, which settles nearly every bundle without counting.
+// vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one. near
+// counts the pieces within reach, and crowded says that some domain may be over its cap. Those two settle nearly
+// every bundle without counting.
 func (p *picture) vitalDomain(g *catalog.Generation, near catalog.Health, crowded bool) (vital string) {
 	withinCap := !crowded && len(p.targets) > 1
 	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= catalog.ShardsNeeded {

@@ -28,10 +28,10 @@ var errWrongFolder = errors.New("the node's folder does not match the catalog")
 
 const (
 	samplePages  = 16 // bounds the search of a folder for pieces that say whose it is
-	samplePieces = 64 // such pieces are enough
+	samplePieces = 64 // the search stops once it has found this many
 	sampleReads  = 3
-	// convincing is how many of a node's own pieces cannot match by chance. Clusters
-	// number their pieces alike, so fewer prove nothing until one has been read.
+	// convincing is how many pieces must match the catalog for a folder to count as the node's own. All clusters
+	// number their pieces alike, so fewer could match by chance, and one of them must then be read.
 	convincing = 4
 )
 
@@ -44,7 +44,7 @@ type evidence struct {
 	orphans   int        // of no stored bundle: deleted here, or from another cluster
 	whole     bool       // the counts cover the whole folder
 
-	readable []catalog.Location // some of the first three kinds
+	readable []catalog.Location // a few own, replaced or elsewhere pieces, to be read as proof
 
 }
 
@@ -58,7 +58,7 @@ func (e *evidence) add(v *catalog.View, n catalog.Node, have piece.Info) {
 		e.alien++
 		return
 	case listed && (!seen.fits || piece.Life == n.Life), !listed && !v.Condemned(at):
-		return // damaged, or written since the node started, into whatever folder it had
+		return // no evidence: it is damaged, or was written after the node started
 	case !seen.stored:
 		e.orphans++
 		return
@@ -112,7 +112,7 @@ func (l *leader) healthOf(n catalog.Node) (h rpc.Health) {
 	return h
 }
 
-// judgeFolder says why a folder is not the node's, or "" if it is.
+// judgeFolder says why a folder is not the node's own. It returns "" if the folder is.
 func (l *leader) judgeFolder(ctx context.Context, n catalog.Node) (why string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
@@ -146,7 +146,8 @@ func (l *leader) judgeFolder(ctx context.Context, n catalog.Node) (why string, e
 	return "its pieces are not this cluster's, or all were deleted from it", ctx.Err()
 }
 
-// keepUnexplained returns once the local catalog, which the sweep reads, has the step.
+// keepUnexplained tells the catalog to spare the node's unexplained pieces. It returns once this node has applied
+// that, because the sweep for strays reads the local catalog.
 func (l *leader) keepUnexplained(ctx context.Context, n catalog.Node) error {
 	if _, err := remote.Do(ctx, l.Cluster, catalog.KeepUnexplained{ID: n.ID}); err != nil {
 		return err

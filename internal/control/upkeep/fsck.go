@@ -12,10 +12,10 @@ import (
 
 const (
 	maxProblems = 1000
-	walkFiles   = 1 << 10 // read from one snapshot
+	walkFiles   = 1 << 10 // the most files that are read from one snapshot
 )
 
-// checkup is what an fsck has learnt that the catalog does not say.
+// checkup is what one fsck has learnt, beyond what the catalog says.
 type checkup struct {
 	unreached map[catalog.NodeID]bool
 	silent    map[catalog.Location]bool // pieces that a deep check could not read
@@ -101,7 +101,7 @@ func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
 	return h
 }
 
-// slack is how many more losses a bundle can take, which is negative once it has had too many.
+// slack is how many more pieces a bundle can lose. It is negative if the bundle cannot be rebuilt.
 func slack(shards, copies int) int {
 	if copies == 0 {
 		return shards - catalog.ShardsNeeded

@@ -15,7 +15,7 @@ func (l *leader) probeWithKeys(ctx context.Context, n catalog.Node) (rpc.Health,
 	peer := n.Peer()
 	h, err := l.stores.Probe(ctx, peer)
 	if rpc.Status(err) == http.StatusUnauthorized {
-		// Without TLS a host of the first release cannot say that it has a later key.
+		// A host of the first release that has no TLS cannot say which key it has. So try the last one issued.
 		if l.read(func(v *catalog.View) { peer.Key = v.HostKeys(n.Name).Issued }) == nil && peer.Key > n.Key {
 			h, err = l.stores.Probe(ctx, peer)
 		}
@@ -26,7 +26,7 @@ func (l *leader) probeWithKeys(ctx context.Context, n catalog.Node) (rpc.Health,
 	return h, err
 }
 
-// recordKeys shuts out the earlier keys of each host that has answered to a later one.
+// recordKeys has the catalog refuse the earlier keys of each host that has answered to a later one.
 func (l *leader) recordKeys() error {
 	var raises []catalog.RaiseHostKeys
 	l.mu.Lock()

@@ -15,16 +15,16 @@ import (
 	"granary/internal/piece"
 )
 
-// A window ends at whichever of these comes first. They bound an inventory's memory.
+// A window holds at most this many pieces and generations, which bounds an inventory's memory.
 var windowPieces, windowGens = 1 << 20, 1 << 17
 
 const (
-	windowTime   = 2 * time.Minute // for one node, so that a host cannot list for ever
+	windowTime   = 2 * time.Minute // for one node's part of a window, so that a host cannot list for ever
 	callTime     = 15 * time.Second
 	callTries    = 4
 	nodesAtOnce  = 256
 	stepPieces   = 512 // in one catalog step, or one call to delete
-	inventories  = 8   // at once
+	inventories  = 8   // the most that run at once for one role
 	stagersEvery = 2 * time.Second
 )
 
@@ -37,7 +37,7 @@ type window struct {
 	pieces   map[catalog.NodeID][]expected
 }
 
-// stock is the outcome of an inventory.
+// inventoried is the outcome of an inventory.
 type inventoried struct {
 	findings
 	failed map[catalog.NodeID]error
@@ -129,7 +129,7 @@ func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from u
 	return w
 }
 
-// compare does one node's part of a window.
+// compare does one node's part of a window: it marks what the node lacks, and deletes its strays.
 func (l *leader) compare(ctx context.Context, n catalog.Node, w window) (found findings, err error) {
 	want := w.pieces[n.ID] // in order, as a node has at most one piece of a generation
 	var absent, back []catalog.Location
@@ -159,8 +159,8 @@ func (l *leader) compare(ctx context.Context, n catalog.Node, w window) (found f
 	return found, err
 }
 
-// startInventories returns a step that takes stock at once of nodes that have
-// come back, and from time to time of all.
+// startInventories starts the regular inventories of all nodes. It returns a step that gives a node one of its own
+// as soon as it comes back.
 func (l *leader) startInventories() func() error {
 	// A stray on a stager takes room from uploads, so those are looked for often.
 	l.sweepStrays(catalog.Stager, stagersEvery)
@@ -171,7 +171,8 @@ func (l *leader) startInventories() func() error {
 	}
 	return func() error {
 		for role, places := range places {
-			// A long walk takes a core for a minute. Hosts that return meanwhile share the next.
+			// In a large catalog an inventory of hosts takes a core for a minute. So only two run at once, and hosts that
+			// return meanwhile share the next.
 			long := role == catalog.Host && l.picture.Load().bundles > int64(windowGens)
 			if len(places) == cap(places) || long && len(places) >= 2 {
 				continue
@@ -199,13 +200,13 @@ func (l *leader) sweepStrays(role catalog.Role, pause time.Duration) {
 	})
 }
 
-// returned claims the nodes that are due an inventory of their own.
+// returned lists the nodes that are due an inventory of their own, and notes that they are having one.
 func (l *leader) returned(role catalog.Role) (nodes []catalog.Node) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, n := range l.live.nodes {
-		// One that was only away can wait for the next sweep, unless the walk is short.
+		// A node that was away but did not restart waits for the regular inventory, unless the catalog is small.
 		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Life || n.owesList && l.picture.Load().bundles <= int64(windowGens)
 		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.Boot != 0 && n.health.Boot == n.Boot && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
@@ -241,7 +242,7 @@ func (l *leader) verify(role catalog.Role, nodes []catalog.Node) {
 		}
 		n.listing = false
 		if err == nil && found.failed[n.ID] == nil {
-			n.listedIn = node.Life // so that asking for a stamp costs the leader one walk at most
+			n.listedIn = node.Life // a node that asks for a stamp gets at most one inventory in each life
 		}
 		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Life == node.Life {
 			n.listAt = now.Add(time.Second)

@@ -20,10 +20,9 @@ type Kind uint8
 const (
 	Copy    Kind = iota // take one more staged copy
 	Place               // write the missing shards of a bundle that is staged
-	Repair              // the same for one that is not, and move shards off draining hosts
+	Repair              // write those of a bundle that is not staged, and move shards off draining hosts
 	Recheck             // read pieces that are in doubt
-	Audit               // read pieces for a scrub
-	kinds
+	Audit               // read pieces to look for damage
 )
 
 func (k Kind) String() string { return [...]string{"copy", "place", "repair", "recheck", "audit"}[k] }
@@ -69,7 +68,7 @@ type Result struct {
 	Bad    []catalog.Location // absent or corrupt on every try
 	Silent []catalog.Location // their nodes gave no answer
 
-	// The outcome of a Rebuild. Right are among the Good, and Wrong are not.
+	// Right and Wrong are the outcome of a Rebuild. The Right shards are also in Good, and the Wrong ones are not.
 	Right, Wrong []catalog.Location
 	// Broken means that enough shards could be read, but do not make the bundle. All are then Wrong.
 	Broken bool

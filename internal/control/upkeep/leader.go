@@ -1,11 +1,3 @@
-// Package upkeep is the leader's background work. It probes nodes, hands jobs
-// to stagers, compares what nodes hold with the catalog, and runs cleanup.
-//
-// One tenure as leader hands the next only how long hosts have been silent. Safety rests on
-// none of its state: only the catalog accepts or condemns a piece. So a deposed leader
-// that wakes with old plans can waste work, but not data.
-//
-// The decisions are in liveness.go, plan.go and queue.go, which do no I/O.
 package upkeep
 
 import (
@@ -25,7 +17,7 @@ import (
 
 // Config connects a Keeper to its control node.
 type Config struct {
-	Name    string // the control node's
+	Name    string // of this control node
 	Cluster *remote.Client
 	// View runs a function on a snapshot of the local catalog.
 	View func(func(*catalog.View) error) error
@@ -34,7 +26,7 @@ type Config struct {
 	Settings
 }
 
-// Keeper does nothing outside Lead.
+// Keeper does a control node's upkeep while that node leads.
 type Keeper struct {
 	cfg     Config
 	current atomic.Pointer[leader]
@@ -46,7 +38,7 @@ func New(cfg Config) *Keeper {
 	return &Keeper{cfg: cfg}
 }
 
-// tenure is the state of one unbroken time as leader.
+// leader is the working state of one tenure: one unbroken time as leader.
 type leader struct {
 	Config
 	ctx    context.Context
@@ -55,19 +47,19 @@ type leader struct {
 	began  time.Time
 
 	picture    atomic.Pointer[picture]
-	refreshing sync.Mutex // orders pictures
+	refreshing sync.Mutex // held while a picture is made, so that they are published in order
 	census     atomic.Pointer[census]
 	counting   chan struct{} // held during a census
 	cleaning   chan struct{} // held during a cleanup pass
 	orphans    *orphans
 
-	marks                       atomic.Int64 // counts changes to pieces that a census must see
+	marks                       atomic.Int64 // grows whenever pieces are marked or cleared, which makes the last census out of date
 	rebuilt, audited, badPieces atomic.Int64
 
 	mu       sync.Mutex
 	live     *liveness
 	queue    *queue
-	searches int       // of hosts for bad shards
+	searches int       // hosts that are being searched for bad shards
 	busyAt   time.Time // when a push or a pull was last seen
 }
 

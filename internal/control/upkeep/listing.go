@@ -13,7 +13,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// call tries a few times, and gives up as soon as probes find the node down.
+// call tries a call to a node a few times, and gives up as soon as probes find the node down.
 func (l *leader) call(ctx context.Context, n catalog.Node, do func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -15,9 +15,9 @@ import (
 
 const (
 	probeTries   = 3                // failures in a row that make a node down
-	hostPatience = 10 * time.Second // a slow host takes seconds to answer, and is not down
+	hostPatience = 10 * time.Second // how long a probe waits for a host, which may take seconds and not be down
 	hubPatience  = 2 * time.Second
-	sickAt       = 3 // bad pieces
+	sickAt       = 3 // bad pieces that make a host sick
 )
 
 // vitals is what this leader has seen of one node.
@@ -30,7 +30,7 @@ type vitals struct {
 	probeAt   time.Time // when the next probe is due
 	heard     time.Time // when the last good probe began, or else when the node was first seen
 	excused   time.Time // silence before this does not count towards being lost
-	doubted   time.Time // the value of heard when its pieces last stopped counting
+	doubted   time.Time // what heard was when the catalog was last told to stop counting its pieces
 	took      time.Duration
 	failures  int
 	inherited bool // it has been silent since before this leader
@@ -40,9 +40,9 @@ type vitals struct {
 	load    uint64
 
 	listing    bool      // an inventory is under way
-	listAt     time.Time // the earliest time for the next
+	listAt     time.Time // the earliest time for its next inventory
 	owesList   bool      // it was away, and may have missed deletes
-	unlistable time.Time // since when it has answered probes, but not the inventory that would verify it
+	unlistable time.Time // when it began to answer probes while failing its inventory
 
 	listedIn  uint32 // the Life in which it last had an inventory of its own
 	whyWrong  string // why its folder does not match the catalog, in this life
@@ -50,16 +50,17 @@ type vitals struct {
 	site      string // its failure domain's canonical name
 	answersTo uint64 // the serial of the key with which it last answered
 
-	bad       int64 // pieces, this tenure
-	strikes   int   // bad pieces in the present run of them
+	bad       int64 // bad pieces found during this tenure
+	strikes   int   // bad pieces found lately
 	badAt     time.Time
 	searching bool
-	badGen    uint64 // where to start looking for more, or 0
+	badGen    uint64 // the generation at which to start looking for more bad pieces, or 0
 }
 
 func (n *vitals) up() bool { return n.failures < probeTries && (n.probed || !n.Lost) }
 
-// unconfirmed reports whether the node is up only for want of proof that it is not.
+// unconfirmed reports whether the node counts as up although its latest probe has failed, is late, or has yet to
+// be made.
 func (n *vitals) unconfirmed(now time.Time) bool {
 	return n.up() && (!n.probed || n.failures > 0 || now.Sub(n.probeAt) > hubPatience)
 }
@@ -71,7 +72,7 @@ func (n *vitals) patience() time.Duration {
 	return hubPatience
 }
 
-// liveness turns probes into judgements: up, down, lost, or "the fault is ours".
+// liveness decides from probes which nodes are up, down or lost, and whether the hub itself is cut off.
 //
 // A node is lost once it has been silent for its delay. But when more than two
 // thirds of the hosts are silent at once, the hub is more likely cut off than
@@ -80,10 +81,10 @@ func (n *vitals) patience() time.Duration {
 // pieces do stop counting, so that no upload rests on them.
 type liveness struct {
 	settings Settings
-	version  catalog.Version // the cluster's
+	version  catalog.Version // of the cluster
 	nodes    map[catalog.NodeID]*vitals
 	cutOff   bool
-	cutOffAt time.Time // when it was last true
+	cutOffAt time.Time // when cutOff was last true
 	synced   time.Time
 	settled  bool      // every host has answered this leader, or been found down by it
 	notedAt  time.Time // when the catalog was last told of silences
@@ -112,7 +113,7 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 		} else if r.Life != n.Life || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
 			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.whyWrong == "" {
-				n.unlistable = now // it may claim a new incarnation at every probe
+				n.unlistable = now // or a node that restarts before every inventory would never be lost
 			}
 			n.whyWrong = ""
 		}
@@ -125,7 +126,8 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 		if r.Verified || n.whyWrong != "" || !n.up() && (r.Lost || l.cutOff) {
 			n.unlistable = time.Time{}
 		} else if !n.up() && !n.unlistable.IsZero() {
-			// The clock only stands still, or a node that keeps crashing before its inventory would count for ever.
+			// While the node is down this clock is paused, and not reset. Otherwise the pieces of a node that keeps crashing
+			// before its inventory would count for ever.
 			n.unlistable = n.unlistable.Add(gap)
 		}
 		n.Node, l.nodes[r.ID] = r, n
@@ -177,12 +179,14 @@ func (l *liveness) strike(at catalog.Location, now time.Time) int {
 	return n.strikes
 }
 
-// changes returns what the catalog should be told.
+// changes returns what the catalog should be told: the new Boot of each node that has restarted or returned, and
+// the nodes that are now lost.
 func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, lost []catalog.NodeID) {
 	booted = map[catalog.NodeID]uint64{}
 	for id, n := range l.nodes {
 		delay := l.delay(n)
-		// A node that answers probes but will not say what it holds is as good as gone, for a while.
+		// A node that answers probes but will not list its pieces is declared lost. After five delays it gets another
+		// chance.
 		shunned := !n.unlistable.IsZero() && now.Sub(n.unlistable) > delay
 		if shunned && now.Sub(n.unlistable) > 5*delay {
 			shunned, n.unlistable = false, time.Time{}
@@ -237,7 +241,7 @@ func (l *liveness) overdue(n *vitals, now time.Time) bool {
 	return !n.up() && !l.unseen(n) && now.Sub(n.heard) > l.delay(n)
 }
 
-// look judges every node.
+// look judges every node, and returns the picture.
 func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time) *picture {
 	l.sync(records, now)
 	hosts, silent, well, settled := 0, 0, 0, true
@@ -269,7 +273,8 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 		if n.health.Boot == 0 {
 			m.Capacity = 1 << 40 // not known yet, which must not read as full
 		}
-		// Stagers may reach hosts that the leader cannot, and a sick host beats none.
+		// While the hub is cut off, stagers may still reach hosts that the leader cannot. A sick host is used only if too
+		// few are well.
 		m.Up = !r.Lost && !st.wrongFolder && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
 		st.target = m.Up && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		p.add(st, m)

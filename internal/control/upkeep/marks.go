@@ -10,8 +10,8 @@ import (
 	"granary/internal/catalog/remote"
 )
 
-// recordFindings puts what a job learnt about pieces into the catalog. The
-// lives are those that the nodes were in before the job began.
+// recordFindings puts what a job learnt about pieces into the catalog. lives holds each node's Life as of the
+// start of the job.
 func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog.NodeID]uint32) error {
 	l.queue.writes.add(r.Written, time.Now())
 	l.distrust(r.Unkept)
@@ -19,8 +19,8 @@ func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog
 		return err
 	}
 	bad := r.Bad
-	// A host that answers probes and withholds a shard is lying too. That most
-	// other hosts did answer shows that the fault is not the stager's.
+	// A shard also counts as bad if its host answers probes but will not give it. If most other hosts did answer the
+	// stager, the fault cannot be the stager's.
 	if len(r.Good) >= catalog.Shards-catalog.ShardsNeeded {
 		for _, at := range r.Silent {
 			if l.picture.Load().node(at.Node).up && at.Index != catalog.CopyIndex {
@@ -39,7 +39,7 @@ func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog
 		l.mu.Lock()
 		run := l.live.strike(at, time.Now())
 		l.mu.Unlock()
-		if run&(run-1) == 0 { // ever more rarely
+		if run&(run-1) == 0 { // log only at each power of two
 			slog.Warn("piece is absent or corrupt", "on", l.picture.Load().node(at.Node).Name, "piece", PieceName(at).String(), "lately", run)
 		}
 	}
@@ -91,8 +91,8 @@ func (l *leader) matching(pieces []catalog.Location, test func(catalog.Piece) bo
 	return kept, err
 }
 
-// distrust makes hosts sick at once for shards that they acknowledged and did not keep.
-// Stagers avoid such a host from then on, so it might never get the usual three strikes.
+// distrust makes a host sick at once if it acknowledged a shard and did not keep it. Stagers avoid such a host
+// from then on, so it might never return the three bad pieces that it usually takes.
 func (l *leader) distrust(unkept []catalog.Location) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -106,8 +106,9 @@ func (l *leader) distrust(unkept []catalog.Location) {
 
 func notMissing(p catalog.Piece) bool { return !p.Missing }
 
-// welcomeBack lets pieces count again that only a listing had missed. The others
-// were written off by a read, or before V2, and only a read can clear them.
+// welcomeBack takes pieces that are marked as missing and are in the node's listing again. Those that were only
+// absent from a listing count again at once. Those that failed a read, or were marked before V2, must first pass a
+// read.
 func (l *leader) welcomeBack(ctx context.Context, n catalog.Node, pieces []catalog.Location) error {
 	for batch := range slices.Chunk(pieces, stepPieces) {
 		var back []catalog.Location

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	orphansPerNode = 1 << 12 // in memory; another inventory finds the rest
-	orphansAtOnce  = 32      // being read
-	orphanFailures = 4       // after which a node's other orphans wait for the next round
+	orphansPerNode = 1 << 12 // the most that are remembered; a later inventory finds the rest
+	orphansAtOnce  = 32      // the most that are read at once
+	orphanFailures = 4       // failed reads after which a node's other orphans wait for the next round
 )
 
 // orphans holds the pieces that inventories have found and that lost commands
@@ -37,12 +37,12 @@ type orphans struct {
 	nodes map[catalog.NodeID]*search
 }
 
-// search is how far this leader has got with one node.
+// search is the progress of this leader's search of one node for orphans.
 type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
-	life       uint32                      // in which it had that
-	overflowed bool                        // an orphan found no room in waiting since
-	waiting    map[catalog.Location]bool   // to be adopted, or to turn out spare
+	life       uint32                      // the node's Life at that inventory
+	overflowed bool                        // since then, an orphan was dropped because waiting was full
+	waiting    map[catalog.Location]bool   // orphans that have yet to be adopted or found spare
 	damaged    map[catalog.Location]uint32 // the life in which each was read
 }
 
@@ -50,7 +50,7 @@ func newOrphans() *orphans {
 	return &orphans{adopting: make(chan struct{}, 1), nodes: map[catalog.NodeID]*search{}}
 }
 
-// on needs o.mu.
+// on returns the search of a node, and starts one if need be. The caller holds o.mu.
 func (o *orphans) on(id catalog.NodeID) *search {
 	if o.nodes[id] == nil {
 		o.nodes[id] = &search{waiting: map[catalog.Location]bool{}, damaged: map[catalog.Location]uint32{}}
@@ -58,14 +58,16 @@ func (o *orphans) on(id catalog.NodeID) *search {
 	return o.nodes[id]
 }
 
-// whole reports whether all of g's shards are within reach, and have been seen since the last gap. It needs o.mu.
+// whole reports whether all of g's shards are within reach, and have been seen since the last gap. The caller
+// holds o.mu.
 func (o *orphans) whole(v *catalog.View, p *picture, g *catalog.Generation) bool {
 	return health(g, func(piece catalog.Piece) bool {
 		return p.reaches(piece) && v.Node(piece.Node).Counts(piece) && (o.on(piece.Node).compared || v.Searched(piece.Node))
 	}).Shards == catalog.Shards
 }
 
-// noteOrphan takes a piece that a node holds and that is not condemned.
+// noteOrphan is given a piece that a node holds and that is not condemned. It remembers the piece if it is an
+// orphan that could be of use.
 func (l *leader) noteOrphan(v *catalog.View, at catalog.Location) {
 	if !v.Orphan(at) {
 		return
@@ -170,8 +172,8 @@ func (l *leader) adoptOrphans(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// sortOrphans forgets those that need no more thought. It returns the command
-// for the rest, and those that must be read first, with their generations.
+// sortOrphans forgets the orphans that are settled. It returns a command that names the spare ones, and the
+// orphans that could be adopted once they have been read, with their generations.
 func (l *leader) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
 	cmd.Lives, wanted = map[catalog.NodeID]uint32{}, map[catalog.Location]catalog.Generation{}
 	err = l.read(func(v *catalog.View) {

@@ -12,7 +12,7 @@ type standing struct {
 	catalog.Node
 	up     bool
 	sick   bool
-	gone   bool // lost, or due to be but for the hub being cut off
+	gone   bool // it is lost, or would be if the hub were not cut off
 	target bool // it can take a new piece
 
 	awaited     bool   // an inventory will soon say which of its pieces count
@@ -47,9 +47,9 @@ type picture struct {
 	bundles      int64
 	version      int // changes when any standing does
 
-	hosts   int              // that are targets
-	targets map[string]int   // the same, by domain
-	stagers []catalog.NodeID // that are targets
+	hosts   int              // how many hosts are targets
+	targets map[string]int   // the hosts that are targets, by failure domain
+	stagers []catalog.NodeID // the stagers that are targets
 }
 
 func (p *picture) add(n standing, m remote.Member) {
@@ -79,7 +79,7 @@ func (p *picture) holds(piece catalog.Piece) bool {
 	return n.Counts(piece) || n.awaited && !piece.Missing
 }
 
-// remains is holds, less what the operator should be told is gone.
+// remains is holds, but false for a node that is gone. It decides what the operator is told.
 func (p *picture) remains(piece catalog.Piece) bool {
 	return p.holds(piece) && !p.node(piece.Node).gone
 }
@@ -125,7 +125,7 @@ func (p *picture) reachable(role catalog.Role) (nodes []catalog.Node) {
 	return nodes
 }
 
-// calm reports whether every node whose new pieces could count is within reach.
+// calm reports whether every node that has started, and is not lost, is up.
 func (p *picture) calm() bool {
 	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.Boot != 0 && !n.Lost && !n.up })
 }

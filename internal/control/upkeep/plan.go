@@ -40,7 +40,7 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 			return !slices.Contains(p.holders(g), id)
 		})
 	case kind == Place && staged && health(g, p.proves).Shards == catalog.Shards:
-		// Nothing to write, but a record frees the copies once every shard is within reach.
+		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
 		ok = near.Shards == catalog.Shards
 	case kind == Place && staged, kind == Repair && !staged && !p.cutOff:
 		if near.Readable() {
@@ -50,7 +50,7 @@ func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
 		}
 		ok = len(job.Write)+len(job.Move) > 0
 	case kind == Recheck && !held.Readable():
-		// Its only hope is that pieces written off have come good.
+		// The bundle cannot be rebuilt. Read the pieces that are marked as missing again, in case some are good after all.
 		for at, piece := range g.Pieces() {
 			if n := p.node(at.Node); piece.Missing && n.up && !n.Lost {
 				job.Check = append(job.Check, at)
@@ -93,9 +93,9 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 			continue
 		}
 		switch n := p.node(g.Shards[i].Node); {
-		case g.Shards[i].Missing && n.awaited && len(g.Copies) == 0: // its disk may be back
+		case g.Shards[i].Missing && n.awaited && len(g.Copies) == 0: // the host's inventory may yet find the shard
 		case g.Shards[i].Missing && n.target:
-			write = slices.Insert(write, 0, i) // first, since its host can take no other
+			write = slices.Insert(write, 0, i) // put first, since its host can take no other shard of g
 		case !p.keeps(g, g.Shards[i]) || n.Draining && !n.up:
 			write = append(write, i)
 		case n.Draining || excess[i]:
@@ -152,7 +152,7 @@ func (p *picture) task(job Job) *task {
 	if len(job.Write) > 0 || job.Rebuild {
 		t.traffic += g.Ref.Len()
 	}
-	t.Memory = max(t.Memory, t.traffic/4, leastMemory) // a check streams, but it too must not crowd the hosts
+	t.Memory = max(t.Memory, t.traffic/4, leastMemory) // a check needs little memory, but is charged so that checks cannot crowd the hosts
 	// The rank is how many more losses the bundle can take.
 	switch near := health(g, p.reaches); job.Kind {
 	case Copy, Place:

@@ -72,7 +72,7 @@ func (l *leader) startProbes() error {
 	return nil
 }
 
-// probe says nothing about the node if ctx ends first.
+// probe asks one node for its health, and notes the outcome unless ctx ends first.
 func (l *leader) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
 	began := time.Now()
 	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return l.probeWithKeys(ctx, n) })
@@ -83,8 +83,8 @@ func (l *leader) probe(ctx context.Context, n catalog.Node, patience time.Durati
 	}
 }
 
-// keepAsking returns the first outcome, and asks again several times while there
-// is none. A host that hangs on half its requests is slow, not lost.
+// keepAsking sends a probe several times while none is answered, and returns the first outcome. So a host that
+// hangs on half its requests counts as slow, and not as down.
 func keepAsking(ctx context.Context, patience time.Duration, ask func(context.Context) (rpc.Health, error)) (rpc.Health, error) {
 	const asks = 8
 	type outcome struct {
@@ -169,8 +169,8 @@ func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesB
 	for id := range booted {
 		n := l.nodes[id]
 		if n.Boot == 0 && n.health.Disk == 0 && n.health.Used > 0 {
-			// The catalog takes a node's first incarnation to hold nothing, and verifies it
-			// unseen. This one holds something, so it is recorded as the second.
+			// The catalog assumes that a node holds nothing at its first start, and verifies it without an inventory. This
+			// node does hold something. So a different Boot is recorded first, and the real one then counts as a restart.
 			booted[id] = n.health.Boot%2 + 1
 		} else if disk := l.disk(n); disk != 0 {
 			if c.Disks == nil { // an empty map would count as a field of the next version
@@ -194,7 +194,8 @@ func (l *leader) noteSilences() error {
 	return err
 }
 
-// moved reports whether the picture has an old address for the node, which would tell it that it has lost its name.
+// moved reports whether the picture has an old address for the node. A roster with that address would make the
+// node think that another process has its name.
 func (l *leader) moved(id catalog.NodeID) (moved bool) {
 	_ = l.read(func(v *catalog.View) { moved = v.Node(id).URL != l.picture.Load().node(id).URL }) // the next picture is right anyway
 	return moved
@@ -214,7 +215,7 @@ func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Ros
 		if load != n.load {
 			l.busyAt = time.Now()
 		}
-		if n.Role == catalog.Gateway { // nothing rests on reaching one
+		if n.Role == catalog.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
 			n.excused = time.Now()
 		}
 		n.reports, n.load = beat.Reports, load

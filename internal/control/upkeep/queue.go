@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxWaiting = 1 << 15 // tasks of one kind; the catalog remembers the rest
+	maxWaiting = 1 << 15 // tasks of one kind; the rest are found in the catalog later
 	pollHold   = time.Second
 	// A stager that has not polled for this long loses its jobs.
 	pollLapse = pollHold + 1500*time.Millisecond
@@ -19,6 +19,9 @@ const (
 	// margin is gone, so whatever took it could take the rest.
 	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
 )
+
+// kinds is the number of kinds of job.
+const kinds = Audit + 1
 
 // depth is how thoroughly a task checks its pieces.
 type depth uint8
@@ -36,17 +39,17 @@ type task struct {
 	traffic int64            // bytes to and from hosts
 	holders []catalog.NodeID // stagers with a copy
 
-	// Only for checks of given pieces. Other jobs are planned afresh when they are handed out.
+	// These three are set only for a check of given pieces. Other jobs are planned afresh when they are handed out.
 	check  []catalog.Location
 	depth  depth
 	report func(Result)
 
 	notBefore time.Time
 	failures  int
-	failedOn  []catalog.NodeID // the last few
+	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker
 	sent      bool
-	lives     map[catalog.NodeID]uint32 // of the nodes to be checked, when it was sent
+	lives     map[catalog.NodeID]uint32 // the Life of each node to be checked, when the task was sent
 }
 
 func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
@@ -65,9 +68,9 @@ type worker struct {
 	lapses   time.Time
 	hungUp   bool
 	cutOff   bool
-	cutOffAt time.Time // when it last said so
+	cutOffAt time.Time // when it last said that it was cut off
 	failedAt time.Time
-	wake     chan struct{} // of its latest poll
+	wake     chan struct{} // wakes its latest poll
 }
 
 // limits bounds the jobs that run at once, and the rate of those that can wait.
@@ -81,7 +84,7 @@ type limits struct {
 type queue struct {
 	waiting    [kinds][]*task
 	unsorted   [kinds]bool
-	unique     map[taskKey]*task // all but audits
+	unique     map[taskKey]*task // every waiting or running task, except audits
 	running    [kinds]int
 	used       [kinds]int64
 	workers    map[catalog.NodeID]*worker
@@ -90,7 +93,7 @@ type queue struct {
 	credit     float64 // bytes; a job may start if it is not negative
 	creditAt   time.Time
 
-	writes recentWrites // that wait to become spot checks
+	writes recentWrites // shards that are due a spot check later
 }
 
 func newQueue(maxBackoff time.Duration) *queue {
@@ -165,7 +168,8 @@ func (q *queue) end(t *task, id uint64) bool {
 	return true
 }
 
-// retry queues next, the work that remains after stager by ran last, with a delay that grows until there is progress.
+// retry queues next, which is the work that remains after the stager has run last. While there is no progress,
+// each try waits longer.
 func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now time.Time) {
 	if !progress {
 		next.failures, next.failedOn = last.failures+1, append(last.failedOn[max(len(last.failedOn)-7, 0):], by)
@@ -229,9 +233,8 @@ func (w *worker) signal() {
 	}
 }
 
-// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts
-// while another can. Giving away every late job instead would double the load on
-// a fleet that is merely slow.
+// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts while another can. It leaves
+// jobs that are only late, since running those twice would double the load on hosts that are merely slow.
 func (q *queue) reclaim(now time.Time) {
 	q.someReach = false
 	for _, w := range q.workers {
@@ -279,7 +282,7 @@ func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
 		}
 		w := q.choose(t, lim, now)
 		if w == nil && kind == Copy {
-			continue // it may be only this one that no stager suits
+			continue // a stager may still suit the next copy
 		} else if w == nil {
 			break
 		}

@@ -6,8 +6,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// inherit starts the clocks of silent hosts where the last leader left them. They are down
-// until they answer, but none is given up before this leader has seen for itself: see unseen.
+// inherit takes over from the last leader how long each host has been silent. Those hosts are down until they
+// answer, but none is declared lost before this leader's first probes are in: see unseen.
 func (l *liveness) inherit(noted map[catalog.NodeID]catalog.Silence, now time.Time) {
 	for id, silence := range noted {
 		if n := l.nodes[id]; n != nil && !n.Lost {
@@ -21,8 +21,9 @@ func (l *liveness) inherit(noted map[catalog.NodeID]catalog.Silence, now time.Ti
 // Until they are, n may be back, or the hub may prove to be cut off.
 func (l *liveness) unseen(n *vitals) bool { return n.inherited && !l.settled }
 
-// silences returns what the catalog should note, and whether that differs enough from what it
-// has. One step covers every host: a few a minute while any is silent, and never two a second.
+// silences returns how long each host has been silent, and whether that differs enough from the catalog's note to
+// be recorded. One command covers every host. It runs a few times a minute while any is silent, and at most once a
+// second.
 func (l *liveness) silences(noted map[catalog.NodeID]catalog.Silence, now time.Time) (hosts map[catalog.NodeID]catalog.Silence, due bool) {
 	if !l.settled || now.Sub(l.synced) > hubPatience || now.Sub(l.notedAt) < time.Second {
 		return nil, false

@@ -52,7 +52,8 @@ func (l *leader) describe() (Status, error) {
 	}
 	if err := l.read(func(v *catalog.View) {
 		m := v.Meta()
-		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.exposed, m.Staged), min(c.lost, m.Bundles)}
+		out.Bundles = BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
+			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
 		if b := v.Backups(); len(b.Kept) > 0 {
@@ -65,7 +66,7 @@ func (l *leader) describe() (Status, error) {
 				continue
 			}
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
-			if n++; n == walkGens { // the oldest are among the first
+			if n++; n == walkGens { // generations are in order of age, so the oldest has been seen
 				break
 			}
 		}
@@ -79,8 +80,9 @@ func (l *leader) describe() (Status, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	out.Staging.Placing = l.queue.running[Place]
-	out.Repair = RepairStatus{c.waiting, c.bytes, l.queue.running[Repair], l.queue.running[Recheck] + l.queue.running[Audit],
-		l.rebuilt.Load(), l.audited.Load(), l.badPieces.Load(), l.limits(now).rate}
+	out.Repair = RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
+		Running: l.queue.running[Repair], Checking: l.queue.running[Recheck] + l.queue.running[Audit],
+		ShardsRebuilt: l.rebuilt.Load(), BundlesAudited: l.audited.Load(), BadPieces: l.badPieces.Load(), BytesPerSecond: l.limits(now).rate}
 	for _, st := range p.nodes {
 		n := l.live.nodes[st.ID]
 		if n == nil {
@@ -147,7 +149,8 @@ func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, 
 	return out, l.read(func(v *catalog.View) {
 		for i, hash := range hashes {
 			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
-			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}, new(Reach(health(&g, p.reaches)))}
+			b := BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
+				Stagers: []string{}, Hosts: []string{}, Reach: new(Reach(health(&g, p.reaches)))}
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):

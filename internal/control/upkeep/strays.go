@@ -11,11 +11,11 @@ import (
 // ampleShards is how many shards must be within reach for an unlisted piece of the same bundle to be worth nothing.
 const ampleShards = 2 * catalog.ShardsNeeded
 
-// sortStrays holds back, of the unlisted pieces on a page, the condemned ones that could
-// be the last means of rebuilding a bundle. It counts those, and returns the rest.
+// sortStrays takes pieces that the catalog does not list on a node, and returns those that may be offered to
+// deleteCondemned. It holds back, and counts, any that could be the last means of rebuilding a bundle.
 //
-// That the catalog has condemned a piece is not enough. It lists places, and a
-// folder can be moved or copied to a place that it does not list.
+// Being condemned is not enough. The catalog lists pieces by node, and a folder can be moved or copied to another
+// node.
 func (l *leader) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Info) (sweep []catalog.Location, spared int, err error) {
 	if len(unlisted) == 0 {
 		return nil, 0, nil
@@ -82,7 +82,8 @@ func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.No
 	}
 }
 
-// deleteCondemned is the one way in which the keeper deletes from a node.
+// deleteCondemned deletes those of the pieces that the catalog has condemned, and notes any orphans among the
+// others. Nothing else in this package deletes from a node.
 func (l *leader) deleteCondemned(ctx context.Context, n catalog.Node, pieces []catalog.Location) (deleted int, _ error) {
 	if l.picture.Load().node(n.ID).wrongFolder {
 		return 0, nil

@@ -54,7 +54,7 @@ func (d *draft) closeTerm() {
 	}
 }
 
-// finish needs every bundle to have been sent.
+// finish completes the file's description. Every one of its bundles must have been sent.
 func (d *draft) finish() xet.File {
 	d.closeTerm()
 	for i, hash := range d.bundles {

@@ -97,8 +97,8 @@ func Retryable(err error) bool {
 		s >= 500 && s != http.StatusNotImplemented
 }
 
-// policy gives the pause after a number of failed tries. The stock client has
-// one in each of its halves, and makes some requests only once.
+// policy gives the pause after a number of failed tries. The stock client's Python and Rust parts each have their
+// own, and it makes some requests only once.
 type policy func(failures int, err error) time.Duration
 
 const maxTries = 6

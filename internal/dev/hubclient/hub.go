@@ -145,8 +145,8 @@ func (c *Client) Grant(ctx context.Context, repo, scope, rev string) (g Grant, e
 	return g, err
 }
 
-// session keeps a grant fresh. It stays with its first casUrl, and all its
-// requests wait while the hub holds a refresh.
+// session keeps a grant fresh. It keeps using the first casUrl that it was given. All its requests wait while the
+// hub holds back a refresh.
 type session struct {
 	client           *Client
 	repo, scope, rev string

@@ -23,9 +23,8 @@ const hangLimit = time.Minute
 
 var errInjected = errors.New("simulated failure")
 
-// request is one request on its way through the faults. It draws its lots once,
-// and compares them with the current shares at every step. That is how a change
-// reaches requests in flight, in both directions.
+// request is one request on its way through the faults. It draws its random numbers once, and compares them with
+// the current shares at every step. That is how a change reaches requests in flight, in both directions.
 type request struct {
 	node   *Node
 	ctx    context.Context
@@ -77,7 +76,7 @@ func (q *request) travel() error {
 	}
 }
 
-// gate hangs while the conditions block the request, and fails if its lot says so.
+// gate hangs while the conditions block the request, and fails if the request was drawn to fail.
 func (q *request) gate(blocked func(*conditions) bool) error {
 	for limit := time.Now().Add(hangLimit); !q.broken.Load(); {
 		c := q.node.current.Load()
@@ -126,7 +125,7 @@ type requestBody struct {
 	io.ReadCloser
 	*request
 	read, stallAt int64
-	unpaced       int64 // paced a step at a time, or small reads would get a smaller share
+	unpaced       int64 // bytes not yet paced; pacing goes a step at a time, or small reads would get a smaller share
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {

@@ -56,7 +56,7 @@ type Stats struct {
 
 const controlPath = "/sim/"
 
-// The calls that steer a node. They pass by its faults and cuts.
+// The calls that steer a node. Its faults and cuts do not apply to them.
 const (
 	Set      rpc.Method[Change, struct{}]   = controlPath + "set"
 	Reset    rpc.Method[struct{}, struct{}] = controlPath + "reset" // back to the faults given to New
@@ -78,7 +78,7 @@ type Node struct {
 	gets, puts, bytesOut, bytesIn atomic.Int64
 }
 
-// conditions never change. A newer set replaces them, and wakes whoever waits under the old.
+// conditions are never modified. A newer set replaces them, and wakes the requests that wait under the old.
 type conditions struct {
 	Faults
 	cut      Cut
@@ -190,7 +190,7 @@ type link struct {
 
 const (
 	slice = 20 * time.Millisecond
-	// catchUp lets a link make good the time that a late timer lost.
+	// catchUp is how much time a link may make up after a timer has fired late.
 	catchUp = slice
 )
 

@@ -52,7 +52,7 @@ func readLayout(dir string) (*layout, error) {
 func openLayout(opts Options) (*layout, error) {
 	l, err := readLayout(opts.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		for _, name := range []string{"nodes", keyFile} { // which a new cluster would overwrite
+		for _, name := range []string{"nodes", keyFile} { // a new cluster would overwrite these
 			if _, err := os.Stat(filepath.Join(opts.Dir, name)); err == nil {
 				return nil, fmt.Errorf("%s has %s but no layout.json: put that file back, or use another --dir", opts.Dir, name)
 			}
@@ -107,7 +107,8 @@ func (l *layout) role(role string) (members []*member) {
 	return members
 }
 
-// save syncs the folder too: with an older layout, the next start would found the cluster anew.
+// save writes the layout and syncs its folder. If an older layout came back after a crash, the next start would
+// found the cluster anew.
 func (l *layout) save(dir string) error {
 	if err := writeJSON(filepath.Join(dir, "layout.json"), l, os.O_SYNC); err != nil {
 		return err

@@ -169,7 +169,7 @@ func (s *supervisor) start(ctx context.Context, m *member) error {
 func (s *supervisor) reportEnd(p *process) {
 	<-p.exited
 	s.mu.Lock()
-	expected := s.stopped || !s.ready // until then, `up` fails with the reason
+	expected := s.stopped || !s.ready // before the cluster is ready, `up` itself fails with the reason
 	s.mu.Unlock()
 	if !expected {
 		fmt.Fprintf(os.Stderr, "%s ended (%v). To start it again: granary sim --dir DIR start %[1]s\n", p.Name, p.cmd.ProcessState)

@@ -94,7 +94,7 @@ func (s *supervisor) prepare() (err error) {
 	}
 	key := filepath.Join(s.Dir, keyFile)
 	if s.layout.Token == "" {
-		for _, m := range s.layout.Members { // whose stamps and keys are of the secret that an unfinished start made
+		for _, m := range s.layout.Members { // their stamps and keys come from the secret of an unfinished start
 			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.hostKey(m))); err != nil {
 				return err
 			}
@@ -200,7 +200,7 @@ func (s *supervisor) await(ctx context.Context, check func(context.Context) erro
 	}
 }
 
-// controlsVote passes once all of them do, since a script may kill two at once.
+// controlsVote passes once every control node votes, since a script may kill two as soon as the cluster is ready.
 func (s *supervisor) controlsVote(ctx context.Context) error {
 	for _, peer := range s.controls() {
 		st, err := consensus.ReadStatus.Call(ctx, s.rpc, peer, struct{}{})
