@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/test/cluster"
 )
 
@@ -71,14 +71,14 @@ func (c *repairCmd) Run(ctx context.Context, out *figures) error {
 // awaitRepair returns how long after start the hub gave the hosts up.
 func awaitRepair(c *cluster.Cluster, lost []string, start time.Time) (noticed time.Duration, _ error) {
 	for ; time.Since(start) < 6*cluster.Patience; time.Sleep(200 * time.Millisecond) {
-		var st upkeep.Status
+		var st leaderapi.Status
 		if err := c.JSON(&st, "status", "--json"); err != nil {
 			return 0, err
 		}
 		given, whole := true, st.Bundles.Degraded == 0
 		for _, n := range st.Nodes {
 			if slices.Contains(lost, n.Name) {
-				given, whole = given && (n.Draining || n.State == upkeep.Lost), whole && n.PiecesLeft == 0
+				given, whole = given && (n.Draining || n.State == leaderapi.Lost), whole && n.PiecesLeft == 0
 			}
 		}
 		if given && noticed == 0 {

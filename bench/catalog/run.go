@@ -17,7 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
 
@@ -133,10 +133,10 @@ func (c *runCmd) upload(ctx context.Context, hash xet.Hash) error {
 	return err
 }
 
-func (c *runCmd) awaitStatus(ctx context.Context, ok func(upkeep.Status) bool) {
+func (c *runCmd) awaitStatus(ctx context.Context, ok func(leaderapi.Status) bool) {
 	until(ctx, func() bool {
 		time.Sleep(200 * time.Millisecond)
-		st, err := remote.Call(ctx, c.catalog, upkeep.StatusMethod, struct{}{})
+		st, err := remote.Call(ctx, c.catalog, leaderapi.StatusMethod, struct{}{})
 		return err == nil && ok(st)
 	})
 }
@@ -179,8 +179,8 @@ func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 }
 
 func (c *runCmd) cause(ctx context.Context, event string, leader int) (note string, err error) {
-	hostIs := func(state upkeep.NodeState) func(upkeep.Status) bool {
-		return func(st upkeep.Status) bool { return st.Nodes[0].State == state }
+	hostIs := func(state leaderapi.NodeState) func(leaderapi.Status) bool {
+		return func(st leaderapi.Status) bool { return st.Nodes[0].State == state }
 	}
 	switch event {
 	case "steady":
@@ -211,15 +211,15 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 		c.controls.settle(ctx)
 	case "lose-host":
 		boot := c.hosts.boots[0].Swap(0)
-		c.awaitStatus(ctx, func(st upkeep.Status) bool {
+		c.awaitStatus(ctx, func(st leaderapi.Status) bool {
 			note = fmt.Sprint(" to_repair=", st.Repair.Waiting)
 			return st.Repair.Waiting > 0
 		})
 		c.hosts.boots[0].Store(boot)
 	case "restart-host":
 		_, err = remote.Do(ctx, c.catalog, catalog.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
-		c.awaitStatus(ctx, hostIs(upkeep.Verifying))
-		c.awaitStatus(ctx, hostIs(upkeep.Up))
+		c.awaitStatus(ctx, hostIs(leaderapi.Verifying))
+		c.awaitStatus(ctx, hostIs(leaderapi.Up))
 	case "cleanup":
 		return c.cleanUp(ctx)
 	}
@@ -233,10 +233,10 @@ func (c *runCmd) cleanUp(ctx context.Context) (string, error) {
 			return "", err
 		}
 	}
-	var report upkeep.GCReport
+	var report leaderapi.GCReport
 	for range 2 {
 		var err error
-		if report, err = remote.CallLong(ctx, c.catalog, upkeep.GCMethod, struct{}{}); err != nil {
+		if report, err = remote.CallLong(ctx, c.catalog, leaderapi.GCMethod, struct{}{}); err != nil {
 			return "", err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
@@ -86,7 +86,7 @@ type fsckCmd struct {
 
 func (c *fsckCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Checking" })
-	r, err := admin.FsckRoute.Call(ctx, c.Client, upkeep.FsckRequest{Deep: c.Deep})
+	r, err := admin.FsckRoute.Call(ctx, c.Client, leaderapi.FsckRequest{Deep: c.Deep})
 	stop()
 	err = c.print(r, err, func(t *table) {
 		if len(r.Problems) > 0 {

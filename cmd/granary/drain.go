@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
@@ -49,7 +49,7 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 		if err != nil {
 			return fmt.Errorf("the drain goes on, but this command lost track of it: %w", err)
 		}
-		busy := slices.DeleteFunc(st.Nodes, func(n upkeep.NodeStatus) bool {
+		busy := slices.DeleteFunc(st.Nodes, func(n leaderapi.NodeStatus) bool {
 			return !slices.Contains(c.Names, n.Name) || n.Draining && n.PiecesLeft == 0
 		})
 		if len(busy) == 0 {

@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
@@ -43,7 +43,7 @@ func printData(t *table, st admin.Status) {
 	damage := fmt.Sprintf("%d degraded, %d lost", st.Bundles.Degraded, st.Bundles.Lost)
 	if st.Pending.Census {
 		damage = "degraded and lost not yet counted"
-	} else if st.Pending != (upkeep.Pending{}) {
+	} else if st.Pending != (leaderapi.Pending{}) {
 		damage += " so far"
 	}
 	line("Bundles", "%d placed, %d staged, %s", st.Bundles.Placed, st.Bundles.Staged, damage)
@@ -72,7 +72,7 @@ func printData(t *table, st admin.Status) {
 }
 
 // withinReach counts the pieces of a bundle that could be read now.
-func withinReach(b upkeep.BundleInfo) string {
+func withinReach(b leaderapi.BundleInfo) string {
 	switch {
 	case b.Reach == nil:
 		return "-"
@@ -108,9 +108,9 @@ func printNodes(t *table, st admin.Status) {
 			if n.Role != r.role {
 				continue
 			}
-			if all++; n.State == upkeep.Unknown {
+			if all++; n.State == leaderapi.Unknown {
 				unknown++
-			} else if n.State != upkeep.Down && n.State != upkeep.Lost {
+			} else if n.State != leaderapi.Down && n.State != leaderapi.Lost {
 				up, used, capacity = up+1, used+n.Used, capacity+n.Capacity
 			}
 			if note := st.Note(n); note != "" {

@@ -12,7 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -181,7 +181,7 @@ func (r *Reader) report(bad []catalog.Location) {
 		defer func() { <-r.telling }()
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
-		if _, err := remote.Call(ctx, r.cluster, upkeep.SuspectMethod, bad); err != nil {
+		if _, err := remote.Call(ctx, r.cluster, leaderapi.SuspectMethod, bad); err != nil {
 			slog.Warn("cannot report damaged pieces", "generation", bad[0].Gen, "error", err)
 		}
 	}()

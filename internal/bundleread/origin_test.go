@@ -17,7 +17,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -49,7 +49,7 @@ func newRig(t *testing.T, hosts int) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	r, control := &rig{t: t, ctx: ctx, holders: map[catalog.NodeID]holder{}}, remotetest.New(t)
-	upkeep.SuspectMethod.Handle(control.Mux, func(_ context.Context, bad []catalog.Location) (struct{}, error) {
+	leaderapi.SuspectMethod.Handle(control.Mux, func(_ context.Context, bad []catalog.Location) (struct{}, error) {
 		for _, at := range bad {
 			r.suspects.Store(at, true)
 		}

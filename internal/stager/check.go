@@ -11,13 +11,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/clock"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/erasure"
 	"granary/internal/shardio"
 )
 
 // check reads the job's pieces, and if it is asked to, compares the shards with the bundle.
-func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Result) error {
+func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	shards := map[catalog.Location]erasure.Fingerprints{} // those that authenticate
@@ -54,7 +54,7 @@ func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Resul
 }
 
 // compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
-func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog.Location]erasure.Fingerprints, result *upkeep.Result) error {
+func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[catalog.Location]erasure.Fingerprints, result *leaderapi.Result) error {
 	g := job.Generation
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
@@ -87,7 +87,7 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 
 // judge reads a piece until it is good, has been bad twice, or has had four
 // tries. So a byte flipped on the way condemns nothing.
-func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
+func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at); damaged(err) {
@@ -101,7 +101,7 @@ func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location)
 	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
 }
 
-func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Location) (erasure.Fingerprints, error) {
+func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at catalog.Location) (erasure.Fingerprints, error) {
 	switch {
 	case at.Index == catalog.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
@@ -111,7 +111,7 @@ func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Locat
 	return s.fleet.Check(ctx, job.Generation, int(at.Index))
 }
 
-func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Location) error {
+func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at catalog.Location) error {
 	g := job.Generation
 	m, ok := s.Cluster.Roster().Member(at.Node)
 	if !ok {
@@ -119,7 +119,7 @@ func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Locat
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
-	body, err := s.stores.Get(ctx, m.Peer(), upkeep.PieceName(at), 0, g.Ref.Len())
+	body, err := s.stores.Get(ctx, m.Peer(), leaderapi.PieceName(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/linux"
 	"granary/internal/piece"
@@ -34,12 +34,12 @@ func borrow(n int64) (buf []byte, release func()) {
 }
 
 // load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
-func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *upkeep.Result) error {
+func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *leaderapi.Result) error {
 	for at := range g.Pieces() {
 		if at.Node != s.Cluster.Self().ID {
 			continue
 		}
-		f, err := s.store.Open(upkeep.PieceName(at))
+		f, err := s.store.Open(leaderapi.PieceName(at))
 		if err == nil {
 			err = readCopy(f, g.Ref, stored)
 		}

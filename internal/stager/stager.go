@@ -21,7 +21,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -54,7 +54,7 @@ type Stager struct {
 
 	mu      sync.Mutex
 	reached time.Time // when a host last answered
-	running map[uint64]upkeep.Ticket
+	running map[uint64]leaderapi.Ticket
 }
 
 // New opens the stager's folder.
@@ -65,7 +65,7 @@ func New(cfg Config) (*Stager, error) {
 	}
 	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
 	return &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, origin: bundleread.New(cfg.Cluster, f),
-		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]upkeep.Ticket{}}, nil
+		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}, nil
 }
 
 // Register adds the store's routes.
@@ -147,9 +147,9 @@ func (s *Stager) watchHosts(ctx context.Context) {
 func (s *Stager) poll(ctx context.Context) error {
 	self := s.Cluster.Self().ID
 	s.mu.Lock()
-	poll := upkeep.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
+	poll := leaderapi.Poll{Stager: self, Memory: s.roomSize, CutOff: time.Since(s.reached) > cutOffAfter, Running: slices.Collect(maps.Values(s.running))}
 	s.mu.Unlock()
-	jobs, err := remote.Call(ctx, s.Cluster, upkeep.PollMethod, poll)
+	jobs, err := remote.Call(ctx, s.Cluster, leaderapi.PollMethod, poll)
 	if err != nil {
 		return err
 	}
@@ -159,13 +159,13 @@ func (s *Stager) poll(ctx context.Context) error {
 		s.running[job.ID] = job.Ticket
 		s.work.Go(func() {
 			began := time.Now()
-			result := upkeep.Result{Stager: self, ID: job.ID}
+			result := leaderapi.Result{Stager: self, ID: job.ID}
 			if err := s.run(ctx, job, &result); err != nil {
 				result.Error = err.Error()
 			}
 			jobSeconds.WithLabelValues(job.Kind.String()).Observe(time.Since(began).Seconds())
 			// If this fails, the next poll shows the leader that the job has ended.
-			_, _ = remote.Call(ctx, s.Cluster, upkeep.DoneMethod, result)
+			_, _ = remote.Call(ctx, s.Cluster, leaderapi.DoneMethod, result)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(s.running, job.ID)

@@ -12,7 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
@@ -25,13 +25,13 @@ var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_sta
 const deleteTime = 10 * time.Second // the leader's inventories find what is left after that
 
 // patience is how long a job may read and write. What it has stored by then is kept.
-func patience(job upkeep.Job) time.Duration {
+func patience(job leaderapi.Job) time.Duration {
 	const slowest = 512 << 10 // bytes a second
 	return 30*time.Second + time.Duration(job.Generation.Ref.Len()/slowest)*time.Second
 }
 
 // run does one job, and fills in what it finds even if it fails.
-func (s *Stager) run(ctx context.Context, job upkeep.Job, result *upkeep.Result) error {
+func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	memory := min(job.Memory, s.roomSize)
 	if err := s.room.Acquire(ctx, memory); err != nil {
 		return err
@@ -81,8 +81,8 @@ func (s *Stager) run(ctx context.Context, job upkeep.Job, result *upkeep.Result)
 }
 
 // write stores the job's pieces under the attempt's name.
-func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation, attempt uint64, result *upkeep.Result) (shardio.Placement, error) {
-	if job.Kind != upkeep.Copy && len(job.Write) == 0 {
+func (s *Stager) write(ctx context.Context, job leaderapi.Job, g catalog.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
+	if job.Kind != leaderapi.Copy && len(job.Write) == 0 {
 		return s.move(ctx, g, attempt, job.Move, result)
 	}
 	// Another job may have done some of the work since this one was planned.
@@ -92,7 +92,7 @@ func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation
 			indexes = append(indexes, int(i))
 		}
 	}
-	if job.Kind == upkeep.Copy && len(g.Copies) == 0 || job.Kind != upkeep.Copy && len(indexes) == 0 {
+	if job.Kind == leaderapi.Copy && len(g.Copies) == 0 || job.Kind != leaderapi.Copy && len(indexes) == 0 {
 		return shardio.Placement{}, nil
 	}
 	stored, release := borrow(g.Ref.Len())
@@ -100,7 +100,7 @@ func (s *Stager) write(ctx context.Context, job upkeep.Job, g catalog.Generation
 	if err := s.load(ctx, g, stored, result); err != nil {
 		return shardio.Placement{}, err
 	}
-	if job.Kind != upkeep.Copy {
+	if job.Kind != leaderapi.Copy {
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)
 	}
 	flip.Draw(flip.Checked).At(flip.Checked, stored)
@@ -123,7 +123,7 @@ func attemptOf(g catalog.Generation, index uint8) uint64 {
 }
 
 // move copies shards off draining hosts, one at a time so that no two go to one host.
-func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *upkeep.Result) (all shardio.Placement, failure error) {
+func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
 		from := g.Shards[i]
 		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
@@ -147,7 +147,7 @@ func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
 			s.work.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, deleteTime)
 				defer cancel()
-				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{upkeep.PieceName(at)})
+				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{leaderapi.PieceName(at)})
 			})
 		}
 	}

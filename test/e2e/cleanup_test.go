@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/test/cluster"
 )
 
 const grace = time.Second
 
 // collect runs the pass that retires and the pass that deletes.
-func collect(t *testing.T, c *cluster.Cluster) (r upkeep.GCReport) {
+func collect(t *testing.T, c *cluster.Cluster) (r leaderapi.GCReport) {
 	t.Helper()
 	granary(t, c, "gc")
 	time.Sleep(grace)

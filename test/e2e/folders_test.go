@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"granary/bench/checkpoint"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/up"
 	"granary/test/cluster"
 )
@@ -36,15 +36,15 @@ func filesIn(t *testing.T, c *cluster.Cluster, pattern string, names ...string) 
 	return paths
 }
 
-func awaitAllUp(t *testing.T, c *cluster.Cluster) upkeep.Status {
+func awaitAllUp(t *testing.T, c *cluster.Cluster) leaderapi.Status {
 	t.Helper()
-	return awaitStatus(t, c, func(s upkeep.Status) bool {
-		return len(nodesIn(s, upkeep.Up)) == len(s.Nodes) && s.Bundles.Degraded == 0
+	return awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return len(nodesIn(s, leaderapi.Up)) == len(s.Nodes) && s.Bundles.Degraded == 0
 	})
 }
 
-func nodeStatus(st upkeep.Status, name string) upkeep.NodeStatus {
-	return st.Nodes[slices.IndexFunc(st.Nodes, func(n upkeep.NodeStatus) bool { return n.Name == name })]
+func nodeStatus(st leaderapi.Status, name string) leaderapi.NodeStatus {
+	return st.Nodes[slices.IndexFunc(st.Nodes, func(n leaderapi.NodeStatus) bool { return n.Name == name })]
 }
 
 func nodeNamed(c *cluster.Cluster, name string) cluster.Node {
@@ -82,7 +82,7 @@ func TestSwappedFoldersLoseNothing(t *testing.T) {
 	swapFolders(t, c, holders...)
 	must(t, c.Revive(hosts...))
 	granary(t, c, "gc")
-	st = awaitStatus(t, c, func(s upkeep.Status) bool { return len(nodesIn(s, upkeep.WrongFolder)) == len(holders) })
+	st = awaitStatus(t, c, func(s leaderapi.Status) bool { return len(nodesIn(s, leaderapi.WrongFolder)) == len(holders) })
 	if !strings.Contains(fmt.Sprint(st.Warnings), "its pieces are listed on host-") || len(filesIn(t, c, "stamp_*", holders...)) > 0 {
 		t.Fatalf("the folders were stamped, or the warnings are only %q", st.Warnings)
 	}
@@ -103,7 +103,9 @@ func TestSwappedFoldersLoseNothing(t *testing.T) {
 	}
 	a, b := nodeNamed(c, "host-0"), nodeNamed(c, "host-1")
 	granary(t, c, "host", "add", a.Name+"="+b.PeerURL, b.Name+"="+a.PeerURL)
-	awaitStatus(t, c, func(s upkeep.Status) bool { return strings.Contains(nodeStatus(s, a.Name).Error, `leads to "host-1"`) })
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return strings.Contains(nodeStatus(s, a.Name).Error, `leads to "host-1"`)
+	})
 	granary(t, c, "host", "add", a.Name+"="+a.PeerURL, b.Name+"="+b.PeerURL)
 
 	// A control node stops rather than write to another's folder.
@@ -126,7 +128,9 @@ func TestDisksThatWereAwayCountAgainWithoutRepair(t *testing.T) {
 	}
 	must(t, c.Wipe(hosts...))
 	must(t, c.Revive(hosts...))
-	awaitStatus(t, c, func(s upkeep.Status) bool { return s.Bundles.Lost > 0 && len(nodesIn(s, upkeep.Up)) == len(s.Nodes) })
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return s.Bundles.Lost > 0 && len(nodesIn(s, leaderapi.Up)) == len(s.Nodes)
+	})
 
 	// The stagers cannot reach the hosts, so no shard can be read or rebuilt.
 	must(t, c.Partition(c.Names("stager"), hosts, false))
@@ -158,7 +162,7 @@ func TestHostThatDiesBeforeItsInventoryHoldsNothingUp(t *testing.T) {
 		must(t, os.Rename(bucket, bucket+".aside"))
 		must(t, os.WriteFile(bucket, nil, 0o600))
 		must(t, c.Heal())
-		awaitStatus(t, c, func(s upkeep.Status) bool { return nodeStatus(s, host).State == upkeep.Verifying })
+		awaitStatus(t, c, func(s leaderapi.Status) bool { return nodeStatus(s, host).State == leaderapi.Verifying })
 		must(t, c.Kill(host))
 
 		if newDisk { // its shards do not count, so they are replaced
@@ -169,8 +173,8 @@ func TestHostThatDiesBeforeItsInventoryHoldsNothingUp(t *testing.T) {
 		cp = cp.Next(checkpoint.Tensors)
 		push(t, c, repo, cp)
 		for _, b := range whereabouts(t, c, cp) {
-			old := slices.ContainsFunc(before, func(o upkeep.BundleInfo) bool { return o.Hash == b.Hash })
-			if old && len(b.Stagers) > 0 && nodeStatus(fullStatus(t, c), host).State != upkeep.Lost {
+			old := slices.ContainsFunc(before, func(o leaderapi.BundleInfo) bool { return o.Hash == b.Hash })
+			if old && len(b.Stagers) > 0 && nodeStatus(fullStatus(t, c), host).State != leaderapi.Lost {
 				t.Fatalf("a restart had bundle %s staged again", b.Hash)
 			}
 		}
@@ -213,8 +217,11 @@ func TestACopyOfANodeNeverCostsTheRealOneItsPlace(t *testing.T) {
 	cp, holders := placed(t, c)
 	for _, name := range []string{"stager-0", "gateway-1"} {
 		real := nodeNamed(c, name)
-		at := func(url string) func(upkeep.Status) bool {
-			return func(s upkeep.Status) bool { n := nodeStatus(s, name); return n.URL == url && n.State == upkeep.Up }
+		at := func(url string) func(leaderapi.Status) bool {
+			return func(s leaderapi.Status) bool {
+				n := nodeStatus(s, name)
+				return n.URL == url && n.State == leaderapi.Up
+			}
 		}
 		ready := func() bool { return answers(http.DefaultClient, real.Ops+"/readyz") }
 		for _, kind := range []string{"configuration", "address too", "folder too"} {
@@ -251,12 +258,12 @@ func TestACopyOfANodeNeverCostsTheRealOneItsPlace(t *testing.T) {
 		eventually(t, "the copy is in use", func() bool {
 			granary(t, c, "gc")
 			n := nodeStatus(fullStatus(t, c), host.Name)
-			return n.URL == url && n.State == upkeep.Up
+			return n.URL == url && n.State == leaderapi.Up
 		})
 		stop()
 		granary(t, c, "host", "add", host.Name+"="+host.PeerURL)
 		eventually(t, "every shard is in place", func() bool {
-			var r upkeep.FsckReport
+			var r leaderapi.FsckReport
 			return c.JSON(&r, "fsck", "--json") == nil && r.AtRisk == 0 && len(r.Unreached) == 0
 		})
 	}
@@ -281,7 +288,7 @@ func TestALaterHostKeyShutsTheEarlierOut(t *testing.T) {
 		must(t, os.WriteFile(path, key, 0o600))
 		must(t, c.Revive(host))
 	}
-	shutOut := func(s upkeep.Status) bool {
+	shutOut := func(s leaderapi.Status) bool {
 		return strings.Contains(nodeStatus(s, host).Error, "replaced by a later one")
 	}
 	first, err := os.ReadFile(path)

@@ -12,7 +12,7 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	hub "granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -58,9 +58,9 @@ func (w weights) pull() {
 	}
 }
 
-func (w weights) bundle() upkeep.BundleInfo {
+func (w weights) bundle() leaderapi.BundleInfo {
 	w.t.Helper()
-	var f struct{ Bundles []upkeep.BundleInfo }
+	var f struct{ Bundles []leaderapi.BundleInfo }
 	must(w.t, w.c.JSON(&f, "inspect", repo, w.name, "--json"))
 	return f.Bundles[0]
 }
@@ -81,7 +81,7 @@ func (w weights) sealWrongly(first, end int) {
 	for at := range g.Pieces() {
 		if int(at.Index) >= first && int(at.Index) < end {
 			host, _ := client.Roster().Member(at.Node)
-			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", upkeep.PieceName(at).String()))
+			paths, err := filepath.Glob(filepath.Join(w.c.NodeDir(host.Name), "*", "*", leaderapi.PieceName(at).String()))
 			must(t, err)
 			must(t, os.WriteFile(paths[0], wrong[at.Index], 0o600))
 		}
@@ -116,13 +116,13 @@ func TestShardsThatWereSealedWronglyAreFoundAndHealed(t *testing.T) {
 	must(t, c.Sim(append([]string{"set", "--latency", "300ms"}, w.bundle().Hosts[10:]...)...))
 	w.pull()
 	must(t, c.Sim("reset", "host"))
-	awaitStatus(t, c, func(s upkeep.Status) bool { return s.Repair.ShardsRebuilt == 1 && s.Bundles.Degraded == 0 })
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.Repair.ShardsRebuilt == 1 && s.Bundles.Degraded == 0 })
 
 	// Wrong parity is seldom read, so only an audit can be relied on to find it.
 	w.sealWrongly(10, 30)
 	granary(t, c, "fsck", "--deep")
-	st := awaitStatus(t, c, func(s upkeep.Status) bool { return s.Repair.ShardsRebuilt == 21 && s.Bundles.Degraded == 0 })
-	if sick := nodesIn(st, upkeep.Sick); len(sick) > 0 {
+	st := awaitStatus(t, c, func(s leaderapi.Status) bool { return s.Repair.ShardsRebuilt == 21 && s.Bundles.Degraded == 0 })
+	if sick := nodesIn(st, leaderapi.Sick); len(sick) > 0 {
 		t.Errorf("%v are blamed for what a stager did", sick)
 	}
 	sound(t, c)
@@ -156,7 +156,7 @@ func TestHostsThatKeepNothingGetNoShards(t *testing.T) {
 	if hosts := w.bundle().Hosts; len(hosts) != 30 || anyOf(hosts, dropping) {
 		t.Fatalf("the staged copies were freed for shards on %v", hosts)
 	}
-	sick := nodesIn(awaitStatus(t, c, func(s upkeep.Status) bool { return len(nodesIn(s, upkeep.Sick)) > 0 }), upkeep.Sick)
+	sick := nodesIn(awaitStatus(t, c, func(s leaderapi.Status) bool { return len(nodesIn(s, leaderapi.Sick)) > 0 }), leaderapi.Sick)
 	if text := granary(t, c, "status"); !strings.Contains(text, "sick") || slices.ContainsFunc(sick, func(name string) bool { return !slices.Contains(dropping, name) }) {
 		t.Fatalf("%v are sick, and status says %s", sick, text)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
 	"granary/internal/control/upkeep"
 	"granary/test/cluster"
 )
@@ -22,10 +23,10 @@ func placed(t *testing.T, c *cluster.Cluster) (*checkpoint.Checkpoint, []string)
 }
 
 // whereabouts inspects every bundle of a checkpoint.
-func whereabouts(t *testing.T, c *cluster.Cluster, cp *checkpoint.Checkpoint) (all []upkeep.BundleInfo) {
+func whereabouts(t *testing.T, c *cluster.Cluster, cp *checkpoint.Checkpoint) (all []leaderapi.BundleInfo) {
 	t.Helper()
 	for _, file := range cp.Files {
-		var f struct{ Bundles []upkeep.BundleInfo }
+		var f struct{ Bundles []leaderapi.BundleInfo }
 		must(t, c.JSON(&f, "inspect", repo, file.Name, "--json"))
 		all = append(all, f.Bundles...)
 	}
@@ -33,11 +34,11 @@ func whereabouts(t *testing.T, c *cluster.Cluster, cp *checkpoint.Checkpoint) (a
 }
 
 // awaitBundles polls until every bundle of the checkpoint satisfies ok.
-func awaitBundles(t *testing.T, c *cluster.Cluster, cp *checkpoint.Checkpoint, ok func(upkeep.BundleInfo) bool) {
+func awaitBundles(t *testing.T, c *cluster.Cluster, cp *checkpoint.Checkpoint, ok func(leaderapi.BundleInfo) bool) {
 	t.Helper()
 	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(200 * time.Millisecond) {
 		all := whereabouts(t, c, cp)
-		if !slices.ContainsFunc(all, func(b upkeep.BundleInfo) bool { return !ok(b) }) {
+		if !slices.ContainsFunc(all, func(b leaderapi.BundleInfo) bool { return !ok(b) }) {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("the bundles are still %+v", all)
@@ -50,19 +51,19 @@ func anyOf(names, wanted []string) bool {
 }
 
 // wholeWithout is for awaitBundles: on 30 hosts, none of them these.
-func wholeWithout(hosts ...string) func(upkeep.BundleInfo) bool {
-	return func(b upkeep.BundleInfo) bool {
+func wholeWithout(hosts ...string) func(leaderapi.BundleInfo) bool {
+	return func(b leaderapi.BundleInfo) bool {
 		return b.State == "placed" && len(b.Hosts) == 30 && !anyOf(b.Hosts, hosts)
 	}
 }
 
-func fullStatus(t *testing.T, c *cluster.Cluster) (st upkeep.Status) {
+func fullStatus(t *testing.T, c *cluster.Cluster) (st leaderapi.Status) {
 	t.Helper()
 	must(t, c.JSON(&st, "status", "--json"))
 	return st
 }
 
-func awaitStatus(t *testing.T, c *cluster.Cluster, ok func(upkeep.Status) bool) upkeep.Status {
+func awaitStatus(t *testing.T, c *cluster.Cluster, ok func(leaderapi.Status) bool) leaderapi.Status {
 	t.Helper()
 	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(200 * time.Millisecond) {
 		if st := fullStatus(t, c); ok(st) {
@@ -73,7 +74,7 @@ func awaitStatus(t *testing.T, c *cluster.Cluster, ok func(upkeep.Status) bool) 
 	}
 }
 
-func nodesIn(st upkeep.Status, state upkeep.NodeState) (names []string) {
+func nodesIn(st leaderapi.Status, state leaderapi.NodeState) (names []string) {
 	for _, n := range st.Nodes {
 		if n.State == state {
 			names = append(names, n.Name)
@@ -85,7 +86,7 @@ func nodesIn(st upkeep.Status, state upkeep.NodeState) (names []string) {
 // sound reads every piece, and requires that none is bad or wanting.
 func sound(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
-	var r upkeep.FsckReport
+	var r leaderapi.FsckReport
 	if must(t, c.JSON(&r, "fsck", "--deep", "--json")); r.Files == 0 || r.BadPieces+r.AtRisk+r.Lost != 0 {
 		t.Fatalf("fsck --deep: %+v", r)
 	}
@@ -113,7 +114,7 @@ func TestKilledHostsAreReplacedEvenIfTheLeaderDiesToo(t *testing.T) {
 
 	// They come back with shards that have been replaced, which must go.
 	must(t, c.Revive(hosts[:8]...))
-	awaitStatus(t, c, func(s upkeep.Status) bool { return len(nodesIn(s, upkeep.Up)) == len(s.Nodes) })
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return len(nodesIn(s, leaderapi.Up)) == len(s.Nodes) })
 	tight(t, c)
 	sound(t, c)
 
@@ -132,8 +133,8 @@ func TestRestartedEmptiedAndRolledBackHosts(t *testing.T) {
 		must(t, c.Snapshot(name))
 	}
 	must(t, c.Revive(hosts[:12]...))
-	awaitStatus(t, c, func(s upkeep.Status) bool {
-		return len(nodesIn(s, upkeep.Up)) == len(s.Nodes) && s.Bundles.Degraded == 0
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return len(nodesIn(s, leaderapi.Up)) == len(s.Nodes) && s.Bundles.Degraded == 0
 	})
 	if st := fullStatus(t, c); st.Repair.BadPieces != 0 {
 		t.Errorf("a restart alone cost %d pieces", st.Repair.BadPieces)
@@ -158,7 +159,7 @@ func TestRestartedEmptiedAndRolledBackHosts(t *testing.T) {
 func stopLying(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
 	must(t, c.Sim("reset", "host"))
-	awaitStatus(t, c, func(s upkeep.Status) bool { return s.Repair.Checking == 0 })
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.Repair.Checking == 0 })
 	await(t, c, cluster.Whole)
 }
 
@@ -192,7 +193,7 @@ func TestAuditsFindRottingAndLyingHosts(t *testing.T) {
 	must(t, c.Sim(append([]string{"set", "--corrupt", "1"}, hosts[:20]...)...))
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, cp)
-	awaitBundles(t, c, cp, func(b upkeep.BundleInfo) bool { return !slices.Equal(b.Hosts, hosts) })
+	awaitBundles(t, c, cp, func(b leaderapi.BundleInfo) bool { return !slices.Equal(b.Hosts, hosts) })
 }
 
 func TestFsckNamesLostFilesAndTheyReturnWithTheirHosts(t *testing.T) {
@@ -229,13 +230,13 @@ func TestLostAndRottenStagedCopiesAreReplaced(t *testing.T) {
 	first := whereabouts(t, c, cp)[0].Stagers
 	must(t, c.Wipe(first[0]))
 	must(t, c.Pause(first[1]))
-	awaitBundles(t, c, cp, func(b upkeep.BundleInfo) bool { return len(b.Stagers) == 3 && !anyOf(b.Stagers, first[:2]) })
+	awaitBundles(t, c, cp, func(b leaderapi.BundleInfo) bool { return len(b.Stagers) == 3 && !anyOf(b.Stagers, first[:2]) })
 
 	// Only the new copies are left now.
 	must(t, c.Wipe(first[1:]...))
 	must(t, c.Revive(first...))
-	awaitStatus(t, c, func(s upkeep.Status) bool {
-		return s.Bundles.Exposed == 0 && s.Staging.Used >= 3*s.UniqueBytes && !anyOf(slices.Concat(nodesIn(s, upkeep.Verifying), nodesIn(s, upkeep.Down), nodesIn(s, upkeep.Lost)), first)
+	awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return s.Bundles.Exposed == 0 && s.Staging.Used >= 3*s.UniqueBytes && !anyOf(slices.Concat(nodesIn(s, leaderapi.Verifying), nodesIn(s, leaderapi.Down), nodesIn(s, leaderapi.Lost)), first)
 	})
 	for _, name := range whereabouts(t, c, cp)[0].Stagers[:2] {
 		_, err := c.Corrupt(name, 100, rand.New(rand.NewPCG(1, 1)))
@@ -260,15 +261,15 @@ func TestCutOffHubRebuildsNothing(t *testing.T) {
 	cp, _ := placed(t, c)
 	before := whereabouts(t, c, cp)
 	must(t, c.Partition(c.Names("host"), nil, false))
-	st := awaitStatus(t, c, func(s upkeep.Status) bool {
-		return slices.ContainsFunc(s.Nodes, func(n upkeep.NodeStatus) bool { return n.SilentSeconds > upkeep.Local.HostLostAfter.Seconds()+3 })
+	st := awaitStatus(t, c, func(s leaderapi.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n leaderapi.NodeStatus) bool { return n.SilentSeconds > upkeep.Local.HostLostAfter.Seconds()+3 })
 	})
-	if lost := nodesIn(st, upkeep.Lost); len(lost) > 0 || len(st.Warnings) == 0 {
+	if lost := nodesIn(st, leaderapi.Lost); len(lost) > 0 || len(st.Warnings) == 0 {
 		t.Fatalf("lost %v, with warnings %q", lost, st.Warnings)
 	}
 	must(t, c.Heal())
 	await(t, c, cluster.Whole)
-	if after := whereabouts(t, c, cp); !slices.EqualFunc(before, after, func(a, b upkeep.BundleInfo) bool { return slices.Equal(a.Hosts, b.Hosts) }) {
+	if after := whereabouts(t, c, cp); !slices.EqualFunc(before, after, func(a, b leaderapi.BundleInfo) bool { return slices.Equal(a.Hosts, b.Hosts) }) {
 		t.Fatalf("shards moved from %+v to %+v", before, after)
 	}
 }
@@ -279,10 +280,10 @@ func TestTooFewHostsHoldBundlesInStagingWithoutSpinning(t *testing.T) {
 	dead := c.Names("host")[:15]
 	must(t, c.Kill(dead...))
 	cp := first.Next(checkpoint.Tensors) // which builds on degraded bundles
-	awaitBundles(t, c, first, func(b upkeep.BundleInfo) bool { return len(b.Hosts) == 25 && !anyOf(b.Hosts, dead) })
+	awaitBundles(t, c, first, func(b leaderapi.BundleInfo) bool { return len(b.Hosts) == 25 && !anyOf(b.Hosts, dead) })
 	push(t, c, repo, cp)
-	awaitBundles(t, c, cp, func(b upkeep.BundleInfo) bool { return len(b.Hosts) == 25 && len(b.Stagers) >= 3 })
-	awaitStatus(t, c, func(s upkeep.Status) bool { return s.Staging.Placing+s.Repair.Running == 0 })
+	awaitBundles(t, c, cp, func(b leaderapi.BundleInfo) bool { return len(b.Hosts) == 25 && len(b.Stagers) >= 3 })
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.Staging.Placing+s.Repair.Running == 0 })
 
 	writes := func() float64 {
 		return metric(t, c.Nodes("control"), `granary_catalog_request_seconds_count{op="OpenAttempts"}`)
@@ -304,8 +305,8 @@ func TestFailureDomainIsLostAndComesBack(t *testing.T) {
 	for _, n := range c.Nodes("host") {
 		domains[n.Domain] = append(domains[n.Domain], n.Name)
 	}
-	within := func(limit int) func(upkeep.BundleInfo) bool {
-		return func(b upkeep.BundleInfo) bool {
+	within := func(limit int) func(leaderapi.BundleInfo) bool {
+		return func(b leaderapi.BundleInfo) bool {
 			for _, hosts := range domains {
 				if len(slices.DeleteFunc(slices.Clone(b.Hosts), func(h string) bool { return !slices.Contains(hosts, h) })) > limit {
 					return false

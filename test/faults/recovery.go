@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
@@ -97,17 +97,17 @@ func (r *run) awaitShards(ctx context.Context) int {
 func (r *run) nodesAreBack(context.Context) error {
 	nodes, err := r.nodeStates()
 	for name, state := range nodes {
-		if state == upkeep.Down || state == upkeep.Lost {
+		if state == leaderapi.Down || state == leaderapi.Lost {
 			err = errors.Join(err, fmt.Errorf("%s is %s", name, state))
 		}
 	}
 	return err
 }
 
-func (r *run) nodeStates() (map[string]upkeep.NodeState, error) {
-	var status upkeep.Status
+func (r *run) nodeStates() (map[string]leaderapi.NodeState, error) {
+	var status leaderapi.Status
 	err := r.cluster.JSON(&status, "status", "--json")
-	states := map[string]upkeep.NodeState{}
+	states := map[string]leaderapi.NodeState{}
 	for _, n := range status.Nodes {
 		states[n.Name] = n.State
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	controls "granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/test/cluster"
 )
 
@@ -185,7 +185,7 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		}
 	})
 	every(time.Second, func() {
-		if _, err := controls.CallLong(ctx, r.watcher.catalog, upkeep.GCMethod, struct{}{}); err == nil { // faults make it fail
+		if _, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
 		}
 	})

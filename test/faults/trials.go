@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 )
 
 // trial is a fault that shows little unless it is made exactly right, so it comes alone,
@@ -110,7 +110,7 @@ func (r *run) keepDroppingWrites(ctx context.Context) error {
 	}
 	r.await(ctx, "the hub has found out the hosts that drop writes", func(context.Context) error {
 		nodes, err := r.nodeStates()
-		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return err == nil && nodes[host] != upkeep.Up })
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return err == nil && nodes[host] != leaderapi.Up })
 		if len(hosts) > 0 {
 			return fmt.Errorf("%v are up", hosts)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -38,7 +39,7 @@ func (l *leader) suspect(_ context.Context, pieces []catalog.Location) (none str
 		}
 		for gen, pieces := range doubted {
 			g, _ := v.Generation(gen)
-			tasks = append(tasks, p.check(&g, Recheck, pieces, rebuilt))
+			tasks = append(tasks, p.check(&g, leaderapi.Recheck, pieces, rebuilt))
 		}
 	})
 	l.offer(tasks...)
@@ -46,8 +47,8 @@ func (l *leader) suspect(_ context.Context, pieces []catalog.Location) (none str
 }
 
 // check makes a task that reads the given pieces.
-func (p *picture) check(g *catalog.Generation, kind Kind, pieces []catalog.Location, d depth) *task {
-	t := p.task(Job{Ticket: Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Check: pieces, Rebuild: d == rebuilt})
+func (p *picture) check(g *catalog.Generation, kind leaderapi.Kind, pieces []catalog.Location, d depth) *task {
+	t := p.task(leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Check: pieces, Rebuild: d == rebuilt})
 	t.check, t.depth = pieces, d
 	return t
 }
@@ -93,11 +94,11 @@ func (l *leader) auditor() func() error {
 		p, due := l.picture.Load(), int(owed)
 		next, err = l.walk(next, due, func(_ *catalog.View, g *catalog.Generation) {
 			if pieces := p.readable(g, 0); len(pieces) > 0 && !p.cutOff {
-				tasks = append(tasks, p.check(g, Audit, pieces, rebuilt))
+				tasks = append(tasks, p.check(g, leaderapi.Audit, pieces, rebuilt))
 			}
 		})
 		owed, next = owed-float64(due), max(next, 1)
-		l.auditAll(l.ctx, tasks, forRoutine, func(*task, Result) {})
+		l.auditAll(l.ctx, tasks, forRoutine, func(*task, leaderapi.Result) {})
 		return err
 	}
 }
@@ -105,16 +106,16 @@ func (l *leader) auditor() func() error {
 const auditsAtOnce = 64
 
 // auditAll runs the tasks, a bounded number at once. It passes their results to each, one at a time.
-func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each func(*task, Result)) {
+func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each func(*task, leaderapi.Result)) {
 	type outcome struct {
 		t *task
-		r Result
+		r leaderapi.Result
 	}
 	done := make(chan outcome, auditsAtOnce)
 	for running := 0; len(tasks) > 0 || running > 0; {
 		if len(tasks) > 0 && running < auditsAtOnce {
 			t := tasks[0]
-			t.rank, t.report = rank, func(r Result) { done <- outcome{t, r} }
+			t.rank, t.report = rank, func(r leaderapi.Result) { done <- outcome{t, r} }
 			tasks, running = tasks[1:], running+1
 			l.offer(t)
 			continue
@@ -164,13 +165,13 @@ func (l *leader) searchHost(id catalog.NodeID, start uint64) (err error) {
 		if from, err = l.walk(from, walkGens, func(_ *catalog.View, g *catalog.Generation) {
 			sound := slices.ContainsFunc(g.Shards, func(piece catalog.Piece) bool { return piece.Node == id && p.reaches(piece) })
 			if sound && (!wrapped || g.Ref.Gen < start) {
-				tasks = append(tasks, p.check(g, Audit, p.readable(g, id), wholePiece))
+				tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, id), wholePiece))
 			}
 		}); err != nil {
 			return err
 		}
 		for batch := range slices.Chunk(tasks, 4) { // few at a time, since every read goes to one host
-			l.auditAll(l.ctx, batch, forSickHost, func(_ *task, r Result) {
+			l.auditAll(l.ctx, batch, forSickHost, func(_ *task, r leaderapi.Result) {
 				if good++; len(r.Bad) > 0 {
 					good = 0
 				}

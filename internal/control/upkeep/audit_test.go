@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
 
@@ -19,9 +20,9 @@ func (r *rig) check(t *testing.T, bad func(catalog.Location) bool) (read func() 
 	r.began = time.Time{}
 	stager.Go(func() {
 		for ctx.Err() == nil {
-			jobs, _ := r.poll(ctx, Poll{Stager: 1, Memory: 1 << 30})
+			jobs, _ := r.poll(ctx, leaderapi.Poll{Stager: 1, Memory: 1 << 30})
 			for _, job := range jobs {
-				result := Result{Stager: 1, ID: job.ID}
+				result := leaderapi.Result{Stager: 1, ID: job.ID}
 				for _, at := range job.Check {
 					if reads[at]++; bad(at) {
 						result.Bad = append(result.Bad, at)

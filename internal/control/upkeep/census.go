@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 // census is one walk over every generation, judged by one picture.
@@ -78,10 +79,10 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 		} else {
 			c.spoilt++
 		}
-		if job, ok := p.plan(g, Recheck); ok && len(c.rechecks) < maxWaiting/2 {
+		if job, ok := p.plan(g, leaderapi.Recheck); ok && len(c.rechecks) < maxWaiting/2 {
 			c.rechecks = append(c.rechecks, p.task(job))
 		}
-		if job, ok := p.plan(g, Repair); ok {
+		if job, ok := p.plan(g, leaderapi.Repair); ok {
 			c.addRepair(job)
 		}
 		return
@@ -91,7 +92,7 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 	}
 	c.waiting++
 	c.bytes += g.Ref.Len()
-	if job, ok := p.plan(g, Repair); ok {
+	if job, ok := p.plan(g, leaderapi.Repair); ok {
 		c.addRepair(job)
 	} else if p.room(g) == 0 {
 		c.stuck++
@@ -108,8 +109,8 @@ func (c *tally) countDraining(g *catalog.Generation) (found bool) {
 		}
 		found = true
 		c.draining[at.Node]++
-		_, placing := p.plan(g, Place)
-		_, repairing := p.plan(g, Repair)
+		_, placing := p.plan(g, leaderapi.Place)
+		_, repairing := p.plan(g, leaderapi.Repair)
 		if !placing && !repairing {
 			c.unmovable[at.Node]++
 		}
@@ -117,7 +118,7 @@ func (c *tally) countDraining(g *catalog.Generation) (found bool) {
 	return found
 }
 
-func (c *tally) addRepair(job Job) {
+func (c *tally) addRepair(job leaderapi.Job) {
 	if c.repairs = append(c.repairs, c.p.task(job)); len(c.repairs) == 2*maxWaiting {
 		c.trim()
 	}
@@ -185,7 +186,7 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 	c.trim()
 	c.took = time.Since(c.began)
 	l.mu.Lock()
-	l.queue.replace(Repair, c.repairs)
+	l.queue.replace(leaderapi.Repair, c.repairs)
 	l.mu.Unlock()
 	l.offer(c.rechecks...)
 	l.census.Store(c.census)

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/control/backup"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -77,7 +78,7 @@ func (l *leader) cleanIfDue() error {
 
 // gc runs one cleanup pass. A node that does not answer keeps its condemned pieces until a later inventory deletes
 // them.
-func (l *leader) gc(ctx context.Context, _ struct{}) (r GCReport, err error) {
+func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err error) {
 	if err := acquire(ctx, l.cleaning); err != nil {
 		return r, err
 	}
@@ -107,7 +108,7 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r GCReport, err error) {
 }
 
 // sweep runs the steps of a pass from the given one on, deletes what they condemn, and adds to the report.
-func (l *leader) sweep(ctx context.Context, first catalog.Sweep, r *GCReport) error {
+func (l *leader) sweep(ctx context.Context, first catalog.Sweep, r *leaderapi.GCReport) error {
 	var condemned []catalog.Location
 	for step := &first; step != nil; {
 		swept, err := remote.Do(ctx, l.Cluster, *step)

@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/control/leaderapi"
 )
 
 // Whatever a host has been through, a shard that commits refuse is replaced, and so
@@ -21,7 +22,7 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 			}
 			placed, staged := placedOn(1, 1), placedOn(1, 1)
 			staged.Copies = stagedOn(41, 42, 43).Copies
-			if _, early := w.picture().plan(placed, Repair); early {
+			if _, early := w.picture().plan(placed, leaderapi.Repair); early {
 				t.Errorf("same disk %v: repair does not wait for an inventory that is under way", sameDisk)
 			}
 			if w.silent[1] = fate == "dies"; !w.silent[1] {
@@ -29,8 +30,8 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 			}
 			w.pass(12)
 			p := w.picture()
-			_, repairs := p.plan(placed, Repair)
-			job, _ := p.plan(staged, Place)
+			_, repairs := p.plan(placed, leaderapi.Repair)
+			job, _ := p.plan(staged, leaderapi.Place)
 			if counts := host.Counts(placed.Shards[0]); host.Lost || counts != sameDisk || repairs == counts || !slices.Equal(job.Write, []uint8{0}) {
 				t.Errorf("same disk %v, %s: counts %v, repaired %v, and placing writes %v", sameDisk, fate, counts, repairs, job.Write)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -31,7 +32,7 @@ func (l *leader) limits(now time.Time) limits {
 	if now.Sub(l.busyAt) < busyFor && !l.queue.urgent() {
 		repair, rate = repair/4, rate/4
 	}
-	return limits{[kinds]int64{Copy: place, Place: place, Repair: repair, Recheck: repair / 2, Audit: repair}, rate, p.suits}
+	return limits{[kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair, leaderapi.Recheck: repair / 2, leaderapi.Audit: repair}, rate, p.suits}
 }
 
 func (l *leader) dispatch() {
@@ -71,7 +72,7 @@ func (l *leader) watchStaged() {
 				}
 				fresh = fresh || !seen[gen]
 				g, _ := v.Generation(gen)
-				for _, kind := range []Kind{Copy, Place} {
+				for _, kind := range []leaderapi.Kind{leaderapi.Copy, leaderapi.Place} {
 					if job, ok := p.plan(&g, kind); ok {
 						tasks = append(tasks, p.task(job))
 					}
@@ -104,7 +105,7 @@ func (l *leader) noteBusy() {
 	l.busyAt = time.Now()
 }
 
-func (l *leader) poll(ctx context.Context, p Poll) ([]Job, error) {
+func (l *leader) poll(ctx context.Context, p leaderapi.Poll) ([]leaderapi.Job, error) {
 	if p.Stager == 0 || p.Memory <= 0 {
 		return nil, rpc.Errorf(http.StatusBadRequest, "a poll must name its stager and its memory")
 	}
@@ -136,7 +137,7 @@ func (l *leader) poll(ctx context.Context, p Poll) ([]Job, error) {
 }
 
 // handOut plans the tasks given to w from the catalog as it is now, and drops those with nothing left to do.
-func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped bool, err error) {
+func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, dropped bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w.wake != wake {
@@ -158,7 +159,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped boo
 			if !ok {
 				l.queue.end(t, t.ID)
 				if dropped = true; t.report != nil {
-					t.report(Result{})
+					t.report(leaderapi.Result{})
 				}
 				continue
 			}
@@ -169,14 +170,14 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []Job, dropped boo
 			if t.failures%2 == 1 { // copying from a draining host may be what failed, so every other try rebuilds
 				job.Write, job.Move = append(job.Write, job.Move...), nil
 			}
-			job.Ticket, job.Rebuild, job.Spot = t.Ticket, t.depth == rebuilt || t.Kind == Recheck, t.depth == lastBlock
+			job.Ticket, job.Rebuild, job.Spot = t.Ticket, t.depth == rebuilt || t.Kind == leaderapi.Recheck, t.depth == lastBlock
 			jobs = append(jobs, job)
 		}
 	})
 	return jobs, dropped, err
 }
 
-func (l *leader) done(ctx context.Context, r Result) (none struct{}, err error) {
+func (l *leader) done(ctx context.Context, r leaderapi.Result) (none struct{}, err error) {
 	l.mu.Lock()
 	var t *task
 	var lives map[catalog.NodeID]uint32
@@ -214,7 +215,7 @@ func (l *leader) done(ctx context.Context, r Result) (none struct{}, err error) 
 		}
 	}
 	jobsDone.WithLabelValues(t.Kind.String(), outcome).Inc()
-	if t.Kind == Repair {
+	if t.Kind == leaderapi.Repair {
 		l.rebuilt.Add(int64(r.Stored))
 	}
 	if t.report != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 	"granary/internal/rpc"
 )
@@ -31,7 +32,7 @@ func (r *rig) hear(silent int) {
 func TestStatusCallsNoNodeUpThatHasNotAnswered(t *testing.T) {
 	r := newRig(t, 30, 0)
 	r.place(inOrder)
-	expect := func(when string, lastHost NodeState, pending Pending) {
+	expect := func(when string, lastHost leaderapi.NodeState, pending leaderapi.Pending) {
 		t.Helper()
 		st := must.Get(r.describe())
 		if got := st.Nodes[32].State; got != lastHost {
@@ -41,16 +42,16 @@ func TestStatusCallsNoNodeUpThatHasNotAnswered(t *testing.T) {
 			t.Errorf("%s %+v is pending, want %+v", when, st.Pending, pending)
 		}
 	}
-	expect("before any probe", Unknown, Pending{Census: true, Hosts: 30, Stagers: 3})
+	expect("before any probe", leaderapi.Unknown, leaderapi.Pending{Census: true, Hosts: 30, Stagers: 3})
 	r.hear(0)
 	must.Get(r.recount(r.ctx))
-	expect("after its answer", Up, Pending{})
+	expect("after its answer", leaderapi.Up, leaderapi.Pending{})
 	r.live.nodes[33].probeAt = time.Now().Add(-3 * time.Second)
-	expect("while its probe hangs", Unknown, Pending{Hosts: 1})
+	expect("while its probe hangs", leaderapi.Unknown, leaderapi.Pending{Hosts: 1})
 	r.hear(1)
-	expect("before the next census", Down, Pending{Hosts: 1})
+	expect("before the next census", leaderapi.Down, leaderapi.Pending{Hosts: 1})
 	must.Get(r.recount(r.ctx))
-	expect("after it", Down, Pending{})
+	expect("after it", leaderapi.Down, leaderapi.Pending{})
 }
 
 func TestNewLeaderTakesOverAHostsSilence(t *testing.T) {
@@ -74,7 +75,7 @@ func TestRepairDoesNotYieldWithHalfTheMarginGone(t *testing.T) {
 	r := newRig(t, 40, 0)
 	idle := r.limits(r.busyAt.Add(busyFor)).rate
 	for shards := 29; shards >= 10; shards-- {
-		r.queue.replace(Repair, []*task{{Ticket: Ticket{Kind: Repair, Gen: 1}, rank: shards - 10}})
+		r.queue.replace(leaderapi.Repair, []*task{{Ticket: leaderapi.Ticket{Kind: leaderapi.Repair, Gen: 1}, rank: shards - 10}})
 		if full := r.limits(r.busyAt).rate == idle; full != (shards <= 20) {
 			t.Errorf("with %d shards left, having the whole budget is %v", shards, full)
 		}

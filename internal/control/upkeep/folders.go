@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/control/backup"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -190,7 +191,7 @@ func (l *leader) authenticate(ctx context.Context, n catalog.Node, g catalog.Gen
 	if at.Index < catalog.Shards {
 		return l.shardReader(l.picture.Load()).SpotCheck(ctx, withOnly(g, at), int(at.Index))
 	}
-	body, err := l.stores.Get(ctx, n.Peer(), PieceName(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
+	body, err := l.stores.Get(ctx, n.Peer(), leaderapi.PieceName(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
 	if err != nil {
 		return err
 	}

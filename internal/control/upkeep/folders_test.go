@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -113,7 +114,7 @@ func TestAnotherClustersFolderIsNeverSwept(t *testing.T) {
 			before := r.held(host)
 			r.takeStock(host)
 			must.Get(r.gc(r.ctx, struct{}{}))
-			if r.held(host) != before || i > 0 && r.picture.Load().node(host).state() != WrongFolder {
+			if r.held(host) != before || i > 0 && r.picture.Load().node(host).state() != leaderapi.WrongFolder {
 				t.Fatalf("case %d: %d of %d pieces are left, on a host that is %s", i, r.held(host), before, r.picture.Load().node(host).state())
 			}
 		}
@@ -125,7 +126,7 @@ func TestPiecesOfUnknownOriginOutliveLaterWrites(t *testing.T) {
 	gone := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
 	must.Get(remote.Do(r.ctx, r.Cluster, catalog.CloseAttempts{IDs: []uint64{gone}}))
 	r.put(catalog.Location{Node: 4, Gen: gone, Attempt: gone}, 9)
-	if said := r.takeStock(4); r.picture.Load().node(4).state() != Up || !strings.Contains(said, "node-4 (1)") {
+	if said := r.takeStock(4); r.picture.Load().node(4).state() != leaderapi.Up || !strings.Contains(said, "node-4 (1)") {
 		t.Fatalf("the host is %s, with %q", r.picture.Load().node(4).state(), said)
 	}
 	for range 2 * convincing {
@@ -151,7 +152,7 @@ func TestHostThatIsAddedWithPiecesIsNotTakenForEmpty(t *testing.T) {
 		for range 3 {
 			must.Get(r.gc(r.ctx, struct{}{}))
 		}
-		if r.held(4) != before || r.picture.Load().node(id).state() != WrongFolder {
+		if r.held(4) != before || r.picture.Load().node(id).state() != leaderapi.WrongFolder {
 			t.Fatalf("%d of %d pieces are left, on a host that is %s", r.held(4), before, r.picture.Load().node(id).state())
 		}
 	})
@@ -165,13 +166,13 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 			return must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.picture.Load().node(hosts[0]).Node})).strays
 		}
 		listed := catalog.Location{Node: hosts[1], Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: 1}
-		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(PieceName(listed))).Name()))
+		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(leaderapi.PieceName(listed))).Name()))
 		write := func(host catalog.NodeID) {
-			must.Get(r.disks[host].Put(piece.Put{Name: PieceName(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
+			must.Get(r.disks[host].Put(piece.Put{Name: leaderapi.PieceName(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
 		}
 		sweep() // of any spare that the placement left
 		write(hosts[0])
-		must.Do(r.disks[listed.Node].Delete(PieceName(listed)))
+		must.Do(r.disks[listed.Node].Delete(leaderapi.PieceName(listed)))
 		if sweep() != 0 || len(r.live.folderWarnings()) == 0 {
 			t.Fatal("a shard that was moved to another host was swept, or kept in silence")
 		}

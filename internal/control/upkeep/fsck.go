@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -23,7 +24,7 @@ type checkup struct {
 }
 
 // fsck brings the catalog up to date with what nodes hold, and then judges each file by its weakest bundle.
-func (l *leader) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err error) {
+func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.FsckReport, err error) {
 	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
@@ -35,7 +36,7 @@ func (l *leader) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err e
 		var tasks []*task
 		p := l.picture.Load()
 		if from, err = l.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
-			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), rebuilt))
+			tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, 0), rebuilt))
 		}); err != nil {
 			return r, err
 		}
@@ -52,7 +53,7 @@ func (l *leader) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err e
 		return r, err
 	}
 	p := l.picture.Load()
-	r = FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
+	r = leaderapi.FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []leaderapi.FileProblem{}}
 	return r, l.judgeFiles(ctx, c, &r)
 }
 
@@ -62,7 +63,7 @@ func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) erro
 	var failure string
 	for range tries {
 		var again []*task
-		l.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
+		l.auditAll(ctx, tasks, forOperator, func(t *task, r leaderapi.Result) {
 			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
 				t.failedOn = append(t.failedOn, r.Stager)
 				again, failure = append(again, t), r.Error
@@ -75,7 +76,7 @@ func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) erro
 	return rpc.Errorf(http.StatusConflict, "%d bundles could not be checked: %s", len(tasks), failure)
 }
 
-func (c checkup) note(t *task, r Result) {
+func (c checkup) note(t *task, r leaderapi.Result) {
 	for _, at := range r.Silent {
 		if len(c.silent) < windowPieces {
 			c.silent[at] = true
@@ -110,12 +111,12 @@ func slack(shards, copies int) int {
 }
 
 type weakFile struct {
-	FileProblem
+	leaderapi.FileProblem
 	repo catalog.RepoID
 	sum  catalog.SHA256
 }
 
-func (l *leader) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error {
+func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckReport) error {
 	var weak []weakFile
 	var repo catalog.RepoID
 	var from catalog.SHA256
@@ -155,10 +156,10 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error
 }
 
 // weakest finds the file's weakest bundle, if any is short of pieces.
-func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst FileProblem, found bool) {
+func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem, found bool) {
 	for hash, g := range v.FileGenerations(repo, sum) {
 		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.Shards, h.Copies) < slack(worst.Shards, worst.Copies)) {
-			worst, found = FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
+			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
 		}
 	}
 	return worst, found

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 )
 
@@ -121,7 +122,7 @@ func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from u
 		}
 		for at, piece := range g.Pieces() {
 			if list, ok := w.pieces[at.Node]; ok {
-				w.pieces[at.Node] = append(list, expected{PieceName(at), pieceLen(g.Ref, at), piece.Missing})
+				w.pieces[at.Node] = append(list, expected{leaderapi.PieceName(at), pieceLen(g.Ref, at), piece.Missing})
 				pieces++
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -80,7 +81,7 @@ func (r *rig) place(host func(i int) catalog.NodeID) (shards []catalog.Location)
 }
 
 func (r *rig) put(at catalog.Location, size int64) {
-	must.Get(r.disks[at.Node].Put(piece.Put{Name: PieceName(at), Len: size}, bytes.NewReader(make([]byte, size))))
+	must.Get(r.disks[at.Node].Put(piece.Put{Name: leaderapi.PieceName(at), Len: size}, bytes.NewReader(make([]byte, size))))
 }
 
 func (r *rig) restart(id catalog.NodeID) catalog.Node {
@@ -99,7 +100,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 		for _, at := range r.place(inOrder) {
 			switch good[at] = false; rng.IntN(5) {
 			case 0:
-				must.Do(r.disks[at.Node].Delete(PieceName(at)))
+				must.Do(r.disks[at.Node].Delete(leaderapi.PieceName(at)))
 			case 1:
 				r.put(at, 3) // truncated, but listed, so not a stray
 				kept++

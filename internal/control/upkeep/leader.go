@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -73,13 +74,13 @@ func newLeader(ctx context.Context, cfg Config) *leader {
 // Register adds the leader's routes.
 func (k *Keeper) Register(mux *http.ServeMux) {
 	handle(k, mux, remote.HeartbeatMethod, (*leader).heartbeat)
-	handle(k, mux, PollMethod, (*leader).poll)
-	handle(k, mux, DoneMethod, (*leader).done)
-	handle(k, mux, SuspectMethod, (*leader).suspect)
-	handle(k, mux, StatusMethod, (*leader).status)
-	handle(k, mux, InspectMethod, (*leader).inspect)
-	handle(k, mux, GCMethod, (*leader).gc)
-	handle(k, mux, FsckMethod, (*leader).fsck)
+	handle(k, mux, leaderapi.PollMethod, (*leader).poll)
+	handle(k, mux, leaderapi.DoneMethod, (*leader).done)
+	handle(k, mux, leaderapi.SuspectMethod, (*leader).suspect)
+	handle(k, mux, leaderapi.StatusMethod, (*leader).status)
+	handle(k, mux, leaderapi.InspectMethod, (*leader).inspect)
+	handle(k, mux, leaderapi.GCMethod, (*leader).gc)
+	handle(k, mux, leaderapi.FsckMethod, (*leader).fsck)
 }
 
 // handle serves m during a tenure, and sends the caller elsewhere if the tenure ends first.

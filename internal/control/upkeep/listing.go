@@ -7,6 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
@@ -101,7 +102,7 @@ func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, 
 	g, stored := v.Generation(at.Gen)
 	seen := sighting{at: at, size: have.Size, stored: stored, fits: stored && have.Size == pieceLen(g.Ref, at)}
 	for listed := range g.Pieces() {
-		if listed.Node != node && PieceName(listed) == have.Name {
+		if listed.Node != node && leaderapi.PieceName(listed) == have.Name {
 			seen.twins = append(seen.twins, listed)
 		}
 	}

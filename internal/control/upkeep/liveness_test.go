@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -92,7 +93,7 @@ func TestSilenceAddsUpOverLeadersButNotWhileThereIsNone(t *testing.T) {
 	w.silence(1, 10, true)
 	for leader := range 4 {
 		w.elect(24 * time.Hour)
-		if leader > 0 && w.picture().node(1).state() != Down {
+		if leader > 0 && w.picture().node(1).state() != leaderapi.Down {
 			t.Fatal("a new leader takes a silent host to be up")
 		}
 		w.silent[10] = leader != 1 // its clock starts again
@@ -138,7 +139,7 @@ func TestNodeIsDownAtOnceAndLostAfterItsDelay(t *testing.T) {
 	w := newWatch(40, 0)
 	w.pass(1)
 	w.silent[3], w.silent[41] = true, true
-	if lost := w.pass(4); len(lost) != 0 || w.picture().node(3).state() != Down {
+	if lost := w.pass(4); len(lost) != 0 || w.picture().node(3).state() != leaderapi.Down {
 		t.Fatalf("lost %v, and host 3 is %s", lost, w.picture().node(3).state())
 	}
 	if lost := w.pass(50); !slices.Equal(lost, []catalog.NodeID{41}) {
@@ -222,7 +223,7 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 		for range sickAt {
 			w.strike(catalog.Location{Node: 2, Gen: 1}, w.now)
 		}
-		if p := w.picture(); p.hosts != want || p.node(2).state() != Sick {
+		if p := w.picture(); p.hosts != want || p.node(2).state() != leaderapi.Sick {
 			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.hosts, hosts, p.node(2).state())
 		}
 		if w.pass(121); w.picture().hosts != hosts {

@@ -8,11 +8,12 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 )
 
 // recordFindings puts what a job learnt about pieces into the catalog. lives holds each node's Life as of the
 // start of the job.
-func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog.NodeID]uint32) error {
+func (l *leader) recordFindings(ctx context.Context, r leaderapi.Result, lives map[catalog.NodeID]uint32) error {
 	l.queue.writes.add(r.Written, time.Now())
 	l.distrust(r.Unkept)
 	if err := l.recordVerdicts(ctx, r); err != nil {
@@ -40,7 +41,7 @@ func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog
 		run := l.live.strike(at, time.Now())
 		l.mu.Unlock()
 		if run&(run-1) == 0 { // log only at each power of two
-			slog.Warn("piece is absent or corrupt", "on", l.picture.Load().node(at.Node).Name, "piece", PieceName(at).String(), "lately", run)
+			slog.Warn("piece is absent or corrupt", "on", l.picture.Load().node(at.Node).Name, "piece", leaderapi.PieceName(at).String(), "lately", run)
 		}
 	}
 	found, err := l.matching(r.Good, func(p catalog.Piece) bool { return p.Missing && !p.Wrong })
@@ -53,7 +54,7 @@ func (l *leader) recordFindings(ctx context.Context, r Result, lives map[catalog
 
 // recordVerdicts puts the outcome of comparing shards with their bundle into the
 // catalog. No host is blamed: it cannot make a wrong shard that authenticates.
-func (l *leader) recordVerdicts(ctx context.Context, r Result) error {
+func (l *leader) recordVerdicts(ctx context.Context, r leaderapi.Result) error {
 	wrong, err := l.matching(r.Wrong, func(p catalog.Piece) bool { return !p.Wrong })
 	if err != nil {
 		return err
@@ -99,7 +100,7 @@ func (l *leader) distrust(unkept []catalog.Location) {
 	for _, at := range unkept {
 		if run := l.live.strike(at, time.Now()); run > 0 && run <= sickAt {
 			l.live.nodes[at.Node].strikes = sickAt
-			slog.Warn("host acknowledged a shard and did not keep it", "on", l.live.nodes[at.Node].Name, "piece", PieceName(at).String())
+			slog.Warn("host acknowledged a shard and did not keep it", "on", l.live.nodes[at.Node].Name, "piece", leaderapi.PieceName(at).String())
 		}
 	}
 }
@@ -119,7 +120,7 @@ func (l *leader) welcomeBack(ctx context.Context, n catalog.Node, pieces []catal
 					back = append(back, at)
 				} else if listed && !n.Verified {
 					g, _ := v.Generation(at.Gen)
-					reads = append(reads, l.picture.Load().check(&g, Recheck, []catalog.Location{at}, rebuilt))
+					reads = append(reads, l.picture.Load().check(&g, leaderapi.Recheck, []catalog.Location{at}, rebuilt))
 				}
 			}
 		})

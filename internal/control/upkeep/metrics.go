@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 var (
@@ -45,11 +46,11 @@ func (l *leader) publishMetrics() error {
 	var used, capacity int64
 	nodes := map[[2]string]float64{}
 	for _, n := range st.Nodes {
-		for _, state := range []NodeState{Up, Unknown, Verifying, Sick, Down, Lost} {
+		for _, state := range []leaderapi.NodeState{leaderapi.Up, leaderapi.Unknown, leaderapi.Verifying, leaderapi.Sick, leaderapi.Down, leaderapi.Lost} {
 			nodes[[2]string{string(n.Role), string(state)}] += 0
 		}
 		nodes[[2]string{string(n.Role), string(n.State)}]++
-		if n.Role == catalog.Host && n.State != Lost {
+		if n.Role == catalog.Host && n.State != leaderapi.Lost {
 			used, capacity = used+n.Used, capacity+n.Capacity
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/shardio"
 )
@@ -222,7 +223,7 @@ func (l *leader) goodOrphans(ctx context.Context, pieces map[catalog.Location]ca
 				good = append(good, at)
 			} else if failures[at.Node]++; shardio.Damaged(err) {
 				o.on(at.Node).damaged[at] = lives[at.Node]
-				slog.Warn("a piece that lost commands wrote is damaged, and is left alone", "on", p.node(at.Node).Name, "piece", PieceName(at).String())
+				slog.Warn("a piece that lost commands wrote is damaged, and is left alone", "on", p.node(at.Node).Name, "piece", leaderapi.PieceName(at).String())
 			}
 			return nil
 		})
@@ -241,7 +242,7 @@ func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalo
 	defer l.orphans.copying.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), PieceName(at), 0, g.Ref.Len())
+	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), leaderapi.PieceName(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

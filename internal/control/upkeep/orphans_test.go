@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/format/xet"
@@ -32,7 +33,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 		var shard bytes.Buffer
 		must.Do(encoder.WriteShard(&shard, int(i)))
 		shard.Bytes()[shard.Len()-1] ^= i & 1
-		must.Get(r.disks[at.Node].Put(piece.Put{Name: PieceName(at), Len: int64(shard.Len())}, &shard))
+		must.Get(r.disks[at.Node].Put(piece.Put{Name: leaderapi.PieceName(at), Len: int64(shard.Len())}, &shard))
 		moved, old = append(moved, at), append(old, catalog.Location{Node: at.Node + 3, Gen: at.Gen, Attempt: at.Gen, Index: i})
 	}
 	expect := func(want ...bool) {
@@ -40,7 +41,7 @@ func TestOnlyGoodOrphansAreAdoptedAndNoneIsDeleted(t *testing.T) {
 		must.Get(r.inventory(r.ctx, catalog.Host, r.picture.Load().reachable(catalog.Host)[:3]))
 		must.Do(r.adoptOrphans(r.ctx))
 		for i, at := range moved {
-			must.Do(must.Get(r.disks[at.Node].Open(PieceName(at))).Close())
+			must.Do(must.Get(r.disks[at.Node].Open(leaderapi.PieceName(at))).Close())
 			if got := len(must.Get(r.matching([]catalog.Location{at}, notMissing))) == 1; got != want[i] {
 				t.Errorf("whether %+v is listed should be %v", at, want[i])
 			}

@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 )
 
 // standing is a node's record and the leader's judgement of it.
@@ -20,20 +21,20 @@ type standing struct {
 	site        string // its failure domain, however that is spelt
 }
 
-func (n *standing) state() NodeState {
+func (n *standing) state() leaderapi.NodeState {
 	switch {
 	case n.Lost:
-		return Lost
+		return leaderapi.Lost
 	case !n.up || n.Boot == 0:
-		return Down
+		return leaderapi.Down
 	case n.wrongFolder:
-		return WrongFolder
+		return leaderapi.WrongFolder
 	case !n.Verified:
-		return Verifying
+		return leaderapi.Verifying
 	case n.sick:
-		return Sick
+		return leaderapi.Sick
 	}
-	return Up
+	return leaderapi.Up
 }
 
 // picture is every node's standing at one moment. It is never modified once published.

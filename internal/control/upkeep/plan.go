@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 // room is how many more of g's shards the targets could take, one to a host and within the domain cap.
@@ -29,27 +30,27 @@ func (p *picture) room(g *catalog.Generation) (room int) {
 }
 
 // plan returns the job of one kind that g needs, if it needs one that could succeed now.
-func (p *picture) plan(g *catalog.Generation, kind Kind) (job Job, ok bool) {
-	job = Job{Ticket: Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
+func (p *picture) plan(g *catalog.Generation, kind leaderapi.Kind) (job leaderapi.Job, ok bool) {
+	job = leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
 	held, near := health(g, p.holds), health(g, p.reaches)
 	staged := len(g.Copies) > 0
 	switch {
 	case g.Ref.Gen == 0:
-	case kind == Copy:
+	case kind == leaderapi.Copy:
 		ok = staged && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
 			return !slices.Contains(p.holders(g), id)
 		})
-	case kind == Place && staged && health(g, p.proves).Shards == catalog.Shards:
+	case kind == leaderapi.Place && staged && health(g, p.proves).Shards == catalog.Shards:
 		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
 		ok = near.Shards == catalog.Shards
-	case kind == Place && staged, kind == Repair && !staged && !p.cutOff:
+	case kind == leaderapi.Place && staged, kind == leaderapi.Repair && !staged && !p.cutOff:
 		if near.Readable() {
 			job.Write, job.Move = p.shortfall(g)
 		} else {
 			job.Move = p.rescues(g)
 		}
 		ok = len(job.Write)+len(job.Move) > 0
-	case kind == Recheck && !held.Readable():
+	case kind == leaderapi.Recheck && !held.Readable():
 		// The bundle cannot be rebuilt. Read the pieces that are marked as missing again, in case some are good after all.
 		for at, piece := range g.Pieces() {
 			if n := p.node(at.Node); piece.Missing && n.up && !n.Lost {
@@ -125,9 +126,9 @@ func (p *picture) rescues(g *catalog.Generation) (move []uint8) {
 }
 
 // suits reports whether the catalog would accept a stager's work on a kind of job.
-func (p *picture) suits(stager catalog.NodeID, kind Kind) bool {
+func (p *picture) suits(stager catalog.NodeID, kind leaderapi.Kind) bool {
 	n := p.node(stager)
-	return n.ID != 0 && !n.Lost && (kind != Copy || n.target)
+	return n.ID != 0 && !n.Lost && (kind != leaderapi.Copy || n.target)
 }
 
 // holders lists the stagers that hold a copy of g.
@@ -141,12 +142,12 @@ func (p *picture) holders(g *catalog.Generation) (ids []catalog.NodeID) {
 }
 
 // task turns a job into an entry for the queue.
-func (p *picture) task(job Job) *task {
+func (p *picture) task(job leaderapi.Job) *task {
 	g := &job.Generation
 	t := &task{Ticket: job.Ticket, holders: p.holders(g)}
 	shard := g.Ref.Len() / catalog.ShardsNeeded
 	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
-	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == Copy || len(g.Copies) > 0 {
+	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
 		t.Memory = g.Ref.Len()
 	}
 	if len(job.Write) > 0 || job.Rebuild {
@@ -155,9 +156,9 @@ func (p *picture) task(job Job) *task {
 	t.Memory = max(t.Memory, t.traffic/4, leastMemory) // a check needs little memory, but is charged so that checks cannot crowd the hosts
 	// The rank is how many more losses the bundle can take.
 	switch near := health(g, p.reaches); job.Kind {
-	case Copy, Place:
+	case leaderapi.Copy, leaderapi.Place:
 		t.rank = near.Copies - 1
-	case Repair:
+	case leaderapi.Repair:
 		t.rank = near.Shards - catalog.ShardsNeeded
 	}
 	return t

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 )
@@ -38,16 +39,16 @@ func TestPlans(t *testing.T) {
 		domains int
 		g       *catalog.Generation
 		event   func(*watch, *catalog.Generation)
-		jobs    map[Kind]want
+		jobs    map[leaderapi.Kind]want
 	}{
 		"whole":                {g: placedOn(1, 1)},
-		"staged":               {g: stagedOn(41, 42, 43), jobs: map[Kind]want{Place: {write: 30}}},
-		"lost copy":            {g: stagedOn(41, 42, 43), event: lose(41, 41), jobs: map[Kind]want{Copy: {}, Place: {write: 30}}},
-		"no stager for a copy": {g: stagedOn(41, 42, 43), event: lose(43, 45), jobs: map[Kind]want{Place: {write: 30}}},
+		"staged":               {g: stagedOn(41, 42, 43), jobs: map[leaderapi.Kind]want{leaderapi.Place: {write: 30}}},
+		"lost copy":            {g: stagedOn(41, 42, 43), event: lose(41, 41), jobs: map[leaderapi.Kind]want{leaderapi.Copy: {}, leaderapi.Place: {write: 30}}},
+		"no stager for a copy": {g: stagedOn(41, 42, 43), event: lose(43, 45), jobs: map[leaderapi.Kind]want{leaderapi.Place: {write: 30}}},
 		"every copy lost":      {g: stagedOn(41, 42, 43), event: lose(41, 43)},
-		"too few hosts":        {g: stagedOn(41, 42, 43), event: lose(1, 15), jobs: map[Kind]want{Place: {write: 25}}},
-		"lost hosts":           {g: placedOn(1, 1), event: lose(1, 3), jobs: map[Kind]want{Repair: {write: 3}}},
-		"few spare hosts":      {g: placedOn(1, 1), event: lose(1, 20), jobs: map[Kind]want{Repair: {write: 10}}},
+		"too few hosts":        {g: stagedOn(41, 42, 43), event: lose(1, 15), jobs: map[leaderapi.Kind]want{leaderapi.Place: {write: 25}}},
+		"lost hosts":           {g: placedOn(1, 1), event: lose(1, 3), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 3}}},
+		"few spare hosts":      {g: placedOn(1, 1), event: lose(1, 20), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 10}}},
 		"no spare host":        {g: placedOn(1, 1), event: lose(30, 40)},
 		"beyond repair":        {g: placedOn(1, 1), event: lose(1, 21)},
 		"host only down": {g: placedOn(1, 1), event: func(w *watch, _ *catalog.Generation) {
@@ -55,24 +56,24 @@ func TestPlans(t *testing.T) {
 			w.pass(30)
 		}},
 		"host restarted": {g: placedOn(1, 1), event: func(w *watch, _ *catalog.Generation) { w.records[0].Life, w.records[0].Verified = 2, false }},
-		"draining": {g: placedOn(1, 1), jobs: map[Kind]want{Repair: {move: 1}},
+		"draining": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {move: 1}},
 			event: func(w *watch, _ *catalog.Generation) { w.records[4].Draining = true }},
-		"draining and dead": {g: placedOn(1, 1), jobs: map[Kind]want{Repair: {write: 1}}, event: func(w *watch, _ *catalog.Generation) {
+		"draining and dead": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 1}}, event: func(w *watch, _ *catalog.Generation) {
 			w.records[4].Draining, w.silent[5] = true, true
 			w.pass(5)
 		}},
-		"written off": {g: placedOn(1, 1), jobs: map[Kind]want{Recheck: {check: 21}}, event: func(_ *watch, g *catalog.Generation) {
+		"written off": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Recheck: {check: 21}}, event: func(_ *watch, g *catalog.Generation) {
 			for i := range 21 {
 				g.Shards[i].Missing = true
 			}
 		}},
-		"all domains full": {domains: 4, g: placedOn(1, 1), jobs: map[Kind]want{Repair: {write: 2}}, event: func(w *watch, _ *catalog.Generation) {
+		"all domains full": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 2}}, event: func(w *watch, _ *catalog.Generation) {
 			for id := catalog.NodeID(1); id <= 40; id += 4 {
 				w.silent[id] = true
 			}
 			w.pass(65)
 		}},
-		"crowded domain": {domains: 4, g: placedOn(1, 1), jobs: map[Kind]want{Repair: {move: 2}}, event: func(_ *watch, g *catalog.Generation) {
+		"crowded domain": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {move: 2}}, event: func(_ *watch, g *catalog.Generation) {
 			g.Shards[2].Node, g.Shards[3].Node = 33, 37
 		}},
 	} {
@@ -81,7 +82,7 @@ func TestPlans(t *testing.T) {
 			if w.pass(1); c.event != nil {
 				c.event(w, c.g)
 			}
-			jobs := map[Kind]want{}
+			jobs := map[leaderapi.Kind]want{}
 			for kind := range kinds {
 				if job, ok := w.picture().plan(c.g, kind); ok {
 					jobs[kind] = want{len(job.Write), len(job.Move), len(job.Check)}

@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
@@ -208,7 +209,7 @@ func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Ros
 		}
 	}
 	var load uint64
-	_ = catalog.Unmarshal(beat.Reports[LoadReport], &load) // a stager sends none
+	_ = catalog.Unmarshal(beat.Reports[leaderapi.LoadReport], &load) // a stager sends none
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := l.live.nodes[beat.Node]; n != nil {

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 )
 
 // kinds is the number of kinds of job.
-const kinds = Audit + 1
+const kinds = leaderapi.Audit + 1
 
 // depth is how thoroughly a task checks its pieces.
 type depth uint8
@@ -34,7 +35,7 @@ const (
 
 // task is a job that waits or runs.
 type task struct {
-	Ticket
+	leaderapi.Ticket
 	rank    int              // the lowest goes first, and then the oldest generation
 	traffic int64            // bytes to and from hosts
 	holders []catalog.NodeID // stagers with a copy
@@ -42,7 +43,7 @@ type task struct {
 	// These three are set only for a check of given pieces. Other jobs are planned afresh when they are handed out.
 	check  []catalog.Location
 	depth  depth
-	report func(Result)
+	report func(leaderapi.Result)
 
 	notBefore time.Time
 	failures  int
@@ -55,7 +56,7 @@ type task struct {
 func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
 
 type taskKey struct {
-	kind Kind
+	kind leaderapi.Kind
 	gen  uint64
 }
 
@@ -77,7 +78,7 @@ type worker struct {
 type limits struct {
 	memory [kinds]int64 // over all stagers
 	rate   int64        // bytes a second
-	suits  func(catalog.NodeID, Kind) bool
+	suits  func(catalog.NodeID, leaderapi.Kind) bool
 }
 
 // queue decides which stager runs which job, and when.
@@ -123,7 +124,7 @@ func (q *queue) offer(t *task) bool {
 }
 
 // replace makes these the waiting tasks of their kind, so that urgent ones displace the rest.
-func (q *queue) replace(kind Kind, tasks []*task) {
+func (q *queue) replace(kind leaderapi.Kind, tasks []*task) {
 	keep := make(map[uint64]bool, len(tasks))
 	for _, t := range tasks {
 		keep[t.Gen] = true
@@ -140,7 +141,7 @@ func (q *queue) replace(kind Kind, tasks []*task) {
 }
 
 func (q *queue) wait(t *task) {
-	if t.Kind != Audit {
+	if t.Kind != leaderapi.Audit {
 		q.unique[taskKey{t.Kind, t.Gen}] = t
 	}
 	q.waiting[t.Kind], q.unsorted[t.Kind] = append(q.waiting[t.Kind], t), true
@@ -174,7 +175,7 @@ func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now ti
 	if !progress {
 		next.failures, next.failedOn = last.failures+1, append(last.failedOn[max(len(last.failedOn)-7, 0):], by)
 		longest := q.maxBackoff
-		if next.Kind <= Place {
+		if next.Kind <= leaderapi.Place {
 			longest = 2 * time.Second
 		}
 		next.notBefore = now.Add(clock.Doubling(tick, longest)(next.failures))
@@ -186,7 +187,7 @@ func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now ti
 }
 
 // arrive notes a poll, and settles any difference over which jobs the stager has.
-func (q *queue) arrive(p Poll, now time.Time) *worker {
+func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 	w := q.workers[p.Stager]
 	if w == nil {
 		w = &worker{id: p.Stager, tasks: map[uint64]*task{}}
@@ -215,7 +216,7 @@ func (q *queue) arrive(p Poll, now time.Time) *worker {
 }
 
 // adopt takes over a job that an earlier leader handed out.
-func (q *queue) adopt(ticket Ticket, w *worker) {
+func (q *queue) adopt(ticket leaderapi.Ticket, w *worker) {
 	key := taskKey{ticket.Kind, ticket.Gen}
 	old := q.unique[key]
 	if !ticket.Kind.Writes() || old != nil && old.worker != nil {
@@ -254,7 +255,9 @@ func (q *queue) reclaim(now time.Time) {
 	}
 }
 
-func (q *queue) stranded(w *worker, t *task) bool { return w.cutOff && q.someReach && t.Kind != Copy }
+func (q *queue) stranded(w *worker, t *task) bool {
+	return w.cutOff && q.someReach && t.Kind != leaderapi.Copy
+}
 
 // assign gives out all the jobs that the limits allow.
 func (q *queue) assign(lim limits, now time.Time) {
@@ -272,21 +275,21 @@ func (q *queue) assign(lim limits, now time.Time) {
 	}
 }
 
-func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
+func (q *queue) assignKind(kind leaderapi.Kind, lim limits, now time.Time) (any bool) {
 	for _, t := range q.waiting[kind] {
 		if now.Before(t.notBefore) {
 			continue
 		}
-		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > Place && q.credit < 0 {
+		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > leaderapi.Place && q.credit < 0 {
 			break
 		}
 		w := q.choose(t, lim, now)
-		if w == nil && kind == Copy {
+		if w == nil && kind == leaderapi.Copy {
 			continue // a stager may still suit the next copy
 		} else if w == nil {
 			break
 		}
-		if kind > Place {
+		if kind > leaderapi.Place {
 			q.credit -= float64(t.traffic)
 		}
 		t.ID, any = rand.Uint64(), true
@@ -308,7 +311,7 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 		holds := slices.Contains(t.holders, w.id)
 		// No kind may take a whole stager, or stalled hosts would hold up every other.
 		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
-		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
+		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == leaderapi.Copy && holds {
 			continue
 		}
 		cost := float64(used) / float64(w.memory)
@@ -332,5 +335,5 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 
 // urgent reports whether a bundle that is close to loss waits for repair.
 func (q *queue) urgent() bool {
-	return len(q.waiting[Repair]) > 0 && q.waiting[Repair][0].rank <= urgentRank
+	return len(q.waiting[leaderapi.Repair]) > 0 && q.waiting[leaderapi.Repair][0].rank <= urgentRank
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 var epoch = time.Unix(1e9, 0)
@@ -14,18 +15,18 @@ var epoch = time.Unix(1e9, 0)
 func at(seconds float64) time.Time { return epoch.Add(time.Duration(seconds * float64(time.Second))) }
 
 func roomy() limits {
-	return limits{[kinds]int64{1000, 1000, 1000, 1000, 1000}, 1e9, func(catalog.NodeID, Kind) bool { return true }}
+	return limits{[kinds]int64{1000, 1000, 1000, 1000, 1000}, 1e9, func(catalog.NodeID, leaderapi.Kind) bool { return true }}
 }
 
-func newTask(kind Kind, gen uint64, holders ...catalog.NodeID) *task {
-	return &task{Ticket: Ticket{Kind: kind, Gen: gen, Memory: 10}, holders: holders}
+func newTask(kind leaderapi.Kind, gen uint64, holders ...catalog.NodeID) *task {
+	return &task{Ticket: leaderapi.Ticket{Kind: kind, Gen: gen, Memory: 10}, holders: holders}
 }
 
 // queueOf has stagers 1 to n, each with room for ten tasks.
 func queueOf(n catalog.NodeID) *queue {
 	q := newQueue(time.Minute)
 	for id := range n {
-		q.arrive(Poll{Stager: id + 1, Memory: 100}, epoch)
+		q.arrive(leaderapi.Poll{Stager: id + 1, Memory: 100}, epoch)
 	}
 	return q
 }
@@ -41,14 +42,14 @@ func (q *queue) gens(stager catalog.NodeID) (gens []uint64) {
 func TestPlacementsSpreadOverTheHoldersAndThenOverflow(t *testing.T) {
 	q := queueOf(3)
 	for gen := range uint64(16) {
-		q.offer(newTask(Place, gen, 1, 2))
+		q.offer(newTask(leaderapi.Place, gen, 1, 2))
 	}
 	q.assign(roomy(), epoch)
 	if a, b, c := len(q.gens(1)), len(q.gens(2)), len(q.gens(3)); a != 7 || b != 7 || c != 2 {
 		t.Fatalf("the stagers have %d, %d and %d jobs", a, b, c)
 	}
 	// Placements that hang leave room for a lost copy to be replaced, though not by a holder.
-	q.offer(newTask(Copy, 99, 1, 3))
+	q.offer(newTask(leaderapi.Copy, 99, 1, 3))
 	if q.assign(roomy(), epoch); !slices.Contains(q.gens(2), 99) {
 		t.Fatalf("stager 2 has %v", q.gens(2))
 	}
@@ -56,11 +57,11 @@ func TestPlacementsSpreadOverTheHoldersAndThenOverflow(t *testing.T) {
 
 func TestSilentStagerLosesItsJobs(t *testing.T) {
 	q := queueOf(2)
-	job := newTask(Place, 7, 1)
+	job := newTask(leaderapi.Place, 7, 1)
 	q.offer(job)
 	q.assign(roomy(), epoch)
 	first := job.Ticket
-	q.arrive(Poll{Stager: 2, Memory: 100}, at(2))
+	q.arrive(leaderapi.Poll{Stager: 2, Memory: 100}, at(2))
 	if q.assign(roomy(), at(2)); job.worker.id != 1 {
 		t.Fatal("the job moved early")
 	}
@@ -68,19 +69,19 @@ func TestSilentStagerLosesItsJobs(t *testing.T) {
 		t.Fatal("the job did not move")
 	}
 	// The first stager wakes, and neither its poll nor its result disturbs the second.
-	q.arrive(Poll{Stager: 1, Memory: 100, Running: []Ticket{first}}, at(3))
-	if q.end(job, first.ID) || job.worker.id != 2 || q.running[Place] != 1 {
-		t.Fatalf("%d jobs run", q.running[Place])
+	q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, Running: []leaderapi.Ticket{first}}, at(3))
+	if q.end(job, first.ID) || job.worker.id != 2 || q.running[leaderapi.Place] != 1 {
+		t.Fatalf("%d jobs run", q.running[leaderapi.Place])
 	}
 }
 
 func TestStagerCutOffFromTheHostsKeepsItsJobsOnlyIfAllAre(t *testing.T) {
-	q, job := queueOf(2), newTask(Place, 7, 1)
+	q, job := queueOf(2), newTask(leaderapi.Place, 7, 1)
 	q.offer(job)
 	q.assign(roomy(), epoch)
 	for second := 1.0; second < 20; second++ {
-		q.arrive(Poll{Stager: 1, Memory: 100, CutOff: true}, at(second))
-		q.arrive(Poll{Stager: 2, Memory: 100, CutOff: second <= 10}, at(second))
+		q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, CutOff: true}, at(second))
+		q.arrive(leaderapi.Poll{Stager: 2, Memory: 100, CutOff: second <= 10}, at(second))
 		if q.assign(roomy(), at(second)); (job.worker.id == 2) != (second >= 13) {
 			t.Fatalf("after %v s stager %d has the job", second, job.worker.id)
 		}
@@ -89,39 +90,39 @@ func TestStagerCutOffFromTheHostsKeepsItsJobsOnlyIfAllAre(t *testing.T) {
 
 func TestJobWhoseAnswerWasLostIsHandedOutAgain(t *testing.T) {
 	q := queueOf(1)
-	job := newTask(Place, 7)
+	job := newTask(leaderapi.Place, 7)
 	q.offer(job)
 	q.assign(roomy(), epoch)
 	job.sent = true
-	if q.arrive(Poll{Stager: 1, Memory: 100, Running: []Ticket{job.Ticket}}, epoch); job.worker == nil {
+	if q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, Running: []leaderapi.Ticket{job.Ticket}}, epoch); job.worker == nil {
 		t.Fatal("a running job was taken back")
 	}
-	if q.arrive(Poll{Stager: 1, Memory: 100}, epoch); len(q.waiting[Place]) != 1 {
+	if q.arrive(leaderapi.Poll{Stager: 1, Memory: 100}, epoch); len(q.waiting[leaderapi.Place]) != 1 {
 		t.Fatal("the job does not wait")
 	}
 }
 
 func TestNewLeaderAdoptsRunningJobs(t *testing.T) {
 	q := queueOf(1)
-	q.offer(newTask(Place, 7))
-	q.arrive(Poll{Stager: 2, Memory: 100, Running: []Ticket{{ID: 5, Kind: Place, Gen: 7, Memory: 10}}}, epoch)
-	q.offer(newTask(Place, 7))
-	if q.assign(roomy(), epoch); len(q.gens(1)) != 0 || q.running[Place] != 1 {
-		t.Fatalf("%d jobs run", q.running[Place])
+	q.offer(newTask(leaderapi.Place, 7))
+	q.arrive(leaderapi.Poll{Stager: 2, Memory: 100, Running: []leaderapi.Ticket{{ID: 5, Kind: leaderapi.Place, Gen: 7, Memory: 10}}}, epoch)
+	q.offer(newTask(leaderapi.Place, 7))
+	if q.assign(roomy(), epoch); len(q.gens(1)) != 0 || q.running[leaderapi.Place] != 1 {
+		t.Fatalf("%d jobs run", q.running[leaderapi.Place])
 	}
 }
 
 func TestFailedJobBacksOffAndGoesElsewhere(t *testing.T) {
 	q := queueOf(2)
-	job := newTask(Repair, 7, 1)
+	job := newTask(leaderapi.Repair, 7, 1)
 	q.offer(job)
 	var ran []catalog.NodeID
 	for now := epoch; now.Before(at(600)); now = now.Add(tick) {
-		q.arrive(Poll{Stager: 1, Memory: 100}, now)
-		q.arrive(Poll{Stager: 2, Memory: 100}, now)
+		q.arrive(leaderapi.Poll{Stager: 1, Memory: 100}, now)
+		q.arrive(leaderapi.Poll{Stager: 2, Memory: 100}, now)
 		if q.assign(roomy(), now); job.worker != nil {
 			last := job
-			ran, job = append(ran, job.worker.id), newTask(Repair, 7, 1)
+			ran, job = append(ran, job.worker.id), newTask(leaderapi.Repair, 7, 1)
 			q.end(last, last.ID)
 			q.retry(last, job, ran[len(ran)-1], false, now)
 		}
@@ -135,13 +136,13 @@ func TestRepairKeepsToItsBudgetNearestToLossFirst(t *testing.T) {
 	q, lim := queueOf(1), roomy()
 	lim.rate = 1000
 	for gen := range uint64(500) {
-		job := newTask(Repair, gen)
+		job := newTask(leaderapi.Repair, gen)
 		job.rank, job.traffic = int(gen*7%20), 250
 		q.offer(job)
 	}
 	var ranks []int
 	for now := epoch; now.Before(at(60)); now = now.Add(tick) {
-		w := q.arrive(Poll{Stager: 1, Memory: 10}, now)
+		w := q.arrive(leaderapi.Poll{Stager: 1, Memory: 10}, now)
 		q.assign(lim, now)
 		for id, job := range w.tasks {
 			ranks = append(ranks, job.rank)
@@ -156,13 +157,13 @@ func TestRepairKeepsToItsBudgetNearestToLossFirst(t *testing.T) {
 func TestUrgentRepairsDisplaceAFullQueue(t *testing.T) {
 	q := queueOf(1)
 	for gen := range uint64(maxWaiting) {
-		q.offer(newTask(Repair, gen))
+		q.offer(newTask(leaderapi.Repair, gen))
 	}
-	urgent := newTask(Repair, 1<<40)
+	urgent := newTask(leaderapi.Repair, 1<<40)
 	if q.offer(urgent) {
 		t.Fatal("the queue has no bound")
 	}
-	q.replace(Repair, []*task{urgent, newTask(Repair, 3)})
+	q.replace(leaderapi.Repair, []*task{urgent, newTask(leaderapi.Repair, 3)})
 	if q.assign(roomy(), epoch); !slices.Equal(q.gens(1), []uint64{3, 1 << 40}) || len(q.unique) != 2 {
 		t.Fatalf("%v run, of %d", q.gens(1), len(q.unique))
 	}
@@ -177,11 +178,11 @@ func TestQueueNeverLosesATaskOrOverfillsAStager(t *testing.T) {
 			stager := catalog.NodeID(1 + rng.IntN(3))
 			switch w := q.workers[stager]; rng.IntN(3) {
 			case 0:
-				job := newTask(Kind(rng.IntN(int(Audit))), rng.Uint64N(20), stager)
+				job := newTask(leaderapi.Kind(rng.IntN(int(leaderapi.Audit))), rng.Uint64N(20), stager)
 				job.Memory = 1 + rng.Int64N(60)
 				open[taskKey{job.Kind, job.Gen}] = q.offer(job)
 			case 1:
-				q.arrive(Poll{Stager: stager, Memory: 100}, now)
+				q.arrive(leaderapi.Poll{Stager: stager, Memory: 100}, now)
 			case 2:
 				if w == nil {
 					break

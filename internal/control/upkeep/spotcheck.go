@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 // recentWrites remembers the first and the latest shard that each host has been given
@@ -58,7 +59,7 @@ func (l *leader) spotCheck(now time.Time) error {
 	err := l.read(func(v *catalog.View) {
 		for gen, shards := range due {
 			g, _ := v.Generation(gen)
-			t := p.task(Job{Ticket: Ticket{Kind: Audit, Gen: gen}, Generation: g})
+			t := p.task(leaderapi.Job{Ticket: leaderapi.Ticket{Kind: leaderapi.Audit, Gen: gen}, Generation: g})
 			t.check, t.depth, t.rank = shards, lastBlock, forSickHost
 			tasks = append(tasks, t)
 		}

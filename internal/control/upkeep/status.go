@@ -8,16 +8,17 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
 
-func (l *leader) status(ctx context.Context, _ struct{}) (Status, error) {
+func (l *leader) status(ctx context.Context, _ struct{}) (leaderapi.Status, error) {
 	if err := l.lookAround(ctx, 3*tick); err != nil {
-		return Status{}, err
+		return leaderapi.Status{}, err
 	}
 	if c := l.census.Load(); l.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
 		if _, err := l.recount(ctx); err != nil {
-			return Status{}, err
+			return leaderapi.Status{}, err
 		}
 	}
 	return l.describe()
@@ -44,15 +45,15 @@ func (l *leader) lookAround(ctx context.Context, wait time.Duration) error {
 }
 
 // describe puts together what is known, without waiting for anything.
-func (l *leader) describe() (Status, error) {
-	out := Status{Leader: l.Name, Warnings: []string{}}
+func (l *leader) describe() (leaderapi.Status, error) {
+	out := leaderapi.Status{Leader: l.Name, Warnings: []string{}}
 	now, p, c := time.Now(), l.picture.Load(), l.census.Load()
 	if c == nil {
 		c, out.Pending.Census = &census{by: p, began: l.began}, true
 	}
 	if err := l.read(func(v *catalog.View) {
 		m := v.Meta()
-		out.Bundles = BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
+		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
 			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
@@ -79,23 +80,23 @@ func (l *leader) describe() (Status, error) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	out.Staging.Placing = l.queue.running[Place]
-	out.Repair = RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
-		Running: l.queue.running[Repair], Checking: l.queue.running[Recheck] + l.queue.running[Audit],
+	out.Staging.Placing = l.queue.running[leaderapi.Place]
+	out.Repair = leaderapi.RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
+		Running: l.queue.running[leaderapi.Repair], Checking: l.queue.running[leaderapi.Recheck] + l.queue.running[leaderapi.Audit],
 		ShardsRebuilt: l.rebuilt.Load(), BundlesAudited: l.audited.Load(), BadPieces: l.badPieces.Load(), BytesPerSecond: l.limits(now).rate}
 	for _, st := range p.nodes {
 		n := l.live.nodes[st.ID]
 		if n == nil {
 			continue
 		}
-		node := NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
+		node := leaderapi.NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
 			Used: n.health.Used, Capacity: n.health.Capacity, ProbeSeconds: n.took.Seconds(), BadPieces: n.bad, Error: n.err, Reports: n.reports}
 		// A node can be found down between one picture and the next.
-		if st.up && node.State != Down && node.State != Lost && (n.unconfirmed(now) || !n.up()) {
-			node.State = Unknown
+		if st.up && node.State != leaderapi.Down && node.State != leaderapi.Lost && (n.unconfirmed(now) || !n.up()) {
+			node.State = leaderapi.Unknown
 		}
 		then := c.by.node(st.ID).state()
-		if node.State == Unknown || (then == Up || then == Sick) && node.State != Up && node.State != Sick {
+		if node.State == leaderapi.Unknown || (then == leaderapi.Up || then == leaderapi.Sick) && node.State != leaderapi.Up && node.State != leaderapi.Sick {
 			switch st.Role {
 			case catalog.Host:
 				out.Pending.Hosts++
@@ -103,7 +104,7 @@ func (l *leader) describe() (Status, error) {
 				out.Pending.Stagers++
 			}
 		}
-		if !st.up || node.State == Unknown {
+		if !st.up || node.State == leaderapi.Unknown {
 			node.SilentSeconds = now.Sub(n.heard).Seconds()
 		}
 		if left, counted := c.draining[st.ID]; counted {
@@ -141,16 +142,16 @@ func warnings(p *picture, c *census) (all []string) {
 	return all
 }
 
-func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
+func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.BundleInfo, error) {
 	if err := l.lookAround(ctx, 3*tick); err != nil {
 		return nil, err
 	}
-	p, out := l.picture.Load(), make([]BundleInfo, len(hashes))
+	p, out := l.picture.Load(), make([]leaderapi.BundleInfo, len(hashes))
 	return out, l.read(func(v *catalog.View) {
 		for i, hash := range hashes {
 			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
-			b := BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
-				Stagers: []string{}, Hosts: []string{}, Reach: new(Reach(health(&g, p.reaches)))}
+			b := leaderapi.BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
+				Stagers: []string{}, Hosts: []string{}, Reach: new(leaderapi.Reach(health(&g, p.reaches)))}
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
 
@@ -33,8 +34,8 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 
 	k := &Keeper{}
 	k.current.Store(r.leader)
-	handle(k, r.control.Mux, StatusMethod, (*leader).status)
-	st, err := StatusMethod.Call(r.ctx, r.Cluster.RPC, r.Cluster.Leader(), struct{}{})
+	handle(k, r.control.Mux, leaderapi.StatusMethod, (*leader).status)
+	st, err := leaderapi.StatusMethod.Call(r.ctx, r.Cluster.RPC, r.Cluster.Leader(), struct{}{})
 	if err != nil || st.Nodes[3].Error == "" {
 		t.Fatalf("got %+v, %v", st.Nodes, err)
 	}
@@ -44,10 +45,10 @@ func TestRepairYieldsToUsersUnlessABundleIsNearLoss(t *testing.T) {
 	r := newRig(t, 40, 0)
 	r.noteBusy()
 	idle, busy := r.limits(r.busyAt.Add(busyFor)), r.limits(r.busyAt)
-	if busy.rate*4 != idle.rate || busy.memory[Repair]*4 != idle.memory[Repair] || busy.memory[Place] != idle.memory[Place] {
+	if busy.rate*4 != idle.rate || busy.memory[leaderapi.Repair]*4 != idle.memory[leaderapi.Repair] || busy.memory[leaderapi.Place] != idle.memory[leaderapi.Place] {
 		t.Errorf("beside users the limits are %+v, and without them %+v", busy, idle)
 	}
-	r.queue.offer(&task{Ticket: Ticket{Kind: Repair, Gen: 1}, rank: urgentRank})
+	r.queue.offer(&task{Ticket: leaderapi.Ticket{Kind: leaderapi.Repair, Gen: 1}, rank: urgentRank})
 	if urgent := r.limits(r.busyAt); urgent.rate != idle.rate || urgent.memory != idle.memory {
 		t.Errorf("an urgent repair has the limits %+v", urgent)
 	}

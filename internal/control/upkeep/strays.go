@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 )
 
@@ -66,7 +67,7 @@ func (l *leader) twinsInPlace(ctx context.Context, seen sighting, silent map[cat
 		asking, cancel := context.WithTimeout(ctx, hubPatience)
 		page, err := l.list(asking, n.Node, piece.Range{FromGen: at.Gen, ToGen: at.Gen + 1})
 		cancel()
-		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: PieceName(at), Size: seen.size}) {
+		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: leaderapi.PieceName(at), Size: seen.size}) {
 			return false
 		}
 	}
@@ -93,7 +94,7 @@ func (l *leader) deleteCondemned(ctx context.Context, n catalog.Node, pieces []c
 		err := l.read(func(v *catalog.View) {
 			for _, at := range batch {
 				if v.Condemned(at) {
-					names = append(names, PieceName(at))
+					names = append(names, leaderapi.PieceName(at))
 				} else {
 					l.noteOrphan(v, at)
 				}

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
 
@@ -21,14 +22,14 @@ func (r *rig) lives() map[catalog.NodeID]uint32 {
 func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
 	r := newRig(t, 30, 1)
 	shard := r.place(inOrder)
-	must.Do(r.recordFindings(r.ctx, Result{Wrong: shard}, r.lives()))
-	must.Do(r.recordFindings(r.ctx, Result{Good: shard}, r.lives()))
+	must.Do(r.recordFindings(r.ctx, leaderapi.Result{Wrong: shard}, r.lives()))
+	must.Do(r.recordFindings(r.ctx, leaderapi.Result{Good: shard}, r.lives()))
 	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RestorePieces{Pieces: shard, Lives: r.lives()}))
 	must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(shard[0].Node)}))
 	if !slices.Equal(r.missing(), shard) || r.live.nodes[shard[0].Node].strikes > 0 {
 		t.Fatalf("%v are missing, or the host is blamed", r.missing())
 	}
-	must.Do(r.recordFindings(r.ctx, Result{Good: shard, Right: shard}, r.lives()))
+	must.Do(r.recordFindings(r.ctx, leaderapi.Result{Good: shard, Right: shard}, r.lives()))
 	if missing := r.missing(); len(missing) > 0 {
 		t.Fatalf("%v are still missing", missing)
 	}
@@ -40,9 +41,9 @@ func TestHostThatDropsShardsLaterIsFoundOut(t *testing.T) {
 	var shards []catalog.Location
 	for range 10 {
 		shards = append(shards, r.place(inOrder)...)
-		must.Do(r.recordFindings(r.ctx, Result{Written: shards[len(shards)-1:]}, nil))
+		must.Do(r.recordFindings(r.ctx, leaderapi.Result{Written: shards[len(shards)-1:]}, nil))
 	}
-	if must.Do(r.spotCheck(time.Now())); len(r.queue.waiting[Audit]) > 0 {
+	if must.Do(r.spotCheck(time.Now())); len(r.queue.waiting[leaderapi.Audit]) > 0 {
 		t.Fatal("a shard was checked before its host could have dropped it")
 	}
 	read := r.check(t, func(at catalog.Location) bool { return slices.Contains(shards[4:], at) })
@@ -53,7 +54,7 @@ func TestHostThatDropsShardsLaterIsFoundOut(t *testing.T) {
 	r.work.Wait()
 	read()
 	must.Do(r.refresh())
-	if missing, state := r.missing(), r.picture.Load().node(shards[0].Node).state(); !slices.Equal(missing, shards[4:]) || state != Sick {
+	if missing, state := r.missing(), r.picture.Load().node(shards[0].Node).state(); !slices.Equal(missing, shards[4:]) || state != leaderapi.Sick {
 		t.Fatalf("%v are missing, and the host is %s", missing, state)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim"
 	"granary/internal/linux"
 	"granary/internal/node"
@@ -217,18 +217,18 @@ func (s *supervisor) controlsVote(ctx context.Context) error {
 // membersAnswer passes once the leader hears from every other node, and the gateways
 // know it. It waits only a while for inventories, which take long with much data.
 func (s *supervisor) membersAnswer(ctx context.Context, client *remote.Client, waited time.Duration) error {
-	st, err := remote.Call(ctx, client, upkeep.StatusMethod, struct{}{})
+	st, err := remote.Call(ctx, client, leaderapi.StatusMethod, struct{}{})
 	if err != nil {
 		return err
 	}
-	states := map[string]upkeep.NodeState{}
+	states := map[string]leaderapi.NodeState{}
 	for _, n := range st.Nodes {
 		states[n.Name] = n.State
 	}
 	for _, m := range s.layout.Members {
 		switch state := states[m.Name]; {
-		case m.Role == "control", state == upkeep.Up, state == upkeep.Sick:
-		case (state == upkeep.Verifying || state == upkeep.Unknown || state == upkeep.WrongFolder) && waited > 10*time.Second:
+		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick:
+		case (state == leaderapi.Verifying || state == leaderapi.Unknown || state == leaderapi.WrongFolder) && waited > 10*time.Second:
 		default:
 			return fmt.Errorf("%s is not up yet", m.Name)
 		}

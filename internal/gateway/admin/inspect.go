@@ -8,7 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
@@ -30,8 +30,8 @@ type File struct {
 	Size     int64  `json:"size"`
 	NewBytes int64  `json:"new_bytes"` // of Size, how much its first upload had to send
 	// CopyOf is the path under which the repository first had these bytes, if that is another. A copy stores nothing.
-	CopyOf  string              `json:"copy_of,omitempty"`
-	Bundles []upkeep.BundleInfo `json:"bundles"`
+	CopyOf  string                 `json:"copy_of,omitempty"`
+	Bundles []leaderapi.BundleInfo `json:"bundles"`
 }
 
 func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, error) {
@@ -58,7 +58,7 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 
 // Inspect locates a committed file. The caller checks access.
 func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.TreeEntry) (File, error) {
-	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []upkeep.BundleInfo{}}
+	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []leaderapi.BundleInfo{}}
 	if e.Xet == (xet.Hash{}) {
 		return out, nil
 	}
@@ -77,7 +77,7 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.Tre
 		}
 	}
 	for hashes := range slices.Chunk(file.Bundles, 1000) {
-		bundles, err := remote.Call(ctx, s.cluster, upkeep.InspectMethod, hashes)
+		bundles, err := remote.Call(ctx, s.cluster, leaderapi.InspectMethod, hashes)
 		if err != nil {
 			return out, err
 		}

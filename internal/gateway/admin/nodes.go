@@ -7,7 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
 
@@ -81,7 +81,7 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 	}
 	others := 0
 	for _, o := range all {
-		if o.Role == n.Role && o.Name != n.Name && !o.Draining && o.State != upkeep.Lost {
+		if o.Role == n.Role && o.Name != n.Name && !o.Draining && o.State != leaderapi.Lost {
 			others++
 		}
 	}
@@ -102,9 +102,9 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 	case err != nil:
 		return none, err
 	case in.Force:
-	case n.State == upkeep.WrongFolder:
+	case n.State == leaderapi.WrongFolder:
 		return none, api.Errorf(http.StatusConflict, "the folder of %s may hold another's data: put it back where it belongs, or empty it, first", n.Name)
-	case n.Role == catalog.Gateway && n.State != upkeep.Down && n.State != upkeep.Lost:
+	case n.Role == catalog.Gateway && n.State != leaderapi.Down && n.State != leaderapi.Lost:
 		return none, api.Errorf(http.StatusConflict, "%s is running: stop it first", n.Name)
 	case n.Role != catalog.Gateway && (!n.Draining || n.PiecesLeft != 0):
 		return none, api.Errorf(http.StatusConflict, "%s may still hold data: run `granary drain %[1]s` first, which works on a dead node too", n.Name)
@@ -112,12 +112,12 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 	return remote.Do(r.Context(), s.cluster, catalog.RemoveNode{Name: in.Name})
 }
 
-func (s *Server) findNode(r *http.Request, name string) (n upkeep.NodeStatus, all []upkeep.NodeStatus, _ error) {
-	st, err := remote.Call(r.Context(), s.cluster, upkeep.StatusMethod, struct{}{})
+func (s *Server) findNode(r *http.Request, name string) (n leaderapi.NodeStatus, all []leaderapi.NodeStatus, _ error) {
+	st, err := remote.Call(r.Context(), s.cluster, leaderapi.StatusMethod, struct{}{})
 	if err != nil {
 		return n, nil, err
 	}
-	i := slices.IndexFunc(st.Nodes, func(n upkeep.NodeStatus) bool { return n.Name == name })
+	i := slices.IndexFunc(st.Nodes, func(n leaderapi.NodeStatus) bool { return n.Name == name })
 	if i < 0 {
 		return n, nil, api.Errorf(http.StatusNotFound, "no host, stager or gateway is named %.100q", name)
 	}

@@ -13,7 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/cache"
 	"granary/internal/shardio"
 )
@@ -29,7 +29,7 @@ const slowAt = 4
 
 // Status is the keeper's view, with what the other nodes report.
 type Status struct {
-	upkeep.Status
+	leaderapi.Status
 	remote.Upgrade
 	Controls  []consensus.Member `json:"controls"`
 	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
@@ -47,7 +47,7 @@ type SlowHost struct {
 
 // Status asks the leader. The caller checks access.
 func (s *Server) Status(ctx context.Context) (st Status, err error) {
-	if st.Status, err = remote.Call(ctx, s.cluster, upkeep.StatusMethod, struct{}{}); err != nil {
+	if st.Status, err = remote.Call(ctx, s.cluster, leaderapi.StatusMethod, struct{}{}); err != nil {
 		return st, err
 	}
 	if st.Upgrade, err = s.cluster.Upgrade(ctx); err != nil {
@@ -67,7 +67,7 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 func (st *Status) addReports() {
 	worst := map[string]shardio.HostScore{}
 	for _, n := range st.Nodes {
-		if n.State == upkeep.Down || n.State == upkeep.Lost {
+		if n.State == leaderapi.Down || n.State == leaderapi.Lost {
 			continue
 		}
 		var c cache.Stats
@@ -165,20 +165,20 @@ func (st Status) Safety() (safe bool, why string) {
 }
 
 // Note says what is the matter with a node, or is empty.
-func (st Status) Note(n upkeep.NodeStatus) string {
+func (st Status) Note(n leaderapi.NodeStatus) string {
 	var notes []string
 	add := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }
-	silent := n.State == upkeep.Down || n.State == upkeep.Lost
+	silent := n.State == leaderapi.Down || n.State == leaderapi.Lost
 	if silent {
 		add("silent for %v (%.240s)", time.Duration(n.SilentSeconds)*time.Second, n.Error)
-	} else if n.State == upkeep.Unknown {
+	} else if n.State == leaderapi.Unknown {
 		add("no answer yet, after %v", time.Duration(n.SilentSeconds)*time.Second)
-	} else if n.State == upkeep.Verifying {
+	} else if n.State == leaderapi.Verifying {
 		add("restarted; its inventory is not done")
-	} else if n.State == upkeep.WrongFolder {
+	} else if n.State == leaderapi.WrongFolder {
 		add("its folder does not match the catalog, and is left alone")
 	}
-	if n.State == upkeep.Sick {
+	if n.State == leaderapi.Sick {
 		add("sick: it loses or damages shards, and gets none while 30 other hosts can take them")
 	}
 	if n.BadPieces > 0 {

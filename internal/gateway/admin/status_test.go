@@ -8,7 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/cache"
 	"granary/internal/shardio"
 )
@@ -37,13 +37,13 @@ func TestSafetyTellsTheWorstFirst(t *testing.T) {
 
 func TestRepairIsIdleOnlyIfNothingNeedsIt(t *testing.T) {
 	for i, c := range []struct {
-		st     upkeep.Status
+		st     leaderapi.Status
 		paused bool
 	}{
-		{upkeep.Status{}, false},
-		{upkeep.Status{Pending: upkeep.Pending{Census: true}}, true},
-		{upkeep.Status{Bundles: upkeep.BundleCounts{Degraded: 1}}, true},
-		{upkeep.Status{Bundles: upkeep.BundleCounts{Degraded: 1}, Repair: upkeep.RepairStatus{Running: 1}}, false},
+		{leaderapi.Status{}, false},
+		{leaderapi.Status{Pending: leaderapi.Pending{Census: true}}, true},
+		{leaderapi.Status{Bundles: leaderapi.BundleCounts{Degraded: 1}}, true},
+		{leaderapi.Status{Bundles: leaderapi.BundleCounts{Degraded: 1}, Repair: leaderapi.RepairStatus{Running: 1}}, false},
 	} {
 		if why := (Status{Status: c.st}).RepairPause(); (why != "") != c.paused {
 			t.Errorf("case %d: %q", i, why)
@@ -52,16 +52,16 @@ func TestRepairIsIdleOnlyIfNothingNeedsIt(t *testing.T) {
 }
 
 func TestReportsOfLiveNodesAreCombined(t *testing.T) {
-	gateway := func(state upkeep.NodeState, slow ...shardio.HostScore) upkeep.NodeStatus {
-		return upkeep.NodeStatus{State: state, Reports: map[string]cbor.RawMessage{
+	gateway := func(state leaderapi.NodeState, slow ...shardio.HostScore) leaderapi.NodeStatus {
+		return leaderapi.NodeStatus{State: state, Reports: map[string]cbor.RawMessage{
 			CacheReport: catalog.Marshal(cache.Stats{Served: 10}), shardio.ScoresReport: catalog.Marshal(shardio.Scores{Slow: slow})}}
 	}
 	var st Status
-	st.Nodes = []upkeep.NodeStatus{
-		gateway(upkeep.Up, shardio.HostScore{Name: "host-1", Slowness: 20}, shardio.HostScore{Name: "host-2", Slowness: 2.5}),
-		gateway(upkeep.Up, shardio.HostScore{Name: "host-1", Slowness: 5}),
-		gateway(upkeep.Down, shardio.HostScore{Name: "host-3", Slowness: 50}),
-		{Name: "host-1", State: upkeep.Up},
+	st.Nodes = []leaderapi.NodeStatus{
+		gateway(leaderapi.Up, shardio.HostScore{Name: "host-1", Slowness: 20}, shardio.HostScore{Name: "host-2", Slowness: 2.5}),
+		gateway(leaderapi.Up, shardio.HostScore{Name: "host-1", Slowness: 5}),
+		gateway(leaderapi.Down, shardio.HostScore{Name: "host-3", Slowness: 50}),
+		{Name: "host-1", State: leaderapi.Up},
 	}
 	st.addReports()
 	if note := st.Note(st.Nodes[3]); st.Cache.Served != 20 || len(st.SlowHosts) != 1 || !strings.HasPrefix(note, "20 times slower") {
@@ -70,13 +70,13 @@ func TestReportsOfLiveNodesAreCombined(t *testing.T) {
 }
 
 func TestSafetyRestsOnNoAssumption(t *testing.T) {
-	for pending, says := range map[upkeep.Pending]string{
+	for pending, says := range map[leaderapi.Pending]string{
 		{Census: true}: "Not known yet",
 		{Hosts: 21}:    "Not known yet",
 		{Stagers: 1}:   "Not known yet",
 		{Hosts: 2}:     "at least 18 more",
 	} {
-		st := Status{Status: upkeep.Status{Pending: pending, Bundles: upkeep.BundleCounts{Staged: 1}}}
+		st := Status{Status: leaderapi.Status{Pending: pending, Bundles: leaderapi.BundleCounts{Staged: 1}}}
 		if safe, why := st.Safety(); safe != (pending.Hosts == 2) || !strings.Contains(why, says) {
 			t.Errorf("with %+v pending, safe is %v: %s", pending, safe, why)
 		}

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/rpc"
@@ -73,7 +73,7 @@ type Cache struct {
 func New(cfg Config) (*Cache, error) {
 	c, err := newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
 	if err == nil {
-		cfg.Cluster.Report(upkeep.LoadReport, func() any { return c.reads.Load() })
+		cfg.Cluster.Report(leaderapi.LoadReport, func() any { return c.reads.Load() })
 	}
 	return c, err
 }

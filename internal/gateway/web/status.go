@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
 
 // nodeView is one cell of the map.
 type nodeView struct {
-	upkeep.NodeStatus
+	leaderapi.NodeStatus
 	Class string // good, warn or bad
 	Note  string
 }
@@ -63,7 +63,7 @@ func (p *page) status() error {
 	for _, n := range st.Nodes {
 		view := nodeView{n, "good", st.Note(n)}
 		if view.Note != "" {
-			if view.Class = "warn"; n.State == upkeep.Down || n.State == upkeep.Lost {
+			if view.Class = "warn"; n.State == leaderapi.Down || n.State == leaderapi.Lost {
 				view.Class = "bad"
 			}
 			sick = append(sick, view)
@@ -79,7 +79,7 @@ func (p *page) status() error {
 		groups = append(groups, nodeGroup{name, byGroup[name]})
 	}
 	safe, verdict := st.Safety()
-	class, silent := "good", slices.ContainsFunc(sick, func(n nodeView) bool { return n.State == upkeep.Down })
+	class, silent := "good", slices.ContainsFunc(sick, func(n nodeView) bool { return n.State == leaderapi.Down })
 	if !safe {
 		class = "bad"
 	} else if st.Bundles.Degraded+int64(st.Pending.Hosts) > 0 || len(st.Warnings) > 0 || st.Voters() < len(st.Controls) || silent {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 )
 
 // storageLine describes those of a file's bundles that are in one condition.
@@ -22,7 +22,7 @@ const (
 	conditions
 )
 
-func conditionOf(b upkeep.BundleInfo) int {
+func conditionOf(b leaderapi.BundleInfo) int {
 	switch {
 	case b.State == "lost":
 		return lost
@@ -43,7 +43,7 @@ func conditionOf(b upkeep.BundleInfo) int {
 }
 
 // describeStorage says how a file's bundles are, the worst first, and whether all can be read now.
-func describeStorage(bundles []upkeep.BundleInfo) (lines []storageLine, readable bool) {
+func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, readable bool) {
 	var counts [conditions]int
 	fewest := catalog.Shards // of a degraded bundle
 	for _, b := range bundles {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/filestore/filestoretest"
 )
 
@@ -105,23 +105,23 @@ func TestAFolderMarksPurgedFiles(t *testing.T) {
 }
 
 func TestStorageSaysHowMuchIsLeft(t *testing.T) {
-	whole := upkeep.BundleInfo{State: "placed", Reach: &upkeep.Reach{Shards: 30}}
+	whole := leaderapi.BundleInfo{State: "placed", Reach: &leaderapi.Reach{Shards: 30}}
 	for _, c := range []struct {
 		state    string
-		reach    *upkeep.Reach
+		reach    *leaderapi.Reach
 		says     string
 		readable bool
 	}{
-		{"degraded", &upkeep.Reach{Shards: 29}, "can lose 19 more", true},
-		{"degraded", &upkeep.Reach{Shards: 10}, "can lose 0 more", true},
-		{"degraded", &upkeep.Reach{Shards: 9}, "cannot be read", false},
+		{"degraded", &leaderapi.Reach{Shards: 29}, "can lose 19 more", true},
+		{"degraded", &leaderapi.Reach{Shards: 10}, "can lose 0 more", true},
+		{"degraded", &leaderapi.Reach{Shards: 9}, "cannot be read", false},
 		{"degraded", nil, "one or more shards", true},
-		{"staged", &upkeep.Reach{Copies: 3}, "on their way", true},
-		{"staged", &upkeep.Reach{Copies: 1}, "fewer than 3 copies", true},
-		{"staged", &upkeep.Reach{}, "cannot be read", false},
-		{"lost", &upkeep.Reach{}, "cannot be rebuilt", false},
+		{"staged", &leaderapi.Reach{Copies: 3}, "on their way", true},
+		{"staged", &leaderapi.Reach{Copies: 1}, "fewer than 3 copies", true},
+		{"staged", &leaderapi.Reach{}, "cannot be read", false},
+		{"lost", &leaderapi.Reach{}, "cannot be rebuilt", false},
 	} {
-		lines, readable := describeStorage([]upkeep.BundleInfo{whole, {State: c.state, Reach: c.reach}})
+		lines, readable := describeStorage([]leaderapi.BundleInfo{whole, {State: c.state, Reach: c.reach}})
 		if len(lines) != 2 || !strings.Contains(lines[0].Text, c.says) || readable != c.readable {
 			t.Errorf("%s with %v within reach: %s", c.state, c.reach, fmt.Sprint(lines, readable))
 		}

@@ -1,4 +1,4 @@
-package upkeep
+package leaderapi
 
 import (
 	"granary/internal/catalog"

@@ -1,4 +1,6 @@
-package upkeep
+// Package leaderapi is the routes and messages of the leader's upkeep: jobs for stagers, reports from
+// readers, and answers for operators. Package upkeep serves them.
+package leaderapi
 
 import (
 	"time"
