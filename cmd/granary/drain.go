@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
@@ -37,7 +37,7 @@ func (c *drainCmd) Run(ctx context.Context) error {
 }
 
 const (
-	// stuckFor lets a host restart without ending the wait.
+	// stuckFor is how long pieces must be stuck before the wait ends. It is long enough for a host to restart.
 	stuckFor    = 10 * time.Second
 	remindEvery = 2 * time.Minute
 )
@@ -49,7 +49,7 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 		if err != nil {
 			return fmt.Errorf("the drain goes on, but this command lost track of it: %w", err)
 		}
-		busy := slices.DeleteFunc(st.Nodes, func(n upkeep.NodeStatus) bool {
+		busy := slices.DeleteFunc(st.Nodes, func(n leaderapi.NodeStatus) bool {
 			return !slices.Contains(c.Names, n.Name) || n.Draining && n.PiecesLeft == 0
 		})
 		if len(busy) == 0 {

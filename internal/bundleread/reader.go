@@ -14,11 +14,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/expirable"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -38,8 +36,8 @@ type Reader struct {
 	store   piece.Client
 	fleet   *shardio.Fleet
 	telling chan struct{} // bounds the reports under way
-	records *expirable.LRU[uint64, catalog.Generation]
-	tables  *expirable.LRU[bundle.Ref, bundle.Table]
+	records recent[uint64, catalog.Generation]
+	tables  recent[bundle.Ref, bundle.Table]
 }
 
 const (
@@ -54,8 +52,8 @@ const (
 func New(c *remote.Client, f *shardio.Fleet) *Reader {
 	return &Reader{
 		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
-		records: expirable.NewLRU[uint64, catalog.Generation](recordsKept, nil, keptFor),
-		tables:  expirable.NewLRU[bundle.Ref, bundle.Table](tablesKept, nil, keptFor),
+		records: newRecent[uint64, catalog.Generation](recordsKept),
+		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
 	}
 }
 
@@ -186,7 +184,7 @@ func (r *Reader) report(bad []catalog.Location) {
 		defer func() { <-r.telling }()
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
-		if _, err := remote.Call(ctx, r.cluster, upkeep.SuspectMethod, bad); err != nil {
+		if _, err := remote.Call(ctx, r.cluster, leaderapi.SuspectMethod, bad); err != nil {
 			slog.Warn("cannot report damaged pieces", "generation", bad[0].Gen, "error", err)
 		}
 	}()

@@ -1,5 +1,5 @@
-// Package control is the control role: the catalog on Raft, served to the other
-// nodes, with the keeper and backups running on whichever node leads.
+// Package control is the control role. It runs the catalog on Raft and serves it to the other nodes. Upkeep and
+// backups run on whichever control node leads.
 package control
 
 import (
@@ -29,8 +29,8 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // Config describes a control node.
 type Config struct {
-	Raft   consensus.Config // Machine and AfterCensus are filled in
-	Keeper upkeep.Settings
+	Raft   consensus.Config // Machine and AfterRollCall are filled in
+	Upkeep upkeep.Settings
 	Secret rpc.Secret // seals backups
 }
 
@@ -46,7 +46,7 @@ type Node struct {
 
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
-	cfg.Raft.Machine, cfg.Raft.AfterCensus = catalog.Machine{}, leaveGap
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{}, leaveGap
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -54,13 +54,14 @@ func Open(cfg Config) (*Node, error) {
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
 	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Settings: cfg.Keeper})
+		View: n.view, Applied: raft.Applied, Settings: cfg.Upkeep})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
-		GCGrace: cmp.Or(cfg.Keeper.GCGrace, upkeep.DefaultGCGrace)})
+		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	return n, nil
 }
 
-// leaveGap returns the command that passes over the numbers which lost commands may have issued.
+// leaveGap returns the command that skips the numbers which lost commands may have issued, or nil if none is
+// needed.
 func leaveGap(era uint64, lossy bool, version int) []byte {
 	const neverStale = 1 << 62
 	e := catalog.Entry{After: neverStale, Time: time.Now().UTC()}
@@ -92,6 +93,7 @@ func (n *Node) Routes() http.Handler {
 
 // Run serves until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
+	defer n.client.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
 	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })
@@ -159,7 +161,8 @@ func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, er
 	return reply, elsewhere(err)
 }
 
-// elsewhere makes the caller try again: whatever stops this node, another may serve.
+// elsewhere turns an error into one that makes the caller try again, since another control node may be able to
+// serve it.
 func elsewhere(err error) error {
 	switch {
 	case err == nil:

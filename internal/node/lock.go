@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"granary/internal/clock"
@@ -10,14 +13,13 @@ import (
 
 const relockEvery = 500 * time.Millisecond
 
-// holdDir is LockDir for a node, whose folder may be moved while it runs. A lock moves
-// with its folder, where it would keep that folder's owner from starting. So the node
-// lets it go, and locks whatever folder is at its path now.
+// holdDir is LockDir for a node, whose folder may be moved while it runs. The lock would move with the folder, and
+// keep out the node that should use the folder next. So holdDir lets that lock go, and locks whatever folder is at
+// the path now.
 func holdDir(ctx context.Context, dir string) (release func(), _ error) {
-	lock, err := LockDir(dir)
-	if err != nil && clock.Sleep(ctx, 3*relockEvery) == nil { // another node may be about to let it go
-		lock, err = LockDir(dir)
-	}
+	var lock *os.File
+	// Another node may be about to let the lock go.
+	err := clock.Retry(ctx, 2, clock.Steady(3*relockEvery), func() (err error) { lock, err = LockDir(dir); return err })
 	if err != nil {
 		return nil, err
 	}
@@ -35,4 +37,24 @@ func holdDir(ctx context.Context, dir string) (release func(), _ error) {
 		lock.Close()
 	}()
 	return func() { cancel(); <-released }, nil
+}
+
+// LockDir creates a folder if need be, and keeps other processes out of it until
+// the result is closed. The lock is on the folder itself, so it leaves no file.
+func LockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another granary process is using %s", dir)
+		}
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	return f, nil
 }

@@ -1,4 +1,7 @@
-// Package node runs one role as a process: its flags, key, listeners and shutdown.
+// Package node runs one role as a process: its flags, key, folder, listeners and shutdown.
+//
+// A node locks its folder, and refuses one that is stamped as another node's. It has up to three listeners: one
+// for other nodes, one for operators, and on a gateway one for clients.
 package node
 
 import (
@@ -14,6 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/dev/sim"
 	"granary/internal/rpc"
 )
@@ -81,7 +85,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 	return member{secret, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
-// Refresh makes a stager or gateway fetch the roster now. It fails until the node has joined.
+// Refresh makes a stager or gateway fetch the roster now. It fails until that node has joined.
 const Refresh rpc.Method[struct{}, struct{}] = "/v1/node/refresh"
 
 // service serves the routes that register adds.
@@ -96,13 +100,14 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		return none, m.client.Refresh(ctx)
 	})
 	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		return work(ctx)
 	}}
 }
 
 func (m member) warnUntilJoined(ctx context.Context) {
-	for time.Sleep(10 * time.Second); ctx.Err() == nil && m.client.Self().ID == 0; time.Sleep(time.Minute) {
+	for clock.Sleep(ctx, 10*time.Second); ctx.Err() == nil && m.client.Self().ID == 0; clock.Sleep(ctx, time.Minute) {
 		slog.Warn("waiting to join: check the key, the addresses and `granary control status`", "controls", Peers(m.client.Controls()))
 	}
 }
@@ -116,7 +121,7 @@ func (m member) ready(ctx context.Context) error {
 		return errors.New("the cluster does not use this process: its log says why")
 	}
 	if _, err := m.client.Versions(ctx); err != nil {
-		return remote.ErrUnavailable // without the addresses in err, as clients can ask
+		return remote.ErrUnavailable // err names addresses, and any client can see this answer
 	}
 	return nil
 }

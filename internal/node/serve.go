@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"granary/internal/fair"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/linux"
 	"granary/internal/rpc"
 )
 
@@ -30,7 +32,7 @@ import (
 // Callers retry elsewhere, so it is short.
 const closeTime = 2 * time.Second
 
-// service is what a role gives to serve.
+// service is the routes and the background work of one role.
 type service struct {
 	id     rpc.Identity
 	routes http.Handler                // for other nodes
@@ -39,7 +41,7 @@ type service struct {
 	public *public                     // only on a gateway
 }
 
-// public is a gateway's side for clients.
+// public is what a gateway serves to clients.
 type public struct {
 	listen  string
 	handler http.Handler
@@ -52,7 +54,7 @@ type public struct {
 
 // routes adds the health checks, which a load balancer makes on the clients' port.
 func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
-	ops = api.Limit(fair.NewPool(0), ops) // they reserve nothing, but can be sent a body that stalls
+	ops = api.Limit(fair.NewPool(0), ops) // health checks need no memory, but a body that stalls must still be cut off
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if stopping.Load() {
 			// The client then reconnects, to another gateway, before its connection is closed under it.
@@ -69,8 +71,8 @@ func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
 	})
 }
 
-// stop goes on accepting clients until the requests that are under way after the
-// notice have finished. A refused connection makes the stock client use its old copy.
+// stop waits out the notice, and then for the requests that are under way. It accepts new clients all that time,
+// because a refused connection makes the stock client use its old copy of a file.
 func (p *public) stop(srv *http.Server) {
 	time.Sleep(p.notice)
 	deadline, finished := time.Now().Add(p.wait), make(chan struct{})
@@ -87,11 +89,11 @@ func (p *public) stop(srv *http.Server) {
 
 // run builds a role on the locked folder, and serves it until ctx ends.
 func (c Common) run(ctx context.Context, role string, heap Size, build func() (service, error)) error {
-	if err := CheckName(role, c.Name); err != nil {
+	if err := cmp.Or(linux.Require(), CheckName(role, c.Name)); err != nil {
 		return err
 	}
 	c.setUpLog()
-	signal.Ignore(syscall.SIGHUP) // a request to reload, which only a gateway with a certificate heeds
+	signal.Ignore(syscall.SIGHUP) // SIGHUP asks for a reload, which only a gateway with a certificate does
 	debug.SetMemoryLimit(int64(heap))
 	release, err := holdDir(ctx, c.Dir)
 	if err != nil {
@@ -222,24 +224,4 @@ func opsRoutes(ready func(context.Context) error, stopping *atomic.Bool) http.Ha
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
-}
-
-// LockDir creates a folder if need be, and keeps other processes out of it until
-// the result is closed. The lock is on the folder itself, so it leaves no file.
-func LockDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("another granary process is using %s", dir)
-		}
-		return nil, fmt.Errorf("locking %s: %w", dir, err)
-	}
-	return f, nil
 }

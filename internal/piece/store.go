@@ -1,6 +1,7 @@
 package piece
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +16,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
+	"granary/internal/clock"
+	"granary/internal/linux"
 	"granary/internal/pool"
 	"granary/internal/rpc"
 )
@@ -106,9 +108,11 @@ func (s *Store) follow() error {
 	if !s.lacks(s.tmp(s.boot)) {
 		return nil
 	}
-	// A swap takes several renames, and creating the folder between two of them would spoil it. So wait for it a little.
-	for try := 0; try < 50 && s.lacks(filepath.Dir(s.root)); try++ {
-		time.Sleep(10 * time.Millisecond)
+	// A swap is several renames. Making the folder again between two of them would spoil it.
+	for range clock.Tries(context.Background(), 51, clock.Steady(10*time.Millisecond)) {
+		if !s.lacks(filepath.Dir(s.root)) {
+			break
+		}
 	}
 	return s.load()
 }
@@ -202,7 +206,7 @@ func (w *writeBehind) Write(p []byte) (int, error) {
 	const batch = 2 << 20
 	n, err := w.file.Write(p)
 	if w.written += int64(n); w.written-w.started >= batch {
-		_ = unix.SyncFileRange(int(w.file.Fd()), w.started, batch, unix.SYNC_FILE_RANGE_WRITE) // the sync reports any failure
+		_ = linux.StartWriting(int(w.file.Fd()), w.started, batch) // the sync reports any failure
 		w.started += batch
 	}
 	return n, err

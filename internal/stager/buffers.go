@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 
+	"granary/internal/linux"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -18,7 +20,7 @@ func borrow(n int64) (buf []byte, release func()) {
 	held, ok := pool.Get().(*[]byte)
 	if !ok {
 		held = new(make([]byte, steps<<shift))
-		_ = unix.Madvise(*held, unix.MADV_HUGEPAGE) // only a hint
+		_ = unix.Madvise(*held, linux.HugePages) // only a hint
 	}
 	return (*held)[:n], func() { pool.Put(held) }
 }

@@ -1,6 +1,7 @@
 package stager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/clock"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
@@ -18,7 +19,7 @@ import (
 )
 
 // check reads the job's pieces, and if it is asked to, compares the shards with the bundle.
-func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Result) error {
+func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	shards := map[catalog.Location]erasure.Fingerprints{} // those that authenticate
@@ -55,7 +56,7 @@ func (s *Stager) check(ctx context.Context, job upkeep.Job, result *upkeep.Resul
 }
 
 // compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
-func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog.Location]erasure.Fingerprints, result *upkeep.Result) error {
+func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[catalog.Location]erasure.Fingerprints, result *leaderapi.Result) error {
 	g := job.Generation
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
@@ -82,21 +83,23 @@ func (s *Stager) compare(ctx context.Context, job upkeep.Job, shards map[catalog
 	return nil
 }
 
-// judge reads a piece until it is good, has been bad twice, or has had four tries,
-// so that a byte flipped in transit does not get a good piece blamed.
-func (s *Stager) judge(ctx context.Context, job upkeep.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
-	for try, bad := 0, 0; try < 4 && bad < 2; try++ {
-		clock.Sleep(ctx, time.Duration(try)*100*time.Millisecond)
+// judge reads a piece until it is good, has been bad twice, or has had four
+// tries. So a byte flipped on the way condemns nothing.
+func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
+	bad := 0
+	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at); shardio.Damaged(err) {
-			bad++
+			if bad++; bad == 2 {
+				return got, err
+			}
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {
-			break
+			return got, err
 		}
 	}
-	return got, err
+	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
 }
 
-func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Location) (erasure.Fingerprints, error) {
+func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at catalog.Location) (erasure.Fingerprints, error) {
 	switch {
 	case at.Index == catalog.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
@@ -106,7 +109,7 @@ func (s *Stager) readPiece(ctx context.Context, job upkeep.Job, at catalog.Locat
 	return s.fleet.Check(ctx, job.Generation, int(at.Index))
 }
 
-func (s *Stager) checkCopy(ctx context.Context, job upkeep.Job, at catalog.Location) error {
+func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at catalog.Location) error {
 	g := job.Generation
 	m, ok := s.Cluster.Roster().Member(at.Node)
 	if !ok {

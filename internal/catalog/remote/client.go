@@ -1,6 +1,11 @@
-// Package remote is how stagers and gateways reach the control nodes: commands
-// and queries on the catalog, and the roster of nodes. Calls are held and
-// retried through elections until their context ends.
+// Package remote is how stagers and gateways reach the control nodes: commands and queries on the catalog, and the
+// roster of nodes. Calls are held and retried through elections until their context ends.
+//
+// Do runs a command exactly once, however often it is resent. Read is linearizable, and costs the leader a query.
+// The cached reads (Fresh, Stable and Granted) are linearizable for what they promise, yet the leader's load
+// follows only the number of nodes. Each waits for a confirmation that began after it did, and a client has one
+// under way at a time. The confirmation says at which steps things last changed, which tells the client which of
+// its cached answers still hold.
 package remote
 
 import (
@@ -31,10 +36,12 @@ type Client struct {
 
 	leaders  *leaders
 	step     atomic.Uint64 // the latest catalog step heard of
-	lastStep atomic.Uint64 // that of the last reply, which falls if the catalog has lost steps
-	version  atomic.Int64  // the cluster's, as last heard
+	lastStep atomic.Uint64 // the step of the last reply, which falls if the catalog has lost steps
+	version  atomic.Int64  // the cluster's version, as last heard
 	barrier  barrier
 	answers  *answers
+	closed   chan struct{}
+	close    func()
 
 	self    atomic.Pointer[catalog.Node]
 	roster  atomic.Pointer[Roster]
@@ -43,10 +50,14 @@ type Client struct {
 
 // New returns a client that starts from these control nodes and learns of others.
 func New(client *rpc.Client, controls []rpc.Peer) *Client {
-	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers()}
+	c := &Client{RPC: client, leaders: newLeaders(client, controls), answers: newAnswers(), closed: make(chan struct{})}
+	c.close = sync.OnceFunc(func() { close(c.closed) })
 	c.roster.Store(NewRoster(nil, 0))
 	return c
 }
+
+// Close stops calls from waiting for a leader. That ends the shared ones, which outlive their callers.
+func (c *Client) Close() { c.close() }
 
 // Do runs a command exactly once. If ctx ends first, it may or may not have run.
 // A refusal is a *catalog.Error. See ForClient for a command that a client asked for.

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,16 +28,16 @@ import (
 	"granary/internal/shardio"
 )
 
-// TakeMethod has the leader take a backup now. Call it with cluster.CallLong.
+// TakeMethod has the leader take a backup now. Call it with remote.CallLong.
 const TakeMethod rpc.Method[struct{}, catalog.Backup] = "/v1/backup"
 
-// RenewMethod has the leader replace backups that have outlived the grace, so
-// that cleanup can free what they need. Call it with cluster.CallLong.
+// RenewMethod has the leader replace backups that have outlived the grace, so that cleanup can free the bundles
+// that only they need. Call it with remote.CallLong.
 const RenewMethod rpc.Method[struct{}, struct{}] = "/v1/backup/renew"
 
 const (
 	usualPeriod = time.Hour
-	retryAfter  = 10 * time.Minute // at most; also the age at which a new cluster takes its first
+	retryAfter  = 10 * time.Minute // the longest pause after a failure, and also the wait before a cluster's first backup
 )
 
 var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_timestamp_seconds",
@@ -61,7 +60,7 @@ type Writer struct {
 	taking sync.Mutex
 }
 
-// NewWriter returns a Writer that takes none by itself outside Lead.
+// NewWriter returns a Writer. It takes backups by itself only during Lead.
 func NewWriter(cfg Config) *Writer {
 	return &Writer{cfg: cfg, fleet: shardio.NewWithRoster(cfg.Cluster.RPC, cfg.Cluster.Roster), store: piece.Client{RPC: cfg.Cluster.RPC}}
 }
@@ -75,7 +74,7 @@ func (w *Writer) Register(mux *http.ServeMux) {
 	RenewMethod.Handle(mux, w.renew)
 }
 
-// conflict keeps the caller from sending a failed request again.
+// conflict gives an error a status that keeps the caller from sending the request again.
 func conflict(err error) error {
 	if err != nil {
 		err = rpc.Errorf(http.StatusConflict, "the backup failed: %v", err)
@@ -103,13 +102,14 @@ func (w *Writer) Lead(ctx context.Context) {
 	w.takeOnSchedule(ctx)
 }
 
-// takeOnSchedule returns at once if the grace is only minutes: backups would expire as soon as taken.
+// takeOnSchedule takes a backup in each period until ctx ends. It takes none if the grace is only minutes, as they
+// would expire as soon as they were taken.
 func (w *Writer) takeOnSchedule(ctx context.Context) {
 	period := min(usualPeriod, w.cfg.GCGrace/4)
 	if period < time.Minute {
 		return
 	}
-	first, retry := time.Now().Add(min(period, retryAfter)), time.Duration(0)
+	first, failures := time.Now().Add(min(period, retryAfter)), 0
 	for {
 		state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
 		due := first
@@ -124,10 +124,10 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Error("catalog backup failed", "err", err)
-			retry = min(max(2*retry, 5*time.Second), period, retryAfter)
-			wait = retry
+			failures++
+			wait = clock.Doubling(5*time.Second, min(period, retryAfter))(failures)
 		} else {
-			retry = 0
+			failures = 0
 		}
 		if clock.Sleep(ctx, wait) != nil {
 			return
@@ -235,37 +235,29 @@ func (w *Writer) hosts() (all, up []catalog.Node) {
 }
 
 // spread gives hosts the index, so that a restore can start from any, and returns how many took it.
-func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int64 {
+func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int {
 	sealed := x.seal(w.cfg.Secret)
-	var stored atomic.Int64
-	each(hosts, func(_ int, host catalog.Node) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		err := persist(ctx, func() error {
+	errs := onEach(ctx, hosts, func(ctx context.Context, host catalog.Node) error {
+		return persist(ctx, func() error {
 			_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(x.ID), Len: int64(len(sealed)), Repair: true},
 				func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
 			return err
 		})
-		if err == nil {
-			stored.Add(1)
-		}
 	})
-	return stored.Load()
+	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
 }
 
-// prune deletes condemned backups. A host that misses it catches up at the next.
+// prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
 func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
 	_, up := w.hosts()
-	each(up, func(_ int, host catalog.Node) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		pieces, _ := list(ctx, w.store, host.Peer(), allBackups)
+	onEach(ctx, up, func(ctx context.Context, host catalog.Node) error {
+		pieces, _ := list(ctx, w.store, host)
 		var names []piece.Name
 		for _, p := range pieces {
 			if id := p.Name.Gen &^ Reserved; id > host.Unexplained && state.Condemned(id) {
 				names = append(names, p.Name)
 			}
 		}
-		_ = w.store.Delete(ctx, host.Peer(), names)
+		return w.store.Delete(ctx, host.Peer(), names)
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.uber.org/goleak"
 
 	"granary/internal/rpc"
 )
@@ -28,7 +29,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv("GRANARY_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
-	os.Exit(m.Run())
+	goleak.VerifyTestMain(m)
 }
 
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
@@ -77,7 +78,7 @@ type testCluster struct {
 	mu      sync.Mutex
 	members []*testMember
 	cut     map[[2]string]bool // from, to
-	muted   string             // takes part in a census, but not in Raft
+	muted   string             // takes part in a roll call, but not in Raft
 }
 
 type testMember struct {
@@ -156,7 +157,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterCensus: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}

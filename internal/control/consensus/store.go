@@ -15,12 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
 // A snapshot replaces every key from keyApplied on.
 var (
-	keyVersion = []byte{0x00} // the machine's
+	keyVersion = []byte{0x00} // the version of the machine's state
 	keyTerm    = []byte{0x01}
 	keyApplied = []byte{0x02}
 	keyBase    = []byte{0x03} // the entry before the first one in the log
@@ -29,8 +30,8 @@ var (
 )
 
 const (
-	prefixStamp = 0x05
-	prefixLog   = 0x06
+	prefixMarker = 0x05
+	prefixLog    = 0x06
 )
 
 func numbered(prefix byte, n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefix}, n) }
@@ -51,10 +52,9 @@ func (p position) before(q position) bool {
 // whatever survives a crash is a prefix of what was written. Only log appends
 // are synced; the state is rebuilt from them.
 //
-// Pebble checks every block, but takes a bad record in its MANIFEST for the end
-// of the file. It can then drop a flushed table and replay newer writes on top:
-// a hole, not a prefix. So each write adds a stamp and deletes the one before.
-// A hole leaves two.
+// Pebble checks every block, but takes a bad record in its MANIFEST for the end of the file. It can then drop a
+// flushed table and replay newer writes on top, which leaves a hole in the middle of the writes. To detect that,
+// each write adds a marker and deletes the one before. A store with a hole has two markers.
 type store struct {
 	db   *pebble.DB
 	opts *pebble.Options
@@ -69,7 +69,7 @@ type store struct {
 	tableBytes atomic.Int64 // as of the last scrub
 
 	writing sync.Mutex
-	stamp   uint64
+	marker  uint64
 
 	mu      sync.RWMutex
 	term    uint64
@@ -114,7 +114,7 @@ func openStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 	return loadStore(fs, dir, cacheSize)
 }
 
-// isDamage tells bad contents from a machine that cannot open good ones.
+// isDamage reports whether err means that the files are bad, and not that this machine cannot open good ones.
 func isDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno == syscall.ENOENT || errno == syscall.EIO
@@ -154,10 +154,10 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 }
 
 func (s *store) load() error {
-	var version, stamps int
-	err := scan(s.db, []byte{prefixStamp}, []byte{prefixStamp + 1}, func(key, _ []byte) error {
-		s.stamp = binary.BigEndian.Uint64(key[1:])
-		stamps++
+	var version, markers int
+	err := scan(s.db, []byte{prefixMarker}, []byte{prefixMarker + 1}, func(key, _ []byte) error {
+		s.marker = binary.BigEndian.Uint64(key[1:])
+		markers++
 		return nil
 	})
 	if err = errors.Join(err, get(s.db, keyVersion, &version)); err != nil {
@@ -165,11 +165,11 @@ func (s *store) load() error {
 	}
 	s.version.Store(int64(version))
 	switch {
-	case version == 0 && stamps == 0:
+	case version == 0 && markers == 0:
 		return s.raiseVersion(1)
 	case version > rpc.Supported:
 		return fmt.Errorf("%w: it is at version %d, and this release supports %d", errFormat, version, rpc.Supported)
-	case version == 0 || stamps != 1:
+	case version == 0 || markers != 1:
 		return errors.New("some writes are missing from the middle")
 	}
 	return errors.Join(get(s.db, keyTerm, &s.term), get(s.db, keyApplied, &s.applied),
@@ -206,8 +206,8 @@ func (s *store) check(err error) error {
 	return err
 }
 
-// absorb, when deferred, stops a panic that a failed store explains. Raft and
-// the machine both panic on a read error.
+// absorb, when deferred, recovers from a panic if the store has failed. Raft and the machine both panic on a read
+// error.
 func (s *store) absorb() {
 	if s.ctx.Err() != nil {
 		_ = recover()
@@ -223,9 +223,9 @@ func (s *store) commit(b *pebble.Batch) error {
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
-	_ = b.Delete(numbered(prefixStamp, s.stamp), nil)
-	s.stamp++
-	_ = b.Set(numbered(prefixStamp, s.stamp), nil, nil)
+	_ = b.Delete(numbered(prefixMarker, s.marker), nil)
+	s.marker++
+	_ = b.Set(numbered(prefixMarker, s.marker), nil, nil)
 	return b.Commit(pebble.NoSync)
 }
 
@@ -249,22 +249,16 @@ func (s *store) view(f func(pebble.Reader) error) (err error) {
 	return s.check(f(snap))
 }
 
-// room reports whether the disk is down to the reserve that Pebble needs to flush
-// and compact, and whether half of that is gone too. Stopping there lets the node
-// go on voting and answering, which it cannot while a write waits: see patientFS.
+// room reports whether the disk is down to the reserve that Pebble needs to flush and compact, and whether half of
+// that reserve is gone too. A node that stops taking changes there can go on voting and answering. It cannot do so
+// once a write has to wait: see patientFS.
 func (s *store) room() (full, spent bool) {
 	usage, err := s.opts.FS.GetDiskUsage(s.dir)
 	reserve := min(512<<20, usage.TotalBytes/4)
 	return err == nil && usage.AvailBytes < reserve, err == nil && usage.AvailBytes < reserve/2
 }
 
-func encode(v any) []byte {
-	b, err := cbor.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return b
-}
+func encode(v any) []byte { return must.Get(cbor.Marshal(v)) }
 
 func put(b *pebble.Batch, key []byte, v any) { _ = b.Set(key, encode(v), nil) }
 

@@ -6,16 +6,16 @@ import (
 )
 
 // respellDomains joins the failure domains that the first release stored under several spellings.
-func (s *spell) respellDomains() error {
+func (l *leader) respellDomains() error {
 	rename := catalog.RenameDomains{To: map[string]string{}}
-	for _, n := range s.picture.Load().nodes {
+	for _, n := range l.picture.Load().nodes {
 		if n.Domain != n.site {
 			rename.To[n.Domain] = n.site
 		}
 	}
-	m, err := s.meta()
+	m, err := l.meta()
 	if err == nil && len(rename.To) > 0 && m.Version >= catalog.V2 {
-		_, err = remote.Do(s.ctx, s.Cluster, rename)
+		_, err = remote.Do(l.ctx, l.Cluster, rename)
 	}
 	return err
 }
@@ -36,8 +36,9 @@ func (p *picture) mostInOneDomain() (most int) {
 	return most
 }
 
-// vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one.
-// The caller passes what it knows already, which settles nearly every bundle without counting.
+// vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one. near
+// counts the pieces within reach, and crowded says that some domain may be over its cap. Those two settle nearly
+// every bundle without counting.
 func (p *picture) vitalDomain(g *catalog.Generation, near catalog.Health, crowded bool) (vital string) {
 	withinCap := !crowded && len(p.targets) > 1
 	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= catalog.ShardsNeeded {

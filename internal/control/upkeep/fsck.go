@@ -7,15 +7,16 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
 const (
 	maxProblems = 1000
-	walkFiles   = 1 << 10 // read from one snapshot
+	walkFiles   = 1 << 10 // the most files that are read from one snapshot
 )
 
-// checkup is what an fsck has learnt that the catalog does not say.
+// checkup is what one fsck has learnt, beyond what the catalog says.
 type checkup struct {
 	unreached map[catalog.NodeID]bool
 	silent    map[catalog.Location]bool // pieces that a deep check could not read
@@ -23,19 +24,19 @@ type checkup struct {
 }
 
 // fsck brings the catalog up to date with what nodes hold, and then judges each file by its weakest bundle.
-func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err error) {
-	if err := s.confirm(ctx); err != nil {
+func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leaderapi.FsckReport, err error) {
+	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
-	bad, c := s.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
-	if _, c.unreached, err = s.inventoryAll(ctx); err != nil {
+	bad, c := l.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
+	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
 	for from := uint64(1); req.Deep && from != 0; {
 		var tasks []*task
-		p := s.picture.Load()
-		if from, err = s.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
-			tasks = append(tasks, p.check(g, Audit, p.readable(g, 0), rebuilt))
+		p := l.picture.Load()
+		if from, err = l.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
+			tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, 0), rebuilt))
 		}); err != nil {
 			return r, err
 		}
@@ -44,25 +45,25 @@ func (s *spell) fsck(ctx context.Context, req FsckRequest) (r FsckReport, err er
 				c.unreached[n.ID] = true
 			}
 		}
-		if err := s.auditDeeply(ctx, tasks, c); err != nil {
+		if err := l.auditDeeply(ctx, tasks, c); err != nil {
 			return r, err
 		}
 	}
-	if err := s.confirm(ctx); err != nil {
+	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
-	p := s.picture.Load()
-	r = FsckReport{Bundles: p.bundles, BadPieces: s.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []FileProblem{}}
-	return r, s.judgeFiles(ctx, c, &r)
+	p := l.picture.Load()
+	r = leaderapi.FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []leaderapi.FileProblem{}}
+	return r, l.judgeFiles(ctx, c, &r)
 }
 
 // auditDeeply runs the tasks, and again those whose stager could read enough shards and still gave no verdict.
-func (s *spell) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
+func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) error {
 	const tries = 4
 	var failure string
 	for range tries {
 		var again []*task
-		s.auditAll(ctx, tasks, forOperator, func(t *task, r Result) {
+		l.auditAll(ctx, tasks, forOperator, func(t *task, r leaderapi.Result) {
 			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
 				t.failedOn = append(t.failedOn, r.Stager)
 				again, failure = append(again, t), r.Error
@@ -75,7 +76,7 @@ func (s *spell) auditDeeply(ctx context.Context, tasks []*task, c checkup) error
 	return rpc.Errorf(http.StatusConflict, "%d bundles could not be checked: %s", len(tasks), failure)
 }
 
-func (c checkup) note(t *task, r Result) {
+func (c checkup) note(t *task, r leaderapi.Result) {
 	for _, at := range r.Silent {
 		if len(c.silent) < windowPieces {
 			c.silent[at] = true
@@ -101,7 +102,7 @@ func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
 	return h
 }
 
-// slack is how many more losses a bundle can take, which is negative once it has had too many.
+// slack is how many more pieces a bundle can lose. It is negative if the bundle cannot be rebuilt.
 func slack(shards, copies int) int {
 	if copies == 0 {
 		return shards - catalog.ShardsNeeded
@@ -110,19 +111,19 @@ func slack(shards, copies int) int {
 }
 
 type weakFile struct {
-	FileProblem
+	leaderapi.FileProblem
 	repo catalog.RepoID
 	sum  catalog.SHA256
 }
 
-func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error {
+func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckReport) error {
 	var weak []weakFile
 	var repo catalog.RepoID
 	var from catalog.SHA256
 	for more := true; more; {
 		more = false
-		p, n := s.picture.Load(), 0
-		if err := cmp.Or(ctx.Err(), s.read(func(v *catalog.View) {
+		p, n := l.picture.Load(), 0
+		if err := cmp.Or(ctx.Err(), l.read(func(v *catalog.View) {
 			for id, info := range v.CommittedFiles(0, repo, from) {
 				if n++; n > walkFiles {
 					repo, from, more = id, info.SHA256, true
@@ -146,7 +147,7 @@ func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error 
 		slices.SortStableFunc(weak, func(a, b weakFile) int { return slack(a.Shards, a.Copies) - slack(b.Shards, b.Copies) })
 		weak = weak[:min(len(weak), maxProblems)]
 	}
-	return s.read(func(v *catalog.View) {
+	return l.read(func(v *catalog.View) {
 		for _, f := range weak {
 			f.Repo, f.Path = v.NameFile(f.repo, f.sum)
 			r.Problems = append(r.Problems, f.FileProblem)
@@ -155,10 +156,10 @@ func (s *spell) judgeFiles(ctx context.Context, c checkup, r *FsckReport) error 
 }
 
 // weakest finds the file's weakest bundle, if any is short of pieces.
-func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst FileProblem, found bool) {
+func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem, found bool) {
 	for hash, g := range v.FileGenerations(repo, sum) {
 		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.Shards, h.Copies) < slack(worst.Shards, worst.Copies)) {
-			worst, found = FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
+			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
 		}
 	}
 	return worst, found

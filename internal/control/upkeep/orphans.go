@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	orphansPerNode = 1 << 12 // in memory; another inventory finds the rest
-	orphansAtOnce  = 32      // being read
-	orphanFailures = 4       // after which a node's other orphans wait for the next round
+	orphansPerNode = 1 << 12 // the most that are remembered; a later inventory finds the rest
+	orphansAtOnce  = 32      // the most that are read at once
+	orphanFailures = 4       // failed reads after which a node's other orphans wait for the next round
 )
 
 // orphans holds the pieces that inventories have found and that lost commands
@@ -36,12 +36,12 @@ type orphans struct {
 	nodes map[catalog.NodeID]*search
 }
 
-// search is how far this leader has got with one node.
+// search is the progress of this leader's search of one node for orphans.
 type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
-	life       uint32                      // in which it had that
-	overflowed bool                        // an orphan found no room in waiting since
-	waiting    map[catalog.Location]bool   // to be adopted, or to turn out spare
+	life       uint32                      // the node's Life at that inventory
+	overflowed bool                        // since then, an orphan was dropped because waiting was full
+	waiting    map[catalog.Location]bool   // orphans that have yet to be adopted or found spare
 	damaged    map[catalog.Location]uint32 // the life in which each was read
 }
 
@@ -49,7 +49,7 @@ func newOrphans() *orphans {
 	return &orphans{adopting: make(chan struct{}, 1), nodes: map[catalog.NodeID]*search{}}
 }
 
-// on needs o.mu.
+// on returns the search of a node, and starts one if need be. The caller holds o.mu.
 func (o *orphans) on(id catalog.NodeID) *search {
 	if o.nodes[id] == nil {
 		o.nodes[id] = &search{waiting: map[catalog.Location]bool{}, damaged: map[catalog.Location]uint32{}}
@@ -57,24 +57,26 @@ func (o *orphans) on(id catalog.NodeID) *search {
 	return o.nodes[id]
 }
 
-// whole reports whether all of g's shards are within reach, and have been seen since the last gap. It needs o.mu.
+// whole reports whether all of g's shards are within reach, and have been seen since the last gap. The caller
+// holds o.mu.
 func (o *orphans) whole(v *catalog.View, p *picture, g *catalog.Generation) bool {
 	return health(g, func(piece catalog.Piece) bool {
 		return p.reaches(piece) && v.Node(piece.Node).Counts(piece) && (o.on(piece.Node).compared || v.Searched(piece.Node))
 	}).Shards == catalog.Shards
 }
 
-// noteOrphan takes a piece that a node holds and that is not condemned.
-func (s *spell) noteOrphan(v *catalog.View, at catalog.Location) {
+// noteOrphan is given a piece that a node holds and that is not condemned. It remembers the piece if it is an
+// orphan that could be of use.
+func (l *leader) noteOrphan(v *catalog.View, at catalog.Location) {
 	if !v.Orphan(at) {
 		return
 	}
-	o := s.orphans
+	o := l.orphans
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	g, _ := v.Generation(at.Gen)
 	switch n := o.on(at.Node); {
-	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, s.picture.Load(), &g):
+	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, l.picture.Load(), &g):
 	case len(n.waiting) < orphansPerNode:
 		n.waiting[at] = true
 	default:
@@ -98,17 +100,17 @@ func paced(step func() error) func() error {
 // searchForOrphans gives each node of a role an inventory after a gap, whenever
 // it first answers. The catalog is told once none of the node's orphans waits
 // any more, so a new leader goes on where this one stops.
-func (s *spell) searchForOrphans(role catalog.Role) error {
+func (l *leader) searchForOrphans(role catalog.Role) error {
 	var due, fresh []catalog.Node
 	var done catalog.NodesSearched
-	if err := s.read(func(v *catalog.View) {
+	if err := l.read(func(v *catalog.View) {
 		if done.Gap = v.LastGap().To; done.Gap != 0 {
-			due = slices.DeleteFunc(s.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
+			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
 		}
 	}); err != nil {
 		return err
 	}
-	o := s.orphans
+	o := l.orphans
 	o.mu.Lock()
 	for _, node := range due {
 		switch n := o.on(node.ID); {
@@ -119,7 +121,7 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 		}
 	}
 	o.mu.Unlock()
-	found, err := s.inventory(s.ctx, role, fresh)
+	found, err := l.inventory(l.ctx, role, fresh)
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
@@ -127,7 +129,7 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {
-		_, err = remote.Do(s.ctx, s.Cluster, done)
+		_, err = remote.Do(l.ctx, l.Cluster, done)
 	}
 	return err
 }
@@ -135,8 +137,8 @@ func (s *spell) searchForOrphans(role catalog.Role) error {
 // adoptOrphans reads each waiting orphan that its generation has a use for, and
 // has the good ones listed. One that has no use yet waits until its generation
 // is whole, since the piece in its place may yet be found missing.
-func (s *spell) adoptOrphans(ctx context.Context) error {
-	o := s.orphans
+func (l *leader) adoptOrphans(ctx context.Context) error {
+	o := l.orphans
 	if err := acquire(ctx, o.adopting); err != nil {
 		return err
 	}
@@ -150,15 +152,15 @@ func (s *spell) adoptOrphans(ctx context.Context) error {
 	slices.SortFunc(waiting, func(a, b catalog.Location) int { return cmp.Compare(a.Gen, b.Gen) })
 	total, failures := 0, map[catalog.NodeID]int{}
 	for batch := range slices.Chunk(waiting, stepPieces) {
-		cmd, wanted, err := s.sortOrphans(batch)
+		cmd, wanted, err := l.sortOrphans(batch)
 		if err != nil {
 			return err
 		}
-		if cmd.Found = s.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
+		if cmd.Found = l.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
 			continue
 		}
-		adopted, err := remote.Do(ctx, s.Cluster, cmd)
-		s.marks.Add(1)
+		adopted, err := remote.Do(ctx, l.Cluster, cmd)
+		l.marks.Add(1)
 		if total += adopted; err != nil {
 			return err
 		}
@@ -169,12 +171,12 @@ func (s *spell) adoptOrphans(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// sortOrphans forgets those that need no more thought. It returns the command
-// for the rest, and those that must be read first, with their generations.
-func (s *spell) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
+// sortOrphans forgets the orphans that are settled. It returns a command that names the spare ones, and the
+// orphans that could be adopted once they have been read, with their generations.
+func (l *leader) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
 	cmd.Lives, wanted = map[catalog.NodeID]uint32{}, map[catalog.Location]catalog.Generation{}
-	err = s.read(func(v *catalog.View) {
-		p, o := s.picture.Load(), s.orphans
+	err = l.read(func(v *catalog.View) {
+		p, o := l.picture.Load(), l.orphans
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		for _, at := range batch {
@@ -196,9 +198,9 @@ func (s *spell) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, 
 }
 
 // goodOrphans reads the pieces. It counts failures by node, so that one bad host holds up no others.
-func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
-	p, o := s.picture.Load(), s.orphans
-	hosts := shardio.NewWithRoster(s.Cluster.RPC, func() *remote.Roster { return p.roster })
+func (l *leader) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
+	p, o := l.picture.Load(), l.orphans
+	hosts := l.shardReader(p)
 	var reads errgroup.Group
 	reads.SetLimit(orphansAtOnce)
 	for at, g := range pieces {
@@ -209,9 +211,9 @@ func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]cat
 			continue
 		}
 		reads.Go(func() error {
-			err := s.checkOrphan(ctx, hosts, g, at)
+			err := l.checkOrphan(ctx, hosts, g, at)
 			if shardio.Damaged(err) { // a byte may have flipped on the way
-				err = s.checkOrphan(ctx, hosts, g, at)
+				err = l.checkOrphan(ctx, hosts, g, at)
 			}
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -229,18 +231,16 @@ func (s *spell) goodOrphans(ctx context.Context, pieces map[catalog.Location]cat
 }
 
 // checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
-func (s *spell) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
+func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
 	if at.Index != catalog.CopyIndex {
-		g.Shards = make(catalog.Pieces, catalog.Shards)
-		g.Shards[at.Index] = catalog.Piece{Node: at.Node, Attempt: at.Attempt}
-		_, err := hosts.Check(ctx, g, int(at.Index))
+		_, err := hosts.Check(ctx, withOnly(g, at), int(at.Index))
 		return err
 	}
-	s.orphans.copying.Lock()
-	defer s.orphans.copying.Unlock()
+	l.orphans.copying.Lock()
+	defer l.orphans.copying.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := s.stores.Get(ctx, s.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, g.Ref.Len())
+	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, g.Ref.Len())
 	if err != nil {
 		return err
 	}

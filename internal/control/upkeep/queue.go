@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
+	"granary/internal/control/leaderapi"
 )
 
 const (
-	maxWaiting = 1 << 15 // tasks of one kind; the catalog remembers the rest
+	maxWaiting = 1 << 15 // tasks of one kind; the rest are found in the catalog later
 	pollHold   = time.Second
 	// A stager that has not polled for this long loses its jobs.
 	pollLapse = pollHold + 1500*time.Millisecond
@@ -19,28 +21,42 @@ const (
 	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
 )
 
+// kinds is the number of kinds of job.
+const kinds = leaderapi.Audit + 1
+
+// depth is how thoroughly a task checks its pieces.
+type depth uint8
+
+const (
+	wholePiece depth = iota // each is read and authenticated
+	lastBlock               // only the end of each is
+	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
+)
+
 // task is a job that waits or runs.
 type task struct {
-	Ticket
+	leaderapi.Ticket
 	rank    int              // the lowest goes first, and then the oldest generation
 	traffic int64            // bytes to and from hosts
 	holders []catalog.NodeID // stagers with a copy
 
-	// Only for checks of given pieces. Other jobs are planned afresh when they are handed out.
+	// These three are set only for a check of given pieces. Other jobs are planned afresh when they are handed out.
 	check  []catalog.Location
 	depth  depth
-	report func(Result)
+	report func(leaderapi.Result)
 
 	notBefore time.Time
 	failures  int
-	failedOn  []catalog.NodeID // the last few
+	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker
 	sent      bool
-	lives     map[catalog.NodeID]uint32 // of the nodes to be checked, when it was sent
+	lives     map[catalog.NodeID]uint32 // the Life of each node to be checked, when the task was sent
 }
 
+func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
+
 type taskKey struct {
-	kind Kind
+	kind leaderapi.Kind
 	gen  uint64
 }
 
@@ -53,23 +69,23 @@ type worker struct {
 	lapses   time.Time
 	hungUp   bool
 	cutOff   bool
-	cutOffAt time.Time // when it last said so
+	cutOffAt time.Time // when it last said that it was cut off
 	failedAt time.Time
-	wake     chan struct{} // of its latest poll
+	wake     chan struct{} // wakes its latest poll
 }
 
 // limits bounds the jobs that run at once, and the rate of those that can wait.
 type limits struct {
 	memory [kinds]int64 // over all stagers
 	rate   int64        // bytes a second
-	suits  func(catalog.NodeID, Kind) bool
+	suits  func(catalog.NodeID, leaderapi.Kind) bool
 }
 
 // queue decides which stager runs which job, and when.
 type queue struct {
 	waiting    [kinds][]*task
 	unsorted   [kinds]bool
-	unique     map[taskKey]*task // all but audits
+	unique     map[taskKey]*task // every waiting or running task, except audits
 	running    [kinds]int
 	used       [kinds]int64
 	workers    map[catalog.NodeID]*worker
@@ -78,14 +94,15 @@ type queue struct {
 	credit     float64 // bytes; a job may start if it is not negative
 	creditAt   time.Time
 
-	writes recentWrites // that wait to become spot checks
+	writes recentWrites // shards that are due a spot check later
 }
 
 func newQueue(maxBackoff time.Duration) *queue {
 	return &queue{unique: map[taskKey]*task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff}
 }
 
-// offer adds a task, or refreshes its twin. It reports whether the queue has the task now.
+// offer adds a task if there is room, or updates the one of the same kind and generation.
+// It reports whether the queue has the task now.
 func (q *queue) offer(t *task) bool {
 	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
 		if old.worker == nil {
@@ -107,7 +124,7 @@ func (q *queue) offer(t *task) bool {
 }
 
 // replace makes these the waiting tasks of their kind, so that urgent ones displace the rest.
-func (q *queue) replace(kind Kind, tasks []*task) {
+func (q *queue) replace(kind leaderapi.Kind, tasks []*task) {
 	keep := make(map[uint64]bool, len(tasks))
 	for _, t := range tasks {
 		keep[t.Gen] = true
@@ -124,7 +141,7 @@ func (q *queue) replace(kind Kind, tasks []*task) {
 }
 
 func (q *queue) wait(t *task) {
-	if t.Kind != Audit {
+	if t.Kind != leaderapi.Audit {
 		q.unique[taskKey{t.Kind, t.Gen}] = t
 	}
 	q.waiting[t.Kind], q.unsorted[t.Kind] = append(q.waiting[t.Kind], t), true
@@ -152,15 +169,16 @@ func (q *queue) end(t *task, id uint64) bool {
 	return true
 }
 
-// retry queues next, the work that remains after stager by ran last, with a delay that grows until there is progress.
+// retry queues next, which is the work that remains after the stager has run last. While there is no progress,
+// each try waits longer.
 func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now time.Time) {
 	if !progress {
 		next.failures, next.failedOn = last.failures+1, append(last.failedOn[max(len(last.failedOn)-7, 0):], by)
 		longest := q.maxBackoff
-		if next.Kind <= Place {
+		if next.Kind <= leaderapi.Place {
 			longest = 2 * time.Second
 		}
-		next.notBefore = now.Add(min(tick<<min(last.failures, 20), longest))
+		next.notBefore = now.Add(clock.Doubling(tick, longest)(next.failures))
 		if w := q.workers[by]; w != nil && next.Kind.Writes() {
 			w.failedAt = now
 		}
@@ -169,7 +187,7 @@ func (q *queue) retry(last, next *task, by catalog.NodeID, progress bool, now ti
 }
 
 // arrive notes a poll, and settles any difference over which jobs the stager has.
-func (q *queue) arrive(p Poll, now time.Time) *worker {
+func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 	w := q.workers[p.Stager]
 	if w == nil {
 		w = &worker{id: p.Stager, tasks: map[uint64]*task{}}
@@ -198,7 +216,7 @@ func (q *queue) arrive(p Poll, now time.Time) *worker {
 }
 
 // adopt takes over a job that an earlier leader handed out.
-func (q *queue) adopt(ticket Ticket, w *worker) {
+func (q *queue) adopt(ticket leaderapi.Ticket, w *worker) {
 	key := taskKey{ticket.Kind, ticket.Gen}
 	old := q.unique[key]
 	if !ticket.Kind.Writes() || old != nil && old.worker != nil {
@@ -216,9 +234,8 @@ func (w *worker) signal() {
 	}
 }
 
-// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts
-// while another can. Giving away every late job instead would double the load on
-// a fleet that is merely slow.
+// reclaim takes jobs from stagers that are silent, or that cannot reach the hosts while another can. It leaves
+// jobs that are only late, since running those twice would double the load on hosts that are merely slow.
 func (q *queue) reclaim(now time.Time) {
 	q.someReach = false
 	for _, w := range q.workers {
@@ -238,7 +255,9 @@ func (q *queue) reclaim(now time.Time) {
 	}
 }
 
-func (q *queue) stranded(w *worker, t *task) bool { return w.cutOff && q.someReach && t.Kind != Copy }
+func (q *queue) stranded(w *worker, t *task) bool {
+	return w.cutOff && q.someReach && t.Kind != leaderapi.Copy
+}
 
 // assign gives out all the jobs that the limits allow.
 func (q *queue) assign(lim limits, now time.Time) {
@@ -248,7 +267,7 @@ func (q *queue) assign(lim limits, now time.Time) {
 	for kind := range kinds {
 		if q.unsorted[kind] {
 			q.unsorted[kind] = false
-			slices.SortFunc(q.waiting[kind], func(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) })
+			slices.SortFunc(q.waiting[kind], byUrgency)
 		}
 		if q.assignKind(kind, lim, now) {
 			q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool { return t.worker != nil })
@@ -256,21 +275,21 @@ func (q *queue) assign(lim limits, now time.Time) {
 	}
 }
 
-func (q *queue) assignKind(kind Kind, lim limits, now time.Time) (any bool) {
+func (q *queue) assignKind(kind leaderapi.Kind, lim limits, now time.Time) (any bool) {
 	for _, t := range q.waiting[kind] {
 		if now.Before(t.notBefore) {
 			continue
 		}
-		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > Place && q.credit < 0 {
+		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > leaderapi.Place && q.credit < 0 {
 			break
 		}
 		w := q.choose(t, lim, now)
-		if w == nil && kind == Copy {
-			continue // it may be only this one that no stager suits
+		if w == nil && kind == leaderapi.Copy {
+			continue // a stager may still suit the next copy
 		} else if w == nil {
 			break
 		}
-		if kind > Place {
+		if kind > leaderapi.Place {
 			q.credit -= float64(t.traffic)
 		}
 		t.ID, any = rand.Uint64(), true
@@ -292,7 +311,7 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 		holds := slices.Contains(t.holders, w.id)
 		// No kind may take a whole stager, or stalled hosts would hold up every other.
 		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
-		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == Copy && holds {
+		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == leaderapi.Copy && holds {
 			continue
 		}
 		cost := float64(used) / float64(w.memory)
@@ -316,5 +335,5 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 
 // urgent reports whether a bundle that is close to loss waits for repair.
 func (q *queue) urgent() bool {
-	return len(q.waiting[Repair]) > 0 && q.waiting[Repair][0].rank <= urgentRank
+	return len(q.waiting[leaderapi.Repair]) > 0 && q.waiting[leaderapi.Repair][0].rank <= urgentRank
 }

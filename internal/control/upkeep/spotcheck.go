@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 )
 
 // recentWrites remembers the first and the latest shard that each host has been given
@@ -52,19 +53,19 @@ func (r *recentWrites) takeOlder(than time.Time) map[uint64][]catalog.Location {
 }
 
 // spotCheck asks hosts for the end of a shard that they were given a while ago: five minutes, by default.
-func (s *spell) spotCheck(now time.Time) error {
+func (l *leader) spotCheck(now time.Time) error {
 	var tasks []*task
-	p, due := s.picture.Load(), s.queue.writes.takeOlder(now.Add(-s.HostLostAfter/12))
-	err := s.read(func(v *catalog.View) {
+	p, due := l.picture.Load(), l.queue.writes.takeOlder(now.Add(-l.HostLostAfter/12))
+	err := l.read(func(v *catalog.View) {
 		for gen, shards := range due {
 			g, _ := v.Generation(gen)
-			t := p.task(Job{Ticket: Ticket{Kind: Audit, Gen: gen}, Generation: g})
+			t := p.task(leaderapi.Job{Ticket: leaderapi.Ticket{Kind: leaderapi.Audit, Gen: gen}, Generation: g})
 			t.check, t.depth, t.rank = shards, lastBlock, forSickHost
 			tasks = append(tasks, t)
 		}
 	})
 	if len(tasks) > 0 {
-		s.offer(tasks...)
+		l.offer(tasks...)
 	}
 	return err
 }

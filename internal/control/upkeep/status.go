@@ -8,19 +8,20 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
 
-func (s *spell) status(ctx context.Context, _ struct{}) (Status, error) {
-	if err := s.lookAround(ctx, 3*tick); err != nil {
-		return Status{}, err
+func (l *leader) status(ctx context.Context, _ struct{}) (leaderapi.Status, error) {
+	if err := l.lookAround(ctx, 3*tick); err != nil {
+		return leaderapi.Status{}, err
 	}
-	if c := s.census.Load(); s.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
-		if _, err := s.recount(ctx); err != nil {
-			return Status{}, err
+	if c := l.census.Load(); l.picture.Load().bundles <= walkGens || c != nil && c.took <= quickCensus {
+		if _, err := l.recount(ctx); err != nil {
+			return leaderapi.Status{}, err
 		}
 	}
-	return s.describe()
+	return l.describe()
 }
 
 // smallFleet is the most nodes that are all probed for each status.
@@ -28,34 +29,35 @@ const smallFleet = 128
 
 // lookAround brings the picture up to date before an answer, so that whoever has
 // just killed or restarted a node is not told that all is well.
-func (s *spell) lookAround(ctx context.Context, wait time.Duration) error {
-	if err := s.confirm(ctx); err != nil {
+func (l *leader) lookAround(ctx context.Context, wait time.Duration) error {
+	if err := l.confirm(ctx); err != nil {
 		return err
 	}
-	if err := s.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+	if err := l.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
 		return err
 	}
 	// A dead host refuses at once, and a slow one must not hold up every answer.
-	small := len(s.picture.Load().members) <= smallFleet
-	if err := s.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
+	small := len(l.picture.Load().members) <= smallFleet
+	if err := l.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
 		return err
 	}
-	return s.recordNodes()
+	return l.recordNodes()
 }
 
 // describe puts together what is known, without waiting for anything.
-func (s *spell) describe() (Status, error) {
-	out := Status{Leader: s.Name, Warnings: []string{}}
-	now, p, c := time.Now(), s.picture.Load(), s.census.Load()
+func (l *leader) describe() (leaderapi.Status, error) {
+	out := leaderapi.Status{Leader: l.Name, Warnings: []string{}}
+	now, p, c := time.Now(), l.picture.Load(), l.census.Load()
 	if c == nil {
-		c, out.Pending.Census = &census{by: p, began: s.began}, true
+		c, out.Pending.Census = &census{by: p, began: l.began}, true
 	}
-	if err := s.read(func(v *catalog.View) {
+	if err := l.read(func(v *catalog.View) {
 		m := v.Meta()
-		out.Bundles = BundleCounts{m.Bundles, m.Staged, m.Placed, min(c.degraded(), m.Placed), min(c.exposed, m.Staged), min(c.lost, m.Bundles)}
+		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
+			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = v.LastCleanup()
-		if b, _ := (catalog.GetBackups{}).Run(v); len(b.Kept) > 0 {
+		if b := v.Backups(); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
 		n := 0
@@ -65,7 +67,7 @@ func (s *spell) describe() (Status, error) {
 				continue
 			}
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
-			if n++; n == walkGens { // the oldest are among the first
+			if n++; n == walkGens { // generations are in order of age, so the oldest has been seen
 				break
 			}
 		}
@@ -76,24 +78,25 @@ func (s *spell) describe() (Status, error) {
 	out.ShardsLeft[catalog.Shards] = out.Bundles.Placed - out.Bundles.Degraded
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	out.Staging.Placing = s.queue.running[Place]
-	out.Repair = RepairStatus{c.waiting, c.bytes, s.queue.running[Repair], s.queue.running[Recheck] + s.queue.running[Audit],
-		s.rebuilt.Load(), s.audited.Load(), s.badPieces.Load(), s.limits(now).rate}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	out.Staging.Placing = l.queue.running[leaderapi.Place]
+	out.Repair = leaderapi.RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
+		Running: l.queue.running[leaderapi.Repair], Checking: l.queue.running[leaderapi.Recheck] + l.queue.running[leaderapi.Audit],
+		ShardsRebuilt: l.rebuilt.Load(), BundlesAudited: l.audited.Load(), BadPieces: l.badPieces.Load(), BytesPerSecond: l.limits(now).rate}
 	for _, st := range p.nodes {
-		n := s.live.nodes[st.ID]
+		n := l.live.nodes[st.ID]
 		if n == nil {
 			continue
 		}
-		node := NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
+		node := leaderapi.NodeStatus{Name: st.Name, Role: st.Role, URL: st.URL, Domain: st.Domain, State: st.state(), Draining: st.Draining,
 			Used: n.health.Used, Capacity: n.health.Capacity, ProbeSeconds: n.took.Seconds(), BadPieces: n.bad, Error: n.err, Reports: n.reports}
 		// A node can be found down between one picture and the next.
-		if st.up && node.State != Down && node.State != Lost && (n.unconfirmed(now) || !n.up()) {
-			node.State = Unknown
+		if st.up && node.State != leaderapi.Down && node.State != leaderapi.Lost && (n.unconfirmed(now) || !n.up()) {
+			node.State = leaderapi.Unknown
 		}
 		then := c.by.node(st.ID).state()
-		if node.State == Unknown || (then == Up || then == Sick) && node.State != Up && node.State != Sick {
+		if node.State == leaderapi.Unknown || (then == leaderapi.Up || then == leaderapi.Sick) && node.State != leaderapi.Up && node.State != leaderapi.Sick {
 			switch st.Role {
 			case catalog.Host:
 				out.Pending.Hosts++
@@ -101,7 +104,7 @@ func (s *spell) describe() (Status, error) {
 				out.Pending.Stagers++
 			}
 		}
-		if !st.up || node.State == Unknown {
+		if !st.up || node.State == leaderapi.Unknown {
 			node.SilentSeconds = now.Sub(n.heard).Seconds()
 		}
 		if left, counted := c.draining[st.ID]; counted {
@@ -116,7 +119,7 @@ func (s *spell) describe() (Status, error) {
 		out.Nodes = append(out.Nodes, node)
 	}
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), s.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), l.live.folderWarnings())...)
 	return out, nil
 }
 
@@ -139,15 +142,16 @@ func warnings(p *picture, c *census) (all []string) {
 	return all
 }
 
-func (s *spell) inspect(ctx context.Context, hashes []xet.Hash) ([]BundleInfo, error) {
-	if err := s.lookAround(ctx, 3*tick); err != nil {
+func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.BundleInfo, error) {
+	if err := l.lookAround(ctx, 3*tick); err != nil {
 		return nil, err
 	}
-	p, out := s.picture.Load(), make([]BundleInfo, len(hashes))
-	return out, s.read(func(v *catalog.View) {
+	p, out := l.picture.Load(), make([]leaderapi.BundleInfo, len(hashes))
+	return out, l.read(func(v *catalog.View) {
 		for i, hash := range hashes {
 			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
-			b := BundleInfo{hash.String(), "placed", g.Ref.Gen, int64(g.Ref.BodyLen), []string{}, []string{}, new(Reach(health(&g, p.reaches)))}
+			b := leaderapi.BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
+				Stagers: []string{}, Hosts: []string{}, Reach: new(leaderapi.Reach(health(&g, p.reaches)))}
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):

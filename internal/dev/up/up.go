@@ -14,15 +14,20 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim"
+	"granary/internal/linux"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
 
 // Run runs the cluster until ctx ends.
 func (o *Options) Run(ctx context.Context) error {
+	if err := linux.Require(); err != nil {
+		return err
+	}
 	lock, err := node.LockDir(o.Dir)
 	if err != nil {
 		return err
@@ -38,11 +43,12 @@ func (o *Options) Run(ctx context.Context) error {
 	if s.layout, err = openLayout(*o); err != nil {
 		return err
 	}
-	ports, err := Reserve(s.layout.ports())
+	var ports Reservation
 	// The nodes of an `up` that was just killed take a moment to die.
-	for try := 0; errors.Is(err, syscall.EADDRINUSE) && s.layout.Token != "" && try < 50; try++ {
-		time.Sleep(100 * time.Millisecond)
-		ports, err = Reserve(s.layout.ports())
+	for range clock.Tries(ctx, 51, clock.Steady(100*time.Millisecond)) {
+		if ports, err = Reserve(s.layout.ports()); !errors.Is(err, syscall.EADDRINUSE) || s.layout.Token == "" {
+			break
+		}
 	}
 	if err != nil {
 		return err
@@ -88,7 +94,7 @@ func (s *supervisor) prepare() (err error) {
 	}
 	key := filepath.Join(s.Dir, keyFile)
 	if s.layout.Token == "" {
-		for _, m := range s.layout.Members { // whose stamps and keys are of the secret that an unfinished start made
+		for _, m := range s.layout.Members { // their stamps and keys come from the secret of an unfinished start
 			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.hostKey(m))); err != nil {
 				return err
 			}
@@ -194,7 +200,7 @@ func (s *supervisor) await(ctx context.Context, check func(context.Context) erro
 	}
 }
 
-// controlsVote passes once all of them do, since a script may kill two at once.
+// controlsVote passes once every control node votes, since a script may kill two as soon as the cluster is ready.
 func (s *supervisor) controlsVote(ctx context.Context) error {
 	for _, peer := range s.controls() {
 		st, err := consensus.ReadStatus.Call(ctx, s.rpc, peer, struct{}{})
@@ -211,18 +217,18 @@ func (s *supervisor) controlsVote(ctx context.Context) error {
 // membersAnswer passes once the leader hears from every other node, and the gateways
 // know it. It waits only a while for inventories, which take long with much data.
 func (s *supervisor) membersAnswer(ctx context.Context, client *remote.Client, waited time.Duration) error {
-	st, err := remote.Call(ctx, client, upkeep.StatusMethod, struct{}{})
+	st, err := remote.Call(ctx, client, leaderapi.StatusMethod, struct{}{})
 	if err != nil {
 		return err
 	}
-	states := map[string]upkeep.NodeState{}
+	states := map[string]leaderapi.NodeState{}
 	for _, n := range st.Nodes {
 		states[n.Name] = n.State
 	}
 	for _, m := range s.layout.Members {
 		switch state := states[m.Name]; {
-		case m.Role == "control", state == upkeep.Up, state == upkeep.Sick:
-		case (state == upkeep.Verifying || state == upkeep.Unknown || state == upkeep.WrongFolder) && waited > 10*time.Second:
+		case m.Role == "control", state == leaderapi.Up, state == leaderapi.Sick:
+		case (state == leaderapi.Verifying || state == leaderapi.Unknown || state == leaderapi.WrongFolder) && waited > 10*time.Second:
 		default:
 			return fmt.Errorf("%s is not up yet", m.Name)
 		}

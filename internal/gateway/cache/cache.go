@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog/remote"
-	"granary/internal/control/upkeep"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/rpc"
@@ -82,7 +82,7 @@ type Cache struct {
 func New(cfg Config) (*Cache, error) {
 	c, err := newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
 	if err == nil {
-		cfg.Cluster.Report(upkeep.LoadReport, func() any { return c.reads.Load() })
+		cfg.Cluster.Report(leaderapi.LoadReport, func() any { return c.reads.Load() })
 	}
 	return c, err
 }
@@ -103,6 +103,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 		memory: m, policy: newPolicy(cfg.Size - m.least),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.peers.ctx = c.ctx
 	if err := c.openDisk(cfg.Dir); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
 	}

@@ -1,10 +1,7 @@
-package upkeep
+package leaderapi
 
 import (
 	"granary/internal/catalog"
-	"granary/internal/format/bundle"
-	"granary/internal/format/erasure"
-	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
@@ -22,25 +19,15 @@ type Kind uint8
 const (
 	Copy    Kind = iota // take one more staged copy
 	Place               // write the missing shards of a bundle that is staged
-	Repair              // the same for one that is not, and move shards off draining hosts
+	Repair              // write those of a bundle that is not staged, and move shards off draining hosts
 	Recheck             // read pieces that are in doubt
-	Audit               // read pieces for a scrub
-	kinds
+	Audit               // read pieces to look for damage
 )
 
 func (k Kind) String() string { return [...]string{"copy", "place", "repair", "recheck", "audit"}[k] }
 
 // Writes reports whether the job needs an attempt.
 func (k Kind) Writes() bool { return k <= Repair }
-
-// depth is how thoroughly a task checks its pieces.
-type depth uint8
-
-const (
-	wholePiece depth = iota // each is read and authenticated
-	lastBlock               // only the end of each is
-	rebuilt                 // as wholePiece, and the shards are compared with the rebuilt bundle
-)
 
 // Ticket identifies a job.
 type Ticket struct {
@@ -80,25 +67,11 @@ type Result struct {
 	Bad    []catalog.Location // absent or corrupt on every try
 	Silent []catalog.Location // their nodes gave no answer
 
-	// The outcome of a Rebuild. Right are among the Good, and Wrong are not.
+	// Right and Wrong are the outcome of a Rebuild. The Right shards are also in Good, and the Wrong ones are not.
 	Right, Wrong []catalog.Location
 	// Broken means that enough shards could be read, but do not make the bundle. All are then Wrong.
 	Broken bool
 
 	Written []catalog.Location // the shards among the Stored
 	Unkept  []catalog.Location // shards that were acknowledged and could not be read back, and so were not recorded
-}
-
-func locate(node catalog.NodeID, names []piece.Name) (pieces []catalog.Location) {
-	for _, n := range names {
-		pieces = append(pieces, n.On(node))
-	}
-	return pieces
-}
-
-func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
-	if at.Index == catalog.CopyIndex {
-		return ref.Len()
-	}
-	return erasure.ShardLen(ref)
 }
