@@ -17,8 +17,8 @@ import (
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
-	"granary/internal/gateway/filestore"
 	"granary/internal/gateway/hub"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -70,7 +70,7 @@ type Gateway struct {
 	http.Handler
 	cfg   Config
 	cache *cache.Cache
-	files *filestore.Store
+	files *ingest.Store
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -91,7 +91,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	store := filestore.New(filestore.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
+	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := xetapi.New(store)
@@ -104,7 +104,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
+		Fallback: web.New(auth, store.Reader, operators)}))
 	g.Handler = api.WithArrival(whileConnected(api.Limit(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))))
 	return g, nil
 }
@@ -130,12 +131,13 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
-	g.files.Register(mux)
+	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.Boot, Capacity: g.cfg.CacheSize}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
-		g.files.Drop()
+		g.files.Hasher.Drop()
+		g.files.Reader.Drop()
 		return none, nil
 	})
 }

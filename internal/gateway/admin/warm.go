@@ -11,7 +11,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 )
 
@@ -46,7 +46,7 @@ type Slice struct {
 }
 
 // ServeWarm adds the routes that load store's cache.
-func (s *Server) ServeWarm(store *filestore.Store) {
+func (s *Server) ServeWarm(store *ingest.Store) {
 	ReleaseRoute.handle(s, anyone, s.release)
 	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
 		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
@@ -87,19 +87,19 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 }
 
 // warm loads the terms that start within the slice, each at its owner.
-func warm(ctx context.Context, store *filestore.Store, repo catalog.RepoID, in Slice) error {
+func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slice) error {
 	file, err := remote.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
 	if err != nil {
 		return err
 	}
-	terms, err := store.Terms(ctx, file)
+	l, err := store.Reader.Layout(ctx, file)
 	if err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(8)
 	var at int64
-	for _, t := range terms {
+	for _, t := range l.Terms {
 		if in.From <= at && at < in.To {
 			g.Go(func() error { return warmTerm(ctx, store, file.Refs[t.Bundle], t) })
 		}
@@ -108,7 +108,7 @@ func warm(ctx context.Context, store *filestore.Store, repo catalog.RepoID, in S
 	return g.Wait()
 }
 
-func warmTerm(ctx context.Context, store *filestore.Store, ref bundle.Ref, t catalog.Term) error {
+func warmTerm(ctx context.Context, store *ingest.Store, ref bundle.Ref, t catalog.Term) error {
 	table, err := store.Cache.Table(ctx, ref)
 	if err != nil {
 		return err

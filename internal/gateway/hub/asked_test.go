@@ -120,7 +120,7 @@ func TestParametersAreCountedByDtype(t *testing.T) {
 	if got := r.field("safetensors"); !strings.HasPrefix(got, want) {
 		t.Errorf("got %s", got)
 	}
-	r.hub.Files = nil // so that reading a file again would panic
+	r.hub.Reader = nil // so that reading a file again would panic
 	r.commit(file("notes.txt", nil))
 	if a := r.want(200, "ann", "GET /api/models?expand=safetensors", ""); !strings.Contains(a.body, want) {
 		t.Errorf("the listing is %s", a.body)

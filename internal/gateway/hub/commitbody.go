@@ -17,7 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 )
 
@@ -40,7 +40,7 @@ func commitMemory(length int64) int64 {
 	}
 	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(catalog.MaxChanges, maxCommitPaths+catalog.MaxInlineSum))
 	if length > catalog.MaxInline {
-		most += filestore.PutMemory(min(length, storeEvery+maxRegular))
+		most += ingest.PutMemory(min(length, storeEvery+maxRegular))
 	}
 	return most
 }

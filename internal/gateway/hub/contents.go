@@ -12,11 +12,11 @@ import (
 // Contents reads one repository's files for a request that may read them.
 type Contents struct {
 	api.Lookup
-	Files Files
-	Repo  catalog.RepoID
+	Reader Reader
+	Repo   catalog.RepoID
 }
 
-func (c *call) contents() Contents { return Contents{c.Lookup, c.Files, c.repo.ID} }
+func (c *call) contents() Contents { return Contents{c.Lookup, c.Reader, c.repo.ID} }
 
 // content writes part of a file.
 type content func(w io.Writer, offset, length int64) error
@@ -36,7 +36,7 @@ func (c Contents) open(e catalog.TreeEntry) (content, error) {
 		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
 	}
 	return func(w io.Writer, offset, length int64) error {
-		return c.Files.Read(c.Request.Context(), w, file, offset, length)
+		return c.Reader.Read(c.Request.Context(), w, file, offset, length)
 	}, err
 }
 

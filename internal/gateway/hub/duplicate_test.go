@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 )
 
 type cannotStage struct{ Files }
 
-func (cannotStage) MakeDurable(context.Context, filestore.Target, []catalog.SHA256) error {
+func (cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error {
 	return errors.New("staging is full")
 }
 
@@ -28,13 +28,13 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 		}
 	})
 	r.commit(file("sound.txt", make([]byte, 6000)))
-	filestoretest.Do(r.Rig, lost)
+	ingesttest.Do(r.Rig, lost)
 	r.hub.Files = cannotStage{r.Store}
 	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
 
-	for filestoretest.Do(r.Rig, catalog.Release{}) {
+	for ingesttest.Do(r.Rig, catalog.Release{}) {
 	}
-	if held := filestoretest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
+	if held := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
 		t.Errorf("%d bytes are committed, and the source has 11,000", held)
 	}
 }

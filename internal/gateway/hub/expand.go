@@ -52,7 +52,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at catalog.Commit) (
 	if err := c.checkExpand(); err != nil {
 		return err
 	}
-	contents := Contents{c.Lookup, c.Files, repo}
+	contents := Contents{c.Lookup, c.Reader, repo}
 	if c.expanded("spaces") {
 		out.Spaces = []string{}
 	}

@@ -13,27 +13,33 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 )
 
-// Files is what the hub needs of a files.Store.
+// Files is what the hub needs of an ingest.Store.
 type Files interface {
-	Expect(to filestore.Target, sizes []int64)
-	PutBytes(ctx context.Context, to filestore.Target, contents ...[]byte) ([]catalog.FileInfo, error)
-	Find(ctx context.Context, to filestore.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
-	Copy(ctx context.Context, to filestore.Target, from ...catalog.Located) error
-	MakeDurable(ctx context.Context, to filestore.Target, sums []catalog.SHA256) error
+	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]catalog.FileInfo, error)
+	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
+	Copy(ctx context.Context, to upload.Target, from ...catalog.Located) error
+	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
+}
+
+// Reader is what the hub needs of a fileread.Reader.
+type Reader interface {
 	Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error
 }
 
 // Config is what a gateway gives its Server.
 type Config struct {
-	Auth  *api.Auth
-	Files Files
-	CAS   *xetapi.Server
-	LFS   *lfs.Server
+	Auth   *api.Auth
+	Files  Files
+	Reader Reader
+	Hasher *filehash.Hasher
+	Xet    *xetapi.Server
+	LFS    *lfs.Server
 	// Fallback, if set, gets every request that is not for the API.
 	Fallback http.Handler
 }
@@ -218,8 +224,8 @@ func (c *call) rev() string            { return c.Request.PathValue("rev") }
 func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
 func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
 
-func (c *call) target() filestore.Target {
-	return filestore.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
+func (c *call) target() upload.Target {
+	return upload.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
 }
 
 // revision is the commit that the URL names.

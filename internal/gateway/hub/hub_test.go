@@ -16,8 +16,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 	"granary/internal/rpc"
 )
@@ -25,8 +25,8 @@ import (
 func TestRefusals(t *testing.T) {
 	r := newRig(t)
 	r.User("bob")
-	filestoretest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("reader"), ReadOnly: true})
-	filestoretest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("expired"), Lifetime: 1})
+	ingesttest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("reader"), ReadOnly: true})
+	ingesttest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("expired"), Lifetime: 1})
 	for _, c := range []struct {
 		token, request string
 		status         int
@@ -119,9 +119,9 @@ func TestCutOffGatewayGivesNoAnswerThatPassesForOne(t *testing.T) {
 
 func TestBadCommitsChangeNothing(t *testing.T) {
 	r := newRig(t)
-	weights := filestoretest.Noise(1, 1000)
+	weights := ingesttest.Noise(1, 1000)
 	sum := must.Get(r.PutBytes(t.Context(), r.ann, weights))[0].SHA256.String()
-	secret := r.Push(r.User("bob"), filestoretest.Noise(2, 1000)).SHA256.String()
+	secret := r.Push(r.User("bob"), ingesttest.Noise(2, 1000)).SHA256.String()
 	before, good := r.commit(file("dir/f", nil)), header+file("new", []byte("x"))
 	for body, status := range map[string]int{
 		"": 400, "{": 400, file("f", nil): 400, header + header: 400,
@@ -169,28 +169,28 @@ func TestConcurrentCommitsQueue(t *testing.T) {
 // incurable says that it has staged bundles again, but has not.
 type incurable struct{ Files }
 
-func (incurable) MakeDurable(context.Context, filestore.Target, []catalog.SHA256) error { return nil }
+func (incurable) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error { return nil }
 
 func TestCommitWaitsForDurableBundles(t *testing.T) {
 	r := newRig(t)
-	content := filestoretest.Noise(1, 100_000)
+	content := ingesttest.Noise(1, 100_000)
 	f := r.Push(r.ann, content)
 	var holder catalog.NodeID
 	r.Control.View(func(v *catalog.View) { g, _ := v.Generation(f.Refs[0].Gen); holder = g.Copies[0].Node })
-	filestoretest.Do(r.Rig, catalog.NodesLost{IDs: []catalog.NodeID{holder}})
+	ingesttest.Do(r.Rig, catalog.NodesLost{IDs: []catalog.NodeID{holder}})
 	add := line("lfsFile", object{"path": "copy", "oid": f.SHA256.String()})
 	r.hub.Files = incurable{r.Store}
 	r.want(503, "ann", "POST "+model+"/commit/main", header+add)
 	r.hub.Files = r.Store
 	r.commit(add)
-	if weak := filestoretest.Get(r.Rig, catalog.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
+	if weak := ingesttest.Get(r.Rig, catalog.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
 		t.Error("the commit rests on a weak bundle")
 	}
 }
 
 func TestRangesOfEveryKindOfFile(t *testing.T) {
 	r := newRig(t)
-	contents := map[string][]byte{"tiny": filestoretest.Noise(1, 100), "regular": filestoretest.Noise(2, 300_000), "file-0": filestoretest.Noise(3, 300_000)}
+	contents := map[string][]byte{"tiny": ingesttest.Noise(1, 100), "regular": ingesttest.Noise(2, 300_000), "file-0": ingesttest.Noise(3, 300_000)}
 	r.Push(r.ann, contents["file-0"])
 	r.commit(file("tiny", contents["tiny"]), file("regular", contents["regular"]), file("empty", nil))
 	for name, content := range contents {
@@ -221,7 +221,7 @@ func TestRangesOfEveryKindOfFile(t *testing.T) {
 
 // failing sends some bytes of every file, and then fails.
 type failing struct {
-	Files
+	Reader
 	after int
 }
 
@@ -234,12 +234,12 @@ func (f failing) Read(_ context.Context, w io.Writer, _ catalog.Located, _, _ in
 
 func TestFailedReadIsNeverASuccess(t *testing.T) {
 	r := newRig(t)
-	r.Push(r.ann, filestoretest.Noise(1, 300_000))
-	r.hub.Files = failing{r.Store, 0}
+	r.Push(r.ann, ingesttest.Noise(1, 300_000))
+	r.hub.Reader = failing{r.Reader, 0}
 	if h := r.want(503, "ann", "GET /ann/model/resolve/main/file-0", "").Header; h.Get("ETag") != "" {
 		t.Errorf("the refusal has the file's headers: %v", h)
 	}
-	r.hub.Files = failing{r.Store, 100_000}
+	r.hub.Reader = failing{r.Reader, 100_000}
 	if _, err := r.send("ann", "GET /ann/model/resolve/main/file-0", ""); err == nil {
 		t.Error("a part of the file passed for the whole")
 	}
@@ -274,7 +274,7 @@ func TestPagesHoldStillWhileThingsChange(t *testing.T) {
 
 func TestPurgedFileIsGoneFromOldRevisions(t *testing.T) {
 	r := newRig(t)
-	f := r.Push(r.ann, filestoretest.Noise(1, 300_000))
+	f := r.Push(r.ann, ingesttest.Noise(1, 300_000))
 	r.want(200, "ann", "GET /ann/model/resolve/main/file-0", "")
 	freed := r.want(200, "ann", "POST "+model+"/lfs-files/batch", fmt.Sprintf(`{"deletions":{"sha":[%q],"rewriteHistory":false}}`, f.SHA256))
 	if got := decode[struct{ FreedBytes, FreedStoredBytes int64 }](freed); got.FreedBytes != f.Size || got.FreedStoredBytes < f.Size {
@@ -301,7 +301,7 @@ func TestDeviceLogin(t *testing.T) {
 			return got
 		}
 		poll(400, "error", "authorization_pending")
-		filestoretest.Do(r.Rig, catalog.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
+		ingesttest.Do(r.Rig, catalog.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
 		if deny {
 			poll(400, "error", "access_denied")
 			continue

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
 
@@ -56,7 +56,7 @@ func (p process) isOfferedXet(request string, kind []string) bool {
 
 // setLarge commits one large file under each of the names.
 func (r *rig) setLarge(seed byte, names ...string) catalog.Located {
-	f := r.Push(r.ann, filestoretest.Noise(seed, 200_000))
+	f := r.Push(r.ann, ingesttest.Noise(seed, 200_000))
 	var lines []string
 	for _, name := range names {
 		lines = append(lines, line("lfsFile", object{"path": name, "oid": f.SHA256.String(), "algo": "sha256"}))

@@ -25,7 +25,7 @@ func (c *call) writeToken() error {
 			return err
 		}
 	}
-	return c.CAS.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
+	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
 // lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
@@ -111,7 +111,7 @@ func (c *call) preupload() error {
 			large = append(large, f.Size)
 		}
 	}
-	c.Files.Expect(c.target(), large)
+	c.Hasher.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
 
 func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
 	r := newRig(t)
-	f := r.Push(r.ann, filestoretest.Noise(1, 1<<20))
+	f := r.Push(r.ann, ingesttest.Noise(1, 1<<20))
 	old := r.head()
 	check := func() {
 		t.Helper()
@@ -32,7 +32,7 @@ func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
 	r.want(200, "ann", "POST "+model+"/lfs-files/batch", `{"deletions":{"sha":["`+f.SHA256.String()+`"]}}`)
 
 	f.Hash[0]++ // as another chunker would have it
-	filestoretest.Do(r.Rig, catalog.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []catalog.File{f.File}})
+	ingesttest.Do(r.Rig, catalog.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []catalog.File{f.File}})
 	must.Do(r.Commit(r.ann, f.SHA256))
 	check()
 }

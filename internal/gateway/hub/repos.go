@@ -8,8 +8,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 )
 
 func repoType(s string) (catalog.RepoType, error) {
@@ -208,13 +209,13 @@ func (c *call) copyFiles() error {
 			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
 		} else if err != nil {
 			return err
-		} else if err := memory.Use(c.Request.Context(), filestore.RecordMemory(file)); err != nil {
+		} else if err := memory.Use(c.Request.Context(), dedup.RecordMemory(file)); err != nil {
 			return err
 		} else {
 			found = append(found, file)
 		}
 	}
-	if err := c.Files.Copy(c.Request.Context(), filestore.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+	if err := c.Files.Copy(c.Request.Context(), upload.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
 		return err
 	}
 	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})

@@ -17,7 +17,7 @@ import (
 
 func (c *call) readToken() error {
 	c.noteXetUser()
-	return c.CAS.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
+	return c.Xet.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
 // etag names a file in the client's cache.

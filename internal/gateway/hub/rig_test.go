@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/must"
 )
@@ -20,23 +20,23 @@ const model = "/api/models/ann/model"
 
 // rig is a gateway on which ann, whose token is her name, has a private repository.
 type rig struct {
-	*filestoretest.Rig
+	*ingesttest.Rig
 	auth *api.Auth
 	hub  *Server
 	url  string
-	ann  filestore.Target
+	ann  upload.Target
 }
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := serve(filestoretest.New(t))
+	r := serve(ingesttest.New(t))
 	r.ann = r.User("ann")
 	return r
 }
 
-func serve(base *filestoretest.Rig) *rig {
+func serve(base *ingesttest.Rig) *rig {
 	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, xetapi.New(base.Store)
-	r.hub = New(Config{Auth: r.auth, Files: r.Store, CAS: xet, LFS: lfs.New(r.Store, xet)})
+	r.hub = New(Config{Auth: r.auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(r.Store, xet)})
 	server := httptest.NewServer(r.hub)
 	r.T.Cleanup(server.Close)
 	r.url = server.URL

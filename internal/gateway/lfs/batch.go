@@ -14,8 +14,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 )
 
@@ -31,13 +32,13 @@ const (
 
 // Server is the LFS API of one gateway.
 type Server struct {
-	files   *filestore.Store
+	files   *ingest.Store
 	xet     *xetapi.Server
 	tickets signed.Codec[ticket]
 }
 
 // New returns a server that stores through store, and sends clients that speak Xet to xet.
-func New(store *filestore.Store, xet *xetapi.Server) *Server {
+func New(store *ingest.Store, xet *xetapi.Server) *Server {
 	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
 }
 
@@ -92,8 +93,8 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		if o.Size < 0 || o.Size > filestore.MaxFileSize {
-			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", filestore.MaxFileSize, o.Size)
+		if o.Size < 0 || o.Size > upload.MaxFileSize {
+			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", upload.MaxFileSize, o.Size)
 		}
 		sums, total = append(sums, sum), total+o.Size
 	}
@@ -118,16 +119,16 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 		return err
 	}
 
-	transfer, upload := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
+	transfer, actionFor := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
 	if slices.Contains(req.Transfers, "xet") {
 		header, err := s.xet.WriteHeaders(r, caller, repo, t.Rev)
 		if err != nil {
 			return err
 		}
 		href := api.BaseURL(r) + repo.APIPath() + "/xet-write-token/" + url.PathEscape(cmp.Or(t.Rev, "main"))
-		transfer, upload = "xet", func(ticket) action { return action{href, header} }
+		transfer, actionFor = "xet", func(ticket) action { return action{href, header} }
 	} else if slices.Contains(req.Transfers, "multipart") {
-		transfer, upload = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
+		transfer, actionFor = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
 	}
 
 	objects := make([]object, len(sums))
@@ -135,7 +136,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 		objects[i] = object{OID: o.OID, Size: o.Size}
 		if stored[i].SHA256 != sums[i] {
 			t.SHA256, t.Size = sums[i], o.Size
-			objects[i].Actions = map[string]action{"upload": upload(t)}
+			objects[i].Actions = map[string]action{"upload": actionFor(t)}
 		} else if stored[i].Size != o.Size {
 			objects[i].Error = &objectError{http.StatusUnprocessableEntity, fmt.Sprintf(
 				"the file changed during upload: that SHA-256 belongs to %d bytes, not %d", stored[i].Size, o.Size)}

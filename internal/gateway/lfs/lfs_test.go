@@ -13,21 +13,21 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/must"
 )
 
 type rig struct {
-	*filestoretest.Rig
+	*ingesttest.Rig
 	url    string
 	server *Server
-	ann    filestore.Target
+	ann    upload.Target
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{Rig: filestoretest.New(t)}
+	r := &rig{Rig: ingesttest.New(t)}
 	r.server, r.ann = New(r.Store, xetapi.New(r.Store)), r.User("ann")
 	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
 	r.server.Register(mux)
@@ -67,11 +67,11 @@ func (r *rig) batch(transfer string, sum catalog.SHA256, size int) object {
 
 func TestBasicUpload(t *testing.T) {
 	r := newRig(t)
-	data := filestoretest.Noise(1, 300_000)
+	data := ingesttest.Noise(1, 300_000)
 	sum := catalog.SHA256(sha256.Sum256(data))
 	href := r.batch("basic", sum, len(data)).Actions["upload"].Href
 	r.send(http.MethodPut, strings.Replace(href, "=", "=A", 1), data, http.StatusForbidden)
-	r.send(http.MethodPut, href, filestoretest.Noise(2, len(data)), http.StatusBadRequest)
+	r.send(http.MethodPut, href, ingesttest.Noise(2, len(data)), http.StatusBadRequest)
 	r.send(http.MethodPut, href, data[1:], http.StatusBadRequest)
 	r.send(http.MethodPost, href, []byte("{}"), http.StatusBadRequest)
 	r.send(http.MethodPut, href, data, http.StatusOK)
@@ -82,13 +82,13 @@ func TestBasicUpload(t *testing.T) {
 		t.Errorf("a stored object with the wrong size: %+v", o)
 	}
 	must.Do(r.Commit(r.ann, sum))
-	filestoretest.Do(r.Rig, catalog.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
+	ingesttest.Do(r.Rig, catalog.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
 	r.send(http.MethodPut, href, data, http.StatusNotFound)
 }
 
 func TestPartsInAnyOrder(t *testing.T) {
 	r := newRig(t)
-	data := filestoretest.Noise(1, 2_500_000)
+	data := ingesttest.Noise(1, 2_500_000)
 	sum := catalog.SHA256(sha256.Sum256(data))
 	if h := r.batch("multipart", sum, 2*minPartSize+1).Actions["upload"].Header; len(h) != 4 || h["chunk_size"] != fmt.Sprint(minPartSize) {
 		t.Fatalf("a file of just over two parts: %v", h)

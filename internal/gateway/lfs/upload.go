@@ -8,7 +8,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/upload"
 )
 
 // The ticket travels in the query, which is kept out of logs.
@@ -28,8 +29,8 @@ type ticket struct {
 	Expires  int64
 }
 
-func (t ticket) target() filestore.Target {
-	return filestore.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
+func (t ticket) target() upload.Target {
+	return upload.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
 }
 
 func (t ticket) parts() int {
@@ -67,7 +68,7 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
-	src := filestore.Source{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
+	src := ingest.Input{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
 	if t.PartSize > 0 {
 		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
 		if n < 1 || n > t.parts() {

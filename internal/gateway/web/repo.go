@@ -40,7 +40,7 @@ func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
 }
 
 func (p *page) contents() hub.Contents {
-	return hub.Contents{Lookup: p.Lookup, Files: p.files, Repo: p.Repo.ID}
+	return hub.Contents{Lookup: p.Lookup, Reader: p.files, Repo: p.Repo.ID}
 }
 
 // Link is the URL of a view of this revision, such as "tree" or "resolve".

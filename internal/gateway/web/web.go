@@ -40,12 +40,12 @@ const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src
 
 type site struct {
 	auth      *api.Auth
-	files     hub.Files
+	files     hub.Reader
 	operators *admin.Server
 }
 
 // New returns the handler of every page.
-func New(auth *api.Auth, files hub.Files, operators *admin.Server) http.Handler {
+func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler {
 	s := &site{auth, files, operators}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := http.NewServeMux(), http.NewServeMux()

@@ -14,18 +14,18 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
 )
 
 type browser struct {
-	*filestoretest.Rig
+	*ingesttest.Rig
 	site http.Handler
 }
 
 func newBrowser(t *testing.T) browser {
-	r := filestoretest.New(t)
+	r := ingesttest.New(t)
 	auth := &api.Auth{Cluster: r.Cluster}
-	return browser{r, New(auth, r.Store, admin.New(auth))}
+	return browser{r, New(auth, r.Reader, admin.New(auth))}
 }
 
 // visit sends a form, if there is one, with the token as the session's cookie.
@@ -60,10 +60,10 @@ func TestPagesKeepTextAsTextAndSecretsSecret(t *testing.T) {
 		{Path: name + "/" + name, Kind: catalog.Inline, Content: []byte(markup)},
 	}}
 	commit.NewPull = true
-	filestoretest.Do(b.Rig, commit)
+	ingesttest.Do(b.Rig, commit)
 	commit.NewPull = false
-	id := filestoretest.Do(b.Rig, commit).ID
-	filestoretest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
+	id := ingesttest.Do(b.Rig, commit).ID
+	ingesttest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
 	for _, path := range []string{
 		"", "/tree/main", "/tree/refs%2Fpr%2F1/", "/tree/main/" + url.PathEscape(name), "/commits/main", "/commit/" + id.String(),
 		"/refs", "/discussions", "/discussions/1",
@@ -105,7 +105,7 @@ func TestSessionsAndTokens(t *testing.T) {
 
 	create := func(by, form string) (string, catalog.Token) {
 		secret := secretPattern.FindString(b.follow(by, b.visit(303, by, "/settings/tokens", form)).Body.String())
-		return secret, filestoretest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
+		return secret, ingesttest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
 	}
 	brief, _ := create("ann", "name=brief&access=write&days=1")
 	reader, token := create(brief, "name=reader&access=read&days=0")

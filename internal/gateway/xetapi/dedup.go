@@ -13,7 +13,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/upload"
 )
 
 var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -23,7 +24,7 @@ var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 // offerID is one client's interest in one repository's head.
 type offerID struct {
-	to     filestore.Target
+	to     upload.Target
 	client string
 	repo   catalog.RepoID
 }
@@ -59,10 +60,10 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		return offered != nil
 	}
 	size := 0
-	err = s.files.Dedup(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
+	err = s.files.Dedup.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
 		// A miss reveals nothing and skips this check, so failing it must look like a miss.
 		if _, err := g.Pass.Check(r, s.cluster); err != nil {
-			return filestore.ErrNoMatch
+			return dedup.ErrNoMatch
 		}
 		for _, part := range answer {
 			size += len(part)
@@ -75,7 +76,7 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		_ = rc.SetWriteDeadline(time.Time{})
 		return nil
 	})
-	if offered != nil && (err == nil || err == filestore.ErrNoMatch) { //nolint:errorlint // returned bare
+	if offered != nil && (err == nil || err == dedup.ErrNoMatch) { //nolint:errorlint // returned bare
 		s.closeOffer(offered, indexingTime(size))
 	}
 	if err != nil && api.Explain(err).Status >= 500 {

@@ -20,14 +20,14 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
 // pullRig serves a file whose terms repeat and skip chunks of one bundle.
 type pullRig struct {
-	*filestoretest.Rig
+	*ingesttest.Rig
 	server     *Server
 	url, token string
 	data       []byte
@@ -37,7 +37,7 @@ type pullRig struct {
 func newPullRig(t *testing.T) *pullRig { return newPullRigAt(t, catalog.Latest) }
 
 func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
-	r := &pullRig{Rig: filestoretest.NewAt(t, version)}
+	r := &pullRig{Rig: ingesttest.NewAt(t, version)}
 	r.server = New(r.Store)
 	mux := http.NewServeMux()
 	r.server.Register(mux)
@@ -45,9 +45,9 @@ func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
 	t.Cleanup(listener.Close)
 	r.url = listener.URL
 
-	to, old := r.User("ann"), filestoretest.Noise(1, 12<<20)
+	to, old := r.User("ann"), ingesttest.Noise(1, 12<<20)
 	r.Push(to, old)
-	r.data = slices.Concat(old[:3<<20], filestoretest.Noise(2, 300_000), old[8<<20:], old[1<<20:4<<20])
+	r.data = slices.Concat(old[:3<<20], ingesttest.Noise(2, 300_000), old[8<<20:], old[1<<20:4<<20])
 	r.file = r.Push(to, r.data)
 	r.token = r.tokenFor("ann", to.User, to.Repo)
 	return r
@@ -233,7 +233,7 @@ func FuzzParseRanges(f *testing.F) {
 // A released gateway's 403 came while the terms were the same, and they changed before the client asked again.
 func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 	r := newPullRig(t)
-	filestoretest.Do(r.Rig, catalog.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
+	ingesttest.Do(r.Rig, catalog.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
 	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
 		t.Fatalf("the same plan got status %d", got.status)
 	}
@@ -244,18 +244,18 @@ func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 }
 
 // purge leaves nothing for a push to build on.
-func (r *pullRig) purge() filestore.Target {
-	to := filestore.Target{User: filestoretest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
+func (r *pullRig) purge() upload.Target {
+	to := upload.Target{User: ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
 	var all []catalog.SHA256
-	for _, f := range filestoretest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
+	for _, f := range ingesttest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
 		all = append(all, f.SHA256)
 	}
-	filestoretest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	ingesttest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
 	return to
 }
 
 // pushAnew brings the purged file back with other terms.
-func (r *pullRig) pushAnew(to filestore.Target) {
+func (r *pullRig) pushAnew(to upload.Target) {
 	if again := r.Push(to, r.data); again.Hash != r.file.Hash || slices.Equal(again.Terms, r.file.Terms) {
 		r.T.Fatalf("the file came back as %+v", again.Terms)
 	}
@@ -263,8 +263,8 @@ func (r *pullRig) pushAnew(to filestore.Target) {
 
 func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	r := newPullRig(t)
-	ann := filestoretest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID
-	to := filestore.Target{User: ann, Repo: filestoretest.Do(r.Rig, catalog.CreateRepo{User: ann, Type: catalog.Model, Name: "ann/open"}).ID}
+	ann := ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID
+	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, catalog.CreateRepo{User: ann, Type: catalog.Model, Name: "ann/open"}).ID}
 	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
 	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
 		t.Fatalf("a closed gateway answered %d", got.status)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,11 +91,12 @@ const (
 )
 
 func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located, want byteRange, base string) (*plan, error) {
-	terms, err := s.files.Terms(ctx, file)
+	l, err := s.files.Reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err
 	}
-	terms, before, after := overlapping(terms, want)
+	cover := l.Cover(want.From, want.To)
+	terms := cover.Terms
 	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
 	if err := memory.Use(ctx, int64(perTerm*len(terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
 		return nil, err
@@ -124,17 +124,12 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 			}
 			name, chunks := ref.Hash.String(), make([]interval, len(indexes))
 			for n, i := range indexes {
-				c := interval{int(terms[i].Start), int(terms[i].End)}
-				if i == len(terms)-1 {
-					end := table.DecodedOffset(c.End) - after
-					c.End = chunkAt(table, end-1) + 1
-				}
+				t, skip := cover.Trim(i, table)
 				if i == 0 {
-					start := table.DecodedOffset(c.Start) + before
-					c.Start = chunkAt(table, start)
-					out.Skip = start - table.DecodedOffset(c.Start)
+					out.Skip = skip
 				}
-				out.Terms[i], chunks[n] = planTerm{name, table.DecodedOffset(c.End) - table.DecodedOffset(c.Start), c}, c
+				chunks[n] = interval{int(t.Start), int(t.End)}
+				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
 				p, ranges := passFor(table, group)
@@ -154,25 +149,6 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 		out.Bundles[out.Terms[indexes[0]].Hash] = fetches[b]
 	}
 	return out, nil
-}
-
-// overlapping keeps the terms that overlap want, and says how many of their bytes lie before and after it.
-func overlapping(terms []catalog.Term, want byteRange) (_ []catalog.Term, before, after int) {
-	var at int64
-	for len(terms) > 0 && at+int64(terms[0].Size) <= want.From {
-		at, terms = at+int64(terms[0].Size), terms[1:]
-	}
-	before = int(want.From - at)
-	n := 0
-	for ; n < len(terms) && at < want.To; n++ {
-		at += int64(terms[n].Size)
-	}
-	return terms[:n], before, int(at - want.To)
-}
-
-// chunkAt is the chunk that holds a decoded offset.
-func chunkAt(t bundle.Table, offset int) int {
-	return sort.Search(t.Chunks(), func(i int) bool { return t.DecodedOffset(i+1) > offset })
 }
 
 // merged joins the intervals that touch or overlap. It leaves gaps, however

@@ -13,7 +13,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
 	"granary/internal/rpc"
 )
@@ -28,7 +28,7 @@ type Server struct {
 
 	cluster *remote.Client
 	cache   *cache.Cache
-	files   *filestore.Store
+	files   *ingest.Store
 	secret  rpc.Secret
 
 	clusterID []byte
@@ -42,7 +42,7 @@ type Server struct {
 }
 
 // New returns a server that works through store.
-func New(store *filestore.Store) *Server {
+func New(store *ingest.Store) *Server {
 	id := store.Secret.Derive("cluster id")
 	s := &Server{
 		clusterID: id[:4],

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
 )
 
 // firstRange returns the URL of the file's first bundle, and a range that it covers.
@@ -29,9 +29,9 @@ func (r *pullRig) resigned(url string, change func(*pass)) string {
 func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) {
 	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
 		r := newPullRigAt(t, version)
-		ann, bob := filestoretest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, r.User("bob").User
+		ann, bob := ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, r.User("bob").User
 		private := func(private bool) {
-			filestoretest.Do(r.Rig, catalog.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
+			ingesttest.Do(r.Rig, catalog.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
 		}
 		annURL, bytes := r.firstRange()
 		private(false)
@@ -49,17 +49,17 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 		want("private", bobURL, http.StatusNotFound)
 		private(false)
 		want("public again", bobURL, http.StatusPartialContent)
-		filestoretest.Do(r.Rig, catalog.RevokeSecrets{Hashes: []catalog.TokenHash{catalog.HashToken("bob")}})
+		ingesttest.Do(r.Rig, catalog.RevokeSecrets{Hashes: []catalog.TokenHash{catalog.HashToken("bob")}})
 		want("revoked", bobURL, http.StatusUnauthorized)
 
-		filestoretest.Do(r.Rig, catalog.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+		ingesttest.Do(r.Rig, catalog.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
 		want("renamed", annURL, http.StatusPartialContent)
 		to := r.purge()
 		want("purged", annURL, http.StatusNotFound)
 		r.pushAnew(to)
 		want("pushed in other bundles", annURL, http.StatusPartialContent)
 		want("and the old bundle is gone", r.resigned(annURL, func(p *pass) { p.Ref.Gen += 1000 }), http.StatusGone)
-		filestoretest.Do(r.Rig, catalog.DeleteRepo{User: ann, Repo: r.file.Repo})
+		ingesttest.Do(r.Rig, catalog.DeleteRepo{User: ann, Repo: r.file.Repo})
 		want("deleted", annURL, http.StatusNotFound)
 	}
 }
@@ -94,7 +94,7 @@ func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
 		t.Fatalf("a released gateway would refuse %+v, or answer 403 once it has expired", old)
 	}
 
-	filestoretest.Do(r.Rig, catalog.RaiseVersion{To: catalog.Latest})
+	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.Latest})
 	old.Of.Terms = r.file.Digest()
 	for _, url := range []string{url, r.url + dataPath + r.server.releasedURLs.Sign(old)} {
 		if !bytes.Equal(r.get(url, whole).body, want) {

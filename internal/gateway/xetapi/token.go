@@ -9,7 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/upload"
 )
 
 const (
@@ -34,8 +34,8 @@ type grant struct {
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
 }
 
-func (g grant) target() filestore.Target {
-	return filestore.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
+func (g grant) target() upload.Target {
+	return upload.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.

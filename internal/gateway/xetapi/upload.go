@@ -12,7 +12,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 )
@@ -113,7 +113,7 @@ func readManifest(w http.ResponseWriter, r *http.Request) ([]xet.File, error) {
 			return nil, err
 		}
 	}
-	manifest, err := filestore.ReadManifest(r.Context(), api.Body(w, r))
+	manifest, err := ingest.ReadManifest(r.Context(), api.Body(w, r))
 	if errors.Is(err, memory.ErrTooLarge) {
 		return nil, api.BadBody(err)
 	} else if err != nil {

@@ -15,21 +15,21 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
-	"granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
 // uploadRig serves the API, and the token routes as /{read|write}/{owner}/model.
 type uploadRig struct {
-	*filestoretest.Rig
+	*ingesttest.Rig
 	server *Server
 	url    string
-	ann    filestore.Target
+	ann    upload.Target
 }
 
 func newUploadRig(t *testing.T) *uploadRig {
-	r := &uploadRig{Rig: filestoretest.New(t)}
+	r := &uploadRig{Rig: ingesttest.New(t)}
 	r.server, r.ann = New(r.Store), r.User("ann")
 	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
 	r.server.Register(mux)
@@ -116,7 +116,7 @@ func TestMalformedUploadsChangeNothing(t *testing.T) {
 			t.Errorf("%s of 1 GiB: %d", path, w.Code)
 		}
 	}
-	if n := filestoretest.Get(r.Rig, catalog.GetMeta{}).Bundles; n != 0 {
+	if n := ingesttest.Get(r.Rig, catalog.GetMeta{}).Bundles; n != 0 {
 		t.Errorf("%d bundles were stored", n)
 	}
 }
@@ -174,8 +174,8 @@ func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
 	r.post(r.token("read", "ann"), path, body, http.StatusForbidden, "write token")
 	r.post(good, path, body, http.StatusOK, "")
 
-	id := filestoretest.Get(r.Rig, catalog.Identify{Hash: catalog.HashToken("ann")}).Token.ID
-	filestoretest.Do(r.Rig, catalog.RevokeToken{By: r.ann.User, User: "ann", ID: id})
+	id := ingesttest.Get(r.Rig, catalog.Identify{Hash: catalog.HashToken("ann")}).Token.ID
+	ingesttest.Do(r.Rig, catalog.RevokeToken{By: r.ann.User, User: "ann", ID: id})
 	r.post(good, path, body, http.StatusUnauthorized, "Invalid credentials")
 	r.Push(r.ann, body)
 	for _, chunk := range []xet.Hash{xet.ChunkHash(body), {1}} {
@@ -187,7 +187,7 @@ func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
 
 func TestTheHeadIsOfferedUntilTheClientHasIt(t *testing.T) {
 	r := newUploadRig(t)
-	r.Push(r.ann, filestoretest.Noise(1, 1<<20))
+	r.Push(r.ann, ingesttest.Noise(1, 1<<20))
 	miss := func(tok token) int {
 		status, _ := r.call(http.MethodGet, tok.URL+"/v1/chunks/default/"+xet.Hash{1}.String(), tok.Token, nil)
 		return status

@@ -1,4 +1,4 @@
-package filestore
+package dedup
 
 import (
 	"cmp"
@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 )
 
 const (
@@ -28,48 +29,48 @@ const (
 // ErrNoMatch means that the hub has nothing to offer for a chunk.
 var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
 
-// Dedup answers a query about a chunk by calling send. It describes the whole
+// Answer answers a query about a chunk by calling send. It describes the whole
 // file that holds the chunk. On a miss it describes the target's head instead,
 // and for a small file also the head of that file's repository, but only if
 // offerHead agrees: a client needs each head once.
 //
 // It reveals only files that the user can read. Their chunks' hashes are keyed,
 // and other chunks of the same bundles are blank.
-func (s *Store) Dedup(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
+func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	memory.Identify(ctx, to.User)
-	likely, err := s.likelyFiles(ctx, to, chunk, offerHead)
+	likely, err := d.likelyFiles(ctx, to, chunk, offerHead)
 	if err != nil {
 		return err
 	}
-	l, err := s.joined(ctx, likely)
+	l, err := d.files.Joined(ctx, likely)
 	if err != nil {
 		return err
 	}
 	if len(likely) == 1 && likely[0].Size > maxAnswerChunks*(32<<10) {
-		if l, err = s.startingAt(ctx, l, chunk); err != nil {
+		if l, err = d.startingAt(ctx, l, chunk); err != nil {
 			return err
 		}
 	}
-	l, chunks := l.covering(maxAnswerChunks)
+	l, chunks := listable(l)
 	if chunks == 0 {
 		return ErrNoMatch
 	}
-	if err := memory.Use(ctx, chunks*bytesPerListedChunk+tablesMemory(l.Refs)); err != nil {
+	if err := memory.Use(ctx, chunks*bytesPerListedChunk+fileread.TablesMemory(l.Refs)); err != nil {
 		return err
 	}
-	listings, err := s.listings(ctx, l)
+	listings, err := d.listings(ctx, l)
 	if err != nil {
 		return err
 	}
 	// Equal answers on one day are equal bytes, which the client indexes only once.
 	today := time.Now().Truncate(24 * time.Hour)
-	return send(xet.DedupAnswer(s.dedupKey, listings, today, today.AddDate(0, 0, 21)))
+	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
 }
 
-func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
-	f, err := s.findChunk(ctx, to, chunk)
+func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
+	f, err := d.FindChunk(ctx, to, chunk)
 	if err == nil {
 		if likely = append(likely, f); f.Repo != to.Repo {
 			to.Repo, to.Rev = f.Repo, ""
@@ -80,7 +81,7 @@ func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offe
 	if f.Size >= smallFile || !offerHead(to.Repo) {
 		return likely, nil
 	}
-	head, err := s.head(ctx, to)
+	head, err := d.Head(ctx, to)
 	if slices.ContainsFunc(head, func(h catalog.Located) bool { return h.SHA256 == f.SHA256 }) {
 		return head, nil
 	}
@@ -90,19 +91,10 @@ func (s *Store) likelyFiles(ctx context.Context, to Target, chunk xet.Hash, offe
 	return append(likely, head...), err
 }
 
-// findChunk confirms only a hit, which rests on the user's access. Most queries miss, and each blocks its file.
-func (s *Store) findChunk(ctx context.Context, to Target, chunk xet.Hash) (catalog.Located, error) {
-	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
-	if _, err := remote.Peek(ctx, s.Cluster, q); err != nil {
-		return catalog.Located{}, err
-	}
-	return remote.Read(ctx, s.Cluster, q)
-}
-
-// startingAt drops the terms that come before the chunk's.
-func (s *Store) startingAt(ctx context.Context, l layout, chunk xet.Hash) (layout, error) {
+// startingAt drops the terms that come before the chunk'd.
+func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Hash) (fileread.Layout, error) {
 	found, first := errors.New("found"), 0
-	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
+	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
 		for c := l.Terms[i].Start; c < l.Terms[i].End; c++ {
 			if table.Hash(int(c)) == chunk {
 				first = i
@@ -114,17 +106,17 @@ func (s *Store) startingAt(ctx context.Context, l layout, chunk xet.Hash) (layou
 	if err != nil && !errors.Is(err, found) {
 		return l, err
 	}
-	return layout{l.Refs, l.Terms[first:]}, nil
+	return fileread.Layout{Refs: l.Refs, Terms: l.Terms[first:]}, nil
 }
 
 // covering keeps the first terms whose bundles' listings have at most limit
 // chunks in all, and sorts them by bundle. It returns that number of chunks too.
-func (l layout) covering(limit int64) (_ layout, chunks int64) {
+func listable(l fileread.Layout) (_ fileread.Layout, chunks int64) {
 	ends, n := make([]uint32, len(l.Refs)), 0
 	for ; n < len(l.Terms); n++ {
 		t := l.Terms[n]
 		more := max(int64(t.End)-int64(ends[t.Bundle]), 0)
-		if chunks+more > limit {
+		if chunks+more > maxAnswerChunks {
 			break
 		}
 		chunks, ends[t.Bundle] = chunks+more, max(ends[t.Bundle], t.End)
@@ -133,20 +125,20 @@ func (l layout) covering(limit int64) (_ layout, chunks int64) {
 	slices.SortFunc(terms, func(a, b catalog.Term) int {
 		return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Start, b.Start))
 	})
-	return layout{l.Refs, terms}, chunks
+	return fileread.Layout{Refs: l.Refs, Terms: terms}, chunks
 }
 
 // listings encodes one listing for each bundle of a sorted layout.
-func (s *Store) listings(ctx context.Context, l layout) (encoded [][]byte, _ error) {
-	key := xet.NewKeyed(s.dedupKey)
+func (d *Finder) listings(ctx context.Context, l fileread.Layout) (encoded [][]byte, _ error) {
+	key := xet.NewKeyed(d.key)
 	var chunks []xet.Chunk
-	err := s.eachTerm(ctx, l, func(i int, table bundle.Table) error {
+	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
 		t := l.Terms[i]
 		for c := len(chunks); c < int(t.End); c++ {
 			var listed xet.Chunk
 			if c >= int(t.Start) {
 				hash := table.Hash(c)
-				listed = xet.Chunk{Hash: key.Sum(hash[:]), Size: uint32(chunkSize(table, c))}
+				listed = xet.Chunk{Hash: key.Sum(hash[:]), Size: uint32(fileread.ChunkSize(table, c))}
 			}
 			chunks = append(chunks, listed)
 		}
@@ -157,4 +149,15 @@ func (s *Store) listings(ctx context.Context, l layout) (encoded [][]byte, _ err
 		return nil
 	})
 	return encoded, err
+}
+
+// LoadTables caches the chunk tables that a dedup answer about the files would need.
+func (d *Finder) LoadTables(ctx context.Context, files []catalog.Located) error {
+	defer memory.Restart(ctx)
+	all, err := d.files.Joined(ctx, files)
+	if err != nil {
+		return err
+	}
+	all, _ = listable(all)
+	return d.files.EachTerm(ctx, all, func(int, bundle.Table) error { return nil })
 }

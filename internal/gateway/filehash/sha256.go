@@ -1,11 +1,10 @@
-package filestore
+package filehash
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding"
 	"hash"
-	"runtime"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,7 +12,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -21,9 +22,6 @@ var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "granary_sha256_bytes_total",
 	Help: "Bytes of files hashed after their manifest, hashed ahead of it on a guess, and skipped thanks to a saved state.",
 }, []string{"when"})
-
-// hashingAtOnce exceeds the cores because a file that is not cached spends its time waiting.
-func hashingAtOnce() int64 { return int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce)) }
 
 const (
 	// A file's trail is about this many marks at most, of 140 bytes each.
@@ -38,8 +36,8 @@ type mark struct {
 	state  []byte
 }
 
-// hasher computes a SHA-256 and leaves a trail of marks, from which any file that starts the same way can go on.
-type hasher struct {
+// digest computes a SHA-256 and leaves a trail of marks, from which any file that starts the same way can go on.
+type digest struct {
 	sha          hash.Hash
 	offset, next int64
 	gap          int64
@@ -47,8 +45,8 @@ type hasher struct {
 }
 
 // resume returns a hasher for a file of the given size, at the last mark of trail that is within shared bytes.
-func resume(trail []mark, shared, size int64) *hasher {
-	h := &hasher{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
+func resume(trail []mark, shared, size int64) *digest {
+	h := &digest{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
 	for _, m := range trail {
 		if m.offset > shared {
 			break
@@ -56,15 +54,13 @@ func resume(trail []mark, shared, size int64) *hasher {
 		if h.offset = m.offset; m.offset >= h.next {
 			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
 		}
-		if err := h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state); err != nil {
-			panic(err)
-		}
+		must.Do(h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state))
 	}
 	h.next = h.offset + h.gap
 	return h
 }
 
-func (h *hasher) Write(p []byte) (int, error) {
+func (h *digest) Write(p []byte) (int, error) {
 	h.sha.Write(p)
 	if h.offset += int64(len(p)); h.offset >= h.next {
 		h.mark()
@@ -72,25 +68,22 @@ func (h *hasher) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (h *hasher) mark() {
-	state, err := h.sha.(encoding.BinaryMarshaler).MarshalBinary()
-	if err != nil {
-		panic(err)
-	}
+func (h *digest) mark() {
+	state := must.Get(h.sha.(encoding.BinaryMarshaler).MarshalBinary())
 	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
 }
 
-// version is a recorded file's bytes.
-type version struct {
+// fileVersion is a recorded file's bytes.
+type fileVersion struct {
 	SHA256 catalog.SHA256
-	Layout layout
+	Layout fileread.Layout
 }
 
 // sumRequest asks for the SHA-256 of a file whose terms have been checked.
 type sumRequest struct {
 	Flow     upload.Flow
-	File     layout
-	Previous version // the file that it most resembles, if any
+	File     fileread.Layout
+	Previous fileVersion // the file that it most resembles, if any
 }
 
 const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
@@ -98,10 +91,10 @@ const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
 // sumHere hashes a file, from the furthest mark that this gateway has for its
 // start: one left by the previous version, or by a follower's guess. A mark is
 // used only as far as the chunks' hashes agree, so a wrong guess costs only time.
-func (s *Store) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
-	size := req.File.size()
+func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
+	size := req.File.Size()
 	h := resume(nil, 0, size)
-	consider := func(l layout, trail []mark) {
+	consider := func(l fileread.Layout, trail []mark) {
 		if len(trail) > 0 && trail[len(trail)-1].offset > h.offset {
 			if other := resume(trail, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
 				h = other
@@ -118,42 +111,42 @@ func (s *Store) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256
 	if err := s.advance(ctx, h, req.File, "after"); err != nil {
 		return sum, err
 	}
-	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= smallFile {
+	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= largeFile {
 		s.trails.Add(sum, slices.Clip(h.trail))
 	}
 	return sum, nil
 }
 
 // advance feeds h the rest of l. Even after an error, h has had a prefix of l and nothing else.
-func (s *Store) advance(ctx context.Context, h *hasher, l layout, when string) error {
+func (s *Hasher) advance(ctx context.Context, h *digest, l fileread.Layout, when string) error {
 	if err := s.hashing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.hashing.Release(1)
 	from := h.offset
-	err := s.copyRange(ctx, h, l, from, l.size())
+	err := s.Files.Copy(ctx, h, l, from, l.Size())
 	sumBytes.WithLabelValues(when).Add(float64(h.offset - from))
 	return err
 }
 
 // sharedPrefix is the length of the chunks with which both layouts are known to start.
-func (s *Store) sharedPrefix(ctx context.Context, a, b layout) (shared int64) {
-	x, y := cursor{layout: a}, cursor{layout: b}
+func (s *Hasher) sharedPrefix(ctx context.Context, a, b fileread.Layout) (shared int64) {
+	x, y := cursor{Layout: a}, cursor{Layout: b}
 	for x.next(ctx, s) && y.next(ctx, s) && x.table.Hash(x.chunk) == y.table.Hash(y.chunk) {
-		shared += int64(chunkSize(x.table, x.chunk))
+		shared += int64(fileread.ChunkSize(x.table, x.chunk))
 	}
 	return shared
 }
 
 // cursor steps through a layout's chunks.
 type cursor struct {
-	layout     // the terms that are left
-	table      bundle.Table
-	chunk, end int
+	fileread.Layout // the terms that are left
+	table           bundle.Table
+	chunk, end      int
 }
 
 // next reports false at the end, and if a table cannot be read.
-func (c *cursor) next(ctx context.Context, s *Store) bool {
+func (c *cursor) next(ctx context.Context, s *Hasher) bool {
 	if c.chunk++; c.chunk < c.end {
 		return true
 	}

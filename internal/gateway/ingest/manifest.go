@@ -1,10 +1,13 @@
-package filestore
+package ingest
 
 import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -12,12 +15,15 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
 )
 
 // maxManifestBytes bounds the work that one manifest can ask for. The stock
 // client's largest commit is far smaller.
-const maxManifestBytes = 64 * MaxFileSize
+const maxManifestBytes = 64 * upload.MaxFileSize
 
 // What a manifest takes from when it is read until its files are recorded.
 const (
@@ -33,19 +39,15 @@ func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
 	})
 }
 
-// draft is a file on its way to the catalog, with all its terms inline.
-type draft struct {
-	catalog.File
-	refs []bundle.Ref // in the order of Bundles
-}
-
-func (d *draft) layout() layout { return layout{d.refs, d.Terms} }
-
 // AddManifest checks a manifest's files against the stored bundles, computes
 // their SHA-256 and records them, ready for a commit. A refusal with the code
 // catalog.BundleMissing means that the client must forget the bundles it knows.
-func (s *Store) AddManifest(ctx context.Context, to Target, manifest []xet.File) error {
-	clock := startStages()
+func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xet.File) error {
+	since := time.Now()
+	stageDone := func(stage string) {
+		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())
+		since = time.Now()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	bundles, err := s.lookUp(ctx, manifest)
@@ -53,31 +55,31 @@ func (s *Store) AddManifest(ctx context.Context, to Target, manifest []xet.File)
 		return err
 	}
 	placed := s.awaitPlacement(ctx, unplaced(bundles))
-	drafts, err := s.checkManifest(ctx, to.User, manifest, bundles)
+	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
 	if err != nil {
 		return err
 	}
-	clock.done("check")
+	stageDone("check")
 
 	g, gctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.computeSums(gctx, to, drafts) })
+	g.Go(func() error { return s.Hasher.Sum(gctx, to, files) })
 	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	for i, d := range drafts {
+	for i, d := range files {
 		if claim := catalog.SHA256(manifest[i].SHA256); claim != (catalog.SHA256{}) && claim != d.SHA256 {
 			return changed(claim, d.SHA256)
 		}
 	}
-	clock.done("sha256")
+	stageDone("sha256")
 
-	if err := s.record(ctx, to, drafts); err != nil {
+	if err := s.record(ctx, to, files); err != nil {
 		return err
 	}
-	clock.done("record")
+	stageDone("record")
 	<-placed
-	clock.done("placement")
+	stageDone("placement")
 	return nil
 }
 
@@ -107,8 +109,8 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
 			}
 		}
-		if size > MaxFileSize || total > maxManifestBytes {
-			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", MaxFileSize, maxManifestBytes)
+		if size > upload.MaxFileSize || total > maxManifestBytes {
+			return nil, invalid("a file may have at most %d bytes, and a manifest's files %d together", upload.MaxFileSize, maxManifestBytes)
 		}
 	}
 	for batch := range slices.Chunk(hashes, queryBatch) {
@@ -126,7 +128,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 }
 
 // checkManifest makes sure that the user holds every chunk of every file.
-func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]catalog.Bundle) ([]*draft, error) {
+func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]catalog.Bundle) ([]*catalog.Located, error) {
 	var singles []xet.Hash
 	for hash, b := range bundles {
 		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
@@ -149,58 +151,58 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	// Files are checked side by side, as many as their chunk tables fit in one reservation.
 	var size int64
 	for _, b := range bundles {
-		size = min(size+int64(b.Ref.TableLen), mostTablesMemory)
+		size = min(size+int64(b.Ref.TableLen), fileread.MostTablesMemory)
 	}
 	if err := memory.Use(ctx, size); err != nil {
 		return nil, err
 	}
 	defer memory.Trim(ctx)
 	defer memory.Done(ctx, size)
-	drafts, tables := make([]*draft, len(manifest)), semaphore.NewWeighted(mostTablesMemory)
-	err := inParallel(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		drafts[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
+	files, tables := make([]*catalog.Located, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
+	err := parallel.For(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		files[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
 	// Other refusals wait until every term is proved, or which comes first would tell what is stored.
-	for i := 0; err == nil && i < len(drafts); i++ {
-		if d, claim := drafts[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
+	for i := 0; err == nil && i < len(files); i++ {
+		if d, claim := files[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
 			err = invalid("file %s is spread over more than %d bundles", claim, catalog.MaxFileBundles)
 		} else if d.Hash != claim {
 			err = invalid("the chunks of file %s have the hash %s", claim, d.Hash)
 		}
 	}
-	return drafts, err
+	return files, err
 }
 
 // checkFile proves a file's terms, and computes its hash. A missing bundle stops it
 // at the same term as a wrong proof would, after the same work.
-func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*draft, error) {
-	d := &draft{}
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*catalog.Located, error) {
+	d := &catalog.Located{}
 	d.Terms = make([]catalog.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
 	for i, t := range f.Terms {
 		index, ok := indexes[t.Bundle]
 		if !ok {
-			index = uint32(len(d.refs))
+			index = uint32(len(d.Refs))
 			indexes[t.Bundle] = index
-			d.Bundles, d.refs = append(d.Bundles, t.Bundle), append(d.refs, bundles[t.Bundle].Ref)
+			d.Bundles, d.Refs = append(d.Bundles, t.Bundle), append(d.Refs, bundles[t.Bundle].Ref)
 		}
 		d.Terms[i] = catalog.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
 		if d.Size += int64(t.Size); t.Listed {
 			d.NewBytes += int64(t.Size)
 		}
 	}
-	stored := d.layout()
-	if i := slices.IndexFunc(d.Terms, func(t catalog.Term) bool { return d.refs[t.Bundle].Gen == 0 }); i >= 0 {
+	stored := fileread.Layout{Refs: d.Refs, Terms: d.Terms}
+	if i := slices.IndexFunc(d.Terms, func(t catalog.Term) bool { return d.Refs[t.Bundle].Gen == 0 }); i >= 0 {
 		stored.Terms = d.Terms[:i]
 	}
 
-	if err := tables.Acquire(ctx, tablesMemory(d.refs)); err != nil {
+	if err := tables.Acquire(ctx, fileread.TablesMemory(d.Refs)); err != nil {
 		return nil, err
 	}
-	defer tables.Release(tablesMemory(d.refs))
+	defer tables.Release(fileread.TablesMemory(d.Refs))
 	var id identifier
-	err := s.eachTerm(ctx, stored, func(i int, table bundle.Table) error {
+	err := s.Reader.EachTerm(ctx, stored, func(i int, table bundle.Table) error {
 		t := f.Terms[i]
 		start, end := int(t.Start), int(t.End)
 		if end > table.Chunks() || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
@@ -208,7 +210,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 			return errForgotten
 		}
 		for c := start; c < end; c++ {
-			id.add(table.Hash(c), chunkSize(table, c))
+			id.add(table.Hash(c), fileread.ChunkSize(table, c))
 		}
 		return nil
 	})
@@ -221,8 +223,6 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	d.Hash, d.Samples = id.finish()
 	return d, nil
 }
-
-func chunkSize(t bundle.Table, i int) int { return t.DecodedOffset(i+1) - t.DecodedOffset(i) }
 
 // identifier derives a file's hash and dedup samples from its chunks.
 type identifier struct {
@@ -241,3 +241,8 @@ func (id *identifier) finish() (xet.Hash, []uint64) {
 	slices.Sort(id.samples)
 	return id.tree.FileHash(), slices.Compact(id.samples)
 }
+
+var stageSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name: "granary_manifest_stage_seconds", Help: "Time that a manifest spends in each stage.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 2, 20),
+}, []string{"stage"})

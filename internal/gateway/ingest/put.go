@@ -1,4 +1,4 @@
-package filestore
+package ingest
 
 import (
 	"bytes"
@@ -15,10 +15,11 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 )
 
-// Source is a file to be chunked by the hub.
-type Source struct {
+// Input is a file to be chunked by the hub.
+type Input struct {
 	Body io.Reader
 	Size int64 // Body must yield exactly this much
 	// SHA256, unless zero, is what the bytes must hash to.
@@ -31,11 +32,11 @@ type Source struct {
 
 // Put chunks the sources, stores the chunks that the user cannot already read
 // in shared bundles, and records the files, ready for a commit.
-func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalog.FileInfo, error) {
+func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]catalog.FileInfo, error) {
 	var total int64
-	for _, src := range sources {
-		if total += src.Size; src.Size < 0 || src.Size > MaxFileSize {
-			return nil, invalid("a file may have at most %d bytes", MaxFileSize)
+	for _, in := range inputs {
+		if total += in.Size; in.Size < 0 || in.Size > upload.MaxFileSize {
+			return nil, invalid("a file may have at most %d bytes", upload.MaxFileSize)
 		}
 	}
 	err := memory.Use(ctx, PutMemory(total))
@@ -49,21 +50,21 @@ func (s *Store) Put(ctx context.Context, to Target, sources ...Source) ([]catalo
 		// Left to itself the packer would take a whole bundle's buffer.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
 	}
-	drafts, runs := make([]*draft, len(sources)), make([]spans, len(sources))
-	for i, src := range sources {
-		if drafts[i], runs[i], err = w.write(ctx, src); err != nil {
+	files, runs := make([]*catalog.Located, len(inputs)), make([]pendingTerms, len(inputs))
+	for i, in := range inputs {
+		if files[i], runs[i], err = w.write(ctx, in); err != nil {
 			return nil, err
 		}
 	}
 	if err := w.packer.finish(ctx); err != nil {
 		return nil, err
 	}
-	infos := make([]catalog.FileInfo, len(drafts))
-	for i, d := range drafts {
+	infos := make([]catalog.FileInfo, len(files))
+	for i, d := range files {
 		d.Bundles, d.Terms = runs[i].terms(nil)
 		infos[i] = d.FileInfo
 	}
-	if err = s.record(ctx, to, drafts); catalog.CodeOf(err) == catalog.BundleMissing {
+	if err = s.record(ctx, to, files); catalog.CodeOf(err) == catalog.BundleMissing {
 		err = errors.New("cleanup took chunks that the upload meant to reuse") // not a refusal: a retry sends them
 	}
 	return infos, err
@@ -79,12 +80,12 @@ func PutMemory(total int64) int64 {
 }
 
 // PutBytes is Put for files that are in memory.
-func (s *Store) PutBytes(ctx context.Context, to Target, contents ...[]byte) ([]catalog.FileInfo, error) {
-	sources := make([]Source, len(contents))
+func (s *Store) PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]catalog.FileInfo, error) {
+	inputs := make([]Input, len(contents))
 	for i, b := range contents {
-		sources[i] = Source{Body: bytes.NewReader(b), Size: int64(len(b))}
+		inputs[i] = Input{Body: bytes.NewReader(b), Size: int64(len(b))}
 	}
-	return s.Put(ctx, to, sources...)
+	return s.Put(ctx, to, inputs...)
 }
 
 // partsMemory holds the records and terms of the 10,000 parts of a large upload.
@@ -93,32 +94,32 @@ const partsMemory = 16 << 20
 // Join records the file that is made of parts that the user has uploaded, and
 // checks it against sum and size. It chunks the whole again, so that the result
 // is the same as from any other way of uploading; only the seams are new.
-func (s *Store) Join(ctx context.Context, to Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
+func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
 	// Take it all at once: only a first reservation waits for as long as an upload may.
 	memory.Restart(ctx)
 	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
 		return err
 	}
-	found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
+	found, err := s.Dedup.FindAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
 	if err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(found, func(f catalog.Located) bool { return f.Repo == 0 }); i >= 0 {
 		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
 	}
-	whole, err := s.joined(ctx, found)
+	whole, err := s.Reader.Joined(ctx, found)
 	if err != nil {
 		return err
 	}
-	if whole.size() != size {
+	if whole.Size() != size {
 		return wrongSize(size)
 	}
 	r, w := io.Pipe()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer r.Close()
-	wg.Go(func() { w.CloseWithError(s.copyRange(ctx, w, whole, 0, size)) })
-	_, err = s.Put(ctx, to, Source{Body: r, Size: size, SHA256: sum, parts: found})
+	wg.Go(func() { w.CloseWithError(s.Reader.Copy(ctx, w, whole, 0, size)) })
+	_, err = s.Put(ctx, to, Input{Body: r, Size: size, SHA256: sum, parts: found})
 	return err
 }
 
@@ -152,8 +153,8 @@ type chunk struct {
 }
 
 // write stores one file's chunks. Reading and SHA-256 run a window ahead of the rest.
-func (w *writer) write(ctx context.Context, src Source) (*draft, spans, error) {
-	d, f := &draft{}, &fileWriter{writer: w, src: src}
+func (w *writer) write(ctx context.Context, in Input) (*catalog.Located, pendingTerms, error) {
+	d, f := &catalog.Located{}, &fileWriter{writer: w, in: in}
 	queue := make(chan []chunk, 1)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
@@ -167,35 +168,35 @@ func (w *writer) write(ctx context.Context, src Source) (*draft, spans, error) {
 	})
 	g.Go(func() (err error) {
 		defer close(queue)
-		d.SHA256, err = cutAll(ctx, src, queue)
+		d.SHA256, err = cutAll(ctx, in, queue)
 		return err
 	})
 	if err := g.Wait(); err != nil {
 		return nil, nil, err
 	}
-	if src.SHA256 != (catalog.SHA256{}) && src.SHA256 != d.SHA256 {
-		return nil, nil, changed(src.SHA256, d.SHA256)
+	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
+		return nil, nil, changed(in.SHA256, d.SHA256)
 	}
-	d.Size, d.NewBytes, d.Home = src.Size, f.newBytes, w.packer.store.Cluster.Self().ID
-	for _, part := range src.parts {
+	d.Size, d.NewBytes, d.Home = in.Size, f.newBytes, w.packer.store.Cluster.Self().ID
+	for _, part := range in.parts {
 		d.NewBytes = min(d.NewBytes+part.NewBytes, d.Size)
 	}
 	d.Hash, d.Samples = f.id.finish()
-	return d, f.spans, nil
+	return d, f.pendingTerms, nil
 }
 
 // cutAll sends the source's chunks, a window at a time, and returns its SHA-256.
-func cutAll(ctx context.Context, src Source, queue chan<- []chunk) (sum catalog.SHA256, _ error) {
+func cutAll(ctx context.Context, in Input, queue chan<- []chunk) (sum catalog.SHA256, _ error) {
 	sha := sha256.New()
 	var hashing sync.WaitGroup
 	defer hashing.Wait()
-	carry := make([]byte, 0, min(src.Size, xet.MaxChunkLen))
-	for left := src.Size; left > 0; {
+	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
+	for left := in.Size; left > 0; {
 		window := windows.Get().(*[windowLen]byte)
 		fresh := window[copy(window[:], carry):]
 		fresh = fresh[:min(int64(len(fresh)), left)]
-		if _, err := io.ReadFull(src.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return sum, wrongSize(src.Size)
+		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return sum, wrongSize(in.Size)
 		} else if err != nil {
 			return sum, err
 		}
@@ -216,8 +217,8 @@ func cutAll(ctx context.Context, src Source, queue chan<- []chunk) (sum catalog.
 			return sum, ctx.Err()
 		}
 	}
-	if n, _ := io.ReadFull(src.Body, make([]byte, 1)); n > 0 {
-		return sum, wrongSize(src.Size)
+	if n, _ := io.ReadFull(in.Body, make([]byte, 1)); n > 0 {
+		return sum, wrongSize(in.Size)
 	}
 	return catalog.SHA256(sha.Sum(nil)), nil
 }
@@ -225,11 +226,11 @@ func cutAll(ctx context.Context, src Source, queue chan<- []chunk) (sum catalog.
 // fileWriter is a writer's progress through one file.
 type fileWriter struct {
 	*writer
-	src      Source
-	done     int64
-	newBytes int64
-	id       identifier
-	spans    spans
+	in           Input
+	done         int64
+	newBytes     int64
+	id           identifier
+	pendingTerms pendingTerms
 }
 
 func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
@@ -260,7 +261,7 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 			f.index.chunks[c.hash] = at
 			f.newBytes += int64(len(c.data))
 		}
-		f.spans.add(at, len(c.data))
+		f.pendingTerms.add(at, len(c.data))
 		f.id.add(c.hash, len(c.data))
 		f.done += int64(len(c.data))
 	}
@@ -269,12 +270,12 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 
 // prepareIndex learns the files that are likely to hold these chunks.
 func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
-	offset := f.src.Offset + f.done
+	offset := f.in.Offset + f.done
 	if stretch := offset / guessReach; stretch != f.guessed {
 		f.guessed = stretch
 		f.index.makeRoom()
 		start := int64(0)
-		for _, part := range f.src.parts {
+		for _, part := range f.in.parts {
 			if from, to := offset-start, offset-start+2*guessReach; from < part.Size && to > 0 {
 				if err := f.index.learn(ctx, part, from, to); err != nil {
 					return err
@@ -282,7 +283,7 @@ func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
 			}
 			start += part.Size
 		}
-		if f.src.parts == nil {
+		if f.in.parts == nil {
 			f.index.guess(ctx, offset)
 		}
 	}

@@ -1,4 +1,4 @@
-package filestore
+package filehash
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // guess runs job in the background, unless the user has too many running. It does not wait for memory.
-func (s *Store) guess(user catalog.UserID, job func(context.Context) error) {
+func (s *Hasher) guess(user catalog.UserID, job func(context.Context) error) {
 	if s.guessing.TryAcquire(uint64(user), 1) {
 		go func() {
 			defer s.guessing.Release(uint64(user), 1)
@@ -38,7 +39,7 @@ func (s *Store) guess(user catalog.UserID, job func(context.Context) error) {
 }
 
 // tell calls a gateway, or here if that is this one or is down.
-func tell[Req any](ctx context.Context, s *Store, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
+func tell[Req any](ctx context.Context, s *Hasher, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
 	if peer, ok := s.peer(gateway); ok {
@@ -55,7 +56,7 @@ type expectation struct {
 }
 
 type expected struct {
-	Version  version
+	Version  fileVersion
 	SameSize bool
 }
 
@@ -64,46 +65,35 @@ const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 // Expect says that a client is about to chunk files of these sizes. Meanwhile
 // the hub loads the head's chunk tables, for dedup answers, and each likely
 // previous version into the cache of its home, for SHA-256.
-func (s *Store) Expect(to Target, sizes []int64) {
+func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return
 	}
 	s.guess(to.User, func(ctx context.Context) error {
-		head, err := s.head(ctx, to)
+		head, err := s.Dedup.Head(ctx, to)
 		if err != nil {
 			return err
 		}
 		// Tables go first: the client is about to wait for them, and on the hosts they would queue behind the data.
 		previous := predecessors(head, sizes)
-		if err := s.loadTables(ctx, previous); err != nil {
+		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
 			return err
 		}
 		byHome := map[catalog.NodeID][]expected{}
 		for _, f := range previous {
-			l, err := s.layout(ctx, f)
+			l, err := s.Files.Layout(ctx, f)
 			if err != nil {
 				return err
 			}
-			byHome[f.Home] = append(byHome[f.Home], expected{version{f.SHA256, l}, slices.Contains(sizes, f.Size)})
+			byHome[f.Home] = append(byHome[f.Home], expected{fileVersion{f.SHA256, l}, slices.Contains(sizes, f.Size)})
 		}
 		var telling sync.WaitGroup
 		defer telling.Wait()
 		for home, files := range byHome {
-			telling.Go(func() { tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.flow(), files}) })
+			telling.Go(func() { tell(ctx, s, home, expectMethod, s.expectHere, expectation{to.Flow(), files}) })
 		}
-		return s.loadTables(ctx, head)
+		return s.Dedup.LoadTables(ctx, head)
 	})
-}
-
-// loadTables caches the chunk tables that a dedup answer about the files would need.
-func (s *Store) loadTables(ctx context.Context, files []catalog.Located) error {
-	defer memory.Restart(ctx)
-	all, err := s.joined(ctx, files)
-	if err != nil {
-		return err
-	}
-	all, _ = all.covering(maxAnswerChunks)
-	return s.eachTerm(ctx, all, func(int, bundle.Table) error { return nil })
 }
 
 // predecessors picks for each size the newest file that has it. For the bytes
@@ -112,7 +102,7 @@ func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Locat
 	wanted, left := map[int64]int{}, int64(0)
 	for _, size := range sizes {
 		wanted[size]++
-		left += min(size, MaxFileSize)
+		left += min(size, upload.MaxFileSize)
 	}
 	var others []catalog.Located
 	for _, f := range head {
@@ -130,7 +120,7 @@ func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Locat
 	return picked
 }
 
-func (s *Store) expectHere(_ context.Context, e expectation) (struct{}, error) {
+func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) {
 	type run struct {
 		ref        bundle.Ref
 		start, end int
@@ -139,17 +129,17 @@ func (s *Store) expectHere(_ context.Context, e expectation) (struct{}, error) {
 	room := s.CacheSize / 2
 	for _, f := range e.Files {
 		l := f.Version.Layout
-		if f.SameSize && l.size() >= s.followFrom {
+		if f.SameSize && l.Size() >= s.followFrom {
 			s.follow(followerID{e.Flow, f.Version.SHA256}, l)
 		}
-		l, _ = l.within(0, room)
-		room -= l.size()
+		l = l.Cover(0, room).Layout
+		room -= l.Size()
 		for _, t := range l.Terms {
 			runs = append(runs, run{l.Refs[t.Bundle], int(t.Start), int(t.End)})
 		}
 	}
 	s.guess(e.Flow.User, func(ctx context.Context) error {
-		return inParallel(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
+		return parallel.For(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
 			return s.Cache.Prefetch(ctx, runs[i].ref, runs[i].start, runs[i].end)
 		})
 	})
@@ -164,10 +154,10 @@ type arrival struct {
 
 const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
-// announce tells the homes of the head's largest files about a bundle.
-func (s *Store) announce(to Target, ref bundle.Ref) {
+// Announce tells the homes of the head's largest files about a bundle.
+func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 	s.guess(to.User, func(ctx context.Context) error {
-		head, err := s.head(ctx, to)
+		head, err := s.Dedup.Head(ctx, to)
 		if err != nil {
 			return err
 		}
@@ -177,14 +167,14 @@ func (s *Store) announce(to Target, ref bundle.Ref) {
 				homes = append(homes, f.Home)
 			}
 		}
-		return inParallel(ctx, len(homes), filesAtOnce, func(ctx context.Context, i int) error {
-			tell(ctx, s, homes[i], arrivedMethod, s.arrivedHere, arrival{to.flow(), ref})
+		return parallel.For(ctx, len(homes), filesAtOnce, func(ctx context.Context, i int) error {
+			tell(ctx, s, homes[i], arrivedMethod, s.arrivedHere, arrival{to.Flow(), ref})
 			return nil
 		})
 	})
 }
 
-func (s *Store) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
+func (s *Hasher) arrivedHere(_ context.Context, a arrival) (struct{}, error) {
 	s.followers.tell(a)
 	return struct{}{}, nil
 }

@@ -1,10 +1,10 @@
-package filestore
+package filehash
 
 import "github.com/prometheus/client_golang/prometheus/testutil"
 
-func (s *Store) FollowFrom(size int64) { s.followFrom = size }
+func (s *Hasher) FollowFrom(size int64) { s.followFrom = size }
 
-func (s *Store) Following() int {
+func (s *Hasher) Following() int {
 	s.followers.mu.Lock()
 	defer s.followers.mu.Unlock()
 	return len(s.followers.byID)

@@ -1,4 +1,4 @@
-package filestore_test
+package ingest_test
 
 import (
 	"bytes"
@@ -11,16 +11,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/filestore"
-	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/ingest"
+	. "granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
-
-func read(r *Rig, f catalog.Located, offset, length int64) []byte {
-	var got bytes.Buffer
-	must.Do(r.Read(r.T.Context(), &got, f, offset, length))
-	return got.Bytes()
-}
 
 func fileHash(data []byte) xet.Hash {
 	var tree xet.Tree
@@ -58,11 +52,11 @@ func TestEveryRangeReadsBack(t *testing.T) {
 	r.Cache.Drop()
 	for range 60 {
 		a, b := edges[rng.IntN(len(edges))], edges[rng.IntN(len(edges))]
-		if a, b = min(a, b), max(a, b); !bytes.Equal(read(r, f, a, b-a), data[a:b]) {
+		if a, b = min(a, b), max(a, b); !bytes.Equal(ReadRange(r, f, a, b-a), data[a:b]) {
 			t.Fatalf("bytes [%d, %d) differ", a, b)
 		}
 	}
-	wantError(t, r.Read(t.Context(), nil, f, 1, f.Size), catalog.Invalid, "not within")
+	wantError(t, r.Reader.Read(t.Context(), nil, f, 1, f.Size), catalog.Invalid, "not within")
 }
 
 func TestSmallFilesShareABundle(t *testing.T) {
@@ -78,7 +72,7 @@ func TestSmallFilesShareABundle(t *testing.T) {
 	}
 	must.Do(r.Commit(ann, sums...))
 	for i, sum := range sums {
-		if f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(read(r, f, 0, f.Size), contents[i]) {
+		if f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(ReadRange(r, f, 0, f.Size), contents[i]) {
 			t.Fatalf("file %d differs", i)
 		}
 	}
@@ -119,9 +113,9 @@ func TestPutReusesOnlyWhatTheUserCanRead(t *testing.T) {
 func TestPutRefusesOtherBytesThanAnnounced(t *testing.T) {
 	r := New(t)
 	ann, data := r.User("ann"), Noise(1, 300_000)
-	for _, src := range []filestore.Source{{Size: 300_001}, {Size: 299_999}, {Size: 300_000, SHA256: catalog.SHA256{1}}} {
-		src.Body = bytes.NewReader(data)
-		_, err := r.Put(t.Context(), ann, src)
+	for _, in := range []ingest.Input{{Size: 300_001}, {Size: 299_999}, {Size: 300_000, SHA256: catalog.SHA256{1}}} {
+		in.Body = bytes.NewReader(data)
+		_, err := r.Put(t.Context(), ann, in)
 		wantError(t, err, catalog.Invalid, "changed during upload")
 	}
 	wantError(t, r.Commit(ann, sha256.Sum256(data)), catalog.FileMissing, "")
@@ -135,8 +129,8 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	ann, data := r.User("ann"), Noise(1, 9<<20)
 	parts := make([]catalog.SHA256, 3)
 	for _, i := range []int{2, 0, 1} {
-		src := filestore.Source{Body: bytes.NewReader(data[i*3<<20:][:3<<20]), Size: 3 << 20, Offset: int64(i * 3 << 20)}
-		parts[i] = must.Get(r.Put(t.Context(), ann, src))[0].SHA256
+		in := ingest.Input{Body: bytes.NewReader(data[i*3<<20:][:3<<20]), Size: 3 << 20, Offset: int64(i * 3 << 20)}
+		parts[i] = must.Get(r.Put(t.Context(), ann, in))[0].SHA256
 	}
 	sum, size := catalog.SHA256(sha256.Sum256(data)), int64(len(data))
 	wantError(t, r.Join(t.Context(), r.User("bob"), parts, sum, size), catalog.Invalid, "part 1 was not uploaded")
@@ -149,7 +143,7 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	must.Do(r.Join(t.Context(), ann, parts, sum, size))
 	must.Do(r.Commit(ann, sum))
 	f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum})
-	if f.Hash != fileHash(data) || !bytes.Equal(read(r, f, 0, size), data) || stored(r) > size+1<<20 {
+	if f.Hash != fileHash(data) || !bytes.Equal(ReadRange(r, f, 0, size), data) || stored(r) > size+1<<20 {
 		t.Fatalf("joined %+v in %d bytes", f.FileInfo, stored(r))
 	}
 }

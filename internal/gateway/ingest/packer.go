@@ -1,4 +1,4 @@
-package filestore
+package ingest
 
 import (
 	"context"
@@ -6,37 +6,38 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/upload"
 )
 
-// place is a chunk's position. The hash is shared by the bundle's chunks,
+// position is a chunk's position. The hash is shared by the bundle's chunks,
 // because a bundle that is still being filled has none yet.
-type place struct {
+type position struct {
 	bundle *xet.Hash
 	index  uint32
 }
 
-// spans collects places into runs of neighbours.
-type spans []span
+// pendingTerms collects places into runs of neighbours.
+type pendingTerms []pendingTerm
 
-type span struct {
-	place
+type pendingTerm struct {
+	position
 	end, size uint32
 }
 
-func (s *spans) add(at place, size int) {
+func (s *pendingTerms) add(at position, size int) {
 	if n := len(*s) - 1; n >= 0 && (*s)[n].continuedBy(at) {
 		(*s)[n].end++
 		(*s)[n].size += uint32(size)
 		return
 	}
-	*s = append(*s, span{at, at.index + 1, uint32(size)})
+	*s = append(*s, pendingTerm{at, at.index + 1, uint32(size)})
 }
 
-func (s span) continuedBy(at place) bool { return s.bundle == at.bundle && s.end == at.index }
+func (s pendingTerm) continuedBy(at position) bool { return s.bundle == at.bundle && s.end == at.index }
 
 // terms returns the spans as terms, and bundles extended by those that they
 // need. Every bundle must have been finished.
-func (s spans) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
+func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
 	indexes := map[xet.Hash]uint32{}
 	for i, hash := range bundles {
 		indexes[hash] = uint32(i)
@@ -61,7 +62,7 @@ var bodies = sync.Pool{New: func() any { return new([xet.MaxBundleLen]byte) }}
 // packer fills bundles with frames and stores each when it is full.
 type packer struct {
 	store *Store
-	to    Target
+	to    upload.Target
 
 	hash            *xet.Hash // of the open bundle, or nil if there is none
 	body            []byte
@@ -69,10 +70,10 @@ type packer struct {
 	tree            xet.Tree
 }
 
-func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int) (place, error) {
+func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int) (position, error) {
 	if p.chunks == xet.MaxBundleChunks || p.decoded+size > xet.MaxBundleDecoded {
 		if err := p.finish(ctx); err != nil {
-			return place{}, err
+			return position{}, err
 		}
 	}
 	if p.hash == nil {
@@ -84,7 +85,7 @@ func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int)
 	p.body = append(p.body, frame...)
 	p.chunks, p.decoded = p.chunks+1, p.decoded+size
 	p.tree.Add(hash, size)
-	return place{p.hash, uint32(p.chunks - 1)}, nil
+	return position{p.hash, uint32(p.chunks - 1)}, nil
 }
 
 // finish stores the open bundle.

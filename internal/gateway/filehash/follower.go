@@ -1,4 +1,4 @@
-package filestore
+package filehash
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
 )
 
@@ -31,8 +32,8 @@ type follower struct {
 	done     chan struct{}
 
 	// These are the goroutine's until done is closed.
-	guess  layout
-	hasher *hasher
+	guess  fileread.Layout
+	digest *digest
 }
 
 type followerID struct {
@@ -47,9 +48,9 @@ type followers struct {
 }
 
 // follow starts a follower, in place of any that an earlier try left.
-func (s *Store) follow(id followerID, previous layout) {
+func (s *Hasher) follow(id followerID, previous fileread.Layout) {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &follower{size: previous.size(), arrivals: make(chan bundle.Ref, maxUnread), cancel: cancel, done: make(chan struct{})}
+	f := &follower{size: previous.Size(), arrivals: make(chan bundle.Ref, maxUnread), cancel: cancel, done: make(chan struct{})}
 	if !s.followers.add(id, f) {
 		cancel()
 		return
@@ -64,9 +65,9 @@ func (s *Store) follow(id followerID, previous layout) {
 	}()
 }
 
-func (f *follower) run(ctx context.Context, s *Store, sum catalog.SHA256, previous layout) error {
+func (f *follower) run(ctx context.Context, s *Hasher, sum catalog.SHA256, previous fileread.Layout) error {
 	p := newSplicer(previous.Refs)
-	err := s.eachTerm(ctx, previous, func(i int, table bundle.Table) error {
+	err := s.Files.EachTerm(ctx, previous, func(i int, table bundle.Table) error {
 		p.addOld(previous.Terms[i], table)
 		return nil
 	})
@@ -83,23 +84,23 @@ func (f *follower) run(ctx context.Context, s *Store, sum catalog.SHA256, previo
 		if table, err = s.Cache.Table(ctx, ref); err != nil || !p.addNew(ref, table) {
 			continue
 		}
-		if f.guess = p.guess; f.hasher == nil {
+		if f.guess = p.guess; f.digest == nil {
 			trail, _ := s.trails.Get(sum)
-			f.hasher = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
+			f.digest = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
 		}
-		err = s.advance(ctx, f.hasher, f.guess, "ahead")
+		err = s.advance(ctx, f.digest, f.guess, "ahead")
 	}
 	return err
 }
 
 // stop returns the guess, and the marks that were left in it.
-func (f *follower) stop() (layout, []mark) {
+func (f *follower) stop() (fileread.Layout, []mark) {
 	f.cancel()
-	if <-f.done; f.hasher == nil {
-		return layout{}, nil
+	if <-f.done; f.digest == nil {
+		return fileread.Layout{}, nil
 	}
-	f.hasher.mark()
-	return f.guess, f.hasher.trail
+	f.digest.mark()
+	return f.guess, f.digest.trail
 }
 
 func (fs *followers) add(id followerID, f *follower) bool {

@@ -1,4 +1,4 @@
-package filestore
+package filehash
 
 import (
 	"cmp"
@@ -13,15 +13,19 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
-// computeSums fills in each draft's SHA-256 and home. A file's hash fixes its
+// Sum fills in each draft's SHA-256 and home. A file's hash fixes its
 // bytes, so one that was hashed before, by anyone, is not read again. The
 // others go to the home of their previous version, which has most of their bytes.
-func (s *Store) computeSums(ctx context.Context, to Target, drafts []*draft) error {
-	var unknown []*draft
-	for batch := range slices.Chunk(drafts, queryBatch) {
+func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Located) error {
+	const hashesPerQuery = 4096
+	var unknown []*catalog.Located
+	for batch := range slices.Chunk(files, hashesPerQuery) {
 		hashes := make([]xet.Hash, len(batch))
 		for i, d := range batch {
 			hashes[i] = d.Hash
@@ -37,9 +41,9 @@ func (s *Store) computeSums(ctx context.Context, to Target, drafts []*draft) err
 		}
 	}
 	// The longest start first, since nothing can speed one file up.
-	slices.SortStableFunc(unknown, func(a, b *draft) int { return cmp.Compare(b.Size, a.Size) })
+	slices.SortStableFunc(unknown, func(a, b *catalog.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
-	return inParallel(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
+	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
 		d := unknown[i]
 		if home, ok := s.peer(d.Home); ok {
 			if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
@@ -55,9 +59,9 @@ func (s *Store) computeSums(ctx context.Context, to Target, drafts []*draft) err
 
 // assign gives large files their homes, and returns how many gateways there are. New
 // files stay here, where they arrived, until this gateway's cores or cache would be full.
-func (s *Store) assign(ctx context.Context, to Target, drafts []*draft) (_ []sumRequest, gateways int) {
+func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*catalog.Located) (_ []sumRequest, gateways int) {
 	var earlier *overlaps
-	if len(drafts) > 0 && drafts[0].Size >= smallFile {
+	if len(files) > 0 && files[0].Size >= largeFile {
 		earlier = s.overlaps(ctx, to)
 	}
 	self, turns := s.Cluster.Self().ID, []catalog.NodeID{}
@@ -69,31 +73,31 @@ func (s *Store) assign(ctx context.Context, to Target, drafts []*draft) (_ []sum
 	rand.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
 	turns = slices.Insert(turns, 0, self)
 
-	requests := make([]sumRequest, len(drafts))
-	turn, files, bytes := 0, 0, int64(0)
-	for i, d := range drafts {
-		if requests[i] = (sumRequest{Flow: to.flow(), File: d.layout()}); d.Size < smallFile {
+	requests := make([]sumRequest, len(files))
+	turn, count, bytes := 0, 0, int64(0)
+	for i, d := range files {
+		if requests[i] = (sumRequest{Flow: to.Flow(), File: fileread.Layout{Refs: d.Refs, Terms: d.Terms}}); d.Size < largeFile {
 			continue
 		}
 		if requests[i].Previous, d.Home = earlier.closest(d); slices.Contains(turns, d.Home) {
 			continue
 		}
-		if files > 0 && (files >= runtime.GOMAXPROCS(0)/2 || bytes+d.Size > s.CacheSize/2) {
-			turn, files, bytes = turn+1, 0, 0
+		if count > 0 && (count >= runtime.GOMAXPROCS(0)/2 || bytes+d.Size > s.CacheSize/2) {
+			turn, count, bytes = turn+1, 0, 0
 		}
-		d.Home, files, bytes = turns[turn%len(turns)], files+1, bytes+d.Size
+		d.Home, count, bytes = turns[turn%len(turns)], count+1, bytes+d.Size
 	}
 	return requests, len(turns)
 }
 
 // peer finds a gateway that is up and is not this one.
-func (s *Store) peer(id catalog.NodeID) (rpc.Peer, bool) {
+func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
 	m, ok := s.Cluster.Roster().Member(id)
 	return m.Peer(), ok && m.Up && id != s.Cluster.Self().ID
 }
 
 // sumThere may take minutes, so it probes the gateway to notice one that is paused or cut off.
-func (s *Store) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
+func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
 	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -113,7 +117,7 @@ func (s *Store) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) 
 
 // overlaps says which of the head's large files holds each chunk.
 type overlaps struct {
-	versions []version
+	versions []fileVersion
 	homes    []catalog.NodeID
 	byBundle map[uint64][]holding // by generation
 }
@@ -124,15 +128,15 @@ type holding struct {
 }
 
 // overlaps leaves out whatever it cannot read, since it only guides a choice.
-func (s *Store) overlaps(ctx context.Context, to Target) *overlaps {
+func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
 	const maxHoldings = 1024 // of one bundle, which bounds the work of closest
 	o := &overlaps{byBundle: map[uint64][]holding{}}
-	head, _ := s.head(ctx, to)
+	head, _ := s.Dedup.Head(ctx, to)
 	for _, f := range head {
-		if f.Size < smallFile {
+		if f.Size < largeFile {
 			continue
 		}
-		l, err := s.layout(ctx, f)
+		l, err := s.Files.Layout(ctx, f)
 		if err != nil {
 			break
 		}
@@ -141,16 +145,16 @@ func (s *Store) overlaps(ctx context.Context, to Target) *overlaps {
 				o.byBundle[gen] = append(o.byBundle[gen], holding{len(o.versions), t.Start, t.End})
 			}
 		}
-		o.versions, o.homes = append(o.versions, version{f.SHA256, l}), append(o.homes, f.Home)
+		o.versions, o.homes = append(o.versions, fileVersion{f.SHA256, l}), append(o.homes, f.Home)
 	}
 	return o
 }
 
 // closest finds the file that shares the most chunks with d, and the newest if several do.
-func (o *overlaps) closest(d *draft) (_ version, home catalog.NodeID) {
+func (o *overlaps) closest(d *catalog.Located) (_ fileVersion, home catalog.NodeID) {
 	shared, best := map[int]int{}, -1
 	for _, t := range d.Terms {
-		for _, h := range o.byBundle[d.refs[t.Bundle].Gen] {
+		for _, h := range o.byBundle[d.Refs[t.Bundle].Gen] {
 			shared[h.version] += max(int(min(t.End, h.end))-int(max(t.Start, h.start)), 0)
 		}
 	}
@@ -160,7 +164,7 @@ func (o *overlaps) closest(d *draft) (_ version, home catalog.NodeID) {
 		}
 	}
 	if best < 0 {
-		return version{}, 0
+		return fileVersion{}, 0
 	}
 	return o.versions[best], o.homes[best]
 }

@@ -1,4 +1,4 @@
-package filestore_test
+package filehash_test
 
 import (
 	"bytes"
@@ -9,18 +9,19 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/filestore"
-	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/filehash"
+	. "granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
 // client chunks files and sends only the chunks that it has not sent before.
 type client struct {
-	to    filestore.Target
+	to    upload.Target
 	known map[xet.Hash]xet.Term
 }
 
-func newClient(to filestore.Target) *client { return &client{to, map[xet.Hash]xet.Term{}} }
+func newClient(to upload.Target) *client { return &client{to, map[xet.Hash]xet.Term{}} }
 
 // send uploads data's new chunks as one bundle, and returns its manifest.
 func (c *client) send(r *Rig, data []byte) xet.File {
@@ -65,10 +66,10 @@ func edited(data []byte, seed byte, offsets ...int) []byte {
 }
 
 // readBack is how many bytes are hashed after the manifest. The commit fails unless the SHA-256 is right.
-func readBack(r *Rig, to filestore.Target, f xet.File) int64 {
-	before := filestore.Hashed("after")
-	commit(r, to, f)
-	return filestore.Hashed("after") - before
+func readBack(r *Rig, to upload.Target, f xet.File) int64 {
+	before := filehash.Hashed("after")
+	CommitManifest(r, to, f)
+	return filehash.Hashed("after") - before
 }
 
 func until(t *testing.T, what string, done func() bool) {
@@ -83,7 +84,7 @@ func until(t *testing.T, what string, done func() bool) {
 func TestHashingResumesAtTheFilesHome(t *testing.T) {
 	home := New(t)
 	other, c, data := home.Gateway("gateway-1"), newClient(home.User("ann")), Noise(1, 33*mib)
-	commit(home, c.to, c.send(home, data))
+	CommitManifest(home, c.to, c.send(home, data))
 
 	data = edited(data, 10, 25*mib)
 	if n := readBack(other, c.to, c.send(other, data)); n < 8*mib || n > 11*mib {
@@ -95,7 +96,7 @@ func TestHashingResumesAtTheFilesHome(t *testing.T) {
 	}
 
 	home.Stalled.Store(true)
-	if f := commit(other, c.to, c.send(other, edited(data, 30, mib))); f.Home != other.Cluster.Self().ID {
+	if f := CommitManifest(other, c.to, c.send(other, edited(data, 30, mib))); f.Home != other.Cluster.Self().ID {
 		t.Errorf("with its home stalled, the file was hashed on node %d", f.Home)
 	}
 }
@@ -103,15 +104,15 @@ func TestHashingResumesAtTheFilesHome(t *testing.T) {
 func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	home := New(t)
 	other, c, data := home.Gateway("gateway-1"), newClient(home.User("ann")), Noise(1, 33*mib)
-	home.FollowFrom(mib)
-	other.FollowFrom(mib)
-	commit(home, c.to, c.send(home, data))
+	home.Hasher.FollowFrom(mib)
+	other.Hasher.FollowFrom(mib)
+	CommitManifest(home, c.to, c.send(home, data))
 	follow := func(version []byte) xet.File {
-		other.Expect(c.to, []int64{int64(len(data))})
-		until(t, "a follower starts", func() bool { return home.Following() == 1 })
-		before := filestore.Hashed("ahead")
+		other.Hasher.Expect(c.to, []int64{int64(len(data))})
+		until(t, "a follower starts", func() bool { return home.Hasher.Following() == 1 })
+		before := filehash.Hashed("ahead")
 		f := c.send(other, version)
-		until(t, "the guess is hashed", func() bool { return filestore.Hashed("ahead")-before >= 28*mib })
+		until(t, "the guess is hashed", func() bool { return filehash.Hashed("ahead")-before >= 28*mib })
 		return f
 	}
 
@@ -127,7 +128,7 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	if n := readBack(other, c.to, f); n < 23*mib || n > 26*mib {
 		t.Errorf("after a guess that was right for 10 MiB, %d bytes were hashed", n)
 	}
-	if got := Get(home, catalog.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(read(other, got, 0, got.Size)) != got.SHA256 {
+	if got := Get(home, catalog.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
 		t.Error("the recorded SHA-256 is not that of the bytes")
 	}
 }

@@ -1,4 +1,4 @@
-package filestore_test
+package ingest_test
 
 import (
 	"bytes"
@@ -10,8 +10,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/filestore"
-	. "granary/internal/gateway/filestore/filestoretest"
+	"granary/internal/gateway/dedup"
+	. "granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
@@ -33,7 +34,7 @@ func describe(seed byte, chunks int) (b sent, body []byte) {
 	return b, body
 }
 
-func send(r *Rig, to filestore.Target, seed byte, chunks int) sent {
+func send(r *Rig, to upload.Target, seed byte, chunks int) sent {
 	b, body := describe(seed, chunks)
 	must.Do(r.PutBundle(r.T.Context(), to, b.hash, int64(len(body)), bytes.NewReader(body), nil))
 	return b
@@ -55,12 +56,6 @@ func (b sent) file(bounds ...int) (f xet.File, data []byte) {
 	}
 	f.Hash, f.SHA256 = tree.FileHash(), sha256.Sum256(data)
 	return f, data
-}
-
-func commit(r *Rig, to filestore.Target, f xet.File) catalog.Located {
-	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
-	must.Do(r.Commit(to, f.SHA256))
-	return Get(r, catalog.GetFile{Repo: to.Repo, Hash: f.Hash})
 }
 
 func TestBadManifestsRecordNothing(t *testing.T) {
@@ -95,7 +90,7 @@ func TestBadManifestsRecordNothing(t *testing.T) {
 			}
 		}
 		f, data := b.file(0, 3, 7, 10)
-		if got := commit(r, ann, f); !bytes.Equal(read(r, got, 0, got.Size), data) {
+		if got := CommitManifest(r, ann, f); !bytes.Equal(ReadRange(r, got, 0, got.Size), data) {
 			t.Fatal("the file differs")
 		}
 	}
@@ -105,14 +100,14 @@ func TestAOneChunkBundleNeedsMoreThanItsHash(t *testing.T) {
 	r := New(t)
 	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
 	f, _ := send(r, ann, 1, 1).file(0, 1)
-	commit(r, ann, f)
+	CommitManifest(r, ann, f)
 	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}), catalog.BundleMissing, "")
 	send(r, bob, 1, 1)
-	commit(r, bob, f)
+	CommitManifest(r, bob, f)
 
 	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}), catalog.BundleMissing, "")
 	Do(r, catalog.SetPrivate{User: ann.User, Repo: ann.Repo})
-	commit(r, eve, f)
+	CommitManifest(r, eve, f)
 }
 
 func TestLongTermListsLiveInBundles(t *testing.T) {
@@ -123,9 +118,9 @@ func TestLongTermListsLiveInBundles(t *testing.T) {
 		bounds = append(bounds, i*7%99, i*7%99+1)
 	}
 	f, data := send(r, ann, 1, 100).file(bounds...)
-	got := commit(r, ann, f)
+	got := CommitManifest(r, ann, f)
 	r.Cache.Drop()
-	if !got.Indirect || len(got.Terms) > 2 || len(got.Bundles) != 2 || !bytes.Equal(read(r, got, 50, got.Size-99), data[50:len(data)-49]) {
+	if !got.Indirect || len(got.Terms) > 2 || len(got.Bundles) != 2 || !bytes.Equal(ReadRange(r, got, 50, got.Size-99), data[50:len(data)-49]) {
 		t.Fatalf("the file has %d inline terms in %d bundles, or differs", len(got.Terms), len(got.Bundles))
 	}
 }
@@ -135,14 +130,14 @@ func TestAManifestRestagesWeakBundles(t *testing.T) {
 	ann := r.User("ann")
 	b := send(r, ann, 1, 10)
 	first, _ := b.file(0, 10)
-	loseACopy(r, commit(r, ann, first))
+	loseACopy(r, CommitManifest(r, ann, first))
 	second, _ := b.file(0, 9)
-	commit(r, ann, second)
+	CommitManifest(r, ann, second)
 }
 
 // offered lists the chunks of b that a query reveals.
-func offered(r *Rig, to filestore.Target, b sent, chunk []byte, head bool) (indexes []int) {
-	err := r.Dedup(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return head }, func(answer net.Buffers) error {
+func offered(r *Rig, to upload.Target, b sent, chunk []byte, head bool) (indexes []int) {
+	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return head }, func(answer net.Buffers) error {
 		key, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
 		for _, l := range listings {
 			for i, c := range l.Chunks {
@@ -157,7 +152,7 @@ func offered(r *Rig, to filestore.Target, b sent, chunk []byte, head bool) (inde
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, filestore.ErrNoMatch) {
+	if err != nil && !errors.Is(err, dedup.ErrNoMatch) {
 		r.T.Fatal(err)
 	}
 	return indexes
@@ -168,9 +163,9 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
 	b := send(r, ann, 1, 10)
 	secret, _ := b.file(0, 10)
-	commit(r, ann, secret)
+	CommitManifest(r, ann, secret)
 	public, _ := b.file(6, 8, 2, 4, 3, 5)
-	commit(r, bob, public)
+	CommitManifest(r, bob, public)
 	Do(r, catalog.SetPrivate{User: bob.User, Repo: bob.Repo})
 
 	all, unknown := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, []byte("new")
@@ -179,7 +174,7 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 		"own head":       {offered(r, ann, b, unknown, true), all},
 		"head, again":    {offered(r, ann, b, unknown, false), nil},
 		"private file":   {offered(r, eve, b, b.chunks[0], true), nil},
-		"private head":   {offered(r, filestore.Target{User: eve.User, Repo: ann.Repo}, b, unknown, true), nil},
+		"private head":   {offered(r, upload.Target{User: eve.User, Repo: ann.Repo}, b, unknown, true), nil},
 		"shared bundles": {offered(r, eve, b, b.chunks[6], true), []int{2, 3, 4, 6, 7}},
 	} {
 		if !slices.Equal(c.got, c.want) {

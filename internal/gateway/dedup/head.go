@@ -1,4 +1,4 @@
-package filestore
+package dedup
 
 import (
 	"context"
@@ -8,23 +8,26 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/gateway/upload"
 )
 
 const (
 	// A push is compared with at most this much of its repository's head.
 	maxHeadFiles = 4096
 	maxHeadBytes = 256 << 30
+	// headWithin bounds the loading of a head. An upload that goes without it only takes more space.
+	headWithin = 10 * time.Second
 	// headFor is how long a file is offered without asking again whether its bundles can be read.
 	headFor = 10 * time.Second
 )
 
-// head returns the large files of the target's revision that the user can
+// Head returns the large files of the target's revision that the user can
 // build on, newest first. Callers share the result and must not modify it.
-func (s *Store) head(ctx context.Context, to Target) ([]catalog.Located, error) {
-	shared := s.heads.DoChan(fmt.Sprint(to), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), learnWithin)
+func (d *Finder) Head(ctx context.Context, to upload.Target) ([]catalog.Located, error) {
+	shared := d.heads.DoChan(fmt.Sprint(to), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), headWithin)
 		defer cancel()
-		return s.loadHead(ctx, to)
+		return d.loadHead(ctx, to)
 	})
 	select {
 	case r := <-shared:
@@ -41,28 +44,28 @@ type recentHead struct {
 	since time.Time
 }
 
-func (s *Store) loadHead(ctx context.Context, to Target) (head []catalog.Located, err error) {
-	if ctx, err = s.Cluster.Confirm(ctx); err != nil {
+func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []catalog.Located, err error) {
+	if ctx, err = d.cluster.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if access, err := remote.Fresh(ctx, s.Cluster, catalog.GetAccess{User: to.User, Repo: to.Repo}); access < catalog.Read {
+	if access, err := remote.Fresh(ctx, d.cluster, catalog.GetAccess{User: to.User, Repo: to.Repo}); access < catalog.Read {
 		return nil, err
 	}
-	sums, err := remote.Fresh(ctx, s.Cluster, catalog.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
+	sums, err := remote.Fresh(ctx, d.cluster, catalog.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
 	if err != nil {
 		return nil, err
 	}
-	versions, _ := s.Cluster.Versions(ctx) // as confirmed above
-	recent, _ := s.recentHeads.Get(to)
+	versions, _ := d.cluster.Versions(ctx) // as confirmed above
+	recent, _ := d.recentHeads.Get(to)
 	if recent.data != versions.Data || time.Since(recent.since) > headFor {
 		recent = recentHead{data: versions.Data, since: time.Now()}
 	}
 	files, size := make(map[catalog.SHA256]catalog.Located, len(sums)), int64(0)
-	for ; len(sums) > 0 && size < maxHeadBytes; sums = sums[min(len(sums), filesPerQuery):] {
-		batch := sums[:min(len(sums), filesPerQuery)]
+	for ; len(sums) > 0 && size < maxHeadBytes; sums = sums[min(len(sums), SumsPerQuery):] {
+		batch := sums[:min(len(sums), SumsPerQuery)]
 		missing := slices.DeleteFunc(slices.Clone(batch), func(sum catalog.SHA256) bool { return recent.files[sum].Repo != 0 })
 		if len(missing) > 0 {
-			found, err := s.findAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
+			found, err := d.FindAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
 			if err != nil {
 				return nil, err
 			}
@@ -81,6 +84,6 @@ func (s *Store) loadHead(ctx context.Context, to Target) (head []catalog.Located
 		}
 	}
 	recent.files = files
-	s.recentHeads.Add(to, recent)
+	d.recentHeads.Add(to, recent)
 	return head, nil
 }

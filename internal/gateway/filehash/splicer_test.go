@@ -1,4 +1,4 @@
-package filestore
+package filehash
 
 import (
 	"math/rand/v2"
@@ -102,8 +102,8 @@ func TestSplicerGuessesEditsInPlace(t *testing.T) {
 			for _, c := range guess {
 				size += int64(c.size)
 			}
-			if size != s.guess.size() || size != s.at {
-				t.Fatalf("seed %d: terms of %d bytes hold %d", seed, s.guess.size(), size)
+			if size != s.guess.Size() || size != s.at {
+				t.Fatalf("seed %d: terms of %d bytes hold %d", seed, s.guess.Size(), size)
 			}
 			for i := 0; i < min(len(guess), len(versions[f])) && guess[i] == versions[f][i]; i++ {
 				guessed++

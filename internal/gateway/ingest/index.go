@@ -1,4 +1,4 @@
-package filestore
+package ingest
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
 )
 
 const (
@@ -26,8 +28,8 @@ const (
 // chunk. All come from files that the user can read or has uploaded.
 type index struct {
 	store   *Store
-	to      Target
-	chunks  map[xet.Hash]place
+	to      upload.Target
+	chunks  map[xet.Hash]position
 	bundles map[xet.Hash]*xet.Hash
 	learnt  map[learntTerm]bool
 }
@@ -37,14 +39,14 @@ type learntTerm struct {
 	start, end uint32
 }
 
-func (s *Store) newIndex(to Target) *index {
+func (s *Store) newIndex(to upload.Target) *index {
 	x := &index{store: s, to: to}
 	x.clear()
 	return x
 }
 
 func (x *index) clear() {
-	x.chunks, x.bundles, x.learnt = map[xet.Hash]place{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
+	x.chunks, x.bundles, x.learnt = map[xet.Hash]position{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
 }
 
 // makeRoom forgets everything if the index is over half full.
@@ -56,13 +58,12 @@ func (x *index) makeRoom() {
 
 // learn adds the file's chunks in bytes [from, to), as far as there is room.
 func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) error {
-	l, err := x.store.layout(ctx, f)
+	l, err := x.store.Reader.Layout(ctx, f)
 	if err != nil {
 		return err
 	}
-	l, _ = l.within(from, to)
-	fresh, room := layout{Refs: l.Refs}, indexChunks-len(x.chunks)
-	for _, t := range l.Terms {
+	fresh, room := fileread.Layout{Refs: l.Refs}, indexChunks-len(x.chunks)
+	for _, t := range l.Cover(from, to).Terms {
 		hash := f.Bundles[t.Bundle]
 		if x.bundles[hash] == nil {
 			x.bundles[hash] = &hash
@@ -71,11 +72,11 @@ func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) er
 			x.learnt[id], fresh.Terms, room = true, append(fresh.Terms, t), room-int(t.End-t.Start)
 		}
 	}
-	return x.store.eachTerm(ctx, fresh, func(i int, table bundle.Table) error {
+	return x.store.Reader.EachTerm(ctx, fresh, func(i int, table bundle.Table) error {
 		t := fresh.Terms[i]
 		hash := x.bundles[f.Bundles[t.Bundle]]
 		for c := t.Start; c < t.End; c++ {
-			x.chunks[table.Hash(int(c))] = place{hash, c}
+			x.chunks[table.Hash(int(c))] = position{hash, c}
 		}
 		return nil
 	})
@@ -84,7 +85,7 @@ func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) er
 // guess learns the part of each file of the repository's head that lies near offset.
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		head, err := x.store.head(ctx, x.to)
+		head, err := x.store.Dedup.Head(ctx, x.to)
 		for i := 0; i < len(head) && err == nil; i++ {
 			err = x.learn(ctx, head[i], offset-guessReach, offset+2*guessReach)
 		}
@@ -95,7 +96,7 @@ func (x *index) guess(ctx context.Context, offset int64) {
 // ask learns the file that holds a sampled chunk, if there is one.
 func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		f, err := x.store.findChunk(ctx, x.to, chunk)
+		f, err := x.store.Dedup.FindChunk(ctx, x.to, chunk)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,8 @@
-// Package filestoretest runs a files.Store on a real catalog, stagers and cache in one process.
-package filestoretest
+// Package ingesttest runs an ingest.Store on a real catalog, stagers and cache in one process.
+package ingesttest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,8 +15,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -25,7 +27,7 @@ import (
 
 // Rig is a hub with no hosts, so every bundle stays staged.
 type Rig struct {
-	*filestore.Store
+	*ingest.Store
 	T       testing.TB
 	Control *remotetest.Control
 	// Stalled makes the gateway leave other gateways' calls unanswered, except those to its cache.
@@ -76,11 +78,11 @@ func (r *Rig) Gateway(name string) *Rig {
 		mux.ServeHTTP(w, req)
 	}))
 	must.Do(c.Join(t.Context(), catalog.Node{Name: name, Role: catalog.Gateway, URL: peer.URL, Boot: 1}))
-	g.Store = filestore.New(filestore.Config{
+	g.Store = ingest.New(ingest.Config{
 		Cluster: c, Staging: upload.New(c, 0), Secret: r.Control.Secret, CacheSize: cacheSize,
 		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))})),
 	})
-	g.Register(mux)
+	g.Hasher.Register(mux)
 	g.Cache.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return rpc.Health{}, nil })
 	stopped := make(chan error)
@@ -90,15 +92,15 @@ func (r *Rig) Gateway(name string) *Rig {
 }
 
 // User adds a user, whose token is their name, and their private repository NAME/model.
-func (r *Rig) User(name string) filestore.Target {
+func (r *Rig) User(name string) upload.Target {
 	user := Do(r, catalog.AddAccount{By: r.admin, Name: name, Kind: catalog.Person}).ID
 	Do(r, catalog.CreateToken{By: r.admin, User: name, Hash: catalog.HashToken(name)})
 	repo := Do(r, catalog.CreateRepo{User: user, Type: catalog.Model, Name: name + "/model", Private: true})
-	return filestore.Target{User: user, Repo: repo.ID}
+	return upload.Target{User: user, Repo: repo.ID}
 }
 
 // Commit puts recorded files on main, as file-0, file-1 and so on.
-func (r *Rig) Commit(to filestore.Target, sums ...catalog.SHA256) error {
+func (r *Rig) Commit(to upload.Target, sums ...catalog.SHA256) error {
 	commit := catalog.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
 	for i, sum := range sums {
 		commit.Changes = append(commit.Changes, catalog.Change{Path: fmt.Sprint("file-", i), Kind: catalog.Large, SHA256: sum, Size: -1})
@@ -108,7 +110,7 @@ func (r *Rig) Commit(to filestore.Target, sums ...catalog.SHA256) error {
 }
 
 // Push stores and commits one file.
-func (r *Rig) Push(to filestore.Target, data []byte) catalog.Located {
+func (r *Rig) Push(to upload.Target, data []byte) catalog.Located {
 	sum := must.Get(r.PutBytes(r.T.Context(), to, data))[0].SHA256
 	must.Do(r.Commit(to, sum))
 	return Get(r, catalog.GetFile{Repo: to.Repo, SHA256: sum})
@@ -119,4 +121,18 @@ func Noise(seed byte, n int) []byte {
 	b := make([]byte, n)
 	must.Get(rand.NewChaCha8([32]byte{seed}).Read(b))
 	return b
+}
+
+// CommitManifest records and commits one file whose bundles have been sent.
+func CommitManifest(r *Rig, to upload.Target, f xet.File) catalog.Located {
+	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
+	must.Do(r.Commit(to, f.SHA256))
+	return Get(r, catalog.GetFile{Repo: to.Repo, Hash: f.Hash})
+}
+
+// ReadRange returns bytes of a file.
+func ReadRange(r *Rig, f catalog.Located, offset, length int64) []byte {
+	var got bytes.Buffer
+	must.Do(r.Reader.Read(r.T.Context(), &got, f, offset, length))
+	return got.Bytes()
 }

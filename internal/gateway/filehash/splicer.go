@@ -1,4 +1,4 @@
-package filestore
+package filehash
 
 import (
 	"math/bits"
@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
 )
 
 // splicer guesses the start of a file's next version from the old version and
@@ -18,39 +19,39 @@ import (
 // anchor. Landing on a boundary by chance is a 1 in 65,536 event, so it also
 // tells which bundles with no anchor, from the middle of a long run, are ours.
 type splicer struct {
-	guess layout
+	guess fileread.Layout
 	lost  bool // the upload is not such an edit: no more can be guessed
 
 	offsets []int64          // of each old chunk, and of the end
 	places  []catalog.Term   // of each old chunk
 	leads   map[uint64]int32 // the old chunk with each lead, or 0 for none, several, or a header that other files share
 
-	at       int64  // the guess's length
-	unplaced []part // the latest bundles that had no anchor
+	at       int64    // the guess's length
+	unplaced []newRun // the latest bundles that had no anchor
 }
 
 // maxUnplaced bounds the search through their subsets.
 const maxUnplaced = 10
 
-// part is chunks [start, end) of a new bundle.
-type part struct {
+// newRun is chunks [start, end) of a new bundle.
+type newRun struct {
 	ref        bundle.Ref
 	table      bundle.Table
 	start, end int
 }
 
-func (p part) size() int64 {
+func (p newRun) Size() int64 {
 	return int64(p.table.DecodedOffset(p.end) - p.table.DecodedOffset(p.start))
 }
 
 func newSplicer(oldRefs []bundle.Ref) *splicer {
-	return &splicer{guess: layout{Refs: slices.Clip(oldRefs)}, offsets: []int64{0}, leads: map[uint64]int32{}}
+	return &splicer{guess: fileread.Layout{Refs: slices.Clip(oldRefs)}, offsets: []int64{0}, leads: map[uint64]int32{}}
 }
 
 // addOld must be called for each term of the old version, in order, before addNew.
 func (s *splicer) addOld(t catalog.Term, table bundle.Table) {
 	for c := t.Start; c < t.End; c++ {
-		index, lead, size := len(s.places), table.Lead(int(c)), chunkSize(table, int(c))
+		index, lead, size := len(s.places), table.Lead(int(c)), fileread.ChunkSize(table, int(c))
 		s.places = append(s.places, catalog.Term{Bundle: t.Bundle, Start: c, End: c + 1, Size: uint32(size)})
 		s.offsets = append(s.offsets, s.offsets[index]+int64(size))
 		if _, taken := s.leads[lead]; taken {
@@ -62,16 +63,16 @@ func (s *splicer) addOld(t catalog.Term, table bundle.Table) {
 
 // addNew takes a bundle of the upload, and reports whether the guess has grown.
 func (s *splicer) addNew(ref bundle.Ref, table bundle.Table) bool {
-	before, all := s.at, part{ref, table, 0, table.Chunks()}
+	before, all := s.at, newRun{ref, table, 0, table.Chunks()}
 	first := s.nextAnchor(all)
 	if first == all.end {
 		s.unplaced = append(s.unplaced[max(len(s.unplaced)+1-maxUnplaced, 0):], all)
 		return false
 	}
-	s.endRun(part{ref, table, 0, first}, s.anchor(table, first))
+	s.endRun(newRun{ref, table, 0, first}, s.anchor(table, first))
 	for start := first; start < all.end && !s.lost; {
 		// A bundle may end with other files' chunks, but only once this file has no more.
-		run, anchor := part{ref, table, start, s.nextAnchor(part{ref, table, start + 1, all.end})}, s.anchor(table, start)
+		run, anchor := newRun{ref, table, start, s.nextAnchor(newRun{ref, table, start + 1, all.end})}, s.anchor(table, start)
 		if s.lost = !s.onBoundary(s.at) || anchor < s.at; !s.lost {
 			s.keepOld(anchor)
 			s.appendNew(run)
@@ -85,7 +86,7 @@ func (s *splicer) addNew(ref bundle.Ref, table bundle.Table) bool {
 func (s *splicer) anchor(table bundle.Table, c int) int64 { return s.offsets[s.leads[table.Lead(c)]] }
 
 // nextAnchor finds the first chunk of p that anchors beyond the guess, or p.end.
-func (s *splicer) nextAnchor(p part) int {
+func (s *splicer) nextAnchor(p newRun) int {
 	for p.start < p.end && s.anchor(p.table, p.start) < max(s.at, 1) {
 		p.start++
 	}
@@ -100,16 +101,16 @@ func (s *splicer) onBoundary(offset int64) bool {
 // endRun appends some of the unplaced bundles and then last, if that ends on a
 // boundary no later than limit. Otherwise last belongs to another file, which
 // is fine unless a run is open.
-func (s *splicer) endRun(last part, limit int64) {
+func (s *splicer) endRun(last newRun, limit int64) {
 	unplaced := s.unplaced
 	if s.unplaced = nil; last.start == last.end && s.onBoundary(s.at) {
 		return
 	}
 	for subset := range 1 << len(unplaced) {
-		parts, end := make([]part, 0, bits.OnesCount(uint(subset))+1), s.at+last.size()
+		parts, end := make([]newRun, 0, bits.OnesCount(uint(subset))+1), s.at+last.Size()
 		for i, p := range unplaced {
 			if subset>>i&1 != 0 {
-				parts, end = append(parts, p), end+p.size()
+				parts, end = append(parts, p), end+p.Size()
 			}
 		}
 		if end <= limit && s.onBoundary(end) {
@@ -122,14 +123,14 @@ func (s *splicer) endRun(last part, limit int64) {
 	s.lost = !s.onBoundary(s.at)
 }
 
-func (s *splicer) appendNew(p part) {
+func (s *splicer) appendNew(p newRun) {
 	if p.start == p.end {
 		return
 	}
 	if n := len(s.guess.Refs); s.guess.Refs[n-1] != p.ref {
 		s.guess.Refs = append(s.guess.Refs, p.ref)
 	}
-	s.append(catalog.Term{Bundle: uint32(len(s.guess.Refs) - 1), Start: uint32(p.start), End: uint32(p.end), Size: uint32(p.size())})
+	s.append(catalog.Term{Bundle: uint32(len(s.guess.Refs) - 1), Start: uint32(p.start), End: uint32(p.end), Size: uint32(p.Size())})
 }
 
 // keepOld appends the old chunks from the end of the guess, which is on a boundary, up to offset.

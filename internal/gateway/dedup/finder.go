@@ -1,0 +1,85 @@
+// Package dedup finds the stored bytes that an upload can reuse, and answers clients' dedup queries.
+//
+// It reveals only files that the user can read or has uploaded. A client asks about each file's
+// first chunk, and about one chunk in 1,024. The answer describes the file that holds the chunk.
+// For a small file or an unknown chunk it also describes a repository's head, which is the large
+// files of its newest commit, since the next version of a file mostly resembles the last.
+package dedup
+
+import (
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+// SumsPerQuery is how many files to ask the catalog about at once.
+const SumsPerQuery = 256
+
+// Finder is one gateway's finder of reusable files.
+type Finder struct {
+	cluster     *remote.Client
+	files       *fileread.Reader
+	key         xet.Hash // keys the chunk hashes in answers
+	heads       singleflight.Group
+	recentHeads *lru.Cache[upload.Target, recentHead]
+}
+
+// New returns a Finder.
+func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Secret) *Finder {
+	return &Finder{cluster: cluster, files: files, key: secret.Derive("dedup answers"),
+		recentHeads: must.Get(lru.New[upload.Target, recentHead](64))}
+}
+
+// FindChunk confirms only a hit, which rests on the user's access. Most queries miss, and each blocks its file.
+func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash) (catalog.Located, error) {
+	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
+	if _, err := remote.Peek(ctx, d.cluster, q); err != nil {
+		return catalog.Located{}, err
+	}
+	return remote.Read(ctx, d.cluster, q)
+}
+
+// RecordMemory is what a file's record takes, as the catalog sends it and decoded.
+func RecordMemory(f catalog.Located) int64 {
+	return int64(512 + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
+}
+
+// EachFound answers a FindFiles query for the sums, in order, in as many parts as the
+// catalog needs. The request is charged for each part until visit returns.
+func (d *Finder) EachFound(ctx context.Context, q catalog.FindFiles, visit func([]catalog.Located) error) error {
+	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // by MaxFileBundles and QueryBudget
+	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
+		if err := memory.Expect(ctx, min(int64(len(sums))*mostPerFile, mostPerAnswer)); err != nil {
+			return err
+		}
+		q.SHA256s = sums
+		found, err := remote.Read(ctx, d.cluster, q)
+		if err != nil {
+			return err
+		}
+		return visit(found)
+	})
+}
+
+// FindAll is EachFound for a caller that keeps the whole answer.
+func (d *Finder) FindAll(ctx context.Context, q catalog.FindFiles) (all []catalog.Located, _ error) {
+	err := d.EachFound(ctx, q, func(found []catalog.Located) error {
+		var size int64
+		for _, f := range found {
+			size += RecordMemory(f)
+		}
+		all = append(all, found...)
+		return memory.Use(ctx, size)
+	})
+	return all, err
+}

@@ -1,0 +1,84 @@
+// Package filehash computes the SHA-256 of uploaded files from their stored bytes.
+//
+// One file's SHA-256 cannot be shared between cores, so the package avoids the work or starts it early:
+//
+//   - A file whose Xet hash has been verified before is not read again (spread.go).
+//   - A large file is hashed at the home of its previous version. A file's home is the gateway that
+//     hashed it, whose cache is likely to hold its bytes still (spread.go).
+//   - Hashing resumes from a state that was saved while a file with the same start was hashed (sha256.go).
+//   - When a client announces its files, their likely previous versions are loaded (expect.go).
+//   - A large file that is edited in place is hashed while it is still being uploaded (follower.go).
+//
+// A saved state is used only as far as the chunks' hashes prove that the bytes are the same, so a
+// wrong guess costs only time.
+package filehash
+
+import (
+	"net/http"
+	"runtime"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/fair"
+	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/fileread"
+	"granary/internal/must"
+)
+
+const (
+	// largeFile is the size from which a file is hashed at a home, and leaves saved states there.
+	largeFile = 32 << 20
+	// filesAtOnce is how many files of one manifest each gateway hashes at a time.
+	filesAtOnce = 32
+)
+
+// Config is what a gateway gives its Hasher.
+type Config struct {
+	Cluster   *remote.Client
+	Cache     *cache.Cache
+	Files     *fileread.Reader
+	Dedup     *dedup.Finder
+	CacheSize int64
+	// Memory sizes the work that is done on a guess, which takes half of it at most.
+	Memory int64
+}
+
+// Hasher is one gateway's part in hashing files.
+type Hasher struct {
+	Config
+	hashing     *semaphore.Weighted // counts files
+	trails      *lru.Cache[catalog.SHA256, []mark]
+	guessing    *fair.Pool // counts background jobs
+	guessMemory *fair.Pool
+	followers   followers
+	followFrom  int64
+}
+
+// New returns a Hasher.
+func New(cfg Config) *Hasher {
+	quarter := max(cfg.Memory, 64<<20) / 4
+	return &Hasher{
+		Config: cfg,
+		// More files than cores are hashed at once, since one that is not cached mostly waits.
+		hashing:     semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
+		trails:      must.Get(lru.New[catalog.SHA256, []mark](maxTrails)),
+		guessing:    fair.NewPool(guessesAtOnce),
+		guessMemory: fair.NewPool(quarter),
+		followFrom:  defaultFollowFrom,
+		followers:   followers{byID: map[followerID]*follower{}, room: quarter * followedPerByte},
+	}
+}
+
+// Register adds the routes that other gateways call.
+func (s *Hasher) Register(mux *http.ServeMux) {
+	sumMethod.Handle(mux, s.sumHere)
+	expectMethod.Handle(mux, s.expectHere)
+	arrivedMethod.Handle(mux, s.arrivedHere)
+}
+
+// Drop forgets the saved states.
+func (s *Hasher) Drop() { s.trails.Purge() }

@@ -1,0 +1,211 @@
+// Package fileread reads stored files through a gateway's cache.
+//
+// A file is a list of terms, each a run of chunks in one bundle. The catalog holds a short list
+// itself; a long one is stored in bundles, like a file's bytes. Layout and Cover do the arithmetic
+// on terms and no I/O. Reader fetches term lists, chunk tables and bytes.
+package fileread
+
+import (
+	"sync/atomic"
+
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/cache"
+	"granary/internal/must"
+)
+
+const (
+	// blockLen is how many decoded bytes pass to the writer at a time. A few fit in a core's cache.
+	blockLen    = 512 << 10
+	blocksAhead = 2
+
+	// Fetching runs ahead of decoding by at most this many bytes and terms.
+	maxReadAhead = 512 << 20
+	termsAhead   = 32
+)
+
+var (
+	blocks   = sync.Pool{New: func() any { return new([blockLen]byte) }}
+	decoders = sync.Pool{New: func() any { return new(xet.Decoder) }}
+)
+
+// Reader is one gateway's reader of files.
+type Reader struct {
+	cache     *cache.Cache
+	cacheSize int64
+	readers   atomic.Int64 // reads under way
+	termLists *lru.Cache[termListID, []catalog.Term]
+}
+
+// New returns a Reader. The cache's size sets how far it reads ahead.
+func New(c *cache.Cache, cacheSize int64) *Reader {
+	return &Reader{cache: c, cacheSize: cacheSize, termLists: must.Get(lru.New[termListID, []catalog.Term](32))}
+}
+
+// Drop forgets the term lists, and empties the cache.
+func (r *Reader) Drop() {
+	r.termLists.Purge()
+	r.cache.Drop()
+}
+
+// Read writes length bytes of the file, from offset, to w. Every byte has been checked before it is written.
+func (r *Reader) Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error {
+	if offset < 0 || length < 0 || length > f.Size-offset {
+		return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf("bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)}
+	}
+	l, err := r.Layout(ctx, f)
+	if err != nil {
+		return err
+	}
+	return r.copyWith(ctx, w, l, offset, offset+length, r.decodeInStep)
+}
+
+// Copy writes bytes [from, to) to w. Fetching, decoding and writing overlap.
+func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64) error {
+	return r.copyWith(ctx, w, l, from, to, r.decodeAhead)
+}
+
+func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode func(context.Context, Layout, func([]byte) error) error) error {
+	if from == to {
+		return nil
+	}
+	cover, skip := l.Cover(from, to), 0
+	l.Terms = slices.Clone(cover.Terms)
+	for i, t := range cover.Terms {
+		if cover.overhangs(i) {
+			table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
+			if err != nil {
+				return err
+			}
+			trimmed, before := cover.Trim(i, table)
+			l.Terms[i], skip = trimmed, skip+before
+		}
+	}
+	left := to - from
+	err := decode(ctx, l, func(block []byte) error {
+		part := block[min(skip, len(block)):]
+		part = part[:min(int64(len(part)), left)]
+		skip, left = skip-min(skip, len(block)), left-int64(len(part))
+		_, err := w.Write(part)
+		return err
+	})
+	if err == nil && left != 0 {
+		err = fmt.Errorf("a file's terms are %d bytes short: %w", left, bundle.ErrCorrupt)
+	}
+	return err
+}
+
+// decodeInStep uses half of one block, since a slow client holds it for as long as it likes.
+func (r *Reader) decodeInStep(ctx context.Context, l Layout, write func([]byte) error) error {
+	only := blocks.Get().(*[blockLen]byte)
+	defer blocks.Put(only)
+	return r.decode(ctx, l, only[:0:blockLen/2], func(block []byte) ([]byte, error) { return block[:0], write(block) })
+}
+
+// decodeAhead decodes in a goroutine of its own, a few blocks ahead of write.
+func (r *Reader) decodeAhead(ctx context.Context, l Layout, write func([]byte) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	decoded := make(chan []byte, blocksAhead)
+	var g errgroup.Group
+	g.Go(func() error {
+		defer close(decoded)
+		next := blocks.Get().(*[blockLen]byte)
+		defer func() { blocks.Put(next) }()
+		return r.decode(ctx, l, next[:0], func(block []byte) ([]byte, error) {
+			select {
+			case decoded <- block:
+				next = blocks.Get().(*[blockLen]byte)
+				return next[:0], nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
+	})
+	for block := range decoded {
+		err = write(block)
+		blocks.Put((*[blockLen]byte)(block[:blockLen]))
+		if err != nil {
+			break
+		}
+	}
+	cancel()
+	return cmp.Or(err, g.Wait())
+}
+
+// decode fills block with the layout's bytes, and swaps it for an empty one whenever it is full.
+func (r *Reader) decode(ctx context.Context, l Layout, block []byte, swap func(full []byte) ([]byte, error)) error {
+	r.readers.Add(1)
+	defer r.readers.Add(-1)
+	ahead, stop := context.WithCancel(ctx)
+	defer stop()
+	consumed := r.readAhead(ahead, l)
+	d := decoders.Get().(*xet.Decoder)
+	defer decoders.Put(d)
+	for _, t := range l.Terms {
+		err := r.cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
+			for len(frames) > 0 {
+				h, err := xet.ParseFrameHeader(frames)
+				if err != nil {
+					return err
+				}
+				if len(block)+h.Size > cap(block) {
+					if block, err = swap(block); err != nil {
+						return err
+					}
+				}
+				if block, err = d.Append(block, frames[:h.Len]); err != nil {
+					return err
+				}
+				frames = frames[h.Len:]
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		consumed()
+	}
+	_, err := swap(block)
+	return err
+}
+
+// readAhead loads terms into the cache shortly before a reader needs them, until ctx ends. The
+// reader calls consumed after each term.
+func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
+	budget := min(r.cacheSize/8/r.readers.Load(), maxReadAhead) + 1
+	room, passed := semaphore.NewWeighted(budget), make(chan catalog.Term, termsAhead)
+	go func() {
+		defer close(passed)
+		for i, t := range l.Terms {
+			if room.Acquire(ctx, min(int64(t.Size), budget)) != nil {
+				return
+			}
+			select {
+			case passed <- t:
+			case <-ctx.Done():
+				return
+			}
+			if i > 0 {
+				// The reader meets any error itself.
+				go func() { _ = r.cache.Prefetch(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End)) }()
+			}
+		}
+	}()
+	return func() {
+		if t, ok := <-passed; ok {
+			room.Release(min(int64(t.Size), budget))
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package fileread
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/memory"
+)
+
+// A term list that is too long for the catalog is stored like a file's bytes:
+// this version, then the list in the catalog's encoding.
+const termListVersion = 1
+
+// termListID names a stored term list by its content.
+type termListID struct {
+	file  catalog.SHA256
+	first catalog.Term
+	last  [32]byte
+}
+
+// EncodeTerms returns the bytes under which a long term list is stored.
+func EncodeTerms(terms []catalog.Term) []byte {
+	return append([]byte{termListVersion}, catalog.Marshal(terms)...)
+}
+
+// Layout returns the file's terms, reading the list from its bundles if it is not in the catalog.
+// Callers share the terms and must not modify them.
+func (r *Reader) Layout(ctx context.Context, f catalog.Located) (l Layout, err error) {
+	if l = (Layout{f.Refs, f.Terms}); f.Indirect {
+		l.Terms, err = r.storedTerms(ctx, f)
+	}
+	return l, err
+}
+
+func (r *Reader) storedTerms(ctx context.Context, f catalog.Located) ([]catalog.Term, error) {
+	id := termListID{f.SHA256, f.Terms[0], f.Bundles[f.Terms[len(f.Terms)-1].Bundle]}
+	if terms, ok := r.termLists.Get(id); ok {
+		return terms, nil
+	}
+	var raw bytes.Buffer
+	list := Layout{f.Refs, f.Terms}
+	if err := r.Copy(ctx, &raw, list, 0, list.Size()); err != nil {
+		return nil, err
+	}
+	if version, _ := raw.ReadByte(); version != termListVersion {
+		return nil, fmt.Errorf("the term list of file %s has version %d, which this release cannot read", f.SHA256, version)
+	}
+	var terms []catalog.Term
+	if err := catalog.Unmarshal(raw.Bytes(), &terms); err != nil {
+		return nil, err
+	}
+	r.termLists.Add(id, terms)
+	return terms, nil
+}
+
+// tablesAtOnce bounds the chunk tables that one walk loads together and holds.
+const tablesAtOnce = 128
+
+// EachTerm visits the terms in order, each with its index and its bundle's chunk table.
+func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table bundle.Table) error) error {
+	for from := 0; from < len(l.Terms); {
+		tables, to := map[uint32]*bundle.Table{}, from
+		g, loading := errgroup.WithContext(ctx)
+		for ; to < len(l.Terms) && len(tables) < tablesAtOnce; to++ {
+			if b := l.Terms[to].Bundle; tables[b] == nil {
+				table := new(bundle.Table)
+				tables[b] = table
+				g.Go(func() (err error) {
+					*table, err = r.cache.Table(loading, l.Refs[b])
+					return err
+				})
+			}
+		}
+		if err := g.Wait(); err != nil {
+			return err
+		}
+		for ; from < to; from++ {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(from, *tables[l.Terms[from].Bundle]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Joined lays the files end to end, listing each bundle once.
+func (r *Reader) Joined(ctx context.Context, files []catalog.Located) (all Layout, _ error) {
+	if err := memory.Begin(ctx, joinedMemory(files)); err != nil {
+		return Layout{}, err
+	}
+	indexes := map[uint64]uint32{}
+	for _, f := range files {
+		l, err := r.Layout(ctx, f)
+		if err != nil {
+			return Layout{}, err
+		}
+		for _, t := range l.Terms {
+			ref := f.Refs[t.Bundle]
+			index, ok := indexes[ref.Gen]
+			if !ok {
+				index, all.Refs = uint32(len(all.Refs)), append(all.Refs, ref)
+				indexes[ref.Gen] = index
+			}
+			t.Bundle = index
+			all.Terms = append(all.Terms, t)
+		}
+	}
+	return all, nil
+}
+
+// joinedMemory is what the files' terms take once they are joined, and sorted in a copy.
+func joinedMemory(files []catalog.Located) (n int64) {
+	const perTerm, perBundle, leastEncodedTerm = 64, 160, 8
+	for _, f := range files {
+		terms := int64(len(f.Terms))
+		if f.Indirect {
+			terms = Layout{Terms: f.Terms}.Size() / leastEncodedTerm
+		}
+		n += perTerm*terms + perBundle*int64(len(f.Bundles))
+	}
+	return n
+}
+
+// MostTablesMemory is tablesAtOnce chunk tables of the largest size.
+const MostTablesMemory = tablesAtOnce * bundle.MaxTableLen
+
+// TablesMemory is the most that EachTerm holds of these bundles' chunk tables.
+func TablesMemory(refs []bundle.Ref) int64 {
+	var all, largest int64
+	for _, ref := range refs {
+		all, largest = all+int64(ref.TableLen), max(largest, int64(ref.TableLen))
+	}
+	return min(all, tablesAtOnce*largest, MostTablesMemory)
+}

@@ -1,0 +1,122 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
+)
+
+// PutBundle checks, stages and caches a bundle. See staging.Upload for received, and for the errors.
+func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
+	ref, err := s.stage(ctx, to, hash, size, body, received)
+	if err == nil {
+		s.Hasher.Announce(to, ref)
+	}
+	return err
+}
+
+func (s *Store) stage(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
+	return s.Staging.Put(remote.InAnyOrder(ctx), upload.Upload{
+		Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.Cache.Add,
+	})
+}
+
+// AwaitRoom returns when staging can take the user's uploads, or has had no room for too long.
+func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.Staging.AwaitRoom(ctx, to.Flow()) }
+
+func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, body []byte) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, upload.MaxWait, upload.ErrFull)
+	defer cancel()
+	for {
+		if _, err := s.stage(ctx, to, hash, int64(len(body)), bytes.NewReader(body), nil); !errors.Is(err, upload.ErrResend) {
+			return err
+		}
+	}
+}
+
+// restage gives bundles three staged copies again, so that a commit may rest on them.
+func (s *Store) restage(ctx context.Context, to upload.Target, short []catalog.Bundle) error {
+	const atOnce = 8
+	return parallel.For(ctx, len(short), atOnce, func(ctx context.Context, i int) error {
+		ref := short[i].Ref
+		table, err := s.Cache.Table(ctx, ref)
+		if err != nil {
+			return err
+		}
+		return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
+			return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
+				body = body[copy(body, frames):]
+				return nil
+			})
+		})
+	})
+}
+
+// MakeDurable stages again those bundles of the repository's files that are
+// short of copies. Call it when a commit is refused with catalog.NotDurable, then retry.
+func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
+	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
+		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]catalog.Bundle] {
+			return catalog.WeakBundles{Repo: to.Repo, SHA256s: some}
+		})
+		if err == nil {
+			err = s.restage(ctx, to, short)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func weak(bundles map[xet.Hash]catalog.Bundle) (short []catalog.Bundle) {
+	for _, b := range bundles {
+		if !b.Health.Durable() {
+			short = append(short, b)
+		}
+	}
+	return short
+}
+
+func unplaced(bundles map[xet.Hash]catalog.Bundle) (hashes []xet.Hash) {
+	for hash, b := range bundles {
+		if !b.Placed {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+// awaitPlacement returns a channel that closes once the bundles are on the
+// hosts or PlacementWait has passed. Staging keeps them safe either way.
+func (s *Store) awaitPlacement(ctx context.Context, hashes []xet.Hash) <-chan struct{} {
+	const pollEvery = 25 * time.Millisecond
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(ctx, s.PlacementWait)
+		defer cancel()
+		for len(hashes) > 0 && ctx.Err() == nil {
+			batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
+			found, err := remote.Read(ctx, s.Cluster, catalog.GetBundles{Hashes: batch})
+			if err == nil && !slices.ContainsFunc(found, func(b catalog.Bundle) bool { return !b.Placed }) {
+				hashes = hashes[len(batch):]
+				continue
+			}
+			clock.Sleep(ctx, pollEvery)
+		}
+	}()
+	return done
+}

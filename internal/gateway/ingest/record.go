@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+)
+
+// recordRows bounds one catalog step, counting a file's bundles, terms and samples.
+const recordRows = 8192
+
+// record adds verified files to the repository, first moving long term lists into bundles.
+func (s *Store) record(ctx context.Context, to upload.Target, checked []*catalog.Located) error {
+	files := make([]catalog.File, len(checked))
+	for i, d := range checked {
+		if files[i] = d.File; len(d.Terms) > catalog.MaxInlineTerms {
+			if err := s.storeTermList(ctx, to, &files[i].Recipe); err != nil {
+				return err
+			}
+		}
+	}
+	return s.recordFiles(ctx, to, files)
+}
+
+func (s *Store) recordFiles(ctx context.Context, to upload.Target, files []catalog.File) error {
+	ctx = remote.InAnyOrder(ctx)
+	for files = eachOnce(files); len(files) > 0; {
+		n := 0
+		for rows := 0; n < len(files) && rows < recordRows; n++ {
+			rows += 8 + len(files[n].Bundles) + len(files[n].Terms)/16 + len(files[n].Samples)
+		}
+		err := remote.InHalves(files[:n], func(some []catalog.File) error {
+			_, err := remote.Do(ctx, s.Cluster, catalog.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		files = files[n:]
+	}
+	return nil
+}
+
+func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *catalog.Recipe) error {
+	p := &packer{store: s, to: to}
+	var list pendingTerms
+	e := encoders.Get().(*xet.Encoder)
+	defer encoders.Put(e)
+	for chunk := range slices.Chunk(fileread.EncodeTerms(r.Terms), xet.MaxChunkLen) {
+		at, err := p.add(ctx, xet.ChunkHash(chunk), e.Append(nil, chunk, xet.LZ4), len(chunk))
+		if err != nil {
+			return err
+		}
+		list.add(at, len(chunk))
+	}
+	if err := p.finish(ctx); err != nil {
+		return err
+	}
+	r.Bundles, r.Terms = list.terms(slices.Clip(r.Bundles))
+	r.Indirect = true
+	return nil
+}
+
+// Find returns the files that the user may commit to the repository without
+// sending them, in order, with the zero FileInfo for the others. Those that the
+// user can read in another repository are copied into this one.
+func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error) {
+	infos := make([]catalog.FileInfo, 0, len(sums))
+	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
+		err := s.Dedup.EachFound(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch}, func(found []catalog.Located) error {
+			for _, f := range found {
+				infos = append(infos, f.FileInfo)
+			}
+			elsewhere := slices.DeleteFunc(found, func(f catalog.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
+			return s.Copy(ctx, to, elsewhere...)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return infos, nil
+}
+
+// Copy records files of other repositories, which the user must be able to read, in this one.
+func (s *Store) Copy(ctx context.Context, to upload.Target, from ...catalog.Located) error {
+	files := make([]catalog.File, len(from))
+	for i, f := range from {
+		files[i] = f.File
+		files[i].NewBytes = 0
+	}
+	return s.recordFiles(ctx, to, files)
+}
+
+// eachOnce drops the repeats of a file. Each would write the same rows again, and
+// the catalog's next scan would have to pass every one of their versions.
+func eachOnce(files []catalog.File) []catalog.File {
+	seen := make(map[catalog.SHA256]bool, len(files))
+	return slices.DeleteFunc(files, func(f catalog.File) bool {
+		repeat := seen[f.SHA256]
+		seen[f.SHA256] = true
+		return repeat
+	})
+}

@@ -1,0 +1,62 @@
+// Package ingest turns uploads into files that a commit can name.
+//
+// A Xet client sends bundles and then a manifest, which is checked against them (manifest.go). Other
+// clients send a file whole or in parts, and the hub chunks it (put.go). Either way a file is
+// recorded in the catalog only after the hub has computed its SHA-256 from the bytes (record.go).
+// Bundles that are short of copies are staged again, so that a commit can rest on them (bundles.go).
+package ingest
+
+import (
+	"fmt"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/filehash"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/rpc"
+)
+
+const (
+	queryBatch  = 4096 // hashes in one catalog query
+	filesAtOnce = 32   // of one manifest
+)
+
+// Config is what a gateway gives its Store.
+type Config struct {
+	Cluster *remote.Client
+	Staging *upload.Writer
+	Cache   *cache.Cache
+	Secret  rpc.Secret
+	// CacheSize is the cache's, from which the limits of reading ahead are derived.
+	CacheSize int64
+	// Memory sizes the work that is done ahead of an upload, on a guess, which takes
+	// half of it at most. Requests reserve their own: see package memory.
+	Memory int64
+	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
+	PlacementWait time.Duration
+}
+
+// Store is one gateway's way to add files. It also holds the parts that it is built on.
+type Store struct {
+	Config
+	Reader *fileread.Reader
+	Dedup  *dedup.Finder
+	Hasher *filehash.Hasher
+}
+
+// New returns a Store.
+func New(cfg Config) *Store {
+	reader := fileread.New(cfg.Cache, cfg.CacheSize)
+	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
+	return &Store{cfg, reader, finder, filehash.New(filehash.Config{
+		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
+	})}
+}
+
+func invalid(format string, args ...any) error {
+	return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf(format, args...)}
+}
