@@ -106,7 +106,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
 		Fallback: web.New(auth, store.Reader, operators)}))
-	g.Handler = api.WithArrival(whileConnected(api.Limit(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))))
+	g.Handler = api.Accept(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }
 
@@ -149,8 +149,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	g.markJoined()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{g.cfg.Cluster.Run, g.cache.Run} {
-		group.Go(func() error { return run(ctx) })
-	}
+	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
+	group.Go(func() error { return g.cache.Run(ctx) })
 	return group.Wait()
 }

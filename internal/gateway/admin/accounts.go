@@ -69,7 +69,7 @@ func (s *Server) registerAccounts() {
 	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
 		role, ok := roles[in.Role]
 		if !ok {
-			return struct{}{}, api.Errorf(http.StatusBadRequest, "the role must be read, write, admin or none")
+			return struct{}{}, api.Invalid("the role must be read, write, admin or none")
 		}
 		return remote.Do(r.Context(), s.cluster, catalog.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
@@ -111,7 +111,7 @@ func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Memb
 	case err != nil:
 		return nil, err
 	case org.Kind != catalog.Organisation:
-		return nil, api.Errorf(http.StatusBadRequest, "%s is not an organisation", org.Name)
+		return nil, api.Invalid("%s is not an organisation", org.Name)
 	case !c.Operator && c.AccessIn(org.ID) == catalog.NoAccess:
 		return nil, api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
 	}

@@ -61,7 +61,7 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 		domain := catalog.CanonicalDomain(h.Domain)
 		switch {
 		case h.Domain != "" && (domain == "" || h.NoDomain):
-			return none, api.Errorf(http.StatusBadRequest, "give either a domain's name that is not blank, or --no-domain")
+			return none, api.Invalid("give either a domain's name that is not blank, or --no-domain")
 		case h.Domain != "":
 			domain = cmp.Or(spelling[domain], domain)
 		case !h.NoDomain:
@@ -88,7 +88,7 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 	need := map[catalog.Role]int{catalog.Host: catalog.Shards, catalog.Stager: catalog.Copies}[n.Role]
 	switch {
 	case n.Role == catalog.Gateway:
-		return none, api.Errorf(http.StatusBadRequest, "a gateway holds only a cache: stop it, and it lets its clients finish")
+		return none, api.Invalid("a gateway holds only a cache: stop it, and it lets its clients finish")
 	case !in.Cancel && others < need:
 		return none, api.Errorf(http.StatusConflict, "that would leave %d %ss, and a bundle needs %d: add one first", others, n.Role, need)
 	}

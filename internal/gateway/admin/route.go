@@ -3,6 +3,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -77,12 +78,7 @@ type guard func(api.Caller) error
 func anyone(c api.Caller) error   { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }
-func operator(c api.Caller) error {
-	if err := c.MayOperate(); err != nil {
-		return err
-	}
-	return c.MayChange()
-}
+func operator(c api.Caller) error { return cmp.Or(c.MayOperate(), c.MayChange()) }
 
 // handle serves the route to callers that pass the guard, within api.Hold.
 func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
@@ -107,37 +103,20 @@ func (rt Route[Req, Resp]) handleSlow(s *Server, may guard, serve func(*http.Req
 		if err != nil {
 			return err
 		}
-		var out Resp
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			out, err = serve(r, caller, in)
-		}()
-		started := keepOpen(w, done)
+		stop := api.KeepAlive(w, keepAlive, "application/json", "\n")
+		defer stop() // in case serve panics
+		out, err := serve(r, caller, in)
+		started := stop()
 		switch err = s.explain(r.Context(), err); {
 		case !started && err != nil:
 			return err
 		case !started:
 			return api.JSON(w, http.StatusOK, out)
 		case err != nil:
-			_ = json.NewEncoder(w).Encode(map[string]string{"error": api.Explain(err).Message})
+			api.AppendJSON(w, map[string]string{"error": api.Explain(err).Message})
 		default:
-			_ = json.NewEncoder(w).Encode(out)
+			api.AppendJSON(w, out)
 		}
 		return nil
 	}))
-}
-
-// keepOpen waits for done, and reports whether it had to start the reply.
-func keepOpen(w http.ResponseWriter, done <-chan struct{}) (started bool) {
-	w.Header().Set("Content-Type", "application/json")
-	for ; ; started = true {
-		select {
-		case <-done:
-			return started
-		case <-time.After(keepAlive):
-			w.Write([]byte("\n"))
-			_ = http.NewResponseController(w).Flush() // if the caller has gone, the work ends
-		}
-	}
 }

@@ -38,39 +38,60 @@ type confirmed struct {
 
 func (c confirmed) Value(key any) any { return c.values.Value(key) }
 
-// Authenticate identifies the holder of a Bearer token, or of one sent as a
-// Basic password. Cached reads under the returned request's context share its
-// confirmation (see cluster.Client.Confirm). A missing token is no error.
-func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
+// confirm makes sure that the gateway is up to date, and then runs check, all within Hold. Cached
+// reads under the returned request's context share that confirmation (see remote.Client.Confirm).
+func confirm(r *http.Request, c *remote.Client, check func(context.Context) error) (*http.Request, error) {
+	ctx, cancel := Hold(r)
+	defer cancel()
+	ctx, err := c.Confirm(ctx)
+	if err != nil {
+		return r, err
+	}
+	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), check(ctx)
+}
+
+// tokenOf returns the token that a request carries as a Bearer token or a Basic password, if any.
+func tokenOf(r *http.Request) (token string, wellFormed bool) {
 	header := r.Header.Get("Authorization")
-	_, token, basic := r.BasicAuth()
-	if header != "" && !basic {
-		scheme, rest, _ := strings.Cut(header, " ")
-		if token = strings.TrimSpace(rest); token == "" || !strings.EqualFold(scheme, "Bearer") {
-			return r, Caller{}, errBadToken
-		}
+	if _, token, basic := r.BasicAuth(); basic || header == "" {
+		return token, true
+	}
+	scheme, token, _ := strings.Cut(header, " ")
+	token = strings.TrimSpace(token)
+	return token, token != "" && strings.EqualFold(scheme, "Bearer")
+}
+
+// checkToken turns the answer to catalog.Identify into a refusal if the token is unknown or expired.
+func checkToken(bearer catalog.Bearer, err error) (catalog.Bearer, error) {
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+		return catalog.Bearer{}, errBadToken
+	}
+	return bearer, err
+}
+
+// Authenticate identifies the caller. A missing token is no error. Cached reads under the
+// returned request's context need no further confirmation.
+func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
+	token, wellFormed := tokenOf(r)
+	if !wellFormed {
+		return r, Caller{}, errBadToken
 	}
 	return a.AuthenticateToken(r, token)
 }
 
 // AuthenticateToken is Authenticate for a token that came some other way.
 func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, Caller, error) {
-	ctx, cancel := Hold(r)
-	defer cancel()
-	ctx, err := a.Cluster.Confirm(ctx)
-	if err != nil {
-		return r, Caller{}, err
-	}
-	r = r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)})
-	if token == "" {
-		return r, Caller{}, nil
-	}
-	bearer, err := remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)})
-	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
-		return r, Caller{}, errBadToken
-	}
-	admit(ctx, bearer.ID)
-	return r, Caller{bearer}, err
+	var c Caller
+	r, err := confirm(r, a.Cluster, func(ctx context.Context) (err error) {
+		if token != "" {
+			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)}))
+		}
+		if c.ID != 0 {
+			admit(ctx, c.ID)
+		}
+		return err
+	})
+	return r, c, err
 }
 
 // SessionCookie holds the token that a browser signed in with.

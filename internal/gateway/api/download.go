@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"strconv"
@@ -74,4 +75,9 @@ func ParseRange(spec string, size int64) (from, to int64, ok bool) {
 		return within(a), min(within(b)+1, size), true
 	}
 	return 0, 0, false
+}
+
+// ContentRange is the header's value for bytes [from, to) of size.
+func ContentRange(from, to, size int64) string {
+	return fmt.Sprintf("bytes %d-%d/%d", from, to-1, size)
 }

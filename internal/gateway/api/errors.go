@@ -1,5 +1,3 @@
-// Package api is what every public route of a gateway shares: authentication,
-// the Hub's error format, JSON bodies and absolute URLs.
 package api
 
 import (
@@ -7,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -36,6 +36,11 @@ func (e *Error) passing() bool {
 // Errorf makes an Error with no code.
 func Errorf(status int, format string, args ...any) *Error {
 	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+// Invalid is Errorf for a 400.
+func Invalid(format string, args ...any) *Error {
+	return Errorf(http.StatusBadRequest, format, args...)
 }
 
 // statuses maps the catalog's codes. Any other is a 400.
@@ -95,9 +100,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 		h.Set("Retry-After", strconv.Itoa(int((e.RetryAfter+time.Second-1)/time.Second)))
 	}
 	body := map[string]any{"error": e.Message}
-	for k, v := range e.Fields {
-		body[k] = v
-	}
+	maps.Copy(body, e.Fields)
 	_ = JSON(w, e.Status, body)
 }
 
@@ -117,12 +120,9 @@ func RequestID(w http.ResponseWriter) string {
 	return id
 }
 
-// Handler is a route that returns its refusal, before it has written anything.
-type Handler func(http.ResponseWriter, *http.Request) error
+// secrets matches what grants access and may be found in a path or an error: a Hub
+// token, a signed URL's query, and the path that the first release signed.
+var secrets = regexp.MustCompile(`(hf_)[0-9A-Za-z]{30,}|((?:pass|ticket)=|xet/+data/+)[\w-]{65,}`)
 
-func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	RequestID(w)
-	if err := Serve(r, func() error { return h(w, r) }); err != nil {
-		WriteError(w, r, err)
-	}
-}
+// Redact makes text that came from a client's request fit for a log.
+func Redact(text string) string { return secrets.ReplaceAllString(text, "$1$2...") }

@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/fair"
 )
 
 // The headers of each kind of caller, as name and value in turn.
@@ -28,7 +29,7 @@ func serveOnce(h Handler, request string, headers ...string) *http.Response {
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	WithArrival(h).ServeHTTP(w, r)
+	Accept(fair.NewPool(0), h).ServeHTTP(w, r)
 	return w.Result()
 }
 

@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"strings"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -23,11 +21,7 @@ type Pass struct {
 func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
 	p := Pass{User: c.ID, Repo: repo.ID}
 	if c.ID != 0 {
-		_, token, basic := r.BasicAuth()
-		if !basic {
-			_, token, _ = strings.Cut(r.Header.Get("Authorization"), " ")
-			token = strings.TrimSpace(token)
-		}
+		token, _ := tokenOf(r)
 		p.Token = catalog.HashToken(token)
 	}
 	return p
@@ -37,22 +31,13 @@ func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
 // all that uploading needs: the commit checks the right to write. Cached reads
 // under the returned request's context share the confirmation.
 func (p Pass) Check(r *http.Request, c *remote.Client) (*http.Request, error) {
-	ctx, cancel := Hold(r)
-	defer cancel()
-	ctx, err := c.Confirm(ctx)
-	if err != nil {
-		return r, err
-	}
-	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), p.Holds(ctx, c)
+	return confirm(r, c, func(ctx context.Context) error { return p.Holds(ctx, c) })
 }
 
 // Holds is Check for a caller that has made the confirmation.
 func (p Pass) Holds(ctx context.Context, c *remote.Client) error {
 	if p.User != 0 {
-		bearer, err := remote.Granted(ctx, c, catalog.Identify{Hash: p.Token})
-		if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
-			return errBadToken
-		} else if err != nil {
+		if _, err := checkToken(remote.Granted(ctx, c, catalog.Identify{Hash: p.Token})); err != nil {
 			return err
 		}
 	}

@@ -2,9 +2,7 @@ package hub
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
-	"net/http"
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
@@ -77,89 +75,4 @@ func (c *call) members() error {
 		out = append(out, user)
 	}
 	return c.reply(out)
-}
-
-// DevicePage is where a signed-in person approves a login, with catalog.ApproveDevice.
-// Its user_code parameter holds the code.
-const DevicePage = "/login/device"
-
-func startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
-	secret := rand.Text()
-	code, page := catalog.UserCode(secret), api.BaseURL(r)+DevicePage
-	w.Header().Set("Cache-Control", "no-store")
-	return api.JSON(w, http.StatusOK, object{
-		"device_code": secret, "user_code": code, "interval": 1, "expires_in": int(catalog.DeviceWindow.Seconds()),
-		"verification_uri": page, "verification_uri_complete": page + "?user_code=" + code,
-	})
-}
-
-const maxForm = 4 << 10
-
-// finishDeviceLogin answers a device's poll. A refusal's message is its OAuth error code.
-func (s *Server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error {
-	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-	w.Header().Set("Cache-Control", "no-store")
-	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
-		return invalid("unsupported_grant_type")
-	}
-	c, code, token := s.newCall(w, r), catalog.UserCode(r.PostFormValue("device_code")), api.NewToken()
-	if answered, err := api.Fresh(c.Lookup, catalog.DeviceAnswered{Code: code}); err != nil {
-		return err
-	} else if !answered {
-		return invalid("authorization_pending")
-	}
-	if granted, err := api.Do(c.Lookup, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(token)}); err != nil {
-		return err
-	} else if !granted {
-		return invalid("access_denied")
-	}
-	return c.reply(object{"access_token": token, "token_type": "bearer"})
-}
-
-func (s *Server) revokeOne(w http.ResponseWriter, r *http.Request) error {
-	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-	return s.revoke(w, r, r.PostFormValue("token"))
-}
-
-func (s *Server) revokeMany(w http.ResponseWriter, r *http.Request) error {
-	var req struct{ Credentials []string }
-	if err := api.ReadJSON(w, r, 64<<10, &req); err != nil {
-		return err
-	}
-	return s.revoke(w, r, req.Credentials...)
-}
-
-// revoke needs no token but those it ends, and does not say which were real.
-// Only real ones reach the log, so a stranger cannot make it grow.
-func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...string) error {
-	const most = 1000
-	if len(secrets) > most {
-		return invalid("revoke at most %d tokens at a time", most)
-	}
-	c, hashes := s.newCall(w, r), make([]catalog.TokenHash, len(secrets))
-	for i, secret := range secrets {
-		hashes[i] = catalog.HashToken(secret)
-	}
-	known, err := c.knownTokens(hashes)
-	if err != nil {
-		return err
-	} else if len(known) == 0 {
-		return c.ok()
-	}
-	return finish(c, catalog.RevokeSecrets{Hashes: known})
-}
-
-// knownTokens takes one read, except from a leader that may lack the query for that.
-func (c *call) knownTokens(hashes []catalog.TokenHash) (known []catalog.TokenHash, err error) {
-	if known, err = api.Read(c.Lookup, catalog.KnownTokens{Hashes: hashes}); catalog.CodeOf(err) != catalog.Upgrading {
-		return known, err
-	}
-	for _, hash := range hashes {
-		if _, err := api.Read(c.Lookup, catalog.Identify{Hash: hash}); err == nil {
-			known = append(known, hash)
-		} else if catalog.CodeOf(err) != catalog.NotFound {
-			return nil, err
-		}
-	}
-	return known, nil
 }

@@ -18,26 +18,13 @@ func (c *call) commit() error {
 	if err := memory.Expect(c.Request.Context(), commitMemory(c.Request.ContentLength)); err != nil {
 		return err
 	}
-	body := commitBody{
-		ctx:  c.Request.Context(),
-		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")},
-		kind: c.kind,
-		store: func(contents [][]byte) ([]catalog.FileInfo, error) {
-			return c.Files.PutBytes(c.Request.Context(), c.target(), contents...)
-		},
-	}
+	body := c.newCommitBody(catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
-	var sums []catalog.SHA256
-	for _, change := range body.cmd.Changes {
-		if change.Kind == catalog.Stored || change.Kind == catalog.Large {
-			sums = append(sums, change.SHA256)
-		}
-	}
-	made, err := withFiles(c, body.cmd, sums)
+	made, err := withFiles(c, body.cmd, body.sums())
 	if catalog.CodeOf(err) == catalog.FileMissing {
-		return invalid("%v (the file changed during upload, or was never uploaded)", err)
+		return api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil {
 		return err
 	}
@@ -47,6 +34,27 @@ func (c *call) commit() error {
 		out["pullRequestUrl"] = fmt.Sprint(page, "/discussions/", made.Pull)
 	}
 	return c.reply(out)
+}
+
+// newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
+func (c *call) newCommitBody(cmd catalog.MakeCommit) *commitBody {
+	ctx := c.Request.Context()
+	return &commitBody{ctx: ctx, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]catalog.FileInfo, error) {
+		return c.Files.PutBytes(ctx, c.target(), contents...)
+	}}
+}
+
+// inBundles reports whether files of this kind are stored in bundles, and not in the catalog.
+func inBundles(kind catalog.EntryKind) bool { return kind == catalog.Stored || kind == catalog.Large }
+
+// sums lists the commit's files that are stored in bundles.
+func (b *commitBody) sums() (sums []catalog.SHA256) {
+	for _, change := range b.cmd.Changes {
+		if inBundles(change.Kind) {
+			sums = append(sums, change.SHA256)
+		}
+	}
+	return sums
 }
 
 // withFiles runs a command that commits files, and cures what it can of a

@@ -95,15 +95,15 @@ func (b *commitBody) read(body io.Reader) error {
 		}
 		switch v := line.Value; {
 		case headed == (line.Key == "header"):
-			return invalid("a commit must start with its one header line")
+			return api.Invalid("a commit must start with its one header line")
 		case headed:
 			if err := b.change(line); err != nil {
 				return err
 			}
 		case !parentPattern.MatchString(v.ParentCommit):
-			return invalid("parentCommit must be 5 to 40 hexadecimal digits")
+			return api.Invalid("parentCommit must be 5 to 40 hexadecimal digits")
 		case len(v.Summary)+len(v.Description) > catalog.MaxMessage:
-			return invalid("a commit's message can have at most %d bytes", catalog.MaxMessage)
+			return api.Invalid("a commit's message can have at most %d bytes", catalog.MaxMessage)
 		default:
 			headed, b.cmd.Summary, b.cmd.Description, b.cmd.Parent = true, v.Summary, v.Description, v.ParentCommit
 		}
@@ -114,7 +114,7 @@ func (b *commitBody) read(body io.Reader) error {
 	case err != nil:
 		return api.BadBody(err)
 	case !headed:
-		return invalid("a commit must start with its one header line")
+		return api.Invalid("a commit must start with its one header line")
 	}
 	if err := b.flush(); err != nil {
 		return err
@@ -154,11 +154,11 @@ func (b *commitBody) change(line commitLine) (err error) {
 		}
 	case "lfsFile":
 		if v.Algo != "" && v.Algo != "sha256" {
-			return invalid("%.1024q: a large file must be named by its sha256", path)
+			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
 		}
 		if c.Kind, c.Size = catalog.Large, -1; v.Size != nil {
 			if c.Size = *v.Size; c.Size < 0 {
-				return invalid("%.1024q has a negative size", path)
+				return api.Invalid("%.1024q has a negative size", path)
 			}
 		}
 		if c.SHA256, err = parseSHA256(v.Oid); path == catalog.CardPath {
@@ -166,11 +166,11 @@ func (b *commitBody) change(line commitLine) (err error) {
 		}
 	case "file":
 		if v.Content == nil {
-			return invalid("%.1024q has no content", path)
+			return api.Invalid("%.1024q has no content", path)
 		}
 		err = b.regular(&c, *v.Content, v.Encoding)
 	default:
-		return invalid("a commit has no line of kind %.40q", line.Key)
+		return api.Invalid("a commit has no line of kind %.40q", line.Key)
 	}
 	if err == nil {
 		err = catalog.CheckPath(path)
@@ -186,12 +186,12 @@ func (b *commitBody) regular(c *catalog.Change, text, encoding string) (err erro
 	switch encoding {
 	case "base64":
 		if content, err = base64.StdEncoding.DecodeString(text); err != nil {
-			return invalid("the content of %.1024q is not base64: %v", c.Path, err)
+			return api.Invalid("the content of %.1024q is not base64: %v", c.Path, err)
 		}
 	case "", "utf-8":
 		content = []byte(text)
 	default:
-		return invalid("unknown encoding %.40q", encoding)
+		return api.Invalid("unknown encoding %.40q", encoding)
 	}
 	if len(content) > maxRegular {
 		return errRegularSize
@@ -226,5 +226,5 @@ func parseSHA256(s string) (sum catalog.SHA256, _ error) {
 	if raw, err := hex.DecodeString(s); err == nil && len(raw) == len(sum) {
 		return catalog.SHA256(raw), nil
 	}
-	return sum, invalid("%.80q is not a SHA-256", s)
+	return sum, api.Invalid("%.80q is not a SHA-256", s)
 }

@@ -33,13 +33,13 @@ func newDigests() *digests {
 	return &digests{newRendered(keptDigests), semaphore.NewWeighted(digestRoom)}
 }
 
-// A span finds the part of a file that is to be summarised.
-type span func(e catalog.TreeEntry, read content) (offset, length int64, _ error)
+// partFinder finds the part of a file that is to be summarised.
+type partFinder func(e catalog.TreeEntry, read content) (offset, length int64, _ error)
 
 func wholeFile(e catalog.TreeEntry, _ content) (offset, length int64, _ error) { return 0, e.Size, nil }
 
 // digest returns a file's summary of one kind. It also remembers that a file has none, being malformed.
-func digest[T any](d *digests, c Contents, e catalog.TreeEntry, kind string, find span, parse func([]byte) (T, error)) (T, error) {
+func digest[T any](d *digests, c Contents, e catalog.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (T, error) {
 	var result struct {
 		Value   T
 		Problem string

@@ -150,7 +150,7 @@ func (c *call) merge() error {
 	}
 	var sums []catalog.SHA256
 	for _, d := range t.Changes {
-		if d.New.Kind == catalog.Stored || d.New.Kind == catalog.Large {
+		if inBundles(d.New.Kind) {
 			sums = append(sums, d.New.SHA256)
 		}
 	}

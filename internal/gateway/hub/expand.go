@@ -31,13 +31,20 @@ var expandable = strings.Fields(`author cardData config createdAt disabled downl
 // cardFields is those that come from the card.
 var cardFields = []string{"model-index", "widgetData", "paperswithcode_id"}
 
+// expandFields lists the optional fields that the caller asked for.
+func (c *call) expandFields() []string {
+	query := c.Request.URL.Query()
+	return slices.Concat(query["expand"], query["expand[]"])
+}
+
+func (c *call) expanded(field string) bool { return slices.Contains(c.expandFields(), field) }
+
 // checkExpand refuses to leave out, without a word, something that the caller asked for.
 func (c *call) checkExpand() error {
 	if c.flag("securityStatus") {
 		return notImplemented("securityStatus: files are not scanned")
 	}
-	query := c.Request.URL.Query()
-	for _, field := range slices.Concat(query["expand"], query["expand[]"]) {
+	for _, field := range c.expandFields() {
 		if !slices.Contains(expandable, field) {
 			return notImplemented("expand=" + field[:min(len(field), 40)])
 		}

@@ -26,7 +26,7 @@ var licensePattern = regexp.MustCompile(`^\w[\w.+-]{0,79}$`)
 func firstCommit(t catalog.RepoType, files []firstFile, license string) ([]byte, error) {
 	if license != "" && !slices.ContainsFunc(files, func(f firstFile) bool { return f.Path == catalog.CardPath }) {
 		if !licensePattern.MatchString(license) {
-			return nil, invalid("%.80q is not the name of a license, such as mit or apache-2.0", license)
+			return nil, api.Invalid("%.80q is not the name of a license, such as mit or apache-2.0", license)
 		}
 		files = append(files, firstFile{Path: catalog.CardPath, Content: "---\nlicense: " + license + "\n---\n"})
 	}
@@ -47,12 +47,12 @@ func firstCommit(t catalog.RepoType, files []firstFile, license string) ([]byte,
 	for _, f := range files {
 		for folder := f.Path; strings.Contains(folder, "/"); {
 			if folder = folder[:strings.LastIndexByte(folder, '/')]; paths[folder] {
-				return nil, invalid("%q cannot be both a file and a folder", folder)
+				return nil, api.Invalid("%q cannot be both a file and a folder", folder)
 			}
 		}
 	}
 	if license != "" && !slices.Contains(trial.cmd.Card.Tags, "license:"+license) {
-		return nil, invalid("the metadata in %s must say `license: %.80s`, or the request must name no license", catalog.CardPath, license)
+		return nil, api.Invalid("the metadata in %s must say `license: %.80s`, or the request must name no license", catalog.CardPath, license)
 	}
 	return body.Bytes(), nil
 }
@@ -60,23 +60,10 @@ func firstCommit(t catalog.RepoType, files []firstFile, license string) ([]byte,
 // commitFirst commits a body from firstCommit to a repository that has just been created.
 func (c *call) commitFirst(repo catalog.Repo, lines []byte) error {
 	c.repo = repo
-	body := commitBody{
-		ctx:  c.Request.Context(),
-		cmd:  catalog.MakeCommit{User: c.caller.ID, Repo: repo.ID},
-		kind: repo.Type,
-		store: func(contents [][]byte) ([]catalog.FileInfo, error) {
-			return c.Files.PutBytes(c.Request.Context(), c.target(), contents...)
-		},
-	}
+	body := c.newCommitBody(catalog.MakeCommit{User: c.caller.ID, Repo: repo.ID})
 	err := body.read(bytes.NewReader(lines))
 	if err == nil {
-		var sums []catalog.SHA256
-		for _, change := range body.cmd.Changes {
-			if change.Kind == catalog.Stored {
-				sums = append(sums, change.SHA256)
-			}
-		}
-		_, err = withFiles(c, body.cmd, sums)
+		_, err = withFiles(c, body.cmd, body.sums())
 	}
 	if err != nil {
 		e := api.Explain(err)

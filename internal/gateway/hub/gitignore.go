@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
 
@@ -31,7 +32,7 @@ type ignoreRule struct {
 // parseGitignore skips malformed rules, which in git match nothing.
 func parseGitignore(ctx context.Context, text string) (rules gitignore, _ error) {
 	if len(text) > maxGitignore {
-		return nil, invalid("%s can have at most %d bytes", gitignorePath, maxGitignore)
+		return nil, api.Invalid("%s can have at most %d bytes", gitignorePath, maxGitignore)
 	}
 	var lines []string
 	var size int64
@@ -45,7 +46,7 @@ func parseGitignore(ctx context.Context, text string) (rules gitignore, _ error)
 			continue
 		}
 		if len(lines) == maxRules || len(trimmed) > maxRule {
-			return nil, invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
+			return nil, api.Invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
 		}
 		lines, size = append(lines, trimmed), size+int64(memoryPerRule+memoryPerRuleByte*len(trimmed))
 	}

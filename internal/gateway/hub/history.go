@@ -12,6 +12,16 @@ import (
 	"granary/internal/gateway/api"
 )
 
+// RefsUnder returns the refs whose names have the prefix, with that taken off.
+func RefsUnder(refs []catalog.Ref, prefix string) (out []catalog.Ref) {
+	for _, ref := range refs {
+		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
+			out = append(out, catalog.Ref{Name: name, Commit: ref.Commit})
+		}
+	}
+	return out
+}
+
 func (c *call) refs() error {
 	refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
 	if err != nil {
@@ -19,10 +29,8 @@ func (c *call) refs() error {
 	}
 	under := func(prefix string) []object {
 		out := []object{}
-		for _, ref := range refs {
-			if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-				out = append(out, object{"name": name, "ref": ref.Name, "targetCommit": ref.Commit.String()})
-			}
+		for _, ref := range RefsUnder(refs, prefix) {
+			out = append(out, object{"name": ref.Name, "ref": prefix + ref.Name, "targetCommit": ref.Commit.String()})
 		}
 		return out
 	}

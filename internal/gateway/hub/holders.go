@@ -28,8 +28,8 @@ type holders struct {
 
 const maxHoldersNamed = 100
 
-// survey is who held some files when the catalog was at a step, or later.
-type survey struct {
+// holderReport is who held some files when the catalog was at a step, or later.
+type holderReport struct {
 	step    uint64
 	holders []holders // in the order of the files
 	refs    map[string]bool
@@ -39,19 +39,19 @@ type survey struct {
 type headReader func(api.Lookup, catalog.Query[catalog.Heads]) (catalog.Heads, error)
 
 // findHolders reads each page once, however many refs share it.
-func (c *call) findHolders(read headReader, files []catalog.LargeFile) (survey, error) {
+func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderReport, error) {
 	heads, step, err := c.heads(read)
 	if err != nil {
-		return survey{}, err
+		return holderReport{}, err
 	}
-	out := survey{step, make([]holders, len(files)), map[string]bool{}}
+	out := holderReport{step, make([]holders, len(files)), map[string]bool{}}
 	var roots []catalog.PageID
 	for _, head := range heads {
 		roots, out.refs[head.Ref] = append(roots, head.Root, head.Base), true
 	}
 	below, err := c.filesBelow(roots, files)
 	if err != nil {
-		return survey{}, err
+		return holderReport{}, err
 	}
 	for _, head := range heads {
 		held := new(big.Int).AndNot(below(head.Root), below(head.Base))

@@ -125,8 +125,7 @@ func (c *call) info() error {
 	if err != nil {
 		return err
 	}
-	query := c.Request.URL.Query()
-	all, out := !query.Has("expand") && !query.Has("expand[]"), describe(c.repo, at)
+	all, out := len(c.expandFields()) == 0, describe(c.repo, at)
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func (c *call) writeToken() error {
 }
 
 // lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
-func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo, "") }
+func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo) }
 
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
@@ -60,7 +60,7 @@ func (c *call) preupload() error {
 		return err
 	}
 	if len(req.Files) > maxPreupload {
-		return invalid("ask about at most %d files at a time", maxPreupload)
+		return api.Invalid("ask about at most %d files at a time", maxPreupload)
 	}
 	paths := make([]string, len(req.Files))
 	for i, f := range req.Files {
@@ -100,7 +100,7 @@ func (c *call) preupload() error {
 		e, ignored := existing[i].Entry, false
 		if !e.IsFile() {
 			if ignored, err = ignore.ignores(matching, f.Path); err != nil {
-				return invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
+				return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
 			}
 		}
 		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": ignored}
@@ -119,7 +119,7 @@ func (c *call) preupload() error {
 func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
-		if e := info.Entry; e.Kind == catalog.Stored || e.Kind == catalog.Large {
+		if e := info.Entry; inBundles(e.Kind) {
 			sums = append(sums, e.SHA256)
 		}
 	}

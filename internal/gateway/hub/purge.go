@@ -24,7 +24,7 @@ func (c *call) largeFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	var found survey
+	var found holderReport
 	if c.Cluster.Version() >= catalog.V2 {
 		read := api.Fresh[catalog.Heads]
 		if err := untilCurrent(func() (err error) {
@@ -80,7 +80,7 @@ func (c *call) purge() error {
 		return err
 	}
 	if len(req.Deletions.SHA) > catalog.MaxLargeFiles {
-		return invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
+		return api.Invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
 	}
 	p := purging{call: c, rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
 	seen := map[catalog.SHA256]bool{}

@@ -3,8 +3,6 @@ package hub
 import (
 	"bytes"
 	"net/http"
-	"net/url"
-	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -13,22 +11,16 @@ import (
 
 // raw serves a file as git holds it: a regular file's bytes, or a large file's pointer.
 func (c *call) raw() error {
-	at, err := c.revision()
+	at, e, err := c.entry()
 	if err != nil {
 		return err
 	}
-	name := c.Request.PathValue("path")
-	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
-	if err != nil {
-		return err
-	}
-	h := c.w.Header()
-	h.Set("X-Repo-Commit", at.ID.String())
+	name, h := c.Request.PathValue("path"), c.w.Header()
 	h.Set("Cache-Control", "private, no-cache")
 	if e.IsFile() && c.Request.Method == http.MethodGet && c.rev() != at.ID.String() {
 		// The JavaScript client asks for the size and then for the bytes, at the URL
 		// that it ended up at. Both have to be of one commit.
-		to := c.repo.Path() + "/raw/" + at.ID.String() + "/" + strings.ReplaceAll(url.PathEscape(name), "%2F", "/")
+		to := c.repo.Path() + "/raw/" + at.ID.String() + "/" + api.EscapePath(name)
 		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
 		return nil
 	}

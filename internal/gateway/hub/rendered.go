@@ -2,8 +2,6 @@ package hub
 
 import (
 	"encoding/json"
-	"net/http"
-	"strconv"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -57,19 +55,4 @@ func (r *rendered) keep(key string, body []byte) {
 	for r.bytes += len(key) + len(body); r.bytes > r.most; {
 		r.byKey.RemoveOldest()
 	}
-}
-
-// replyParts sends JSON that is already encoded.
-func (c *call) replyParts(parts ...[]byte) error {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
-	c.w.Header().Set("Content-Type", "application/json")
-	c.w.Header().Set("Content-Length", strconv.Itoa(length))
-	c.w.WriteHeader(http.StatusOK)
-	for _, part := range parts {
-		c.w.Write(part)
-	}
-	return nil
 }

@@ -20,7 +20,7 @@ func repoType(s string) (catalog.RepoType, error) {
 	case "space", "kernel", "bucket":
 		return "", notImplemented(features[s+"s"])
 	}
-	return "", invalid("unknown repository type %.20q", s)
+	return "", api.Invalid("unknown repository type %.20q", s)
 }
 
 // visibility comes in either form, depending on the client's version.
@@ -33,7 +33,7 @@ type visibility struct {
 func (v visibility) private(otherwise bool) (bool, error) {
 	switch {
 	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
-		return false, invalid("visibility must be public or private, not %.20q", v.Visibility)
+		return false, api.Invalid("visibility must be public or private, not %.20q", v.Visibility)
 	case v.Visibility == "" && v.Private == nil:
 		return otherwise, nil
 	}
@@ -157,7 +157,7 @@ func (c *call) settings() error {
 	strict := json.NewDecoder(bytes.NewReader(body))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode(&req); err != nil {
-		return invalid("only a repository's visibility can be set: %.200v", err)
+		return api.Invalid("only a repository's visibility can be set: %.200v", err)
 	}
 	if req.XetEnabled != nil && !*req.XetEnabled {
 		return notImplemented("turning Xet off for a repository: set HF_HUB_DISABLE_XET=1 on the client")
@@ -196,7 +196,7 @@ func (c *call) copyFiles() error {
 		return err
 	}
 	if len(req.Files) > catalog.MaxLargeFiles {
-		return invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
+		return api.Invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
 	}
 	found, failed := []catalog.Located{}, []object{}
 	for _, f := range req.Files {

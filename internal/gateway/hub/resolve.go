@@ -28,17 +28,23 @@ func etag(e catalog.TreeEntry) string {
 	return e.Oid.String()
 }
 
+// entry finds the commit and the path that the URL names, and puts the commit's id in the answer.
+func (c *call) entry() (at catalog.Commit, e catalog.TreeEntry, err error) {
+	if at, err = c.revision(); err != nil {
+		return at, e, err
+	}
+	if e, err = c.contents().stat(at, c.Request.PathValue("path")); err == nil {
+		c.w.Header().Set("X-Repo-Commit", at.ID.String())
+	}
+	return at, e, err
+}
+
 func (c *call) resolve() error {
-	at, err := c.revision()
+	at, e, err := c.entry()
 	if err != nil {
 		return err
 	}
 	name := c.Request.PathValue("path")
-	e, err := api.Forever(c.Lookup, catalog.Stat{Repo: c.repo.ID, Root: at.Root, Path: name})
-	if err != nil {
-		return err
-	}
-	c.w.Header().Set("X-Repo-Commit", at.ID.String())
 	if !e.IsFile() {
 		return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
 	}
@@ -83,7 +89,7 @@ func (c *call) resolve() error {
 			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", e.Size)
 		} else if ok {
 			out.Status, offset, length = http.StatusPartialContent, from, to-from
-			out.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, e.Size))
+			out.Header.Set("Content-Range", api.ContentRange(from, to, e.Size))
 		}
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(length, 10))

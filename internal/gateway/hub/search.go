@@ -2,10 +2,9 @@ package hub
 
 import (
 	"cmp"
-	"context"
 	"fmt"
+	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"granary/internal/catalog"
@@ -24,14 +23,16 @@ type Filter struct {
 
 // Search returns the matching repositories that the caller can read, oldest
 // first. They are shared with other callers and must not be modified.
-func Search(ctx context.Context, auth *api.Auth, caller api.Caller, f Filter) (out []*catalog.Repo, _ error) {
+func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out []*catalog.Repo, _ error) {
 	if err := auth.MayBrowse(caller); err != nil {
 		return nil, err
 	}
 	words := strings.Fields(strings.ToLower(f.Words))
 	if len(words)+len(f.Tags) > 64 {
-		return nil, invalid("a search can have at most 64 words and tags")
+		return nil, api.Invalid("a search can have at most 64 words and tags")
 	}
+	ctx, cancel := api.Hold(r)
+	defer cancel()
 	for q := (catalog.ListRepos{}); ; {
 		page, err := remote.Fresh(ctx, auth.Cluster, q)
 		if err != nil {
@@ -69,13 +70,7 @@ var sortOrders = []string{"", "createdAt", "lastModified", "id", "downloads", "l
 
 // repoPage orders what a search found, newest first unless it is asked otherwise, and cuts out the requested
 // page. The cursor is a position in that order, so changes meanwhile shift nothing.
-func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
-	ctx, cancel := api.Hold(c.Request)
-	defer cancel()
-	found, err := Search(ctx, c.Auth, c.caller, f)
-	if err != nil {
-		return nil, err
-	}
+func (c *call) repoPage(found []*catalog.Repo, limit int) ([]*catalog.Repo, error) {
 	query := c.Request.URL.Query()
 	sign, by := int64(-1), query.Get("sort")
 	if !slices.Contains(sortOrders, by) {
@@ -103,7 +98,7 @@ func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
 	if cursor := query.Get("cursor"); cursor != "" {
 		var last place
 		if _, err := fmt.Sscanf(cursor, "%d,%d", &last.modified, &last.id); err != nil {
-			return nil, invalid("malformed cursor")
+			return nil, api.Invalid("malformed cursor")
 		}
 		_, last.name, _ = strings.Cut(cursor, " ")
 		found = slices.DeleteFunc(found, func(r *catalog.Repo) bool { return compare(position(r), last) <= 0 })
@@ -115,20 +110,6 @@ func (c *call) repoPage(f Filter, limit int) ([]*catalog.Repo, error) {
 		c.linkNext(c.Request.URL.EscapedPath(), strings.TrimSpace(fmt.Sprintf("%d,%d %s", last.modified, last.id, last.name)))
 	}
 	return found, nil
-}
-
-// limit is the page size that the caller asked for, within most.
-func (c *call) limit(most int) int {
-	if n, err := strconv.Atoi(c.Request.URL.Query().Get("limit")); err == nil && n > 0 {
-		return min(n, most)
-	}
-	return most
-}
-
-// expanded reports whether the caller asked for an optional field.
-func (c *call) expanded(field string) bool {
-	query := c.Request.URL.Query()
-	return slices.Contains(query["expand"], field) || slices.Contains(query["expand[]"], field)
 }
 
 func (c *call) search() error {
@@ -155,7 +136,10 @@ func (c *call) search() error {
 	} else if files || card || slices.ContainsFunc(cardFields, c.expanded) || c.expanded("mainSize") {
 		limit /= 10
 	}
-	found, err := c.repoPage(f, c.limit(limit))
+	found, err := Search(c.Request, c.Auth, c.caller, f)
+	if err == nil {
+		found, err = c.repoPage(found, c.limit(limit))
+	}
 	if err != nil {
 		return err
 	}
@@ -177,7 +161,7 @@ func (c *call) search() error {
 			return err
 		}
 		err = nil // deleted since the search: what was true then will do
-		if !c.flag("full") && !query.Has("expand") && !query.Has("expand[]") {
+		if !c.flag("full") && len(c.expandFields()) == 0 {
 			out[i].fullJSON = nil
 		}
 		if err := useDescription(c.Request.Context(), &out[i]); err != nil {
@@ -196,9 +180,7 @@ func (c *call) storage() error {
 	if _, err := api.Fresh(c.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
 		return err
 	}
-	ctx, cancel := api.Hold(c.Request)
-	defer cancel()
-	found, err := Search(ctx, c.Auth, c.caller, f)
+	found, err := Search(c.Request, c.Auth, c.caller, f)
 	if err != nil {
 		return err
 	}
@@ -206,7 +188,7 @@ func (c *call) storage() error {
 	for _, repo := range found {
 		total += repo.Bytes
 	}
-	if found, err = c.repoPage(f, c.limit(searchPage)); err != nil {
+	if found, err = c.repoPage(found, c.limit(searchPage)); err != nil {
 		return err
 	}
 	out := make([]object, len(found))

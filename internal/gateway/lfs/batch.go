@@ -102,7 +102,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 }
 
 // Batch answers R.git/info/lfs/objects/batch for a caller who may upload to the repository.
-func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, _ string) error {
+func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo) error {
 	var req batchRequest
 	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
 		return err

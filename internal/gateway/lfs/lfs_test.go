@@ -34,7 +34,7 @@ func newRig(t *testing.T) *rig {
 	mux.Handle("/batch", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
 		req.SetBasicAuth("", "ann")
 		req, caller, _ := auth.Authenticate(req)
-		return r.server.Batch(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)), "")
+		return r.server.Batch(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)))
 	}))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

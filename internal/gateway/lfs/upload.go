@@ -68,11 +68,11 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
-	src := ingest.Input{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
+	src := ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256}
 	if t.PartSize > 0 {
 		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
 		if n < 1 || n > t.parts() {
-			return api.Errorf(http.StatusBadRequest, "this upload has parts 1 to %d", t.parts())
+			return api.Invalid("this upload has parts 1 to %d", t.parts())
 		}
 		src.Offset = int64(n-1) * t.PartSize
 		src.Size, src.SHA256 = min(t.PartSize, t.Size-src.Offset), catalog.SHA256{}
@@ -97,12 +97,12 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) erro
 	}
 	parts := make([]catalog.SHA256, t.parts())
 	if len(parts) == 0 || len(req.Parts) != len(parts) {
-		return api.Errorf(http.StatusBadRequest, "this upload has %d parts, not %d", len(parts), len(req.Parts))
+		return api.Invalid("this upload has %d parts, not %d", len(parts), len(req.Parts))
 	}
 	for _, p := range req.Parts {
 		sum, err := parseSHA256(strings.Trim(p.ETag, `"`))
 		if err != nil || p.Number < 1 || p.Number > len(parts) {
-			return api.Errorf(http.StatusBadRequest, "part %d has a wrong number or ETag", p.Number)
+			return api.Invalid("part %d has a wrong number or ETag", p.Number)
 		}
 		parts[p.Number-1] = sum
 	}

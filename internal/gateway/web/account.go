@@ -12,10 +12,12 @@ import (
 )
 
 // setSession signs the browser in with a token, or out with none. Revoking the token ends the session.
-func (p *page) setSession(token string) { p.setCookie(api.SessionCookie, token, "/", 30*24*time.Hour) }
+func (p *webPage) setSession(token string) {
+	p.setCookie(api.SessionCookie, token, "/", 30*24*time.Hour)
+}
 
 // setCookie removes the cookie if the token is empty.
-func (p *page) setCookie(name, token, path string, life time.Duration) {
+func (p *webPage) setCookie(name, token, path string, life time.Duration) {
 	cookie := &http.Cookie{
 		Name: name, Value: token, Path: path, MaxAge: int(life.Seconds()),
 		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(p.Endpoint(), "https:"),
@@ -26,22 +28,21 @@ func (p *page) setCookie(name, token, path string, life time.Duration) {
 	http.SetCookie(p.w, cookie)
 }
 
-func (p *page) loginForm() error {
+func (p *webPage) loginForm() error {
 	return p.show("login", "Sign in", fields{"Next": p.Request.FormValue("next")})
 }
 
 // ownPage matches a path that no browser takes for another site's.
 var ownPage = regexp.MustCompile(`^/[\w?][^\\\x00-\x20]*$`)
 
-func (p *page) login() error {
+func (p *webPage) login() error {
 	token, next := strings.TrimSpace(p.Request.PostFormValue("token")), p.Request.PostFormValue("next")
 	_, caller, err := p.auth.AuthenticateToken(p.Request, token)
 	if err != nil && api.Explain(err).Status != http.StatusUnauthorized {
 		return err
 	}
 	if caller.ID == 0 {
-		p.Title, p.Data = "Sign in", fields{"Next": next, "Problem": "That token is unknown, expired or revoked."}
-		p.write(http.StatusUnauthorized, "login")
+		p.write(http.StatusUnauthorized, "login", "Sign in", fields{"Next": next, "Problem": "That token is unknown, expired or revoked."})
 		return nil
 	}
 	if p.setSession(token); !ownPage.MatchString(next) {
@@ -50,7 +51,7 @@ func (p *page) login() error {
 	return p.redirect(next)
 }
 
-func (p *page) logout() error {
+func (p *webPage) logout() error {
 	p.setSession("")
 	return p.redirect("/")
 }
@@ -61,7 +62,7 @@ const tokensPage = "/settings/tokens"
 // shows it once. Were that page the answer to the form, reloading it would make another.
 const newTokenCookie = "granary_new_token"
 
-func (p *page) tokens() error {
+func (p *webPage) tokens() error {
 	list, err := p.ownTokens()
 	if err != nil {
 		return err
@@ -80,20 +81,20 @@ func (p *page) tokens() error {
 	return p.show("tokens", "Access tokens", data)
 }
 
-func (p *page) ownTokens() ([]catalog.Token, error) {
+func (p *webPage) ownTokens() ([]catalog.Token, error) {
 	if err := p.Caller.SignedIn(); err != nil {
 		return nil, err
 	}
 	return api.Read(p.Lookup, catalog.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 }
 
-func (p *page) createToken() error {
+func (p *webPage) createToken() error {
 	if err := p.Caller.MayChange(); err != nil {
 		return err
 	}
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
-		return api.Errorf(http.StatusBadRequest, "The lifetime must be a number of days, or 0 for no end.")
+		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
 	}
 	secret := api.NewToken()
 	if _, err := api.Do(p.Lookup, catalog.CreateToken{
@@ -106,7 +107,7 @@ func (p *page) createToken() error {
 	return p.redirect(tokensPage)
 }
 
-func (p *page) revokeToken() error {
+func (p *webPage) revokeToken() error {
 	if err := p.Caller.MayChange(); err != nil {
 		return err
 	}

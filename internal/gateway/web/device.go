@@ -19,7 +19,7 @@ import (
 // follows an answer therefore reports what has happened, and not what was asked.
 const deviceResultPage = hub.DevicePage + "/result"
 
-func (p *page) deviceForm() error {
+func (p *webPage) deviceForm() error {
 	if err := p.Caller.SignedIn(); err != nil {
 		return err
 	}
@@ -29,16 +29,16 @@ func (p *page) deviceForm() error {
 var codePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?([A-Z2-7]{4})$`)
 
 // deviceCode is the request's code in the form that devices show.
-func (p *page) deviceCode() (string, error) {
+func (p *webPage) deviceCode() (string, error) {
 	parts := codePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(p.Request.FormValue("user_code"))))
 	if parts == nil {
-		return "", api.Errorf(http.StatusBadRequest, "A code looks like ABCD-EFGH-2345.")
+		return "", api.Invalid("A code looks like ABCD-EFGH-2345.")
 	}
 	return strings.Join(parts[1:], "-"), nil
 }
 
 // deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
-func (p *page) deviceToken(code string) (catalog.Token, error) {
+func (p *webPage) deviceToken(code string) (catalog.Token, error) {
 	list, err := p.ownTokens()
 	i := slices.IndexFunc(list, func(t catalog.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
 	if i < 0 {
@@ -47,7 +47,7 @@ func (p *page) deviceToken(code string) (catalog.Token, error) {
 	return list[i], nil
 }
 
-func (p *page) answerDevice() error {
+func (p *webPage) answerDevice() error {
 	if err := p.Caller.MayChange(); err != nil {
 		return err
 	}
@@ -58,8 +58,7 @@ func (p *page) answerDevice() error {
 	if token, err := p.deviceToken(code); err != nil {
 		return err
 	} else if token.ID != 0 {
-		p.Title, p.Data = "Sign in a device", fields{"Code": code, "Result": "used", "Token": token}
-		p.write(http.StatusConflict, "device")
+		p.write(http.StatusConflict, "device", "Sign in a device", fields{"Code": code, "Result": "used", "Token": token})
 		return nil
 	}
 	if _, err := api.Do(p.Lookup, catalog.ApproveDevice{
@@ -71,7 +70,7 @@ func (p *page) answerDevice() error {
 	return p.redirect(deviceResultPage + "?" + url.Values{"user_code": {code}, "answer": {p.Request.PostFormValue("answer")}}.Encode())
 }
 
-func (p *page) deviceResult() error {
+func (p *webPage) deviceResult() error {
 	code, err := p.deviceCode()
 	if err = cmp.Or(p.Caller.SignedIn(), err); err != nil {
 		return err

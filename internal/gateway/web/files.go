@@ -19,7 +19,7 @@ const (
 )
 
 // Crumbs lists the paths from the top folder down to the one in the URL.
-func (p *page) Crumbs() (out []string) {
+func (p *webPage) Crumbs() (out []string) {
 	for at := p.path(); at != "" && at != "."; at = path.Dir(at) {
 		out = append(out, at)
 	}
@@ -27,10 +27,10 @@ func (p *page) Crumbs() (out []string) {
 	return out
 }
 
-func (p *page) path() string { return strings.Trim(p.Request.PathValue("path"), "/") }
+func (p *webPage) path() string { return strings.Trim(p.Request.PathValue("path"), "/") }
 
 // tree shows a folder or a file, whichever is there: clients print either kind of URL for both.
-func (p *page) tree() error {
+func (p *webPage) tree() error {
 	p.Tab = "files"
 	if p.path() != "" {
 		e, err := api.Forever(p.Lookup, catalog.Stat{Repo: p.Repo.ID, Root: p.At.Root, Path: p.path()})
@@ -65,7 +65,7 @@ func (p *page) tree() error {
 }
 
 // purged names the entries whose bytes were permanently deleted.
-func (p *page) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
+func (p *webPage) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
 	out := map[string]bool{}
 	if p.Repo.Purges == 0 {
 		return out, nil
@@ -81,7 +81,7 @@ func (p *page) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
 	return out, err
 }
 
-func (p *page) file(e catalog.TreeEntry) error {
+func (p *webPage) file(e catalog.TreeEntry) error {
 	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []catalog.TreeEntry{e})
 	if err != nil {
 		return err

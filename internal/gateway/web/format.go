@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"html/template"
 	"math"
-	"net/url"
 	"path"
 	"regexp"
 	"strings"
@@ -33,9 +32,6 @@ var helpers = template.FuncMap{
 func percent(part, whole int64) string {
 	return fmt.Sprintf("%.0f%%", math.Floor(100*float64(max(part, 0))/float64(max(whole, 1))))
 }
-
-// escapePath keeps a path's slashes.
-func escapePath(p string) string { return strings.ReplaceAll(url.PathEscape(p), "%2F", "/") }
 
 var plainWord = regexp.MustCompile(`^[\w./@:+=-]+$`)
 

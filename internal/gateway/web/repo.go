@@ -20,8 +20,8 @@ const (
 )
 
 // inRepo finds the repository and revision that the URL names.
-func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
-	return func(p *page) (err error) {
+func inRepo(t catalog.RepoType, show func(*webPage) error) func(*webPage) error {
+	return func(p *webPage) (err error) {
 		r := p.Request
 		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), catalog.Read); err != nil {
 			return err
@@ -39,20 +39,20 @@ func inRepo(t catalog.RepoType, show func(*page) error) func(*page) error {
 	}
 }
 
-func (p *page) contents() hub.Contents {
+func (p *webPage) contents() hub.Contents {
 	return hub.Contents{Lookup: p.Lookup, Reader: p.files, Repo: p.Repo.ID}
 }
 
 // Link is the URL of a view of this revision, such as "tree" or "resolve".
-func (p *page) Link(view, path string) string { return p.LinkAt(view, p.Rev, path) }
+func (p *webPage) Link(view, path string) string { return p.LinkAt(view, p.Rev, path) }
 
 // LinkAt is Link for another revision.
-func (p *page) LinkAt(view, rev, path string) string {
-	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+escapePath(path), "/")
+func (p *webPage) LinkAt(view, rev, path string) string {
+	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+api.EscapePath(path), "/")
 }
 
 // Keep is the URL of a page whose path names no revision, such as the card, that stays on this one.
-func (p *page) Keep(path string) string {
+func (p *webPage) Keep(path string) string {
 	if p.Rev == "main" {
 		return p.Repo.Path() + path
 	}
@@ -60,11 +60,11 @@ func (p *page) Keep(path string) string {
 }
 
 // Owner and Name are the halves of the repository's name.
-func (p *page) Owner() string { return p.Repo.Name[:strings.IndexByte(p.Repo.Name, '/')] }
-func (p *page) Name() string  { return p.Repo.Name[len(p.Owner())+1:] }
+func (p *webPage) Owner() string { return p.Repo.Name[:strings.IndexByte(p.Repo.Name, '/')] }
+func (p *webPage) Name() string  { return p.Repo.Name[len(p.Owner())+1:] }
 
 // Download is the command that fetches this revision, or one file of it.
-func (p *page) Download(file string) string {
+func (p *webPage) Download(file string) string {
 	words := []string{"HF_ENDPOINT=" + shellWord(p.Endpoint()), "hf download"}
 	if p.Repo.Type == catalog.Dataset {
 		words = append(words, "--repo-type dataset")
@@ -81,7 +81,7 @@ func (p *page) Download(file string) string {
 	return strings.Join(words, " ")
 }
 
-func (p *page) card() error {
+func (p *webPage) card() error {
 	p.Tab = "card"
 	readme, err := p.contents().Named(p.At, catalog.CardPath, catalog.MaxCardData+maxMarkdown)
 	if err != nil {
@@ -94,24 +94,16 @@ func (p *page) card() error {
 	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown, "Exists": readme != ""})
 }
 
-func (p *page) refs() error {
+func (p *webPage) refs() error {
 	p.Tab = "refs"
 	refs, err := api.Fresh(p.Lookup, catalog.ListRefs{Repo: p.Repo.ID})
 	if err != nil {
 		return err
 	}
-	under := func(prefix string) (out []catalog.Ref) {
-		for _, ref := range refs {
-			if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-				out = append(out, catalog.Ref{Name: name, Commit: ref.Commit})
-			}
-		}
-		return out
-	}
-	return p.show("refs", "Branches and tags", fields{"Branches": under(catalog.BranchPrefix), "Tags": under(catalog.TagPrefix)})
+	return p.show("refs", "Branches and tags", fields{"Branches": hub.RefsUnder(refs, catalog.BranchPrefix), "Tags": hub.RefsUnder(refs, catalog.TagPrefix)})
 }
 
-func (p *page) history() error {
+func (p *webPage) history() error {
 	p.Tab = "history"
 	commits, err := api.Forever(p.Lookup, catalog.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
 	if err != nil {
@@ -126,7 +118,7 @@ func (p *page) history() error {
 
 const maxChangesShown = 500
 
-func (p *page) changes(data fields, changes []catalog.Difference) (err error) {
+func (p *webPage) changes(data fields, changes []catalog.Difference) (err error) {
 	shown := changes[:min(len(changes), maxChangesShown)]
 	data["Changes"], data["MoreChanges"] = shown, len(changes) > len(shown)
 	data["Patch"], err = p.contents().Patch(slices.DeleteFunc(slices.Clone(shown), func(d catalog.Difference) bool {
@@ -135,7 +127,7 @@ func (p *page) changes(data fields, changes []catalog.Difference) (err error) {
 	return err
 }
 
-func (p *page) commit() error {
+func (p *webPage) commit() error {
 	p.Tab = "history"
 	changes, err := api.Forever(p.Lookup, catalog.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
 	data := fields{}
@@ -145,7 +137,7 @@ func (p *page) commit() error {
 	return p.show("commit", p.At.Summary, data)
 }
 
-func (p *page) discussions() error {
+func (p *webPage) discussions() error {
 	p.Tab = "discussions"
 	found, err := api.Fresh(p.Lookup, catalog.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
 	if err != nil {
@@ -154,7 +146,7 @@ func (p *page) discussions() error {
 	return p.show("discussions", "Discussions", fields{"Discussions": found.Page, "Older": older(p.from()+len(found.Page), found.Count)})
 }
 
-func (p *page) discussion() error {
+func (p *webPage) discussion() error {
 	p.Tab = "discussions"
 	num, _ := strconv.Atoi(p.Request.PathValue("num"))
 	t, err := api.Fresh(p.Lookup, catalog.GetDiscussion{Repo: p.Repo.ID, Num: num})

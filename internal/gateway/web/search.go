@@ -13,7 +13,7 @@ import (
 const searchPage = 50
 
 // from is the position of a list's first row.
-func (p *page) from() int {
+func (p *webPage) from() int {
 	n, _ := strconv.ParseUint(p.Request.FormValue("from"), 10, 24)
 	return int(n)
 }
@@ -27,7 +27,7 @@ func older(shownTo, total int) string {
 }
 
 // search lists all repositories, one kind of them, or one owner's.
-func (p *page) search() error {
+func (p *webPage) search() error {
 	if err := p.auth.MayBrowse(p.Caller); err != nil {
 		return err
 	}
@@ -41,9 +41,7 @@ func (p *page) search() error {
 	default:
 		f.Author, title = p.Tab, p.Tab
 	}
-	ctx, cancel := api.Hold(p.Request)
-	defer cancel()
-	found, err := hub.Search(ctx, p.auth, p.Caller, f)
+	found, err := hub.Search(p.Request, p.auth, p.Caller, f)
 	if err != nil {
 		return err
 	}

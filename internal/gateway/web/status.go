@@ -38,8 +38,8 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Refresh", statusRefresh)
 		if err := s.operators.AwaitLeader(r.Context(), leaderWait); err != nil {
-			p := &page{site: s, Lookup: api.Lookup{Request: r}, w: w, Title: "Status", Data: fields{"Why": err.Error(), "Now": time.Now()}}
-			p.write(http.StatusServiceUnavailable, "down")
+			p := &webPage{site: s, Lookup: api.Lookup{Request: r}, w: w}
+			p.write(http.StatusServiceUnavailable, "down", "Status", fields{"Why": err.Error(), "Now": time.Now()})
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), statusWait)
@@ -48,7 +48,7 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 	}
 }
 
-func (p *page) status() error {
+func (p *webPage) status() error {
 	if err := p.Caller.MayOperate(); err != nil {
 		return err
 	}

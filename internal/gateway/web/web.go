@@ -50,44 +50,44 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := http.NewServeMux(), http.NewServeMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
-	for pattern, show := range map[string]func(*page) error{
-		"GET /{$}":                     (*page).search,
-		"GET /{owner}":                 (*page).search,
-		"GET /login":                   (*page).loginForm,
-		"POST /login":                  (*page).login,
-		"POST /logout":                 (*page).logout,
-		"GET " + hub.DevicePage:        (*page).deviceForm,
-		"POST " + hub.DevicePage:       (*page).answerDevice,
-		"GET /settings/tokens":         (*page).tokens,
-		"POST /settings/tokens":        (*page).createToken,
-		"POST /settings/tokens/revoke": (*page).revokeToken,
-		"GET " + deviceResultPage:      (*page).deviceResult,
+	for pattern, show := range map[string]func(*webPage) error{
+		"GET /{$}":                     (*webPage).search,
+		"GET /{owner}":                 (*webPage).search,
+		"GET /login":                   (*webPage).loginForm,
+		"POST /login":                  (*webPage).login,
+		"POST /logout":                 (*webPage).logout,
+		"GET " + hub.DevicePage:        (*webPage).deviceForm,
+		"POST " + hub.DevicePage:       (*webPage).answerDevice,
+		"GET /settings/tokens":         (*webPage).tokens,
+		"POST /settings/tokens":        (*webPage).createToken,
+		"POST /settings/tokens/revoke": (*webPage).revokeToken,
+		"GET " + deviceResultPage:      (*webPage).deviceResult,
 	} {
 		fixed.Handle(pattern, s.route(show))
 	}
-	fixed.Handle("GET /status", s.live(s.route((*page).status)))
-	for pattern, show := range map[string]func(*page) error{
-		"":                      (*page).card,
-		"/{$}":                  (*page).card,
-		"/tree/{rev}":           (*page).tree,
-		"/tree/{rev}/{path...}": (*page).tree,
-		"/blob/{rev}/{path...}": (*page).tree,
-		"/refs":                 (*page).refs,
-		"/commits/{rev...}":     (*page).history,
-		"/commit/{rev}":         (*page).commit,
-		"/discussions":          (*page).discussions,
-		"/discussions/{num}":    (*page).discussion,
+	fixed.Handle("GET /status", s.live(s.route((*webPage).status)))
+	for pattern, show := range map[string]func(*webPage) error{
+		"":                      (*webPage).card,
+		"/{$}":                  (*webPage).card,
+		"/tree/{rev}":           (*webPage).tree,
+		"/tree/{rev}/{path...}": (*webPage).tree,
+		"/blob/{rev}/{path...}": (*webPage).tree,
+		"/refs":                 (*webPage).refs,
+		"/commits/{rev...}":     (*webPage).history,
+		"/commit/{rev}":         (*webPage).commit,
+		"/discussions":          (*webPage).discussions,
+		"/discussions/{num}":    (*webPage).discussion,
 	} {
 		models.Handle("GET /{owner}/{name}"+pattern, s.route(inRepo(catalog.Model, show)))
 		fixed.Handle("GET /datasets/{owner}/{name}"+pattern, s.route(inRepo(catalog.Dataset, show)))
 	}
 	fixed.Handle("/", models)
-	models.Handle("/", s.route(func(*page) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
+	models.Handle("/", s.route(func(*webPage) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
 	return http.NewCrossOriginProtection().Handler(api.WithSession(fixed))
 }
 
-// page is one request, and what the layout shows of it.
-type page struct {
+// webPage is one request, and what the layout shows of it.
+type webPage struct {
 	*site
 	api.Lookup
 	w      http.ResponseWriter
@@ -102,11 +102,11 @@ type page struct {
 
 const maxForm = 16 << 10
 
-func (s *site) route(show func(*page) error) http.HandlerFunc {
+func (s *site) route(show func(*webPage) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		r, caller, err := s.auth.Authenticate(r)
-		p := &page{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
+		p := &webPage{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
 		if err != nil && api.Explain(err).Status == http.StatusUnauthorized {
 			p.setSession("")
 			err = nil
@@ -120,7 +120,7 @@ func (s *site) route(show func(*page) error) http.HandlerFunc {
 	}
 }
 
-func (p *page) fail(err error) {
+func (p *webPage) fail(err error) {
 	e := api.Explain(err)
 	if e.Status < http.StatusInternalServerError {
 		p.w.Header().Del("Refresh") // asking again would not help
@@ -130,26 +130,25 @@ func (p *page) fail(err error) {
 		if p.Request.Method == http.MethodGet {
 			next = p.Request.URL.RequestURI()
 		}
-		p.Title, p.Repo, p.Data = "Sign in", catalog.Repo{}, fields{"Next": next}
-		p.write(e.Status, "login")
+		p.Repo = catalog.Repo{}
+		p.write(e.Status, "login", "Sign in", fields{"Next": next})
 		return
 	}
 	if errors.Is(err, remote.ErrUnavailable) {
 		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
-	p.Title, p.Data = http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)}
-	p.write(e.Status, "error")
+	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)})
 }
 
 type fields = map[string]any
 
-func (p *page) show(template, title string, data fields) error {
-	p.Title, p.Data = title, data
-	p.write(http.StatusOK, template)
+func (p *webPage) show(template, title string, data fields) error {
+	p.write(http.StatusOK, template, title, data)
 	return nil
 }
 
-func (p *page) write(status int, template string) {
+func (p *webPage) write(status int, template, title string, data fields) {
+	p.Title, p.Data = title, data
 	var body bytes.Buffer
 	if err := pages[template].Execute(&body, p); err != nil {
 		slog.Error("a page failed to render", "page", template, "err", err)
@@ -166,17 +165,17 @@ func (p *page) write(status int, template string) {
 	p.w.Write(body.Bytes())
 }
 
-func (p *page) redirect(to string) error {
+func (p *webPage) redirect(to string) error {
 	p.w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(p.w, p.Request, to, http.StatusSeeOther)
 	return nil
 }
 
 // Endpoint is the address that the browser used.
-func (p *page) Endpoint() string { return api.BaseURL(p.Request) }
+func (p *webPage) Endpoint() string { return api.BaseURL(p.Request) }
 
 // With links to this page with one parameter changed.
-func (p *page) With(name, value string) string {
+func (p *webPage) With(name, value string) string {
 	query := p.Request.URL.Query()
 	query.Del("from")
 	query.Set(name, value)

@@ -119,7 +119,7 @@ func TestSessionsAndTokens(t *testing.T) {
 }
 
 func TestCardsAreCleanedAndLinked(t *testing.T) {
-	link := func(view, path string) string { return "/a/b/" + view + "/v%2F1/" + escapePath(path) }
+	link := func(view, path string) string { return "/a/b/" + view + "/v%2F1/" + api.EscapePath(path) }
 	for source, want := range map[string]string{
 		"[x](docs/a%20b.md#top)":              `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
 		"![x](./plot.png)":                    `src="/a/b/resolve/v%2F1/plot.png"`,

@@ -3,7 +3,6 @@ package xetapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"mime/multipart"
 	"net/http"
@@ -17,12 +16,6 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 )
-
-func (s *Server) registerPull(mux *http.ServeMux, base string) {
-	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
-	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
-	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
-}
 
 // download serves a signed URL, and never answers 403. That status alone makes the
 // stock client ask for a new reconstruction, whose ranges it takes for the old ones by
@@ -43,21 +36,21 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	}
 	s.expect(p, ranges[0].From)
 	err = s.send(w, r, p.Ref, ranges)
-	if errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable) {
+	if goneOrUnreadable(err) {
 		return s.sendFromSuccessor(w, r, p, ranges, err)
 	}
 	return err
 }
 
 // requested reads a Range header, and refuses bytes that the pass does not cover.
-func (p pass) requested(header string) ([]byteRange, error) {
+func (p urlPass) requested(header string) ([]byteRange, error) {
 	ranges, err := parseRanges(header, int64(p.Ref.BodyLen))
 	for i, wanted := range ranges {
 		if !p.covers(wanted) {
-			return nil, api.Errorf(http.StatusBadRequest, "the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
+			return nil, api.Invalid("the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
 		}
 		if i > 0 && wanted.From < ranges[i-1].To {
-			return nil, api.Errorf(http.StatusBadRequest, "ranges must be in order and must not overlap")
+			return nil, api.Invalid("ranges must be in order and must not overlap")
 		}
 	}
 	return ranges, err
@@ -73,7 +66,7 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ra
 		return out.Finish(s.sendParts(r.Context(), out, ref, ranges))
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
-	out.Header.Set("Content-Range", ranges[0].header(int64(ref.BodyLen)))
+	out.Header.Set("Content-Range", api.ContentRange(ranges[0].From, ranges[0].To, int64(ref.BodyLen)))
 	return out.Finish(s.cache.Send(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
 }
 
@@ -82,7 +75,7 @@ var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew s
 // sendFromSuccessor sends the same chunks from the generation that has replaced the
 // pass's, or returns failure if none has. They may be compressed differently there,
 // and so have another length than was asked for. The stock client decodes what it gets.
-func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p pass, ranges []byteRange, failure error) error {
+func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p urlPass, ranges []byteRange, failure error) error {
 	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, catalog.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
 	if err != nil {
 		return err
@@ -109,9 +102,9 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p pas
 
 // moved finds the ranges' chunks in another generation. Each range must be a whole
 // span, since a part of one would be joined to bytes of the old encoding.
-func (p pass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
+func (p urlPass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
 	for _, r := range ranges {
-		i := slices.IndexFunc(p.Spans, func(s span) bool { return s.From == r.From && s.To == r.To })
+		i := slices.IndexFunc(p.Spans, func(s chunkRange) bool { return s.From == r.From && s.To == r.To })
 		if i < 0 || p.released {
 			return nil, errStoredAnew
 		}
@@ -122,7 +115,7 @@ func (p pass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ e
 
 // expect starts loading the ranges of p that lie after from. A client asks for
 // them a few at a time, and would otherwise wait for the hosts at each.
-func (s *Server) expect(p pass, from int64) {
+func (s *Server) expect(p urlPass, from int64) {
 	s.cache.Expect(p.Ref, func(yield func(off, end int) bool) {
 		for _, r := range p.Spans {
 			if r.From > from && !yield(int(r.From), int(r.To)) {
@@ -139,7 +132,7 @@ func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Re
 		var part io.Writer // opened late, because that starts the response
 		if err := s.cache.Bytes(ctx, ref, int(r.From), int(r.To), func(b []byte) (err error) {
 			if part == nil {
-				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {r.header(int64(ref.BodyLen))}})
+				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {api.ContentRange(r.From, r.To, int64(ref.BodyLen))}})
 			}
 			if err == nil {
 				_, err = part.Write(b)
@@ -152,10 +145,6 @@ func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Re
 	return parts.Close()
 }
 
-func (r byteRange) header(size int64) string {
-	return fmt.Sprintf("bytes %d-%d/%d", r.From, r.To-1, size)
-}
-
 // parseRanges reads a Range header for size bytes, and cuts each range to fit. No header means everything.
 func parseRanges(header string, size int64) (ranges []byteRange, _ error) {
 	if header == "" {
@@ -165,7 +154,7 @@ func parseRanges(header string, size int64) (ranges []byteRange, _ error) {
 	for spec := range strings.SplitSeq(list, ",") {
 		from, to, ok := api.ParseRange(spec, size)
 		if !ok || !isBytes || len(ranges) == rangesPerPass {
-			return nil, api.Errorf(http.StatusBadRequest, "the Range header must be bytes=FIRST-LAST, with at most %d ranges", rangesPerPass)
+			return nil, api.Invalid("the Range header must be bytes=FIRST-LAST, with at most %d ranges", rangesPerPass)
 		}
 		if from == size {
 			return nil, api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the range starts after the last of %d bytes", size)
@@ -173,4 +162,8 @@ func parseRanges(header string, size int64) (ranges []byteRange, _ error) {
 		ranges = append(ranges, byteRange{From: from, To: to})
 	}
 	return ranges, nil
+}
+
+func goneOrUnreadable(err error) bool {
+	return errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable)
 }

@@ -191,7 +191,7 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 		"over the gap": {r.get(f.URL, interval{first.Start, second.End}.text()), http.StatusBadRequest},
 		"cut short":    {r.get(f.URL[:len(f.URL)-1], first.text()), http.StatusUnauthorized},
 		"other bundle": {r.get(otherBundle, first.text()), http.StatusUnauthorized},
-		"expired":      {r.get(r.resigned(f.URL, func(p *pass) { p.Expires = time.Now().Unix() - 1 }), first.text()), http.StatusGone},
+		"expired":      {r.get(r.resigned(f.URL, func(p *urlPass) { p.Expires = time.Now().Unix() - 1 }), first.text()), http.StatusGone},
 	} {
 		if c.got.status != c.want {
 			t.Errorf("%s: status %d, want %d", name, c.got.status, c.want)

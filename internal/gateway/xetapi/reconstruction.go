@@ -3,14 +3,12 @@ package xetapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
@@ -70,10 +68,10 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 			return err
 		}
 		if len(ranges) > 1 {
-			return api.Errorf(http.StatusBadRequest, "a reconstruction covers one range")
+			return api.Invalid("a reconstruction covers one range")
 		}
 		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
-		if errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable) {
+		if goneOrUnreadable(err) {
 			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
 		} else if err != nil {
 			return err
@@ -166,11 +164,11 @@ func merged(all []interval) []interval {
 	return out
 }
 
-func passFor(table bundle.Table, chunks []interval) (p pass, ranges []planRange) {
+func passFor(table bundle.Table, chunks []interval) (p urlPass, ranges []planRange) {
 	for _, c := range chunks {
 		from, to := table.Offset(c.Start), table.Offset(c.End)
 		ranges = append(ranges, planRange{c, interval{from, to - 1}})
-		p.Spans = append(p.Spans, span{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
+		p.Spans = append(p.Spans, chunkRange{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
 	}
 	return p, ranges
 }

@@ -30,7 +30,7 @@ type releasedSource struct {
 // releasedPassLifetime is short because a released gateway checks no access.
 const releasedPassLifetime = time.Hour
 
-func (p pass) forReleasedGateway() releasedPass {
+func (p urlPass) forReleasedGateway() releasedPass {
 	old := releasedPass{Expires: time.Now().Add(releasedPassLifetime).Unix(), Ref: p.Ref,
 		Of: releasedSource{Repo: p.Holder.Repo, File: p.File}}
 	for _, s := range p.Spans {
@@ -39,10 +39,10 @@ func (p pass) forReleasedGateway() releasedPass {
 	return old
 }
 
-func (old releasedPass) upgraded() pass {
-	p := pass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true}
+func (old releasedPass) upgraded() urlPass {
+	p := urlPass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true}
 	for _, r := range old.Ranges {
-		p.Spans = append(p.Spans, span{From: r.From, To: r.To})
+		p.Spans = append(p.Spans, chunkRange{From: r.From, To: r.To})
 	}
 	return p
 }

@@ -5,6 +5,7 @@ package xetapi
 import (
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -15,7 +16,6 @@ import (
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
-	"granary/internal/rpc"
 )
 
 // Prefix starts every path of the Xet API.
@@ -29,11 +29,10 @@ type Server struct {
 	cluster *remote.Client
 	cache   *cache.Cache
 	files   *ingest.Store
-	secret  rpc.Secret
 
 	clusterID []byte
 	tokens    signed.Codec[grant]
-	urls      signed.Codec[pass]
+	urls      signed.Codec[urlPass]
 
 	releasedURLs signed.Codec[releasedPass]
 
@@ -46,9 +45,9 @@ func New(store *ingest.Store) *Server {
 	id := store.Secret.Derive("cluster id")
 	s := &Server{
 		clusterID: id[:4],
-		cluster:   store.Cluster, cache: store.Cache, files: store, secret: store.Secret,
+		cluster:   store.Cluster, cache: store.Cache, files: store,
 		tokens: signed.New[grant](store.Secret, "xet token"),
-		urls:   signed.New[pass](store.Secret, "bundle url with holder"),
+		urls:   signed.New[urlPass](store.Secret, "bundle url with holder"),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
 	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
@@ -62,7 +61,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(catalog.Read, s.dedup))
-	s.registerPull(mux, base)
+	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
+	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
+	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
 	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	})
@@ -75,7 +76,14 @@ func (s *Server) Register(mux *http.ServeMux) {
 func pathHash(r *http.Request) (xet.Hash, error) {
 	hash, err := xet.ParseHash(r.PathValue("hash"))
 	if err != nil {
-		return hash, api.Errorf(http.StatusBadRequest, "%v", err)
+		return hash, api.Invalid("%v", err)
 	}
 	return hash, nil
+}
+
+// keepAlive is api.KeepAlive at an interval far below the client's limit of 300 s, and below the
+// idle limits of load balancers.
+func keepAlive(w http.ResponseWriter, contentType, filler string) (stop func() (started bool)) {
+	w.Header().Set("X-Accel-Buffering", "no")
+	return api.KeepAlive(w, 10*time.Second, contentType, filler)
 }

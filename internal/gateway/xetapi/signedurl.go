@@ -14,21 +14,21 @@ import (
 // dataPath starts every signed URL. The bundle's hash follows, and the pass is in the query.
 const dataPath = Prefix + "data/"
 
-// pass is what a signed URL carries: one caller's leave to read some chunks of a file,
+// urlPass is what a signed URL carries: one caller's leave to read some chunks of a file,
 // and where they lay in the bundle's generation when the URL was made.
-type pass struct {
+type urlPass struct {
 	_       struct{} `cbor:",toarray"`
 	Expires int64    // Unix time
 	Holder  api.Pass
 	File    catalog.SHA256
 	Ref     bundle.Ref
-	Spans   []span
+	Spans   []chunkRange
 
 	released bool // it was made by the first release, and names neither a user nor chunks
 }
 
-// span is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
-type span struct {
+// chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
+type chunkRange struct {
 	_          struct{} `cbor:",toarray"`
 	Start, End int
 	From, To   int64
@@ -47,12 +47,12 @@ const (
 	rangesPerPass = 100
 )
 
-func (p pass) covers(r byteRange) bool {
-	return slices.ContainsFunc(p.Spans, func(own span) bool { return own.From <= r.From && r.To <= own.To })
+func (p urlPass) covers(r byteRange) bool {
+	return slices.ContainsFunc(p.Spans, func(own chunkRange) bool { return own.From <= r.From && r.To <= own.To })
 }
 
 // signedURL is the URL of a pass, without the hub's address.
-func (s *Server) signedURL(p pass) string {
+func (s *Server) signedURL(p urlPass) string {
 	name := p.Ref.Hash.String()
 	if s.cluster.Version() < catalog.V2 {
 		name = s.releasedURLs.Sign(p.forReleasedGateway())
@@ -61,7 +61,7 @@ func (s *Server) signedURL(p pass) string {
 }
 
 // openURL is the reverse of signedURL. It also takes a URL of the first release.
-func (s *Server) openURL(r *http.Request) (pass, bool) {
+func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 	name, query := r.PathValue("bundle"), r.URL.Query()
 	old, isReleased := s.releasedURLs.Open(name)
 	if !query.Has("pass") {
@@ -73,7 +73,7 @@ func (s *Server) openURL(r *http.Request) (pass, bool) {
 
 // stillAllowed refuses a pass whose token, access or file is gone. It costs the
 // leader a share of one confirmation, and queries only after some right was withdrawn.
-func (s *Server) stillAllowed(r *http.Request, p pass) error {
+func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 	if time.Now().Unix() > p.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")
 	}

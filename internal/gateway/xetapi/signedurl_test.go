@@ -19,7 +19,7 @@ func (r *pullRig) firstRange() (url, bytes string) {
 	return f.URL, f.Ranges[0].Bytes.text()
 }
 
-func (r *pullRig) resigned(url string, change func(*pass)) string {
+func (r *pullRig) resigned(url string, change func(*urlPass)) string {
 	_, text, _ := strings.Cut(url, "?pass=")
 	p, _ := r.server.urls.Open(text)
 	change(&p)
@@ -58,7 +58,7 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 		want("purged", annURL, http.StatusNotFound)
 		r.pushAnew(to)
 		want("pushed in other bundles", annURL, http.StatusPartialContent)
-		want("and the old bundle is gone", r.resigned(annURL, func(p *pass) { p.Ref.Gen += 1000 }), http.StatusGone)
+		want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
 		ingesttest.Do(r.Rig, catalog.DeleteRepo{User: ann, Repo: r.file.Repo})
 		want("deleted", annURL, http.StatusNotFound)
 	}
@@ -68,11 +68,11 @@ func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 	r := newPullRig(t)
 	url, whole := r.firstRange()
 	want := r.get(url, whole).body
-	same := r.resigned(url, func(p *pass) { p.Ref.Gen += 1000 })
+	same := r.resigned(url, func(p *urlPass) { p.Ref.Gen += 1000 })
 	if !bytes.Equal(r.get(same, whole).body, want) || !bytes.Equal(r.get(same, "10-19").body, want[10:20]) {
 		t.Error("a generation with the same encoding gave other bytes")
 	}
-	other := r.resigned(url, func(p *pass) {
+	other := r.resigned(url, func(p *urlPass) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To = 100, 200
 	})

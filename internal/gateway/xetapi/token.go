@@ -88,13 +88,13 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 		return err
 	}
 	t.setHeaders(w.Header().Set)
-	h := startHold(w, "application/json", " ")
+	stop := keepAlive(w, "application/json", " ")
 	s.files.AwaitRoom(r.Context(), g.target())
-	if !h.end() {
+	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
 	t.sign(s, g, writeTokenLife)
-	h.send(t)
+	api.AppendJSON(w, t)
 	return nil
 }
 

@@ -31,17 +31,19 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 	if err != nil {
 		return err
 	}
-	if err := checkLength(r, "bundle", upload.MaxBody); err != nil {
-		return err
+	if r.ContentLength < 0 {
+		return api.Errorf(http.StatusLengthRequired, "a bundle needs a Content-Length")
+	} else if r.ContentLength > upload.MaxBody {
+		return tooLong("bundle", upload.MaxBody)
 	}
-	var h *hold
-	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, api.Body(w, r), func() {
-		h = startHold(w, "application/json", " ")
+	var stop func() bool
+	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
+		stop = keepAlive(w, "application/json", " ")
 	})
 	inserted := object{"was_inserted": true}
-	switch held := h != nil && h.end(); {
+	switch held := stop != nil && stop(); {
 	case held && err == nil:
-		h.send(inserted)
+		api.AppendJSON(w, inserted)
 	case held:
 		// An answer that ends with no JSON makes the client send the bundle again.
 		slog.Warn("a held bundle must be sent again", "request", api.RequestID(w), "err", err)
@@ -53,26 +55,20 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 	return nil
 }
 
-func checkLength(r *http.Request, what string, limit int64) error {
-	if r.ContentLength < 0 {
-		return api.Errorf(http.StatusLengthRequired, "a %s needs a Content-Length", what)
-	}
-	if r.ContentLength > limit {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "a %s may have at most %d bytes", what, limit)
-	}
-	return nil
+func tooLong(what string, limit int64) error {
+	return api.Errorf(http.StatusRequestEntityTooLarge, "a %s may have at most %d bytes", what, limit)
 }
 
 func explain(err error) *api.Error {
 	if errors.Is(err, xet.ErrMalformed) {
-		return api.Errorf(http.StatusBadRequest, "%v", err)
+		return api.Invalid("%v", err)
 	}
 	return api.Explain(err)
 }
 
 // putManifestV1 sends nothing until it is done. The client sets no time limit on it.
 func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) error {
-	manifest, err := readManifest(w, r)
+	manifest, err := readManifest(r)
 	if err != nil {
 		return err
 	}
@@ -86,34 +82,32 @@ func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) 
 // an error event, but not that of an error status.
 func (s *Server) putManifestV2(w http.ResponseWriter, r *http.Request, g grant) error {
 	const events = "application/x-ndjson"
-	manifest, err := readManifest(w, r)
+	manifest, err := readManifest(r)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", events)
 	w.Header().Set("Cache-Control", "no-cache")
-	h := startHold(w, events, `{"type":"validating","verified":0,"total":1}`+"\n")
+	stop := keepAlive(w, events, `{"type":"validating","verified":0,"total":1}`+"\n")
 	err = s.addManifest(r, g, manifest)
-	h.end()
+	stop()
 	if err == nil {
-		h.send(object{"type": "result", "result": 1})
+		api.AppendJSON(w, object{"type": "result", "result": 1})
 		return nil
 	}
 	e := api.Explain(err)
 	if e.Status >= 500 && r.Context().Err() == nil {
 		slog.Warn("manifest failed", "request", api.RequestID(w), "err", err)
 	}
-	h.send(object{"type": "error", "message": e.Message, "retryable": e.Status >= 500})
+	api.AppendJSON(w, object{"type": "error", "message": e.Message, "retryable": e.Status >= 500})
 	return nil
 }
 
-func readManifest(w http.ResponseWriter, r *http.Request) ([]xet.File, error) {
-	if r.ContentLength >= 0 {
-		if err := checkLength(r, "manifest", xet.MaxManifestLen); err != nil {
-			return nil, err
-		}
+func readManifest(r *http.Request) ([]xet.File, error) {
+	if r.ContentLength > xet.MaxManifestLen {
+		return nil, tooLong("manifest", xet.MaxManifestLen)
 	}
-	manifest, err := ingest.ReadManifest(r.Context(), api.Body(w, r))
+	manifest, err := ingest.ReadManifest(r.Context(), r.Body)
 	if errors.Is(err, memory.ErrTooLarge) {
 		return nil, api.BadBody(err)
 	} else if err != nil {

@@ -37,7 +37,7 @@ func dial(t *testing.T, budget *fair.Pool, route Handler) net.Conn {
 	client, server := net.Pipe()
 	conns := make(chan net.Conn, 1)
 	conns <- server
-	srv := &http.Server{Handler: Limit(budget, route)}
+	srv := &http.Server{Handler: Accept(budget, route)}
 	go func() { _ = srv.Serve(onePipe{conns: conns, close: sync.OnceFunc(func() { close(conns) })}) }()
 	t.Cleanup(func() { client.Close(); srv.Close() })
 	return client

@@ -3,9 +3,13 @@ package api
 import (
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"granary/internal/gateway/memory"
 )
 
 // A body holds a connection and memory while it is read, so it must keep moving:
@@ -22,18 +26,7 @@ var (
 	withoutToken = patience{3 * time.Second, 250 * time.Millisecond}
 )
 
-// Body is r.Body, failing if the client all but stops sending. Behind Limit, r.Body does so itself.
-func Body(w http.ResponseWriter, r *http.Request) io.Reader {
-	if r.Context().Value(bodyKey{}) != nil {
-		return r.Body
-	}
-	b := newMovingBody(w, r)
-	b.hasToken.Store(true)
-	return b
-}
-
-type bodyKey struct{}
-
+// movingBody is a request's body that fails if the client all but stops sending.
 type movingBody struct {
 	io.ReadCloser
 	control  *http.ResponseController
@@ -44,10 +37,6 @@ type movingBody struct {
 
 	mu    sync.Mutex
 	ended bool // there is nothing more to wait for
-}
-
-func newMovingBody(w http.ResponseWriter, r *http.Request) *movingBody {
-	return &movingBody{ReadCloser: r.Body, control: http.NewResponseController(w), ended: r.ContentLength == 0}
 }
 
 func (b *movingBody) patience() patience {
@@ -87,3 +76,49 @@ func (b *movingBody) setDeadline(deadline time.Time, last bool) {
 		b.ended = last
 	}
 }
+
+// pacedWriter cuts off a client that stops taking an answer which holds reserved memory.
+type pacedWriter struct {
+	http.ResponseWriter
+	body    *movingBody
+	account *memory.Account
+
+	started bool
+	paced   bool // the answer holds reserved memory, so it must keep moving as a body must
+}
+
+// start runs before the first byte of the answer.
+func (w *pacedWriter) start() {
+	if w.started {
+		return
+	}
+	w.started = true
+	w.body.answering()
+	// An answer of known length has been made already, perhaps in a buffer of twice its size.
+	if n, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil {
+		w.account.Answering(2 * n)
+	}
+	w.paced = w.account.Holds()
+}
+
+func (w *pacedWriter) WriteHeader(status int) {
+	w.start()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *pacedWriter) Write(p []byte) (written int, _ error) {
+	if w.start(); !w.paced {
+		return w.ResponseWriter.Write(p)
+	}
+	for stretch := range slices.Chunk(p, bodyStretch) {
+		_ = w.body.control.SetWriteDeadline(time.Now().Add(stallLimit)) // fails only where there is no socket
+		n, err := w.ResponseWriter.Write(stretch)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Unwrap serves http.ResponseController.
+func (w *pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -118,5 +118,5 @@ func BadBody(err error) error {
 	case errors.Is(err, memory.ErrTooLarge):
 		return Errorf(http.StatusRequestEntityTooLarge, "%v", err)
 	}
-	return Errorf(http.StatusBadRequest, "malformed request body: %v", err)
+	return Invalid("malformed request body: %v", err)
 }

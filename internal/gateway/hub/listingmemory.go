@@ -49,14 +49,9 @@ func reserveWholeTree(ctx context.Context, at catalog.Commit, withIDs bool) (*wh
 	if withIDs {
 		each = entryMemory
 	}
-	t := &wholeTree{ctx: ctx}
 	// Begin leaves room beside the reservation for a page of the longest paths.
 	n := at.Count * (each + 4*usualPath)
-	if err := memory.Begin(ctx, n); err != nil {
-		return nil, err
-	}
-	t.reserved = n
-	return t, nil
+	return &wholeTree{ctx, n}, memory.Begin(ctx, n)
 }
 
 func (t *wholeTree) add(page catalog.TreeEntries) error {

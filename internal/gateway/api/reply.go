@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -36,3 +37,6 @@ func BaseURL(r *http.Request) string {
 	}
 	return "http://" + r.Host
 }
+
+// EscapePath escapes a file's path for a URL, and keeps its slashes.
+func EscapePath(p string) string { return strings.ReplaceAll(url.PathEscape(p), "%2F", "/") }

@@ -1,4 +1,4 @@
-package xetapi
+package api
 
 import (
 	"net/http/httptest"
@@ -7,13 +7,14 @@ import (
 	"time"
 )
 
-func TestHoldWritesOnlyAfterAHeartbeat(t *testing.T) {
+func TestKeepAliveWritesOnlyAfterAHeartbeat(t *testing.T) {
+	const heartbeat = 10 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		for wait, want := range map[time.Duration]string{heartbeat / 2: "", 7 * heartbeat / 2: "..."} {
 			w := httptest.NewRecorder()
-			h := startHold(w, "text/plain", ".")
+			stop := KeepAlive(w, heartbeat, "text/plain", ".")
 			time.Sleep(wait)
-			if started := h.end(); started != (want != "") || w.Flushed != started || w.Body.String() != want {
+			if started := stop(); started != (want != "") || w.Flushed != started || w.Body.String() != want {
 				t.Errorf("after %v: started %v, body %q", wait, started, w.Body)
 			}
 		}

@@ -1,0 +1,100 @@
+// Package api is what every public route of a gateway shares. A request meets its parts in this order:
+//
+//  1. Accept gives it an account in the memory budget, ties its changes to its connection, and
+//     cuts it off if its body or its answer stops moving (accept.go, pace.go).
+//  2. Auth or a Pass says who sent it and what they may do (auth.go, pass.go).
+//  3. Its body is decoded once there is memory for that (decode.go).
+//  4. It reaches the catalog through a Lookup, which reserves memory for large answers, and waits
+//     for the control nodes no longer than Hold allows (lookup.go, answermemory.go).
+//  5. It is answered with JSON, a Download or a slow reply (reply.go, download.go, keepalive.go).
+//  6. Or it is refused in the Hub's format, worded so that the stock client does not take its old
+//     copy for the answer (errors.go, fallback.go, stock.go).
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/fair"
+	"granary/internal/gateway/bulksend"
+	"granary/internal/gateway/memory"
+)
+
+// How long a request waits for memory. A change waits as long as an upload does
+// for staging room, since the stock client sends some of them only once.
+const (
+	readsWait   = time.Minute
+	changesWait = 20 * time.Minute
+)
+
+// accepted is what Accept keeps in a request's context.
+type accepted struct {
+	at   time.Time
+	body *movingBody
+}
+
+type acceptedKey struct{}
+
+// Accept wraps all of a gateway's public routes. It gives each request an account in the memory
+// budget, and tells the catalog's client how to see whether the caller has hung up. It cuts off
+// a client that keeps a request open by not sending its body or not taking its answer.
+func Accept(budget *fair.Pool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wait := changesWait
+		if onlyReads(r) {
+			wait = readsWait
+		}
+		conn := r.Context()
+		ctx := remote.ForClient(conn, func() bool { return bulksend.HungUp(conn) })
+		ctx, account := memory.Open(ctx, budget, wait)
+		defer account.Close()
+		body := &movingBody{ReadCloser: r.Body, control: http.NewResponseController(w), ended: r.ContentLength == 0}
+		out := &pacedWriter{ResponseWriter: w, body: body, account: account}
+		defer out.start()
+		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{time.Now(), body})) // a copy: the server looks at its own request's body
+		r.Body = body
+		next.ServeHTTP(out, r)
+	})
+}
+
+func onlyReads(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead
+}
+
+// Serve runs a route that returns its refusal before it has written anything. One
+// that only reads is run again if it turns out to need more memory than it has reserved.
+func Serve(r *http.Request, route func() error) error {
+	if onlyReads(r) {
+		return memory.Repeatable(r.Context(), route)
+	}
+	return route()
+}
+
+// admit says whose token a request has been found to carry. Zero is nobody's.
+func admit(ctx context.Context, user catalog.UserID) {
+	memory.Identify(ctx, user)
+	if a, ok := ctx.Value(acceptedKey{}).(accepted); ok {
+		a.body.hasToken.Store(user != 0)
+	}
+}
+
+// arrival returns when Accept first saw the request.
+func arrival(r *http.Request) time.Time {
+	if a, ok := r.Context().Value(acceptedKey{}).(accepted); ok {
+		return a.at
+	}
+	return time.Now()
+}
+
+// Handler is a route that returns its refusal, before it has written anything.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	RequestID(w)
+	if err := Serve(r, func() error { return h(w, r) }); err != nil {
+		WriteError(w, r, err)
+	}
+}

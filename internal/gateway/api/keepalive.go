@@ -1,0 +1,39 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// KeepAlive keeps a client waiting while a route works. If the route calls stop within the first
+// interval, nothing has been written and it may choose any status. After that the client has been
+// sent a 200, and filler at every interval. The route must not use w until it has called stop.
+func KeepAlive(w http.ResponseWriter, interval time.Duration, contentType, filler string) (stop func() (started bool)) {
+	stopping, stopped := make(chan struct{}), make(chan bool)
+	go func() {
+		tick := time.NewTicker(interval)
+		defer tick.Stop()
+		for started := false; ; started = true {
+			select {
+			case <-stopping:
+				stopped <- started
+				return
+			case <-tick.C:
+			}
+			if !started {
+				w.Header().Set("Content-Type", contentType)
+			}
+			w.Write([]byte(filler))
+			_ = http.NewResponseController(w).Flush() // a client that has gone ends the request's context
+		}
+	}()
+	return sync.OnceValue(func() bool {
+		close(stopping)
+		return <-stopped
+	})
+}
+
+// AppendJSON sends v as the next line of an answer that has begun.
+func AppendJSON(w http.ResponseWriter, v any) { _ = json.NewEncoder(w).Encode(v) }

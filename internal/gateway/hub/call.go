@@ -1,0 +1,127 @@
+package hub
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/upload"
+)
+
+// call is one authenticated request.
+type call struct {
+	*Server
+	api.Lookup
+	w      http.ResponseWriter
+	caller api.Caller
+	kind   catalog.RepoType
+	repo   catalog.Repo // set by inRepo
+	asText bool         // set by raw
+}
+
+func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
+	return &call{Server: s, Lookup: api.Lookup{Request: r, Cluster: s.Auth.Cluster}, w: w}
+}
+
+func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		r, caller, err := s.Auth.Authenticate(r)
+		if err != nil {
+			return err
+		}
+		c := s.newCall(w, r)
+		c.caller, c.kind = caller, t
+		err = serve(c)
+		if err != nil && caller.ID != 0 && r.ContentLength != 0 {
+			// A client that is still sending would see a reset, not the reason.
+			_, _ = io.CopyN(io.Discard, r.Body, maxDrain)
+		}
+		return err
+	}
+}
+
+// inRepo finds the repository that the URL names, and checks the caller's access to it.
+func inRepo(need catalog.Access, serve func(*call) error) func(*call) error {
+	return func(c *call) (err error) {
+		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
+		if c.repo, err = c.Auth.Repo(c.Request, c.caller, c.kind, name, need); err != nil {
+			return err
+		}
+		return serve(c)
+	}
+}
+
+// changing marks what a reader may do, such as opening a pull request, but not with a read-only token.
+func changing(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if err := c.caller.MayChange(); err != nil {
+			return err
+		}
+		return serve(c)
+	}
+}
+
+const (
+	maxJSON  = 4 << 20   // bounds an ordinary request body
+	maxDrain = 256 << 20 // is how much of a refused one is read
+)
+
+type object = map[string]any
+
+func (c *call) body(v any) error  { return api.ReadJSON(c.w, c.Request, maxJSON, v) }
+func (c *call) reply(v any) error { return api.JSON(c.w, http.StatusOK, v) }
+func (c *call) ok() error         { return c.reply(object{}) }
+
+// finish answers a command that has nothing to report.
+func finish[R any](c *call, cmd catalog.Command[R]) error {
+	if _, err := api.Do(c.Lookup, cmd); err != nil {
+		return err
+	}
+	return c.ok()
+}
+
+func (c *call) rev() string            { return c.Request.PathValue("rev") }
+func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
+func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
+
+func (c *call) target() upload.Target {
+	return upload.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
+}
+
+// revision is the commit that the URL names.
+func (c *call) revision() (catalog.Commit, error) {
+	return api.Fresh(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+}
+
+// linkNext points to the next page: path with the request's parameters and this cursor.
+func (c *call) linkNext(path, cursor string) {
+	query := c.Request.URL.Query()
+	query.Set("cursor", cursor)
+	c.w.Header().Set("Link", "<"+c.url(path)+"?"+query.Encode()+`>; rel="next"`)
+}
+
+// limit is the page size that the caller asked for, within most.
+func (c *call) limit(most int) int {
+	if n, err := strconv.Atoi(c.Request.URL.Query().Get("limit")); err == nil && n > 0 {
+		return min(n, most)
+	}
+	return most
+}
+
+// replyParts sends JSON that is already encoded.
+func (c *call) replyParts(parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	c.w.Header().Set("Content-Type", "application/json")
+	c.w.Header().Set("Content-Length", strconv.Itoa(length))
+	c.w.WriteHeader(http.StatusOK)
+	for _, part := range parts {
+		c.w.Write(part)
+	}
+	return nil
+}

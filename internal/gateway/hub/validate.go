@@ -1,0 +1,65 @@
+package hub
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"unicode/utf8"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
+)
+
+// validateCard needs no token: ModelCard.validate sends none, and it reads nothing of the hub's.
+// An upload does send its token, and then does not wait behind callers who have none.
+func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
+	if r.Header.Get("Authorization") != "" {
+		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none
+	}
+	metadata, t, err := readCard(w, r)
+	if err == nil {
+		if err = memory.Use(r.Context(), int64(len(metadata))+cardMemory(metadata)); err == nil {
+			_, _, err = parseCard(metadata, t)
+		}
+	}
+	if errors.Is(err, memory.ErrBusy) {
+		return err
+	} else if err != nil {
+		e := api.Invalid("invalid metadata in %s: %.500v", catalog.CardPath, err)
+		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
+		return e
+	}
+	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": []object{}})
+}
+
+// readCard reads a request to validate a README. Its body may be as large as the
+// README, and decodes to nothing but strings.
+func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ catalog.RepoType, _ error) {
+	const most, small = 2 * maxRegular, 16 << 10
+	size := r.ContentLength
+	if size > most {
+		return "", "", &http.MaxBytesError{Limit: most}
+	} else if size < 0 {
+		size = most
+	}
+	if size > small {
+		// Its metadata is not known yet, so take enough for the worst that it could hold.
+		if err := memory.Expect(r.Context(), min(size*perMark+ifAliases, mostCardMemory)+3*size); err != nil {
+			return "", "", err
+		}
+	}
+	var body bytes.Buffer
+	body.Grow(int(size) + bytes.MinRead)
+	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, most)); err != nil {
+		return "", "", err
+	}
+	if !utf8.Valid(body.Bytes()) {
+		return "", "", errors.New("the request is not UTF-8")
+	}
+	var req struct{ Content, RepoType string }
+	err := json.Unmarshal(body.Bytes(), &req)
+	return metadataOf(req.Content), catalog.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
+}
