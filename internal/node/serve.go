@@ -52,7 +52,7 @@ type public struct {
 
 // routes adds the health checks, which a load balancer makes on the clients' port.
 func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
-	ops = api.Limit(fair.NewPool(0), ops) // they reserve nothing, but can be sent a body that stalls
+	ops = api.Accept(fair.NewPool(0), ops) // they reserve nothing, but can be sent a body that stalls
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if stopping.Load() {
 			// The client then reconnects, to another gateway, before its connection is closed under it.
