@@ -11,7 +11,8 @@ import (
 // ErrCrowded refuses an owner that has too many requests waiting already.
 var ErrCrowded = errors.New("too many requests of one user are waiting")
 
-// maxWaiting is per owner. It lets in a fleet of servers that share one token.
+// maxWaiting is how many requests one owner may have waiting. It allows for many servers that
+// share one token.
 const maxWaiting = 8192
 
 // Pool lends amounts of one resource to owners. These rules keep one owner from
@@ -37,7 +38,7 @@ type Pool struct {
 type queue struct {
 	owner   uint64
 	waiters []*waiter
-	urgent  int // how many of the first waiters are
+	urgent  int // the first this many waiters came from Extend
 }
 
 type waiter struct {
@@ -56,15 +57,16 @@ func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
 	return p.acquire(ctx, owner, amount, false)
 }
 
-// TryAcquire is Acquire for a caller that would sooner do without than wait.
+// TryAcquire is Acquire that never waits. It reports whether the owner got the amount.
 func (p *Pool) TryAcquire(owner uint64, amount int64) bool {
 	ended, end := context.WithCancel(context.Background())
 	end()
 	return p.Acquire(ended, owner, amount) == nil
 }
 
-// Extend is Acquire for a request that holds something already, and so keeps others
-// waiting for as long as it waits itself. Meanwhile its owner's new requests get nothing.
+// Extend is Acquire for a request that holds something already. Such a request keeps others
+// waiting for as long as it waits itself, so it goes first, and its owner's new requests get
+// nothing meanwhile.
 func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {
 	return p.acquire(ctx, owner, amount, true)
 }
@@ -168,7 +170,7 @@ func (p *Pool) queueOf(owner uint64) int {
 func (p *Pool) firstThatFits(q *queue, least int64) int {
 	room, candidates := p.free, q.waiters
 	if held := p.held[q.owner]; q.urgent > 0 {
-		// Only by finishing can these give anything back, so they do not yield to other owners.
+		// Extensions do not yield to other owners, since they give nothing back until they have finished.
 		room, candidates = min(p.free, p.Share()-held), q.waiters[:q.urgent]
 	} else if held > 0 {
 		if room = (p.free - held) / 2; held > least {

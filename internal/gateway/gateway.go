@@ -1,4 +1,9 @@
-// Package gateway puts the parts of the gateway role together.
+// Package gateway puts the parts of the gateway role together, and divides its memory between
+// them.
+//
+// A client's request passes api.Accept, then the log and metrics (observe), then waits until the
+// gateway has joined the cluster (onceJoined). The Xet, LFS and operator APIs have paths of their
+// own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
 
 import (
@@ -54,11 +59,11 @@ func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
 }
 
 const (
-	// leastHeap lets two users make the largest commit at once.
+	// leastHeap is the smallest Go heap that lets two users make the largest commit at once.
 	leastHeap = 480 << 20
-	// programSize is for the code, which is resident too.
+	// programSize is set aside for the program's code, which is resident too.
 	programSize = 32 << 20
-	// sharedHeap holds the caches of catalog answers and of listings, in the least heap.
+	// sharedHeap is what the caches of catalog answers and of listings take of the smallest heap.
 	sharedHeap = 160 << 20
 )
 
@@ -110,8 +115,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	return g, nil
 }
 
-// onceJoined holds requests until the gateway has its id and knows the other nodes.
-// The operator's API passes, since it says why there is no leader to join.
+// onceJoined holds requests until the gateway has its id and knows the other nodes. Requests to
+// the operator's API are let through, since that API explains why there is no leader to join.
 func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {

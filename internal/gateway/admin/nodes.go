@@ -50,8 +50,9 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 	if err != nil {
 		return none, err
 	}
-	// The leader respells the domains that the first release stored only once the
-	// cluster is upgraded. Until then a new host must join them as they are spelt.
+	// The first release stored domains as they were typed, and the leader makes them canonical only
+	// once the cluster is upgraded. Until then a new host must join a domain under its stored
+	// spelling.
 	domainOf, spelling := map[string]string{}, map[string]string{}
 	for _, n := range slices.Backward(known) {
 		domainOf[n.Name], spelling[catalog.CanonicalDomain(n.Domain)] = n.Domain, n.Domain
@@ -73,7 +74,8 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 	return none, err
 }
 
-// drain refuses to start what could never finish, and would stop uploads.
+// drain starts or cancels a drain. It refuses one that would leave too few nodes, since that could
+// never finish and would stop uploads.
 func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, _ error) {
 	n, all, err := s.findNode(r, in.Name)
 	if err != nil {

@@ -1,4 +1,5 @@
-// Package admin is the operator's HTTP API, and the client that the commands use.
+// Package admin is the operator's HTTP API, and the client that the commands use. Each route is a
+// typed constant that both ends share. A guard says who may call it.
 package admin
 
 import (
@@ -89,7 +90,7 @@ func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request
 	})
 }
 
-// handleSlow is handle with no bound but the caller's patience.
+// handleSlow is handle with no time limit. The work ends if the caller leaves.
 func (rt Route[Req, Resp]) handleSlow(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	s.mux.Handle("POST "+Prefix+string(rt), api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.authenticate(r)

@@ -12,7 +12,8 @@ import (
 	"granary/internal/rpc"
 )
 
-// leaderWait outlasts an election. After it, an operator wants to know what is wrong.
+// leaderWait is longer than an election takes. After it, the operator is told why there is no
+// leader.
 const leaderWait = 15 * time.Second
 
 // Server serves every path under Prefix.
@@ -54,8 +55,8 @@ func (s *Server) AwaitLeader(ctx context.Context, wait time.Duration) error {
 	return nil
 }
 
-// explain says why there is no leader, if that is the error. No token can be
-// checked then, so anyone may hear it; it gives names but no addresses.
+// explain adds to an error why there is no leader, if that is the cause. No token can be checked
+// then, so anyone may read the answer. It therefore gives nodes' names but not their addresses.
 func (s *Server) explain(ctx context.Context, err error) error {
 	if status := rpc.Status(err); status >= 400 && status < 500 && status != http.StatusUnauthorized && !errors.Is(err, remote.ErrUnavailable) {
 		return api.Errorf(status, "%v", err)

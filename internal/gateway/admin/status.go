@@ -24,10 +24,10 @@ const StatusRoute Route[struct{}, Status] = "status"
 // CacheReport names the heartbeat report that holds a gateway's cache.Stats.
 const CacheReport = "cache"
 
-// slowAt is the slowness from which a host is named. Less is often noise.
+// slowAt is the slowness from which the status names a host. Less than that is often noise.
 const slowAt = 4
 
-// Status is the keeper's view, with what the other nodes report.
+// Status is what the leader's upkeep knows, with what the other nodes report.
 type Status struct {
 	upkeep.Status
 	remote.Upgrade
@@ -36,7 +36,8 @@ type Status struct {
 	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
 }
 
-// SlowHost is a host that stagers or gateways avoid, as the least pleased sees it.
+// SlowHost is a host that stagers or gateways avoid, as measured by the node that finds it
+// slowest.
 type SlowHost struct {
 	Name           string  `json:"name"`
 	Slowness       float64 `json:"slowness"` // its time for a shard, as a multiple of the usual
@@ -45,7 +46,7 @@ type SlowHost struct {
 	Failing        bool    `json:"failing"`
 }
 
-// Status asks the leader. The caller checks access.
+// Status asks the leader for the cluster's status. The caller checks access.
 func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	if st.Status, err = remote.Call(ctx, s.cluster, upkeep.StatusMethod, struct{}{}); err != nil {
 		return st, err
@@ -63,7 +64,8 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	return st, err
 }
 
-// addReports skips a report that does not decode: a node may lack it.
+// addReports sums the nodes' cache statistics and finds the slow hosts. It skips a report that
+// does not decode, since not every node sends each kind.
 func (st *Status) addReports() {
 	worst := map[string]shardio.HostScore{}
 	for _, n := range st.Nodes {
@@ -164,7 +166,7 @@ func (st Status) Safety() (safe bool, why string) {
 	return true, why
 }
 
-// Note says what is the matter with a node, or is empty.
+// Note says what is wrong with a node, or returns "" if nothing is.
 func (st Status) Note(n upkeep.NodeStatus) string {
 	var notes []string
 	add := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }

@@ -86,7 +86,8 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	}
 }
 
-// warm loads the terms that start within the slice, each at its owner.
+// warm loads the terms that start within the slice, each into the cache of the gateway that owns
+// it.
 func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slice) error {
 	file, err := remote.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
 	if err != nil {

@@ -54,7 +54,7 @@ func Accept(budget *fair.Pool, next http.Handler) http.Handler {
 		body := &movingBody{ReadCloser: r.Body, control: http.NewResponseController(w), ended: r.ContentLength == 0}
 		out := &pacedWriter{ResponseWriter: w, body: body, account: account}
 		defer out.start()
-		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{time.Now(), body})) // a copy: the server looks at its own request's body
+		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{time.Now(), body})) // The server must keep its own body, so this is a copy.
 		r.Body = body
 		next.ServeHTTP(out, r)
 	})
@@ -73,7 +73,8 @@ func Serve(r *http.Request, route func() error) error {
 	return route()
 }
 
-// admit says whose token a request has been found to carry. Zero is nobody's.
+// admit records whose token a request carries, which decides its share of memory and how slowly it
+// may send. The user is zero if it carries none.
 func admit(ctx context.Context, user catalog.UserID) {
 	memory.Identify(ctx, user)
 	if a, ok := ctx.Value(acceptedKey{}).(accepted); ok {

@@ -25,8 +25,8 @@ func TextMemory(texts ...string) (n int64) {
 // objectMemory is for a small JSON object that is built as a map, apart from its texts.
 const objectMemory = 1 << 10
 
-// expectAnswer reserves memory for the answer to a query, if it can be large.
-// Listings are left to their callers, who know how many entries a revision has.
+// expectAnswer reserves memory for the answer to a query, if it can be large. Tree listings are
+// left to their callers, which know how many entries a revision has.
 func expectAnswer(ctx context.Context, query any) error {
 	switch q := query.(type) {
 	case catalog.ListRefs, catalog.History, catalog.GetDiscussion, catalog.Diff:
@@ -39,7 +39,8 @@ func expectAnswer(ctx context.Context, query any) error {
 	return nil
 }
 
-// answerMemory is what the answer to one of those queries takes, with what a route makes of it.
+// answerMemory is what a large answer from the catalog takes, together with the JSON or page that
+// a route makes of it.
 func answerMemory(answer any) (n int64) {
 	switch a := answer.(type) {
 	case []catalog.Ref:

@@ -25,7 +25,7 @@ type Caller struct{ catalog.Bearer }
 // NewToken returns a fresh secret. Store only catalog.HashToken of it.
 func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
 
-// The stock client matches this message exactly.
+// The stock client recognises a bad token by this exact message.
 var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Authorization header")
 
 var errNoToken = Errorf(http.StatusUnauthorized, "this needs a token: set HF_TOKEN or run `hf auth login`")
@@ -97,8 +97,8 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 // SessionCookie holds the token that a browser signed in with.
 const SessionCookie = "granary_session"
 
-// WithSession lets the cookie stand for a token. Browsers send it unasked, so
-// next must change nothing, or refuse requests that another site has made.
+// WithSession lets the session cookie stand for a token. Browsers send the cookie with every
+// request, so next must change nothing, or must refuse requests that another site has made.
 func WithSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if cookie, err := r.Cookie(SessionCookie); err == nil && r.Header.Get("Authorization") == "" {
@@ -108,7 +108,8 @@ func WithSession(next http.Handler) http.Handler {
 	})
 }
 
-// Lifetime shortens that of a token which the caller makes, so that it does not outlive the caller's own.
+// Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
+// caller's own token.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	if left := max(time.Until(c.Token.Expires), 1); !c.Token.Expires.IsZero() && (asked == 0 || asked > left) {
 		return left
@@ -132,7 +133,8 @@ func (c Caller) MayChange() error {
 	return c.SignedIn()
 }
 
-// MayOperate refuses all but operators. Commands need MayChange too.
+// MayOperate refuses everyone but operators. A route that changes something must call MayChange
+// too.
 func (c Caller) MayOperate() error {
 	if c.ID != 0 && !c.Operator {
 		return Errorf(http.StatusForbidden, "only an operator may do this")
@@ -140,7 +142,7 @@ func (c Caller) MayOperate() error {
 	return c.SignedIn()
 }
 
-// MayBrowse refuses a caller with no token, unless the hub is open to them.
+// MayBrowse refuses a caller with no token, unless the hub allows anonymous reads.
 func (a *Auth) MayBrowse(c Caller) error {
 	if a.AnonymousRead {
 		return nil
@@ -148,14 +150,15 @@ func (a *Auth) MayBrowse(c Caller) error {
 	return c.SignedIn()
 }
 
-// Over plain HTTP the stock client recognises a 401 only by this code.
+// errHidden answers a caller with no token, whether or not the repository exists. Over plain HTTP
+// the stock client recognises the 401 only by this code.
 var errHidden = &Error{
 	Status: http.StatusUnauthorized, Code: string(catalog.RepoNotFound),
 	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
 }
 
-// Repo finds a repository in which the caller has the role; any role above Read
-// also needs MayChange. r must come from Authenticate.
+// Repo finds a repository to which the caller has the needed access. Any access above Read also
+// needs a token that is not read-only. r must come from Authenticate.
 func (a *Auth) Repo(r *http.Request, c Caller, t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
 	if a.MayBrowse(c) != nil {
 		return catalog.Repo{}, errHidden

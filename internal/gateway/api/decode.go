@@ -24,7 +24,7 @@ const (
 const (
 	memoryPerByte  = 12
 	memoryPerValue = 768
-	// usualValues is how many are reserved for before they have been counted.
+	// usualValues is how many values memory is reserved for before they have been counted.
 	usualValues = 4096
 	// smallBody is read before anything is reserved, so that a usual request needs no reservation.
 	smallBody = 16 << 10
@@ -86,7 +86,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	return body, nil
 }
 
-// countJSON gives at least the number of values in a text, and its greatest depth, without checking its syntax.
+// countJSON returns an upper bound on the number of values in a text, and its greatest depth. It
+// does not check the syntax.
 func countJSON(text []byte) (values, deepest int) {
 	values = 1
 	for i, depth, quoted := 0, 0, false; i < len(text); i++ {

@@ -58,8 +58,8 @@ func (d *Download) Finish(err error) error {
 	return err
 }
 
-// ParseRange reads one range of a Range header, without "bytes=", as [from, to)
-// within size. It cannot be satisfied if from is size.
+// ParseRange reads one range of a Range header, without "bytes=", as [from, to) within size. If
+// from equals size, the range cannot be satisfied.
 func ParseRange(spec string, size int64) (from, to int64, ok bool) {
 	first, last, isRange := strings.Cut(strings.TrimSpace(spec), "-")
 	a, errA := strconv.ParseUint(first, 10, 64)

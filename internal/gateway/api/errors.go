@@ -27,7 +27,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// passing reports whether the same request may succeed later.
+// passing reports whether the failure is temporary, so that the same request may succeed later.
 func (e *Error) passing() bool {
 	return e.Status >= 500 && e.Status != http.StatusNotImplemented ||
 		e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
@@ -76,7 +76,8 @@ func Explain(err error) *Error {
 		return Errorf(http.StatusRequestEntityTooLarge, "the request is larger than the limit of %d bytes", e.Limit)
 	}
 	if errors.Is(err, remote.ErrUnavailable) {
-		// Not err itself, which holds addresses: no token has been checked.
+		// The message leaves out err, which holds addresses, because the caller's token has not been
+		// checked.
 		return &Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,
 			Message: "the hub is unavailable, because " + remote.ErrUnavailable.Error() + "; try again"}
 	}

@@ -27,7 +27,7 @@ type stockLookup struct {
 	revision string // empty if the URL names none
 }
 
-// deploy/haproxy.cfg has the same paths.
+// These patterns find the stock client's lookups. deploy/haproxy.cfg has the same paths.
 var (
 	listingPath = regexp.MustCompile(`^/api/(?:models|datasets)/[^/]+/[^/]+(?:$|/(?:revision|tree|paths-info)/([^/]+))`)
 	filePath    = regexp.MustCompile(`^(?:/datasets)?/[^/]+/[^/]+/resolve/([^/]+)/`)
@@ -71,9 +71,10 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	return &reworded
 }
 
-// mustEndDownload covers a token that has expired or been revoked, and a
-// repository that went away after a snapshot had begun, and so had its commit id.
-// A download by branch keeps RepoNotFound, which programs catch.
+// mustEndDownload reports whether a refusal has to be reworded to make a download fail. That is so
+// if the token has expired or been revoked, or if the repository went away after a snapshot had
+// begun, which then asks by commit id. A download by branch keeps RepoNotFound, which programs
+// catch.
 func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken {
 		return l.Downloading || !l.MarksDownloads && l.revision != ""

@@ -13,9 +13,9 @@ import (
 const (
 	// holdTime is how long a request waits for the control nodes.
 	holdTime = time.Minute
-	// turnTime takes its place for the stock client's lookups, which are then told
-	// to ask again. The client asks 20 times, so it too waits a minute in all.
-	// deploy/haproxy.cfg gives a HEAD 7 s, and the client gives it 10 s.
+	// turnTime replaces holdTime for the stock client's lookups, which are then told to ask again. The
+	// client asks 20 times, so it too waits a minute in all. It must stay below the 7 s that
+	// deploy/haproxy.cfg gives a HEAD, and the client's 10 s.
 	turnTime = 3 * time.Second
 )
 
@@ -31,8 +31,8 @@ func Hold(r *http.Request) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(r.Context(), turnTime)
 }
 
-// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever
-// are package cluster's, each bounded by Hold.
+// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call their
+// namesakes in package remote within Hold, and charge the answer to the request's memory.
 type Lookup struct {
 	Request *http.Request
 	Cluster *remote.Client

@@ -17,8 +17,8 @@ import (
 // spends between reads, as when it holds an upload on purpose, is not counted.
 const bodyStretch = 256 << 10
 
-// patience is how long a caller has to send one stretch, and how long to finish a
-// body that the handler has answered without reading.
+// patience is how long a caller has to send one stretch, and how long it has to send the rest of a
+// body that the route answered without reading.
 type patience struct{ stretch, unread time.Duration }
 
 var (
@@ -32,11 +32,11 @@ type movingBody struct {
 	control  *http.ResponseController
 	hasToken atomic.Bool
 
-	read   int           // of this stretch
-	waited time.Duration // for it
+	read   int           // bytes of the current stretch
+	waited time.Duration // time spent waiting for them
 
 	mu    sync.Mutex
-	ended bool // there is nothing more to wait for
+	ended bool // the body has ended or failed, so no deadline is set again
 }
 
 func (b *movingBody) patience() patience {

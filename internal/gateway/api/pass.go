@@ -17,7 +17,7 @@ type Pass struct {
 	Token catalog.TokenHash // zero if the caller had none
 }
 
-// NewPass is for a request that Authenticate and Repo have admitted.
+// NewPass makes a pass for a request that Authenticate and Repo have admitted.
 func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
 	p := Pass{User: c.ID, Repo: repo.ID}
 	if c.ID != 0 {
@@ -34,7 +34,7 @@ func (p Pass) Check(r *http.Request, c *remote.Client) (*http.Request, error) {
 	return confirm(r, c, func(ctx context.Context) error { return p.Holds(ctx, c) })
 }
 
-// Holds is Check for a caller that has made the confirmation.
+// Holds is Check for a context that has been confirmed already.
 func (p Pass) Holds(ctx context.Context, c *remote.Client) error {
 	if p.User != 0 {
 		if _, err := checkToken(remote.Granted(ctx, c, catalog.Identify{Hash: p.Token})); err != nil {

@@ -24,7 +24,7 @@ func JSON(w http.ResponseWriter, status int, v any) error {
 	return nil
 }
 
-// Flag reads a boolean parameter in any spelling that clients use.
+// Flag reads a boolean parameter, which clients write as 1, true or True.
 func Flag(value string) bool { return value == "1" || strings.EqualFold(value, "true") }
 
 // Time formats a time as every client version can parse it.

@@ -11,11 +11,11 @@ import (
 // sent a request. It decides only how an answer is worded, never what is allowed.
 type StockClient struct {
 	major, minor int
-	// Downloading is set if the client marked the request as part of
-	// hf_hub_download or snapshot_download.
+	// Downloading is set if the client marked the request as part of hf_hub_download or
+	// snapshot_download.
 	Downloading bool
-	// MarksDownloads is set if the client would have done so. Otherwise a
-	// download's requests look like those of file_exists and HfFileSystem.
+	// MarksDownloads is set if this client marks all such requests. Otherwise a download's requests
+	// look like those of file_exists and HfFileSystem.
 	MarksDownloads bool
 }
 

@@ -22,20 +22,21 @@ const (
 	bytesPerListedChunk = 48
 	// smallFile is the size below which a file is not worth a query of its own.
 	smallFile = 32 << 20
-	// answerWithin bounds a query, which blocks its file in the client. A miss costs a resend.
+	// answerWithin bounds a query, because the client stops work on the file until it has the answer.
+	// A query that times out only makes the client send chunks again.
 	answerWithin = 20 * time.Second
 )
 
 // ErrNoMatch means that the hub has nothing to offer for a chunk.
 var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
 
-// Answer answers a query about a chunk by calling send. It describes the whole
-// file that holds the chunk. On a miss it describes the target's head instead,
-// and for a small file also the head of that file's repository, but only if
-// offerHead agrees: a client needs each head once.
+// Answer answers a query about a chunk by calling send. It describes the whole file that holds the
+// chunk, and for a small file also the head of that file's repository. If no file holds the chunk,
+// it describes the target's head. A head is included only if offerHead agrees, since a client
+// needs each head once.
 //
-// It reveals only files that the user can read. Their chunks' hashes are keyed,
-// and other chunks of the same bundles are blank.
+// The chunks' hashes are keyed, and chunks of the same bundles that belong to other files are
+// blank.
 func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -64,7 +65,8 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	if err != nil {
 		return err
 	}
-	// Equal answers on one day are equal bytes, which the client indexes only once.
+	// The dates change once a day, so equal answers have equal bytes, which the client indexes only
+	// once.
 	today := time.Now().Truncate(24 * time.Hour)
 	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
 }
@@ -109,8 +111,8 @@ func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Ha
 	return fileread.Layout{Refs: l.Refs, Terms: l.Terms[first:]}, nil
 }
 
-// covering keeps the first terms whose bundles' listings have at most limit
-// chunks in all, and sorts them by bundle. It returns that number of chunks too.
+// listable keeps as many of the first terms as fit in one answer, and sorts them by bundle. It
+// also returns how many chunks their listings will have.
 func listable(l fileread.Layout) (_ fileread.Layout, chunks int64) {
 	ends, n := make([]uint32, len(l.Refs)), 0
 	for ; n < len(l.Terms); n++ {

@@ -40,7 +40,9 @@ func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Secret) *Fin
 		recentHeads: must.Get(lru.New[upload.Target, recentHead](64))}
 }
 
-// FindChunk confirms only a hit, which rests on the user's access. Most queries miss, and each blocks its file.
+// FindChunk returns a file that holds the chunk and that the user can read. Most queries miss, so
+// a miss is answered without waiting for a confirmation. A hit is confirmed, since it rests on the
+// user's access.
 func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash) (catalog.Located, error) {
 	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
 	if _, err := remote.Peek(ctx, d.cluster, q); err != nil {
@@ -54,10 +56,10 @@ func RecordMemory(f catalog.Located) int64 {
 	return int64(512 + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
 }
 
-// EachFound answers a FindFiles query for the sums, in order, in as many parts as the
-// catalog needs. The request is charged for each part until visit returns.
+// EachFound runs a FindFiles query in as many parts as the catalog needs, and visits each part's
+// answer in order. The request has memory reserved for a part while visit runs.
 func (d *Finder) EachFound(ctx context.Context, q catalog.FindFiles, visit func([]catalog.Located) error) error {
-	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // by MaxFileBundles and QueryBudget
+	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // these follow from MaxFileBundles and QueryBudget
 	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
 		if err := memory.Expect(ctx, min(int64(len(sums))*mostPerFile, mostPerAnswer)); err != nil {
 			return err

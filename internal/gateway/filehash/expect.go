@@ -14,10 +14,10 @@ import (
 	"granary/internal/rpc"
 )
 
-// Everything here is a guess about an upload in progress. It may be skipped or
-// fail unnoticed: whoever needs the bytes later reads them then.
+// The work in this file rests on guesses about an upload in progress. It may be skipped or fail
+// unnoticed, since whoever needs the bytes later reads them then.
 const (
-	guessesAtOnce = 512 // half of them for one user
+	guessesAtOnce = 512 // one user can have half of them
 	guessFor      = 10 * time.Minute
 	tellWithin    = 5 * time.Second
 	termsAtOnce   = 48
@@ -38,7 +38,8 @@ func (s *Hasher) guess(user catalog.UserID, job func(context.Context) error) {
 	}
 }
 
-// tell calls a gateway, or here if that is this one or is down.
+// tell calls m on a gateway, and ignores the result. If that gateway is this one or is down, it
+// calls here instead.
 func tell[Req any](ctx context.Context, s *Hasher, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
@@ -62,9 +63,9 @@ type expected struct {
 
 const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 
-// Expect says that a client is about to chunk files of these sizes. Meanwhile
-// the hub loads the head's chunk tables, for dedup answers, and each likely
-// previous version into the cache of its home, for SHA-256.
+// Expect notes that a client is about to chunk files of these sizes. Meanwhile the hub loads the
+// head's chunk tables, for dedup answers. It also loads each likely previous version into the
+// cache of its home, for the SHA-256.
 func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return
@@ -74,7 +75,8 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 		if err != nil {
 			return err
 		}
-		// Tables go first: the client is about to wait for them, and on the hosts they would queue behind the data.
+		// The tables go first, because the client is about to wait for them, and on the hosts they would
+		// queue behind the data.
 		previous := predecessors(head, sizes)
 		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
 			return err
@@ -96,8 +98,9 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	})
 }
 
-// predecessors picks for each size the newest file that has it. For the bytes
-// left over, as after resharding, it picks the newest of the other files.
+// predecessors guesses which of the head's files an upload replaces. For each size it picks the
+// newest file that has it. If bytes are left over, as when a checkpoint is split differently, it
+// picks the newest of the other files.
 func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Located) {
 	wanted, left := map[int64]int{}, int64(0)
 	for _, size := range sizes {
@@ -154,7 +157,8 @@ type arrival struct {
 
 const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
-// Announce tells the homes of the head's largest files about a bundle.
+// Announce tells the homes of the head's largest files that an upload has sent a bundle, for their
+// followers.
 func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 	s.guess(to.User, func(ctx context.Context) error {
 		head, err := s.Dedup.Head(ctx, to)

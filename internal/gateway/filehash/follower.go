@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// defaultFollowFrom is the size below which a mostly unchanged file fills no bundle before its end.
+	// defaultFollowFrom is the smallest file that gets a follower. An edit of a smaller one seldom
+	// fills a bundle before the upload ends.
 	defaultFollowFrom = 512 << 20
 	// followedPerByte is how many bytes of a file one byte of a follower's memory describes.
 	followedPerByte = 1000
@@ -31,7 +32,7 @@ type follower struct {
 	cancel   context.CancelFunc
 	done     chan struct{}
 
-	// These are the goroutine's until done is closed.
+	// Only the follower's goroutine may use these until done is closed.
 	guess  fileread.Layout
 	digest *digest
 }
@@ -47,7 +48,7 @@ type followers struct {
 	room int64 // bytes of further files that may be followed
 }
 
-// follow starts a follower, in place of any that an earlier try left.
+// follow starts a follower, in place of any that an earlier try at the same upload left.
 func (s *Hasher) follow(id followerID, previous fileread.Layout) {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &follower{size: previous.Size(), arrivals: make(chan bundle.Ref, maxUnread), cancel: cancel, done: make(chan struct{})}
@@ -93,7 +94,7 @@ func (f *follower) run(ctx context.Context, s *Hasher, sum catalog.SHA256, previ
 	return err
 }
 
-// stop returns the guess, and the marks that were left in it.
+// stop ends the follower, and returns its guess and the marks that it left while hashing that.
 func (f *follower) stop() (fileread.Layout, []mark) {
 	f.cancel()
 	if <-f.done; f.digest == nil {

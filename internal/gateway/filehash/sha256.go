@@ -24,7 +24,8 @@ var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 }, []string{"when"})
 
 const (
-	// A file's trail is about this many marks at most, of 140 bytes each.
+	// A trail is the marks of one file, in order. It has about marksPerFile at most, of 140 bytes
+	// each.
 	marksPerFile = 128
 	minMarkGap   = 2 << 20
 	maxTrails    = 4096
@@ -36,7 +37,8 @@ type mark struct {
 	state  []byte
 }
 
-// digest computes a SHA-256 and leaves a trail of marks, from which any file that starts the same way can go on.
+// digest computes a SHA-256 and leaves a trail of marks. Hashing any file that starts the same way
+// can resume from one of them.
 type digest struct {
 	sha          hash.Hash
 	offset, next int64
@@ -44,7 +46,8 @@ type digest struct {
 	trail        []mark
 }
 
-// resume returns a hasher for a file of the given size, at the last mark of trail that is within shared bytes.
+// resume returns a digest for a file of the given size whose first shared bytes are those of the
+// trail's file. It starts at the last mark within them.
 func resume(trail []mark, shared, size int64) *digest {
 	h := &digest{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
 	for _, m := range trail {
@@ -73,7 +76,7 @@ func (h *digest) mark() {
 	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
 }
 
-// fileVersion is a recorded file's bytes.
+// fileVersion is a recorded file, with its terms.
 type fileVersion struct {
 	SHA256 catalog.SHA256
 	Layout fileread.Layout
@@ -117,7 +120,8 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	return sum, nil
 }
 
-// advance feeds h the rest of l. Even after an error, h has had a prefix of l and nothing else.
+// advance feeds h the rest of l. After an error h has still been fed only a prefix of l, so it
+// stays usable.
 func (s *Hasher) advance(ctx context.Context, h *digest, l fileread.Layout, when string) error {
 	if err := s.hashing.Acquire(ctx, 1); err != nil {
 		return err
@@ -145,7 +149,7 @@ type cursor struct {
 	chunk, end      int
 }
 
-// next reports false at the end, and if a table cannot be read.
+// next moves to the next chunk. It reports false at the end, and if a table cannot be read.
 func (c *cursor) next(ctx context.Context, s *Hasher) bool {
 	if c.chunk++; c.chunk < c.end {
 		return true

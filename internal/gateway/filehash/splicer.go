@@ -9,15 +9,17 @@ import (
 	"granary/internal/gateway/fileread"
 )
 
-// splicer guesses the start of a file's next version from the old version and
-// the bundles that an upload sends, supposing that the file was edited in place.
+// splicer guesses the start of a file's next version from the old version and the bundles that an
+// upload sends, supposing that the file was edited in place.
 //
-// A bundle holds runs of new chunks, in file order, but does not say where they
-// go, or in which file. A run starts where an old chunk did and the edit lies
-// further on, so its first chunk has that old chunk's lead: it is an anchor. A
-// run ends on an old boundary, and the old chunks are kept up to the next
-// anchor. Landing on a boundary by chance is a 1 in 65,536 event, so it also
-// tells which bundles with no anchor, from the middle of a long run, are ours.
+// A bundle holds runs of new chunks, in file order, but does not say where they go, or in which
+// file. A run starts where an old chunk did, and the edit lies further on, so its first chunk has
+// the same leading bytes (the lead) as that old chunk. Such a chunk is called an anchor. A run
+// ends on a boundary between old chunks, and the old chunks are kept from there to the next
+// anchor.
+//
+// A bundle from the middle of a long run has no anchor. The chance of ending on a boundary by
+// accident is 1 in 65,536, so that test also tells which such bundles belong to this file.
 type splicer struct {
 	guess fileread.Layout
 	lost  bool // the upload is not such an edit: no more can be guessed
@@ -30,7 +32,7 @@ type splicer struct {
 	unplaced []newRun // the latest bundles that had no anchor
 }
 
-// maxUnplaced bounds the search through their subsets.
+// maxUnplaced is small because endRun tries every subset of the unplaced bundles.
 const maxUnplaced = 10
 
 // newRun is chunks [start, end) of a new bundle.
@@ -48,7 +50,7 @@ func newSplicer(oldRefs []bundle.Ref) *splicer {
 	return &splicer{guess: fileread.Layout{Refs: slices.Clip(oldRefs)}, offsets: []int64{0}, leads: map[uint64]int32{}}
 }
 
-// addOld must be called for each term of the old version, in order, before addNew.
+// addOld adds a term of the old version. Call it for each term, in order, before addNew.
 func (s *splicer) addOld(t catalog.Term, table bundle.Table) {
 	for c := t.Start; c < t.End; c++ {
 		index, lead, size := len(s.places), table.Lead(int(c)), fileread.ChunkSize(table, int(c))

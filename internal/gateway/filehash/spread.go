@@ -19,9 +19,9 @@ import (
 	"granary/internal/rpc"
 )
 
-// Sum fills in each draft's SHA-256 and home. A file's hash fixes its
-// bytes, so one that was hashed before, by anyone, is not read again. The
-// others go to the home of their previous version, which has most of their bytes.
+// Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash
+// fixes its bytes, so one that was hashed before, by anyone, is not read again. The others go to
+// the home of their previous version, which has most of their bytes.
 func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Located) error {
 	const hashesPerQuery = 4096
 	var unknown []*catalog.Located
@@ -40,7 +40,7 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Loc
 			}
 		}
 	}
-	// The longest start first, since nothing can speed one file up.
+	// The longest files start first, since one file cannot be shared between cores.
 	slices.SortStableFunc(unknown, func(a, b *catalog.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
 	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
@@ -57,8 +57,9 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Loc
 	})
 }
 
-// assign gives large files their homes, and returns how many gateways there are. New
-// files stay here, where they arrived, until this gateway's cores or cache would be full.
+// assign gives each large file a home, and returns a request for every file and the number of
+// gateways. New files stay on this gateway, where they arrived, until they would fill half of its
+// cores or cache.
 func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*catalog.Located) (_ []sumRequest, gateways int) {
 	var earlier *overlaps
 	if len(files) > 0 && files[0].Size >= largeFile {
@@ -96,7 +97,8 @@ func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
 	return m.Peer(), ok && m.Up && id != s.Cluster.Self().ID
 }
 
-// sumThere may take minutes, so it probes the gateway to notice one that is paused or cut off.
+// sumThere has another gateway hash a file. That may take minutes, so it probes the gateway
+// meanwhile, and gives up on one that is paused or cut off.
 func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
 	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
 	ctx, cancel := context.WithCancel(ctx)
@@ -127,7 +129,8 @@ type holding struct {
 	start, end uint32
 }
 
-// overlaps leaves out whatever it cannot read, since it only guides a choice.
+// overlaps indexes the target's head. It leaves out whatever it cannot read, since the result only
+// guides a choice.
 func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
 	const maxHoldings = 1024 // of one bundle, which bounds the work of closest
 	o := &overlaps{byBundle: map[uint64][]holding{}}

@@ -7,7 +7,7 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// Layout is bytes described as terms, which index refs.
+// Layout describes a run of bytes as terms. Each term's Bundle is an index into Refs.
 type Layout struct {
 	Refs  []bundle.Ref
 	Terms []catalog.Term

@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	// blockLen is how many decoded bytes pass to the writer at a time. A few fit in a core's cache.
+	// blockLen is how many decoded bytes pass to the writer at a time. A few blocks fit in a core's
+	// cache.
 	blockLen    = 512 << 10
 	blocksAhead = 2
 
@@ -107,7 +108,8 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 	return err
 }
 
-// decodeInStep uses half of one block, since a slow client holds it for as long as it likes.
+// decodeInStep decodes and writes in turn. It uses only half a block, since a slow client holds
+// that for as long as it likes.
 func (r *Reader) decodeInStep(ctx context.Context, l Layout, write func([]byte) error) error {
 	only := blocks.Get().(*[blockLen]byte)
 	defer blocks.Put(only)
@@ -198,7 +200,7 @@ func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
 				return
 			}
 			if i > 0 {
-				// The reader meets any error itself.
+				// If this fails, the reader gets the same error when it reaches the term.
 				go func() { _ = r.cache.Prefetch(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End)) }()
 			}
 		}

@@ -12,8 +12,8 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// A term list that is too long for the catalog is stored like a file's bytes:
-// this version, then the list in the catalog's encoding.
+// termListVersion is the first byte of a term list that is stored in bundles. The list follows in
+// the catalog's encoding.
 const termListVersion = 1
 
 // termListID names a stored term list by its content.
@@ -91,7 +91,7 @@ func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table
 	return nil
 }
 
-// Joined lays the files end to end, listing each bundle once.
+// Joined returns the layout of the files one after another, with each bundle listed once.
 func (r *Reader) Joined(ctx context.Context, files []catalog.Located) (all Layout, _ error) {
 	if err := memory.Begin(ctx, joinedMemory(files)); err != nil {
 		return Layout{}, err
@@ -129,10 +129,10 @@ func joinedMemory(files []catalog.Located) (n int64) {
 	return n
 }
 
-// MostTablesMemory is tablesAtOnce chunk tables of the largest size.
+// MostTablesMemory is the most that TablesMemory can be.
 const MostTablesMemory = tablesAtOnce * bundle.MaxTableLen
 
-// TablesMemory is the most that EachTerm holds of these bundles' chunk tables.
+// TablesMemory is the most memory that EachTerm takes for these bundles' chunk tables.
 func TablesMemory(refs []bundle.Ref) int64 {
 	var all, largest int64
 	for _, ref := range refs {

@@ -54,7 +54,8 @@ func inRepo(need catalog.Access, serve func(*call) error) func(*call) error {
 	}
 }
 
-// changing marks what a reader may do, such as opening a pull request, but not with a read-only token.
+// changing wraps a route that changes something but is open to readers, such as opening a pull
+// request. It refuses a read-only token.
 func changing(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
 		if err := c.caller.MayChange(); err != nil {
@@ -66,7 +67,7 @@ func changing(serve func(*call) error) func(*call) error {
 
 const (
 	maxJSON  = 4 << 20   // bounds an ordinary request body
-	maxDrain = 256 << 20 // is how much of a refused one is read
+	maxDrain = 256 << 20 // bounds how much of a refused body is read
 )
 
 type object = map[string]any
@@ -75,7 +76,7 @@ func (c *call) body(v any) error  { return api.ReadJSON(c.w, c.Request, maxJSON,
 func (c *call) reply(v any) error { return api.JSON(c.w, http.StatusOK, v) }
 func (c *call) ok() error         { return c.reply(object{}) }
 
-// finish answers a command that has nothing to report.
+// finish runs a command that has nothing to report, and answers with an empty object.
 func finish[R any](c *call, cmd catalog.Command[R]) error {
 	if _, err := api.Do(c.Lookup, cmd); err != nil {
 		return err
@@ -96,7 +97,8 @@ func (c *call) revision() (catalog.Commit, error) {
 	return api.Fresh(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
-// linkNext points to the next page: path with the request's parameters and this cursor.
+// linkNext sets the link to the next page, which is path with the request's parameters and this
+// cursor.
 func (c *call) linkNext(path, cursor string) {
 	query := c.Request.URL.Query()
 	query.Set("cursor", cursor)

@@ -45,7 +45,8 @@ func SplitCard(readme string) (metadata, markdown string) {
 var errCardSize = fmt.Errorf("the metadata is larger than %d bytes, has more than %d keys and list items, or is nested more than %d deep",
 	catalog.MaxCardData, maxCardMarks, maxCardDepth)
 
-// cardMarks counts the characters that can start a YAML value. None starts more than three.
+// cardMarks counts the marks, which are the characters that can start a YAML value. No mark starts
+// more than three values.
 func cardMarks(metadata string) (n int) {
 	for i, c := range []byte(metadata) {
 		if strings.IndexByte(",:?[{", c) >= 0 || c == '-' && (i+1 == len(metadata) || metadata[i+1] <= ' ' || metadata[i+1] >= 0x80) {
@@ -55,7 +56,7 @@ func cardMarks(metadata string) (n int) {
 	return n
 }
 
-// What parsing a card's metadata takes.
+// The memory that parsing a card's metadata takes.
 const (
 	perMark, perByte = 900, 24
 	ifAliases        = perByte * catalog.MaxCardData
@@ -198,8 +199,8 @@ func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
 	return card
 }
 
-// metadataOf copies a README's metadata, so that the rest can be let go. It cuts
-// what is too long to parse, leaving it too long.
+// metadataOf copies a README's metadata, so that the rest can be freed. Metadata that is too long
+// to parse is cut to one byte over the limit, so that it is still refused.
 func metadataOf(readme string) string {
 	metadata, _ := SplitCard(readme)
 	return strings.Clone(metadata[:min(len(metadata), catalog.MaxCardData+1)])

@@ -57,9 +57,9 @@ func (b *commitBody) sums() (sums []catalog.SHA256) {
 	return sums
 }
 
-// withFiles runs a command that commits files, and cures what it can of a
-// refusal: it stages weak bundles again, and brings in files that the caller can
-// read in other repositories.
+// withFiles runs a command that commits files, and tries again after two kinds of refusal. It
+// stages bundles again if they are short of copies, and copies in missing files that the caller
+// can read in other repositories.
 func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
 	for try, searched := 1, false; ; try++ {
 		out, err = api.Do(c.Lookup, cmd)

@@ -27,7 +27,7 @@ const (
 	maxCommitLine  = maxRegular/3*4 + 64<<10
 	maxCommitBody  = 2 << 30
 	maxCommitPaths = 8 << 20 // bytes of all its paths
-	// Files are passed on together, until they have this many bytes or are this many.
+	// Files wait to be stored together until they have this many bytes, or are this many.
 	storeEvery      = 8 << 20
 	storeEveryFiles = 2048
 )
@@ -128,7 +128,8 @@ func (b *commitBody) finish() error {
 	if err := memory.Use(ctx, int64(len(b.metadata))+parsing); err != nil {
 		return err
 	}
-	// Clients have had the card validated. One that is wrong anyway is kept, but says nothing.
+	// The client has had the card validated. A card that is malformed anyway is committed, but gives
+	// the repository no metadata.
 	b.cmd.Card, b.cmd.CardData, _ = parseCard(b.metadata, b.kind)
 	memory.Done(ctx, parsing)
 	defer memory.Trim(ctx)

@@ -21,7 +21,7 @@ func (c *call) contents() Contents { return Contents{c.Lookup, c.Reader, c.repo.
 // content writes part of a file.
 type content func(w io.Writer, offset, length int64) error
 
-// open refuses a file whose bytes have been purged.
+// open returns a way to read a file. It refuses a file whose bytes have been purged.
 func (c Contents) open(e catalog.TreeEntry) (content, error) {
 	if e.Kind == catalog.Inline {
 		blob, err := api.Forever(c.Lookup, catalog.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
@@ -32,7 +32,7 @@ func (c Contents) open(e catalog.TreeEntry) (content, error) {
 	}
 	file, err := api.Stable(c.Lookup, catalog.GetFile{Repo: c.Repo, SHA256: e.SHA256})
 	if catalog.CodeOf(err) == catalog.NotFound {
-		// Not EntryNotFound, which clients remember: the file can be committed again.
+		// Clients would remember EntryNotFound, although the file can be committed again.
 		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
 	}
 	return func(w io.Writer, offset, length int64) error {
@@ -40,7 +40,7 @@ func (c Contents) open(e catalog.TreeEntry) (content, error) {
 	}, err
 }
 
-// Start reads a file up to the limit.
+// Start returns the start of a file, up to limit bytes.
 func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
 	var b strings.Builder
 	send, err := c.open(e)
@@ -54,7 +54,7 @@ func (c Contents) stat(at catalog.Commit, path string) (catalog.TreeEntry, error
 	return api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
 }
 
-// Named is Start for a path, and reads nothing if the revision has no such file.
+// Named is Start for a path. It returns the empty string if the revision has no such file.
 func (c Contents) Named(at catalog.Commit, path string, limit int64) (string, error) {
 	e, err := c.stat(at, path)
 	if err != nil || !e.IsFile() {

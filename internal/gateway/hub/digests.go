@@ -15,7 +15,7 @@ import (
 
 // Limits of reading JSON out of users' files.
 const (
-	maxDigested = 25_000_000 // bytes of one file, as the clients have it for a safetensors header
+	maxDigested = 25_000_000 // bytes of one file, which is also the clients' limit for a safetensors header
 	digestRoom  = 32 << 20   // bytes held at once, for all requests
 	keptDigests = 16 << 20   // bytes of summaries
 	leastDigest = 2 << 20    // what one read counts as, which bounds how many run at once
@@ -38,7 +38,7 @@ type partFinder func(e catalog.TreeEntry, read content) (offset, length int64, _
 
 func wholeFile(e catalog.TreeEntry, _ content) (offset, length int64, _ error) { return 0, e.Size, nil }
 
-// digest returns a file's summary of one kind. It also remembers that a file has none, being malformed.
+// digest returns a file's summary of one kind. If the file is malformed, that is remembered too.
 func digest[T any](d *digests, c Contents, e catalog.TreeEntry, kind string, find partFinder, parse func([]byte) (T, error)) (T, error) {
 	var result struct {
 		Value   T

@@ -10,7 +10,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// num is the discussion that the URL names, or zero, which is none.
+// num returns the number of the discussion that the URL names, or zero, which no discussion has.
 func (c *call) num() int {
 	n, _ := strconv.Atoi(c.Request.PathValue("num"))
 	return n

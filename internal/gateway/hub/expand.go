@@ -10,7 +10,8 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// expansions is the fields of a description that are there only if the caller asks for them.
+// expansions holds the fields of a repository's description that are sent only if the caller asks
+// for them.
 type expansions struct {
 	Safetensors json.RawMessage `json:"safetensors,omitempty"`
 	Config      json.RawMessage `json:"config,omitempty"`
@@ -22,13 +23,13 @@ type expansions struct {
 	Providers   []string        `json:"inferenceProviderMapping,omitzero"`
 }
 
-// expandable is every field that the hub gives truly. No repository here has
-// Spaces, inference or a resource group, so for those "none" is the answer.
+// expandable lists the fields for which the hub has a true answer. No repository here has Spaces,
+// inference or a resource group, so for those the answer is "none".
 var expandable = strings.Fields(`author cardData config createdAt disabled downloads gated inference inferenceProviderMapping
 	lastModified library_name likes mainSize model-index paperswithcode_id pipeline_tag private resourceGroup safetensors
 	sha siblings spaces tags usedStorage widgetData xetEnabled`)
 
-// cardFields is those that come from the card.
+// cardFields lists the optional fields that come from the card.
 var cardFields = []string{"model-index", "widgetData", "paperswithcode_id"}
 
 // expandFields lists the optional fields that the caller asked for.
@@ -39,7 +40,8 @@ func (c *call) expandFields() []string {
 
 func (c *call) expanded(field string) bool { return slices.Contains(c.expandFields(), field) }
 
-// checkExpand refuses to leave out, without a word, something that the caller asked for.
+// checkExpand refuses a request for a field that the hub cannot give, rather than leave it out
+// silently.
 func (c *call) checkExpand() error {
 	if c.flag("securityStatus") {
 		return notImplemented("securityStatus: files are not scanned")

@@ -20,9 +20,8 @@ type firstFile struct {
 
 var licensePattern = regexp.MustCompile(`^\w[\w.+-]{0,79}$`)
 
-// firstCommit returns the body of the commit that a new repository is to start
-// with, or nil if it needs none. It refuses what the commit would, so that a bad
-// request creates nothing.
+// firstCommit returns the body of the commit that a new repository is to start with, or nil if it
+// needs none. It refuses whatever that commit would refuse, so that a bad request creates nothing.
 func firstCommit(t catalog.RepoType, files []firstFile, license string) ([]byte, error) {
 	if license != "" && !slices.ContainsFunc(files, func(f firstFile) bool { return f.Path == catalog.CardPath }) {
 		if !licensePattern.MatchString(license) {

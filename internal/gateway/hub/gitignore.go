@@ -15,7 +15,7 @@ const (
 	maxGitignore  = 256 << 10
 	maxRules      = 10_000
 	maxRule       = 2 << 10
-	// What the rules take once they are compiled and have been run.
+	// These give the memory that the rules take once they are compiled and have been run.
 	memoryPerRule, memoryPerRuleByte = 2 << 10, 256
 )
 

@@ -87,7 +87,8 @@ func (c *call) createTag() error {
 	return c.ok()
 }
 
-// wholeRevision returns the id of the commit that the URL names, and refuses one with a purged file.
+// wholeRevision returns the id of the commit that the URL names. It refuses a commit that has a
+// purged file.
 func (c *call) wholeRevision() (string, error) {
 	at, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 	if err != nil {
@@ -97,7 +98,7 @@ func (c *call) wholeRevision() (string, error) {
 		if len(purged.Files) == 0 {
 			return nil
 		}
-		// Not 409, which create_tag(exist_ok=True) takes for success.
+		// The status is not 409, which create_tag(exist_ok=True) takes for success.
 		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
 			c.rev(), purged.Files[0])
 	})
@@ -111,7 +112,8 @@ func (c *call) deleteTag() error {
 	return finish(c, catalog.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
 }
 
-// commits pages by naming the next commit as the revision.
+// commits lists a revision's history. The link to the next page names the next commit as its
+// revision.
 func (c *call) commits() error {
 	at, err := c.revision()
 	if err != nil {

@@ -13,12 +13,12 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// A ref holds a file if its newest commit has it. History does not count, since to
-// take files out of history is what a purge is for. An open pull request holds only
-// the files that it adds: merging it does not need the others, and any reader can
-// open one. internal/catalog/heads.go says how the catalog confirms what is read here.
+// A ref holds a file if its newest commit has it. Older commits do not count, since a purge is
+// meant to take files out of history. An open pull request holds only the files that it adds,
+// because merging it does not need the others, and any reader can open one. catalog.PurgeChecked
+// confirms that what is read here is still true.
 
-// holders is the refs that hold one large file.
+// holders lists the refs that hold one large file.
 type holders struct {
 	refs []string // tags, then branches, then pull requests; at most maxHoldersNamed
 	// protector is the first of them that is not the branch to which the file was
@@ -28,17 +28,18 @@ type holders struct {
 
 const maxHoldersNamed = 100
 
-// holderReport is who held some files when the catalog was at a step, or later.
+// holderReport says which refs held some files, as of the catalog's step or a later one.
 type holderReport struct {
 	step    uint64
 	holders []holders // in the order of the files
 	refs    map[string]bool
 }
 
-// A headReader is api.Read, or api.Fresh where the state at the request's arrival will do.
+// A headReader is api.Read, or api.Fresh if the state at the request's arrival is new enough.
 type headReader func(api.Lookup, catalog.Query[catalog.Heads]) (catalog.Heads, error)
 
-// findHolders reads each page once, however many refs share it.
+// findHolders finds the refs that hold each file. It reads each page of a tree once, however many
+// refs share it.
 func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderReport, error) {
 	heads, step, err := c.heads(read)
 	if err != nil {
@@ -71,7 +72,8 @@ func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderRe
 	return out, nil
 }
 
-// heads lists tags, then branches, then open pull requests, with the step at which it began.
+// heads lists tags, then branches, then open pull requests. It also returns the catalog's step
+// when the listing began.
 func (c *call) heads(read headReader) (all []catalog.Head, step uint64, _ error) {
 	for q, more := (catalog.ListHeads{Repo: c.repo.ID}), true; more; {
 		page, err := read(c.Lookup, q)
@@ -88,7 +90,8 @@ func (c *call) heads(read headReader) (all []catalog.Head, step uint64, _ error)
 	return all, step, nil
 }
 
-// filesBelow returns a function that gives, for any of the roots, one bit for each of the files: whether that tree has it.
+// filesBelow returns a function that says which of the files the tree under one of the roots has.
+// Bit i stands for files[i].
 func (c *call) filesBelow(roots []catalog.PageID, files []catalog.LargeFile) (func(catalog.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int

@@ -1,8 +1,8 @@
 // Package hub serves the Hugging Face Hub's HTTP API for models and datasets.
 //
-// A request confirms once that its gateway is up to date, then reads names
-// through cluster.Fresh and whatever a commit fixes through cluster.Forever. So
-// answers are never stale, and the control nodes' load does not grow with clients.
+// A request confirms once that its gateway is up to date. It then reads what can change, such as a
+// branch, through api.Fresh, and what a commit fixes through api.Forever. So answers are never
+// stale, and the control nodes' load does not grow with the number of clients.
 package hub
 
 import (

@@ -28,7 +28,7 @@ type repoJSON struct {
 	Siblings json.RawMessage `json:"siblings,omitempty"`
 }
 
-// fullJSON is what a listing leaves out unless it is asked.
+// fullJSON holds the fields that a list of repositories leaves out unless it is asked for them.
 type fullJSON struct {
 	Author      string `json:"author"`
 	SHA         string `json:"sha"`
@@ -136,7 +136,7 @@ func (c *call) info() error {
 	if siblings == nil {
 		return c.reply(out)
 	}
-	// The encoder would copy the shared list.
+	// The list is shared between requests, and is sent as it is because the encoder would copy it.
 	out.Siblings = nil
 	rest, err := json.Marshal(out)
 	if err != nil {

@@ -37,8 +37,8 @@ func useSummaries(ctx context.Context, entries []catalog.TreeEntry, commits map[
 	return memory.Use(ctx, total)
 }
 
-// wholeTree reserves memory for all of a revision's entries and a JSON list of
-// them. It starts from paths of the usual length, and adds more as it sees longer ones.
+// wholeTree is a reservation for all of a revision's entries and a JSON list of them. It assumes
+// paths of the usual length, and grows as it sees longer ones.
 type wholeTree struct {
 	ctx      context.Context
 	reserved int64

@@ -24,7 +24,8 @@ var configFiles = []struct {
 
 const maxConfig = 256 << 10 // bytes taken from one file
 
-// pythonNumbers matches what Python writes for numbers that JSON lacks, where a value can stand.
+// pythonNumbers matches the NaN and Infinity that Python writes as values, although JSON lacks
+// them.
 var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
 
 func (d *digests) config(c Contents, at catalog.Commit) (json.RawMessage, error) {

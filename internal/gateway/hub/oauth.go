@@ -58,8 +58,8 @@ func (s *Server) revokeMany(w http.ResponseWriter, r *http.Request) error {
 	return s.revoke(w, r, req.Credentials...)
 }
 
-// revoke needs no token but those it ends, and does not say which were real.
-// Only real ones reach the log, so a stranger cannot make it grow.
+// revoke ends tokens. The caller needs no other token, and is not told which were real. Only real
+// ones reach the catalog's log, so a stranger cannot make it grow.
 func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...string) error {
 	const most = 1000
 	if len(secrets) > most {
@@ -78,7 +78,8 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...strin
 	return finish(c, catalog.RevokeSecrets{Hashes: known})
 }
 
-// knownTokens takes one read, except from a leader that may lack the query for that.
+// knownTokens keeps the hashes of tokens that exist. During an upgrade the leader may lack the
+// query for that, and is then asked about each.
 func (c *call) knownTokens(hashes []catalog.TokenHash) (known []catalog.TokenHash, err error) {
 	if known, err = api.Read(c.Lookup, catalog.KnownTokens{Hashes: hashes}); catalog.CodeOf(err) != catalog.Upgrading {
 		return known, err

@@ -40,7 +40,8 @@ const (
 
 	// maxPlainDownload is the largest file that the client will fetch without Xet.
 	maxPlainDownload = 50e9
-	// safetensorsProbe starts get_safetensors_metadata, which lists nothing first.
+	// safetensorsProbe is the first request of get_safetensors_metadata, which asks for no listing
+	// before it.
 	safetensorsProbe = "bytes=0-100000"
 )
 
@@ -75,7 +76,8 @@ func (c *call) offerXet(client api.StockClient, e catalog.TreeEntry) bool {
 	case e.Size > maxPlainDownload || !client.MayBeDownloading():
 		return true
 	case !client.MarksDownloads:
-		// Such a client drops its cookies when it resumes, and its GET then looks like HfFileSystem's.
+		// A client that does not mark its downloads drops its cookies when it resumes, and its GET then
+		// looks like HfFileSystem's.
 		return false
 	case client.AtLeast(2, 9) && !strings.Contains(c.Request.Header.Get("Accept"), "xet"):
 		return false // Xet is switched off
@@ -154,7 +156,8 @@ func (c *call) changed(remedy string) error {
 		c.Request.PathValue("path"), remedy)
 }
 
-// noteXetUser spares a process that uses Xet the cookies that would later deny it Xet.
+// noteXetUser marks a process that really downloads by Xet. It then needs no cookie for each file,
+// and so cannot be denied Xet for having too many.
 func (c *call) noteXetUser() {
 	if client, _ := api.Stock(c.Request); client.Downloading {
 		http.SetCookie(c.w, &http.Cookie{Name: xetUserCookie, Value: "1", Path: "/"})
@@ -176,7 +179,8 @@ func (c *call) versionCookies(prefix string, e catalog.TreeEntry) (this string, 
 	return this, others
 }
 
-// fileKey is made from the names that the client used, which another repository may take over.
+// fileKey names a file in a cookie. It is made from the names that the client used and not from
+// ids, because another repository may take those names over.
 func (c *call) fileKey(prefix, path string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{string(c.kind), c.Request.PathValue("owner"), c.Request.PathValue("name"), c.rev(), path}))
 	return fmt.Sprintf("%s%x", prefix, sum[:6])
@@ -190,7 +194,8 @@ func (c *call) cookiesStarting(prefix string) []*http.Cookie {
 
 func (c *call) hasCookie(name string) bool { return len(c.Request.CookiesNamed(name)) > 0 }
 
-// lacksCookie is false during an upgrade, when the read may have begun on a gateway that sets none.
+// lacksCookie reports whether a cookie is missing that should be there. That is never so during an
+// upgrade, when the read may have begun on a gateway that sets none.
 func (c *call) lacksCookie(name string) bool {
 	return !c.hasCookie(name) && c.Cluster.Version() >= catalog.V2
 }

@@ -18,7 +18,8 @@ func (c *call) mayCommit() (catalog.Commit, error) {
 	return api.Fresh(c.Lookup, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
-// writeToken ignores the revision when it can: for a new pull request it may be the word None.
+// writeToken gives a Xet write token. It looks at the revision only if it must, since for a new
+// pull request that may be the word None.
 func (c *call) writeToken() error {
 	if c.caller.AccessTo(c.repo) < catalog.Write && !c.flag("create_pr") {
 		if _, err := c.mayCommit(); err != nil {
@@ -34,7 +35,7 @@ func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
 
-// largeTypes are large files at any size, as on the public Hub.
+// largeTypes lists the extensions that make a file large at any size, as on the public Hub.
 var largeTypes = strings.Fields(`.7z .arrow .bin .bz2 .ckpt .gguf .gz .h5 .joblib .model .msgpack .npy .npz .onnx
 	.parquet .pb .pickle .pkl .pt .pth .safetensors .tar .tflite .tgz .xz .zip .zst`)
 
@@ -115,7 +116,8 @@ func (c *call) preupload() error {
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
-// lostAmong finds the files that a client must send even if its own are the same, so that they heal.
+// lostAmong finds the files whose bytes are lost. A client must send those even if it has not
+// changed them, which restores them.
 func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {

@@ -44,7 +44,8 @@ func (c *call) largeFiles() (err error) {
 		if found.holders == nil {
 			continue
 		}
-		// Scripts choose by ref, so it names what protects a file before where it was pushed.
+		// Scripts choose files to purge by ref, so it names the ref that protects a file if there is one,
+		// and otherwise where the file was pushed.
 		h := found.holders[i]
 		out[i]["refs"], out[i]["protected"] = append([]string{}, h.refs...), h.protector != ""
 		if h.protector != "" {
@@ -67,8 +68,9 @@ type purging struct {
 	freed   catalog.Freed
 }
 
-// purge never changes an existing commit's id. Instead of rewriting history it
-// adds a commit to each branch that has the files, so every head stays whole.
+// purge deletes large files for good. It never changes an existing commit's id. Instead of
+// rewriting history it adds a commit to each branch that has the files, so the newest commit of
+// every branch can still be downloaded.
 func (c *call) purge() error {
 	var req struct {
 		Deletions struct {
@@ -99,7 +101,7 @@ func (c *call) purge() error {
 	return c.reportFreed(p.freed, object{})
 }
 
-// try changes nothing unless every file that is left can be purged.
+// try purges the files that are left. It changes nothing unless all of them can be purged.
 func (p *purging) try() error {
 	plan := p.check
 	if p.Cluster.Version() < catalog.V2 {
@@ -201,7 +203,8 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 	}
 }
 
-// reportFreed also says it in the header that the stock client prints.
+// reportFreed answers with what was freed, both in the body and in the header that the stock
+// client prints.
 func (c *call) reportFreed(freed catalog.Freed, out object) error {
 	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",

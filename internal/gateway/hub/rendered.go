@@ -10,8 +10,8 @@ import (
 
 const renderedBytes = 64 << 20
 
-// rendered keeps listings as JSON. One can be megabytes, so a crowd that asks
-// for the same must share one copy, and the work of making it.
+// rendered caches listings as JSON. A listing can be megabytes, so requests for the same one share
+// one copy, and the work of making it.
 type rendered struct {
 	flights singleflight.Group
 	mu      sync.Mutex

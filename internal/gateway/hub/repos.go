@@ -23,13 +23,15 @@ func repoType(s string) (catalog.RepoType, error) {
 	return "", api.Invalid("unknown repository type %.20q", s)
 }
 
-// visibility comes in either form, depending on the client's version.
+// visibility is how a request says public or private. Which field it uses depends on the client's
+// version.
 type visibility struct {
 	Visibility string
 	Private    *bool
 }
 
-// private errs towards hiding when the two forms disagree.
+// private reports whether the request asks for a private repository, or returns otherwise if it
+// does not say. If its two fields disagree, private wins.
 func (v visibility) private(otherwise bool) (bool, error) {
 	switch {
 	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
@@ -93,7 +95,8 @@ func (c *call) createRepo() error {
 	if err != nil {
 		return err
 	}
-	// Every upload starts by creating its repository, so spare the log the usual conflict.
+	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
+	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, catalog.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
@@ -106,7 +109,8 @@ func (c *call) createRepo() error {
 	return c.created(repo, err)
 }
 
-// exactly does not follow a former name: nobody means to delete or move what it now leads to.
+// exactly finds a repository by its current name only. A caller who deletes or moves a former name
+// does not mean the repository that it now leads to.
 func (c *call) exactly(t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
 	repo, err := c.Auth.Repo(c.Request, c.caller, t, name, need)
 	if err == nil && !strings.EqualFold(repo.Name, name) {
@@ -153,7 +157,7 @@ func (c *call) settings() error {
 		XetEnabled *bool
 		visibility
 	}
-	// Every member is a change that the caller wants, so an unknown one cannot be passed over.
+	// Each member asks for a change, so an unknown one is refused and not ignored.
 	strict := json.NewDecoder(bytes.NewReader(body))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode(&req); err != nil {

@@ -53,7 +53,8 @@ func (c *call) resolve() error {
 	var send content
 	if !head || c.repo.Purges > 0 {
 		send, err = c.contents().open(e)
-		// A refused HEAD would make a download return an older version, so let its GET be refused.
+		// A refused HEAD would make a download return an older version. So the HEAD of a purged file
+		// succeeds, and its GET is refused.
 		purged = err != nil && api.Explain(err).Status == http.StatusGone && head && stock && client.MayBeDownloading()
 		if err != nil && !purged {
 			return err

@@ -17,8 +17,8 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// checkpointNames is where the libraries look for weights, in their order. Each
-// may instead be cut into several files, which NAME.index.json lists.
+// checkpointNames lists the files in which libraries look for weights, in the order that they try
+// them. Each may instead be split into several files, which NAME.index.json lists.
 var checkpointNames = []string{"model.safetensors", "diffusion_pytorch_model.safetensors"}
 
 // Limits of one checkpoint.

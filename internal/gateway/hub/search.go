@@ -64,7 +64,7 @@ func (f Filter) matches(repo *catalog.Repo, words []string) bool {
 
 const searchPage = 1000
 
-// sortOrders is the values of `sort`. Downloads and likes are not counted, so by
+// sortOrders lists the values that `sort` may have. Downloads and likes are not counted, so by
 // those all repositories tie, and the newest come first.
 var sortOrders = []string{"", "createdAt", "lastModified", "id", "downloads", "likes", "likes7d", "likes30d", "trendingScore"}
 
@@ -150,7 +150,7 @@ func (c *call) search() error {
 			head, err = api.Fresh(c.Lookup, catalog.Resolve{Repo: repo.ID})
 		}
 		if out[i] = describe(*repo, head); err == nil {
-			// A listing leaves out the files of a huge repository rather than some of them.
+			// For a huge repository a listing gives no files at all, rather than only some.
 			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= catalog.MaxTreePage)
 		}
 		if err == nil {
@@ -160,7 +160,7 @@ func (c *call) search() error {
 		if err != nil && catalog.CodeOf(err) == "" && !unusable(err) {
 			return err
 		}
-		err = nil // deleted since the search: what was true then will do
+		err = nil // the repository was deleted since the search, so it is described as it was
 		if !c.flag("full") && len(c.expandFields()) == 0 {
 			out[i].fullJSON = nil
 		}

@@ -43,8 +43,9 @@ func LastCommits(l api.Lookup, repo catalog.RepoID, at catalog.Commit, entries [
 	return api.Forever(l, catalog.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }
 
-// entries answers with a revision's entries, and if expand with the commit that
-// last changed each. which must tell them from any others of the revision.
+// entries answers with some of a revision's entries, and if expand is set, with the commit that
+// last changed each. The answer is cached, so which must differ for every other selection of the
+// revision's entries.
 func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEntry, expand bool) (err error) {
 	var commits map[uint64]catalog.Commit
 	if expand {

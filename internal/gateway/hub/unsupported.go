@@ -8,7 +8,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// features names what the first part of an unserved API path is for.
+// features maps a part of an unserved API path to the feature that it belongs to.
 var features = map[string]string{
 	"spaces": "Spaces", "jobs": "Jobs", "scheduled-jobs": "Jobs", "papers": "papers", "daily_papers": "papers",
 	"collections": "collections", "buckets": "buckets", "kernels": "kernels", "webhooks": "webhooks",
@@ -22,7 +22,8 @@ func notImplemented(feature string) error {
 	return api.Errorf(http.StatusNotImplemented, "Granary stores models and datasets, and does not support %s", feature)
 }
 
-// unsupported needs no catalog call: the stock CLI probes an optional route each time it starts.
+// unsupported refuses a path that the hub does not serve. It makes no catalog call, since the
+// stock CLI probes an optional route each time it starts.
 func unsupported(_ http.ResponseWriter, r *http.Request) error { return explainAbsence(r, r.URL.Path) }
 
 func (c *call) unsupported() error { return explainAbsence(c.Request, c.Request.PathValue("rest")) }

@@ -13,8 +13,9 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// validateCard needs no token: ModelCard.validate sends none, and it reads nothing of the hub's.
-// An upload does send its token, and then does not wait behind callers who have none.
+// validateCard checks a README's metadata. It needs no token, since ModelCard.validate sends none
+// and nothing is read from the catalog. An upload does send its token, and then does not wait for
+// memory behind callers who have none.
 func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get("Authorization") != "" {
 		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none

@@ -18,7 +18,8 @@ import (
 	"granary/internal/parallel"
 )
 
-// PutBundle checks, stages and caches a bundle. See staging.Upload for received, and for the errors.
+// PutBundle checks, stages and caches a bundle. See upload.Upload for received, and for the
+// errors.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	ref, err := s.stage(ctx, to, hash, size, body, received)
 	if err == nil {

@@ -13,19 +13,22 @@ import (
 )
 
 const (
-	// indexChunks bounds an index: about 16 GB of files in indexMemory.
+	// indexChunks bounds an index. That many chunks describe about 16 GB of files, and take
+	// indexMemory.
 	indexChunks = 1 << 18
 	indexMemory = 25 << 20
-	// A likely file is indexed this far to each side of the offset being written.
+	// A file of the head is indexed within about guessReach of the offset being written, and a file
+	// that holds a sampled chunk within matchReach.
 	guessReach = 128 << 20
 	matchReach = 2 << 30
-	// learnWithin bounds the wait for chunk tables: a miss costs only space.
+	// learnWithin bounds the wait for chunk tables. An upload that goes without them only takes more
+	// space.
 	learnWithin = 10 * time.Second
 )
 
-// index is the chunks that a server-side upload may reuse. It learns them as a
-// client does: from the repository's head, and from files that hold a sampled
-// chunk. All come from files that the user can read or has uploaded.
+// index holds the chunks that an upload which the hub chunks may reuse. It learns them as a client
+// does: from the repository's head, and from files that hold a sampled chunk. All come from files
+// that the user can read or has uploaded.
 type index struct {
 	store   *Store
 	to      upload.Target

@@ -25,7 +25,7 @@ import (
 // client's largest commit is far smaller.
 const maxManifestBytes = 64 * upload.MaxFileSize
 
-// What a manifest takes from when it is read until its files are recorded.
+// The memory that a manifest takes from when it is read until its files are recorded.
 const (
 	memoryPerFile   = 1 << 10
 	memoryPerTerm   = 144
@@ -87,12 +87,13 @@ func changed(claim, got catalog.SHA256) error {
 	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
 }
 
-// errForgotten is the one refusal of a term that does not prove its chunks. Whether
-// its bundle is gone, was never here or is someone else's is not the sender's to know.
+// errForgotten refuses every term that does not prove its chunks. The sender must not learn
+// whether its bundle is gone, was never here or is someone else's.
 var errForgotten error = &catalog.Error{Code: catalog.BundleMissing,
 	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
 
-// lookUp finds every bundle that the manifest names. One that cannot be read stays zero.
+// lookUp finds every bundle that the manifest names. A bundle that is unknown or cannot be read
+// gets the zero value.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]catalog.Bundle, error) {
 	bundles := map[xet.Hash]catalog.Bundle{}
 	var hashes []xet.Hash
@@ -163,7 +164,8 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		files[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
-	// Other refusals wait until every term is proved, or which comes first would tell what is stored.
+	// Other refusals wait until every term is proved. Otherwise the choice of refusal would reveal
+	// what is stored.
 	for i := 0; err == nil && i < len(files); i++ {
 		if d, claim := files[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
 			err = invalid("file %s is spread over more than %d bundles", claim, catalog.MaxFileBundles)
@@ -174,8 +176,8 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	return files, err
 }
 
-// checkFile proves a file's terms, and computes its hash. A missing bundle stops it
-// at the same term as a wrong proof would, after the same work.
+// checkFile checks a file's terms against the chunk tables, and computes its Xet hash. A missing
+// bundle stops it at the same term as a wrong proof would, after the same work.
 func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*catalog.Located, error) {
 	d := &catalog.Located{}
 	d.Terms = make([]catalog.Term, len(f.Terms))

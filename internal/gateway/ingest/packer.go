@@ -9,14 +9,14 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// position is a chunk's position. The hash is shared by the bundle's chunks,
-// because a bundle that is still being filled has none yet.
+// position is a chunk's place in a bundle. The bundle's chunks share a pointer to its hash, which
+// is filled in only when the bundle is finished.
 type position struct {
 	bundle *xet.Hash
 	index  uint32
 }
 
-// pendingTerms collects places into runs of neighbours.
+// pendingTerms joins neighbouring chunks into terms, whose bundles may have no hash yet.
 type pendingTerms []pendingTerm
 
 type pendingTerm struct {
@@ -35,8 +35,8 @@ func (s *pendingTerms) add(at position, size int) {
 
 func (s pendingTerm) continuedBy(at position) bool { return s.bundle == at.bundle && s.end == at.index }
 
-// terms returns the spans as terms, and bundles extended by those that they
-// need. Every bundle must have been finished.
+// terms returns the finished terms, and bundles extended by those that they name. Every bundle
+// must have been finished.
 func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
 	indexes := map[xet.Hash]uint32{}
 	for i, hash := range bundles {

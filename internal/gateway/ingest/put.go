@@ -30,8 +30,8 @@ type Input struct {
 	parts []catalog.Located // Body is these files, one after another
 }
 
-// Put chunks the sources, stores the chunks that the user cannot already read
-// in shared bundles, and records the files, ready for a commit.
+// Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
+// already read are reused, and the others are packed into bundles that the inputs share.
 func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]catalog.FileInfo, error) {
 	var total int64
 	for _, in := range inputs {
@@ -65,12 +65,13 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]c
 		infos[i] = d.FileInfo
 	}
 	if err = s.record(ctx, to, files); catalog.CodeOf(err) == catalog.BundleMissing {
-		err = errors.New("cleanup took chunks that the upload meant to reuse") // not a refusal: a retry sends them
+		err = errors.New("cleanup took chunks that the upload meant to reuse") // a retry sends them, so this is no refusal
 	}
 	return infos, err
 }
 
-// PutMemory is what Put takes for so many bytes: a bundle, the windows on their way to it, and the index.
+// PutMemory is the memory that Put takes for total bytes: a bundle, the windows on their way to
+// it, and the index.
 func PutMemory(total int64) int64 {
 	body := total
 	if total > xet.MaxBundleLen/2 {
@@ -95,7 +96,8 @@ const partsMemory = 16 << 20
 // checks it against sum and size. It chunks the whole again, so that the result
 // is the same as from any other way of uploading; only the seams are new.
 func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
-	// Take it all at once: only a first reservation waits for as long as an upload may.
+	// Reserve everything at once, because only a request's first reservation may wait as long as an
+	// upload does.
 	memory.Restart(ctx)
 	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
 		return err
@@ -185,7 +187,7 @@ func (w *writer) write(ctx context.Context, in Input) (*catalog.Located, pending
 	return d, f.pendingTerms, nil
 }
 
-// cutAll sends the source's chunks, a window at a time, and returns its SHA-256.
+// cutAll sends the input's chunks, a window at a time, and returns its SHA-256.
 func cutAll(ctx context.Context, in Input, queue chan<- []chunk) (sum catalog.SHA256, _ error) {
 	sha := sha256.New()
 	var hashing sync.WaitGroup

@@ -87,7 +87,8 @@ func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA25
 	return infos, nil
 }
 
-// Copy records files of other repositories, which the user must be able to read, in this one.
+// Copy records files of other repositories in this one. The caller checks that the user can read
+// them.
 func (s *Store) Copy(ctx context.Context, to upload.Target, from ...catalog.Located) error {
 	files := make([]catalog.File, len(from))
 	for i, f := range from {

@@ -22,7 +22,7 @@ import (
 
 const (
 	queryBatch  = 4096 // hashes in one catalog query
-	filesAtOnce = 32   // of one manifest
+	filesAtOnce = 32   // files of one manifest that are checked at a time
 )
 
 // Config is what a gateway gives its Store.
@@ -31,10 +31,10 @@ type Config struct {
 	Staging *upload.Writer
 	Cache   *cache.Cache
 	Secret  rpc.Secret
-	// CacheSize is the cache's, from which the limits of reading ahead are derived.
+	// CacheSize is the size of Cache, which limits how much is read ahead.
 	CacheSize int64
-	// Memory sizes the work that is done ahead of an upload, on a guess, which takes
-	// half of it at most. Requests reserve their own: see package memory.
+	// Memory sizes the work that is done ahead of an upload, on a guess. Requests reserve their own
+	// memory: see package memory.
 	Memory int64
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration

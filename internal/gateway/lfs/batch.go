@@ -1,5 +1,9 @@
-// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The
-// hub chunks them itself, so they share storage with files that came by Xet.
+// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The hub chunks them
+// itself, so they share storage with files that came by Xet.
+//
+// A batch request gets a signed URL for each object that the caller cannot already read, which
+// works on any gateway. Parts may arrive in any order, and each is chunked as it arrives.
+// Completion reads them once more, for the SHA-256 and to chunk the seams again.
 package lfs
 
 import (
@@ -23,10 +27,11 @@ import (
 const (
 	maxObjects   = 1000 // in one batch
 	maxBatchBody = 1 << 20
-	// A part is one bundle's worth, or more if the batch would need too many URLs.
+	// A part has the size of a bundle, or more if the batch would otherwise need too many URLs.
 	minPartSize   = 64 << 20
 	maxBatchParts = 10_000
-	// urlLife covers the slowest batch: the stock client asks for all its URLs first.
+	// urlLife is long enough for the slowest batch, since the stock client asks for all its URLs
+	// before it uploads.
 	urlLife = 7 * 24 * time.Hour
 )
 

@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	// unreserved is what a request may use without asking, as much as its headers may take.
+	// unreserved is how much a request may use without a reservation. Its headers alone may take that
+	// much.
 	unreserved = 64 << 10
 	roomToGrow = 32 << 20
 	growWithin = 15 * time.Second
@@ -62,7 +63,7 @@ type Account struct {
 
 type accountKey struct{}
 
-// Open gives a request an account, which waits up to patience for its first reservation.
+// Open gives a request an account, whose first reservation may wait as long as patience.
 func Open(ctx context.Context, budget *fair.Pool, patience time.Duration) (context.Context, *Account) {
 	a := &Account{budget: budget, patience: patience}
 	return context.WithValue(ctx, accountKey{}, a), a
@@ -82,7 +83,8 @@ func with(ctx context.Context, f func(*Account) error) error {
 	return f(a)
 }
 
-// Identify says whose request it is. Until then it shares with all callers who have no token.
+// Identify says whose request it is. Until then the request draws on the share of the callers who
+// have no token.
 func Identify[ID ~uint64](ctx context.Context, user ID) {
 	_ = with(ctx, func(a *Account) error {
 		if a.held == 0 {
@@ -95,8 +97,8 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 // Use records that the request is about to hold n more bytes, and waits for them if need be.
 func Use(ctx context.Context, n int64) error { return use(ctx, n, 0) }
 
-// Begin is Use for a request that may need more later. If it holds nothing yet, it
-// also waits until there is room beside it, which requests like it then leave free.
+// Begin is Use for a request that may need more later. If the request holds nothing yet, it also
+// waits until roomToGrow more is free. Such requests therefore leave room for each other to grow.
 func Begin(ctx context.Context, n int64) error { return use(ctx, n, roomToGrow) }
 
 func use(ctx context.Context, n, room int64) error {
@@ -112,7 +114,8 @@ func use(ctx context.Context, n, room int64) error {
 	})
 }
 
-// Expect waits until the request can Use n more bytes at once, or as many as one user can have.
+// Expect reserves n more bytes, or as many as one user can have, so that a later Use need not
+// wait.
 func Expect(ctx context.Context, n int64) error {
 	return with(ctx, func(a *Account) error { return a.hold(ctx, min(a.used+n, a.budget.Share()), 0) })
 }
@@ -133,8 +136,9 @@ func Restart(ctx context.Context) {
 	_ = with(ctx, func(a *Account) error { a.used = 0; a.shrink(0); return nil })
 }
 
-// Repeatable runs work that changes nothing, and writes no answer if it fails. If it
-// fails for needing more than it first reserved, it is run again with twice that need.
+// Repeatable runs work, which must change nothing, and must write no answer if it fails. If work
+// fails because it needed more than it had reserved, it is run again with twice that need
+// reserved.
 func Repeatable(ctx context.Context, work func() error) error {
 	_ = with(ctx, func(a *Account) error { a.repeatable = true; return nil })
 	for {

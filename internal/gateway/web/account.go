@@ -16,7 +16,7 @@ func (p *webPage) setSession(token string) {
 	p.setCookie(api.SessionCookie, token, "/", 30*24*time.Hour)
 }
 
-// setCookie removes the cookie if the token is empty.
+// setCookie stores a token in a cookie, or removes the cookie if the token is empty.
 func (p *webPage) setCookie(name, token, path string, life time.Duration) {
 	cookie := &http.Cookie{
 		Name: name, Value: token, Path: path, MaxAge: int(life.Seconds()),
@@ -32,7 +32,7 @@ func (p *webPage) loginForm() error {
 	return p.show("login", "Sign in", fields{"Next": p.Request.FormValue("next")})
 }
 
-// ownPage matches a path that no browser takes for another site's.
+// ownPage matches a path on this site, which no browser would read as another site's address.
 var ownPage = regexp.MustCompile(`^/[\w?][^\\\x00-\x20]*$`)
 
 func (p *webPage) login() error {
@@ -69,7 +69,7 @@ func (p *webPage) tokens() error {
 	}
 	data := fields{"Tokens": list, "Now": time.Now()}
 	if cookie, err := p.Request.Cookie(newTokenCookie); err == nil {
-		// It may have been revoked since, or be that of whoever was signed in before.
+		// The token may have been revoked since, or may belong to whoever was signed in before.
 		made, err := api.Read(p.Lookup, catalog.Identify{Hash: catalog.HashToken(cookie.Value)})
 		if err != nil && catalog.CodeOf(err) != catalog.NotFound {
 			return err

@@ -35,7 +35,7 @@ func percent(part, whole int64) string {
 
 var plainWord = regexp.MustCompile(`^[\w./@:+=-]+$`)
 
-// shellWord keeps a user's name for something one word of a command.
+// shellWord quotes a name that a user chose, so that a shell takes it as one word.
 func shellWord(s string) string {
 	if plainWord.MatchString(s) {
 		return s

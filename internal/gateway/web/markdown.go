@@ -36,9 +36,9 @@ var (
 	nesting       = regexp.MustCompile(`^[>\s*+\d.)-]*`)
 )
 
-// affordable reports whether parsing will take time in proportion to the length.
-// Within a paragraph the parser is quadratic in marks that look for a partner,
-// in nested quotes and in a table's missing cells: 256 KB of them takes a minute.
+// affordable reports whether parsing will take time in proportion to the length. Within a
+// paragraph the parser's time is quadratic in the marks that must be paired, in nested quotes and
+// in a table's missing cells. 256 KB of those takes a minute.
 func affordable(source string) bool {
 	var cost, paired, searching, widest int
 	for line := range strings.Lines(source) {

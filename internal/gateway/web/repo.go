@@ -13,7 +13,7 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// What a page takes, apart from the catalog's large answers.
+// The memory that a page takes, apart from the catalog's large answers.
 const (
 	pageMemory            = 16 << 20 // a folder of the longest paths, or a file's preview
 	memoryPerMarkdownByte = 256
@@ -51,7 +51,8 @@ func (p *webPage) LinkAt(view, rev, path string) string {
 	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+api.EscapePath(path), "/")
 }
 
-// Keep is the URL of a page whose path names no revision, such as the card, that stays on this one.
+// Keep links to a page whose path names no revision, such as the card, and keeps the current
+// revision in the query.
 func (p *webPage) Keep(path string) string {
 	if p.Rev == "main" {
 		return p.Repo.Path() + path

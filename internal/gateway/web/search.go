@@ -12,13 +12,13 @@ import (
 
 const searchPage = 50
 
-// from is the position of a list's first row.
+// from returns the position of the first row to show of a list.
 func (p *webPage) from() int {
 	n, _ := strconv.ParseUint(p.Request.FormValue("from"), 10, 24)
 	return int(n)
 }
 
-// older is the position of the next page, or "" on the last.
+// older returns the position at which a list's next page starts, or "" if there is none.
 func older(shownTo, total int) string {
 	if shownTo >= total {
 		return ""

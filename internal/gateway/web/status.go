@@ -12,7 +12,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// nodeView is one cell of the map.
+// nodeView is one cell in the status page's map of nodes.
 type nodeView struct {
 	upkeep.NodeStatus
 	Class string // good, warn or bad
@@ -33,7 +33,8 @@ const (
 	statusWait    = 15 * time.Second
 )
 
-// live answers that the hub is down, instead of holding the request as other pages do.
+// live wraps a page that reloads itself. While there is no leader it answers that the hub is down,
+// instead of holding the request as other pages do.
 func (s *site) live(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Refresh", statusRefresh)

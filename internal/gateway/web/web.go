@@ -34,7 +34,7 @@ var pages = func() map[string]*template.Template {
 	return out
 }()
 
-// Nothing inline runs, and a model card can load nothing from another site.
+// policy lets no inline script run, and lets a model card load nothing from another site.
 const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self' data:; " +
 	"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 

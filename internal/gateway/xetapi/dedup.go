@@ -29,10 +29,9 @@ type offerID struct {
 	repo   catalog.RepoID
 }
 
-// offer tracks whether a client has a head yet. It chunks several files at
-// once, and each that is told "no" before the head is in its index resends what
-// it has read by then. So the head goes to every query until one answer has
-// arrived and had time to be indexed.
+// offer tracks whether a client has been sent a head yet. The client chunks several files at once,
+// and any file that gets a miss before the head is in the client's index sends its chunks again.
+// So the head goes to every query until one answer has arrived and had time to be indexed.
 type offer struct{ until time.Time }
 
 // offerAgain is when a client that keeps running is offered the head again, since others may have moved it.
@@ -43,7 +42,7 @@ func clientID(r *http.Request, g grant) string {
 	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
 }
 
-// indexingTime allows a slow client 10 MB/s.
+// indexingTime is how long a slow client, at 10 MB/s, takes to index an answer.
 func indexingTime(answerLen int) time.Duration {
 	return 50*time.Millisecond + time.Duration(answerLen)*100*time.Nanosecond
 }
@@ -61,7 +60,8 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	size := 0
 	err = s.files.Dedup.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
-		// A miss reveals nothing and skips this check, so failing it must look like a miss.
+		// A miss reveals nothing and so skips this check. Failing the check must therefore look like a
+		// miss.
 		if _, err := g.Pass.Check(r, s.cluster); err != nil {
 			return dedup.ErrNoMatch
 		}
@@ -86,7 +86,8 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	return err
 }
 
-// openOffer returns nil if the client has the head already.
+// openOffer returns the offer that is being made to a client, or nil if the client has the head
+// already.
 func (s *Server) openOffer(id offerID) *offer {
 	s.mu.Lock()
 	defer s.mu.Unlock()

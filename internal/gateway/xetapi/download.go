@@ -17,11 +17,11 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// download serves a signed URL, and never answers 403. That status alone makes the
-// stock client ask for a new reconstruction, whose ranges it takes for the old ones by
-// position. Nothing ties the two together: the file may have been stored anew, and
-// the client renews its token by a name that may have passed to another repository.
-// So a URL works for as long as its chunks may be read, and then the download fails.
+// download serves a signed URL, and never answers 403. On that status the stock client asks for a
+// new reconstruction, and matches its ranges to the old ones by position. They may not match: the
+// file may have been stored anew, or the repository's name, by which the client renews its token,
+// may have passed to another. So a URL works for as long as its chunks may be read, and then the
+// download fails.
 func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	p, ok := s.openURL(r)
 	if !ok {
@@ -56,7 +56,7 @@ func (p urlPass) requested(header string) ([]byteRange, error) {
 	return ranges, err
 }
 
-// send returns an error only if it has written nothing.
+// send answers with ranges of a bundle's body. It returns an error only if it has written nothing.
 func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange) error {
 	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
@@ -100,8 +100,8 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p url
 	return s.send(w, r, ref, ranges)
 }
 
-// moved finds the ranges' chunks in another generation. Each range must be a whole
-// span, since a part of one would be joined to bytes of the old encoding.
+// moved finds the ranges' chunks in another generation. Each range must be one of the pass's spans
+// exactly, since the client would join a part of one to bytes of the old encoding.
 func (p urlPass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
 	for _, r := range ranges {
 		i := slices.IndexFunc(p.Spans, func(s chunkRange) bool { return s.From == r.From && s.To == r.To })

@@ -10,7 +10,8 @@ import (
 	"granary/internal/catalog/remote"
 )
 
-// epoch ends a user's casUrl. A new one gives the user's clients an empty cache.
+// epoch returns the number that ends a user's casUrl. A new number gives the user's clients an
+// empty cache.
 func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
 	if s.cluster.Version() < catalog.V2 {
 		return remote.Fresh(ctx, s.cluster, catalog.GetEpoch{})

@@ -16,7 +16,7 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// interval is a range of chunks without its End, or of bytes with it.
+// interval is a range of chunks, which excludes End, or a range of bytes, which includes it.
 type interval struct {
 	Start int `json:"start"`
 	End   int `json:"end"`
@@ -100,7 +100,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 		return nil, err
 	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
-	users := map[uint32][]int{} // of each bundle, as indexes of terms
+	users := map[uint32][]int{} // for each bundle, the indexes of the terms that use it
 	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
 	for i, t := range terms {
 		users[t.Bundle] = append(users[t.Bundle], i)
@@ -149,8 +149,8 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 	return out, nil
 }
 
-// merged joins the intervals that touch or overlap. It leaves gaps, however
-// small: their chunks may belong to a file that the caller cannot read.
+// merged joins the intervals that touch or overlap. It never bridges a gap, however small, since
+// the chunks there may belong to a file that the caller cannot read.
 func merged(all []interval) []interval {
 	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
 	out := all[:1]
@@ -173,7 +173,8 @@ func passFor(table bundle.Table, chunks []interval) (p urlPass, ranges []planRan
 	return p, ranges
 }
 
-// firstVersion is the same plan with a URL beside each range.
+// firstVersion returns the plan in the form of the API's first version, with a URL beside each
+// range.
 func (p *plan) firstVersion() any {
 	type fetch struct {
 		Chunks interval `json:"range"`

@@ -23,7 +23,8 @@ type releasedSource struct {
 	_    struct{} `cbor:",toarray"`
 	Repo catalog.RepoID
 	File catalog.SHA256
-	// Terms is a digest. A released gateway answers 403 only if it is the file's, so we leave it zero.
+	// Terms is a digest of the file's terms. A gateway of the first release answers 403 only if it
+	// matches the file's, so it is left zero.
 	Terms uint64
 }
 

@@ -1,5 +1,16 @@
-// Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup
-// queries, reconstructions and bundle downloads.
+// Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup queries,
+// reconstructions and bundle downloads.
+//
+// Tokens and download URLs are signed, so any gateway accepts them. Each carries an api.Pass,
+// which is checked at every use, so a revocation holds at once.
+//
+// A token comes with a casUrl, whose last segment (the era) names the cluster, the user and an
+// epoch. The stock client keeps one cache of known bundles for each casUrl, and never resends a
+// bundle that is in it. So the epoch changes when cleanup takes bundles, and when a user's
+// manifest names one that is gone.
+//
+// While staging is full, write tokens and bundles are answered with a 200 and then spaces. A
+// refused token would break the client's process, and the client drops a silent connection.
 package xetapi
 
 import (

@@ -14,8 +14,8 @@ import (
 // dataPath starts every signed URL. The bundle's hash follows, and the pass is in the query.
 const dataPath = Prefix + "data/"
 
-// urlPass is what a signed URL carries: one caller's leave to read some chunks of a file,
-// and where they lay in the bundle's generation when the URL was made.
+// urlPass is what a signed URL carries: one caller's permission to read some chunks of a file, and
+// where they lay in the bundle's generation when the URL was made.
 type urlPass struct {
 	_       struct{} `cbor:",toarray"`
 	Expires int64    // Unix time
@@ -41,7 +41,7 @@ type byteRange struct {
 }
 
 const (
-	// passLifetime limits the worth of a URL that has leaked. A download that outlasts it fails.
+	// passLifetime limits how long a leaked URL is of use. A download that outlasts it fails.
 	passLifetime = 7 * 24 * time.Hour
 	// rangesPerPass keeps a URL under 3 KiB.
 	rangesPerPass = 100
@@ -71,8 +71,8 @@ func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 	return p, ok && (isReleased || name == p.Ref.Hash.String())
 }
 
-// stillAllowed refuses a pass whose token, access or file is gone. It costs the
-// leader a share of one confirmation, and queries only after some right was withdrawn.
+// stillAllowed refuses a pass whose token, access or file is gone. It needs one confirmation,
+// which requests share, and queries the leader only after some right has been withdrawn.
 func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 	if time.Now().Unix() > p.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")

@@ -13,14 +13,15 @@ import (
 )
 
 const (
-	// The client asks for a new token 30 s before the end. That request is
-	// where full staging holds it at no cost, so a write token is short.
+	// The client asks for a new token 30 s before the old one ends. Holding that request is the
+	// cheapest way to slow an upload when staging is full, so a write token is short-lived.
 	writeTokenLife = time.Minute
 	readTokenLife  = time.Hour
 	// tokenSlack is how long a token works after its stated end, for requests
 	// that were queued and for clocks that differ.
 	tokenSlack = time.Hour
-	// Only a hint, so a long revision name need not travel in every request.
+	// maxRevHint is the longest revision name that a token carries. The name is only a hint for
+	// deduplication.
 	maxRevHint = 256
 )
 
@@ -51,7 +52,8 @@ func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *ht
 
 var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
 
-// signedFor leaves it to serve to check the pass before it answers.
+// signedFor admits requests whose token has the scope. serve must check the pass before it reveals
+// anything.
 func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
@@ -120,9 +122,9 @@ type token struct {
 	Exp   int64  `json:"exp"`
 }
 
-// issue makes a token. The client keeps one cache of known bundles for each
-// casUrl, so that names everything which makes such knowledge wrong: another
-// cluster at the same address, another user, and a cleanup since.
+// issue makes a token. The client keeps one cache of known bundles for each casUrl, so the URL
+// changes with whatever makes that cache wrong: another cluster at the same address, another user,
+// or a cleanup.
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()

@@ -20,12 +20,14 @@ import (
 // manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.
 const manifestFor = 4 * time.Hour
 
-// refusalTick rounds up the time in which a manifest's unproved term is refused.
+// refusalTick hides how long a manifest with an unproved term took to check: it is refused after a
+// whole number of ticks.
 const refusalTick = time.Second
 
 type object = map[string]any
 
-// putBundle always says that the bundle is new: whether someone else has it is not the caller's to know.
+// putBundle stores a bundle. It always answers that the bundle is new, so that the caller does not
+// learn whether someone else has it.
 func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) error {
 	hash, err := pathHash(r)
 	if err != nil {
@@ -66,7 +68,8 @@ func explain(err error) *api.Error {
 	return api.Explain(err)
 }
 
-// putManifestV1 sends nothing until it is done. The client sets no time limit on it.
+// putManifestV1 sends nothing until the manifest is recorded. The client sets no time limit on
+// this route.
 func (s *Server) putManifestV1(w http.ResponseWriter, r *http.Request, g grant) error {
 	manifest, err := readManifest(r)
 	if err != nil {
