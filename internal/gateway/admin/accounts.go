@@ -117,11 +117,7 @@ func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Memb
 	}
 	out := []Membership{}
 	for _, m := range org.Members {
-		for role, access := range roles {
-			if access == m.Access {
-				out = append(out, Membership{org.Name, m.Name, role})
-			}
-		}
+		out = append(out, Membership{org.Name, m.Name, m.Access.String()})
 	}
 	return out, nil
 }

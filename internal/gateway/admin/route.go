@@ -73,16 +73,14 @@ func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp
 	return out, nil
 }
 
-// A guard is the least that a route asks of its caller.
-type guard func(api.Caller) error
-
+// The guards of the routes.
 func anyone(c api.Caller) error   { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }
 func operator(c api.Caller) error { return cmp.Or(c.MayOperate(), c.MayChange()) }
 
 // handle serves the route to callers that pass the guard, within api.Hold.
-func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
+func (rt Route[Req, Resp]) handle(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	rt.handleSlow(s, may, func(r *http.Request, c api.Caller, in Req) (Resp, error) {
 		ctx, cancel := api.Hold(r)
 		defer cancel()
@@ -91,7 +89,7 @@ func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request
 }
 
 // handleSlow is handle with no time limit. The work ends if the caller leaves.
-func (rt Route[Req, Resp]) handleSlow(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
+func (rt Route[Req, Resp]) handleSlow(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	s.mux.Handle("POST "+Prefix+string(rt), api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.authenticate(r)
 		if err == nil {

@@ -4,15 +4,13 @@ import (
 	"context"
 	"net/http"
 
-	"golang.org/x/sync/errgroup"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
+	"granary/internal/parallel"
 )
 
 // Warming is open to whoever can read the repository, as a download would have
@@ -97,22 +95,20 @@ func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slic
 	if err != nil {
 		return err
 	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(8)
+	var terms []catalog.Term
 	var at int64
 	for _, t := range l.Terms {
 		if in.From <= at && at < in.To {
-			g.Go(func() error { return warmTerm(ctx, store, file.Refs[t.Bundle], t) })
+			terms = append(terms, t)
 		}
 		at += int64(t.Size)
 	}
-	return g.Wait()
-}
-
-func warmTerm(ctx context.Context, store *ingest.Store, ref bundle.Ref, t catalog.Term) error {
-	table, err := store.Cache.Table(ctx, ref)
-	if err != nil {
-		return err
-	}
-	return store.Cache.Warm(ctx, ref, table.Offset(int(t.Start)), table.Offset(int(t.End)))
+	return parallel.For(ctx, len(terms), 8, func(ctx context.Context, i int) error {
+		t := terms[i]
+		table, err := store.Cache.Table(ctx, l.Refs[t.Bundle])
+		if err != nil {
+			return err
+		}
+		return store.Cache.Warm(ctx, l.Refs[t.Bundle], table.Offset(int(t.Start)), table.Offset(int(t.End)))
+	})
 }

@@ -117,6 +117,9 @@ func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	return asked
 }
 
+// A Guard is the least that a route asks of its caller, such as Caller.SignedIn.
+type Guard func(Caller) error
+
 // SignedIn refuses a caller with no token.
 func (c Caller) SignedIn() error {
 	if c.ID == 0 {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"os"
 
+	"granary/internal/catalog"
 	"granary/internal/gateway/memory"
 )
 
@@ -120,4 +122,12 @@ func BadBody(err error) error {
 		return Errorf(http.StatusRequestEntityTooLarge, "%v", err)
 	}
 	return Invalid("malformed request body: %v", err)
+}
+
+// ParseSHA256 reads a SHA-256 in hexadecimal.
+func ParseSHA256(s string) (sum catalog.SHA256, _ error) {
+	if raw, err := hex.DecodeString(s); err == nil && len(raw) == len(sum) {
+		return catalog.SHA256(raw), nil
+	}
+	return sum, Invalid("%.80q is not a SHA-256", s)
 }

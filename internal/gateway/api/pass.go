@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/gateway/upload"
 )
 
 // Pass is a caller's admission to one repository, to be signed into a Xet token
@@ -51,4 +52,9 @@ func (p Pass) Holds(ctx context.Context, c *remote.Client) error {
 		return catalog.ErrNoRepo
 	}
 	return err
+}
+
+// Target says where the holder's uploads go.
+func (p Pass) Target(rev string) upload.Target {
+	return upload.Target{User: p.User, Repo: p.Repo, Rev: rev}
 }

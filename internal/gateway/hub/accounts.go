@@ -26,9 +26,6 @@ func orgsJSON(orgs []catalog.Membership) []object {
 }
 
 func (c *call) whoami() error {
-	if err := c.caller.SignedIn(); err != nil {
-		return err
-	}
 	token, role := c.caller.Token, "write"
 	if token.ReadOnly {
 		role = "read"
@@ -42,9 +39,6 @@ func (c *call) whoami() error {
 }
 
 func (c *call) profile() (catalog.Profile, error) {
-	if err := c.caller.SignedIn(); err != nil {
-		return catalog.Profile{}, err
-	}
 	return api.Fresh(c.Lookup, catalog.GetAccount{Name: c.Request.PathValue("account")})
 }
 

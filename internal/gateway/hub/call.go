@@ -56,9 +56,13 @@ func inRepo(need catalog.Access, serve func(*call) error) func(*call) error {
 
 // changing wraps a route that changes something but is open to readers, such as opening a pull
 // request. It refuses a read-only token.
-func changing(serve func(*call) error) func(*call) error {
+func changing(serve func(*call) error) func(*call) error { return guarded(api.Caller.MayChange, serve) }
+
+func signedIn(serve func(*call) error) func(*call) error { return guarded(api.Caller.SignedIn, serve) }
+
+func guarded(may api.Guard, serve func(*call) error) func(*call) error {
 	return func(c *call) error {
-		if err := c.caller.MayChange(); err != nil {
+		if err := may(c.caller); err != nil {
 			return err
 		}
 		return serve(c)
@@ -126,4 +130,15 @@ func (c *call) replyParts(parts ...[]byte) error {
 		c.w.Write(part)
 	}
 	return nil
+}
+
+// withBody decodes the request's JSON body for a route.
+func withBody[Req any](serve func(*call, Req) error) func(*call) error {
+	return func(c *call) error {
+		var req Req
+		if err := c.body(&req); err != nil {
+			return err
+		}
+		return serve(c, req)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -162,7 +161,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 				return api.Invalid("%.1024q has a negative size", path)
 			}
 		}
-		if c.SHA256, err = parseSHA256(v.Oid); path == catalog.CardPath {
+		if c.SHA256, err = api.ParseSHA256(v.Oid); path == catalog.CardPath {
 			b.metadata = ""
 		}
 	case "file":
@@ -221,11 +220,4 @@ func (b *commitBody) flush() error {
 	}
 	b.waiting, b.waitingFor, b.waitingBytes = nil, nil, 0
 	return err
-}
-
-func parseSHA256(s string) (sum catalog.SHA256, _ error) {
-	if raw, err := hex.DecodeString(s); err == nil && len(raw) == len(sum) {
-		return catalog.SHA256(raw), nil
-	}
-	return sum, api.Invalid("%.80q is not a SHA-256", s)
 }

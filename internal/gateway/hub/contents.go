@@ -50,13 +50,14 @@ func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
 	return b.String(), err
 }
 
-func (c Contents) stat(at catalog.Commit, path string) (catalog.TreeEntry, error) {
+// Stat finds a path in a revision.
+func (c Contents) Stat(at catalog.Commit, path string) (catalog.TreeEntry, error) {
 	return api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
 }
 
 // Named is Start for a path. It returns the empty string if the revision has no such file.
 func (c Contents) Named(at catalog.Commit, path string, limit int64) (string, error) {
-	e, err := c.stat(at, path)
+	e, err := c.Stat(at, path)
 	if err != nil || !e.IsFile() {
 		return "", err
 	}

@@ -89,14 +89,12 @@ func (c *call) discussion() error {
 	return c.reply(out)
 }
 
-func (c *call) openDiscussion() error {
-	var req struct {
-		Title, Description string
-		PullRequest        bool
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+type openDiscussionRequest struct {
+	Title, Description string
+	PullRequest        bool
+}
+
+func (c *call) openDiscussion(req openDiscussionRequest) error {
 	d, err := api.Do(c.Lookup, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
 	if err != nil {
 		return err
@@ -124,11 +122,7 @@ func (c *call) discuss(t catalog.EventType, field string) error {
 	return c.reply(object{field: eventJSON(e)})
 }
 
-func (c *call) editComment() error {
-	var req struct{ Content string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) editComment(req struct{ Content string }) error {
 	num, _ := strconv.ParseInt(c.Request.PathValue("event"), 16, 32)
 	e, err := api.Do(c.Lookup, catalog.EditComment{
 		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.Request.URL.Path, "/hide"),
@@ -139,11 +133,7 @@ func (c *call) editComment() error {
 	return c.reply(object{"updatedComment": eventJSON(e)})
 }
 
-func (c *call) merge() error {
-	var req struct{ Comment string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) merge(req struct{ Comment string }) error {
 	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err

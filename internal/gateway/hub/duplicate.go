@@ -10,14 +10,12 @@ import (
 	"granary/internal/gateway/api"
 )
 
-func (c *call) duplicate() error {
-	var req struct {
-		Repository, ResourceGroupID string
-		visibility
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+type duplicateRequest struct {
+	Repository, ResourceGroupID string
+	visibility
+}
+
+func (c *call) duplicate(req duplicateRequest) error {
 	if req.ResourceGroupID != "" {
 		return notImplemented("resource groups")
 	}

@@ -41,14 +41,12 @@ func (c *call) refs() error {
 	return c.reply(out)
 }
 
-func (c *call) createBranch() error {
-	var req struct {
-		StartingPoint          string
-		EmptyBranch, Overwrite bool
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+type createBranchRequest struct {
+	StartingPoint          string
+	EmptyBranch, Overwrite bool
+}
+
+func (c *call) createBranch(req createBranchRequest) error {
 	if req.EmptyBranch || req.Overwrite {
 		return finish(c, catalog.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
@@ -57,11 +55,7 @@ func (c *call) createBranch() error {
 	return finish(c, catalog.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
 
-func (c *call) createTag() error {
-	var req struct{ Tag, Message string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) createTag(req struct{ Tag, Message string }) error {
 	repo := c.repo
 	err := untilCurrent(func() (err error) {
 		cmd := catalog.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
@@ -141,11 +135,7 @@ func (c *call) commits() error {
 	return c.reply(out)
 }
 
-func (c *call) squash() error {
-	var req struct{ Message string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) squash(req struct{ Message string }) error {
 	id, err := api.Do(c.Lookup, catalog.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
 	var freed catalog.Freed
 	for step := (catalog.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {

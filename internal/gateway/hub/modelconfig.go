@@ -31,7 +31,7 @@ var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)
 func (d *digests) config(c Contents, at catalog.Commit) (json.RawMessage, error) {
 	out := object{}
 	for _, f := range configFiles {
-		e, err := c.stat(at, f.path)
+		e, err := c.Stat(at, f.path)
 		if err != nil {
 			return nil, err
 		} else if !e.IsFile() {

@@ -48,18 +48,16 @@ func uploadMode(name string, size int64, sample []byte) string {
 	return "regular"
 }
 
-func (c *call) preupload() error {
-	var req struct {
-		Files []struct {
-			Path   string
-			Size   int64
-			Sample []byte
-		}
-		GitIgnore *string
+type preuploadRequest struct {
+	Files []struct {
+		Path   string
+		Size   int64
+		Sample []byte
 	}
-	if err := api.ReadJSON(c.w, c.Request, maxJSON, &req); err != nil {
-		return err
-	}
+	GitIgnore *string
+}
+
+func (c *call) preupload(req preuploadRequest) error {
 	if len(req.Files) > maxPreupload {
 		return api.Invalid("ask about at most %d files at a time", maxPreupload)
 	}

@@ -16,7 +16,7 @@ import (
 func (c *call) largeFiles() (err error) {
 	q := catalog.ListLargeFiles{Repo: c.repo.ID}
 	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
-		if q.From, err = parseSHA256(cursor); err != nil {
+		if q.From, err = api.ParseSHA256(cursor); err != nil {
 			return err
 		}
 	}
@@ -68,26 +68,24 @@ type purging struct {
 	freed   catalog.Freed
 }
 
+type deletionsRequest struct {
+	Deletions struct {
+		SHA            []string
+		RewriteHistory *bool
+	}
+}
+
 // purge deletes large files for good. It never changes an existing commit's id. Instead of
 // rewriting history it adds a commit to each branch that has the files, so the newest commit of
 // every branch can still be downloaded.
-func (c *call) purge() error {
-	var req struct {
-		Deletions struct {
-			SHA            []string
-			RewriteHistory *bool
-		}
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) purge(req deletionsRequest) error {
 	if len(req.Deletions.SHA) > catalog.MaxLargeFiles {
 		return api.Invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
 	}
 	p := purging{call: c, rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
 	seen := map[catalog.SHA256]bool{}
 	for _, s := range req.Deletions.SHA {
-		sum, err := parseSHA256(s)
+		sum, err := api.ParseSHA256(s)
 		if err != nil {
 			return err
 		}

@@ -147,11 +147,7 @@ func (c *call) moveRepo() error {
 	return finish(c, catalog.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
-func (c *call) settings() error {
-	var body json.RawMessage
-	if err := c.body(&body); err != nil {
-		return err
-	}
+func (c *call) settings(body json.RawMessage) error {
 	var req struct {
 		Gated      any
 		XetEnabled *bool
@@ -181,15 +177,13 @@ func (c *call) settings() error {
 	return c.reply(object{"private": private})
 }
 
+type copyFilesRequest struct {
+	Target struct{ Type, Name string }
+	Files  []struct{ XetHash, SHA256 string }
+}
+
 // copyFiles lets another repository commit large files of this one.
-func (c *call) copyFiles() error {
-	var req struct {
-		Target struct{ Type, Name string }
-		Files  []struct{ XetHash, SHA256 string }
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) copyFiles(req copyFilesRequest) error {
 	t, err := repoType(req.Target.Type)
 	if err != nil {
 		return err
@@ -204,7 +198,7 @@ func (c *call) copyFiles() error {
 	}
 	found, failed := []catalog.Located{}, []object{}
 	for _, f := range req.Files {
-		sum, err := parseSHA256(f.SHA256)
+		sum, err := api.ParseSHA256(f.SHA256)
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func (c *call) entry() (at catalog.Commit, e catalog.TreeEntry, err error) {
 	if at, err = c.revision(); err != nil {
 		return at, e, err
 	}
-	if e, err = c.contents().stat(at, c.Request.PathValue("path")); err == nil {
+	if e, err = c.contents().Stat(at, c.Request.PathValue("path")); err == nil {
 		c.w.Header().Set("X-Repo-Commit", at.ID.String())
 	}
 	return at, e, err

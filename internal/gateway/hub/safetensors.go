@@ -2,6 +2,7 @@ package hub
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -11,10 +12,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
+	"granary/internal/parallel"
 )
 
 // checkpointNames lists the files in which libraries look for weights, in the order that they try
@@ -57,31 +57,25 @@ func (d *digests) safetensors(c Contents, at catalog.Commit) (json.RawMessage, e
 	}
 	out.Parameters = parameters{}
 	var mu sync.Mutex
-	group, failed := errgroup.WithContext(c.Request.Context())
-	group.SetLimit(headersAtOnce)
-	for _, e := range files {
-		group.Go(func() error {
-			if failed.Err() != nil {
-				return failed.Err()
-			}
-			h, err := digest(d, c, e, "header", findHeader, func(text []byte) (weightsHeader, error) {
-				counts, err := countParameters(text, e.Size)
-				return weightsHeader{counts, len(text)}, err
-			})
-			mu.Lock()
-			defer mu.Unlock()
-			for dtype, n := range h.Counts {
-				out.Parameters[dtype] += n
-				out.Total += n
-			}
-			out.FileSize += e.Size
-			if out.headerBytes += h.Length; out.headerBytes > maxHeaderBytes {
-				return malformed("the checkpoint", fmt.Sprintf("its headers are longer than %d bytes", maxHeaderBytes))
-			}
-			return err
+	err = parallel.For(c.Request.Context(), len(files), headersAtOnce, func(_ context.Context, i int) error {
+		e := files[i]
+		h, err := digest(d, c, e, "header", findHeader, func(text []byte) (weightsHeader, error) {
+			counts, err := countParameters(text, e.Size)
+			return weightsHeader{counts, len(text)}, err
 		})
-	}
-	if err := group.Wait(); err != nil {
+		mu.Lock()
+		defer mu.Unlock()
+		for dtype, n := range h.Counts {
+			out.Parameters[dtype] += n
+			out.Total += n
+		}
+		out.FileSize += e.Size
+		if out.headerBytes += h.Length; out.headerBytes > maxHeaderBytes {
+			return malformed("the checkpoint", fmt.Sprintf("its headers are longer than %d bytes", maxHeaderBytes))
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	body, err := json.Marshal(out)
@@ -91,12 +85,12 @@ func (d *digests) safetensors(c Contents, at catalog.Commit) (json.RawMessage, e
 
 func (d *digests) weightFiles(c Contents, at catalog.Commit) ([]catalog.TreeEntry, error) {
 	for _, name := range checkpointNames {
-		if e, err := c.stat(at, name); err != nil {
+		if e, err := c.Stat(at, name); err != nil {
 			return nil, err
 		} else if e.IsFile() {
 			return []catalog.TreeEntry{e}, nil
 		}
-		index, err := c.stat(at, name+".index.json")
+		index, err := c.Stat(at, name+".index.json")
 		if err != nil {
 			return nil, err
 		} else if !index.IsFile() {

@@ -173,9 +173,6 @@ func (c *call) search() error {
 
 // storage lists the repositories of the caller, or of an organisation, with the space they use.
 func (c *call) storage() error {
-	if err := c.caller.SignedIn(); err != nil {
-		return err
-	}
 	f := Filter{Author: cmp.Or(c.Request.PathValue("account"), c.caller.Name)}
 	if _, err := api.Fresh(c.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
 		return err

@@ -8,7 +8,6 @@ package lfs
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -74,12 +73,13 @@ type objectError struct {
 	Message string `json:"message"`
 }
 
-func parseSHA256(text string) (sum catalog.SHA256, err error) {
-	b, err := hex.DecodeString(text)
-	if err != nil || len(b) != len(sum) || catalog.SHA256(b) == sum {
+// parseOID refuses zero too, which to ingest.Input would mean that any bytes will do.
+func parseOID(text string) (catalog.SHA256, error) {
+	sum, err := api.ParseSHA256(text)
+	if err != nil || sum == (catalog.SHA256{}) {
 		return sum, api.Errorf(http.StatusUnprocessableEntity, "%.80q is not a SHA-256", text)
 	}
-	return catalog.SHA256(b), nil
+	return sum, nil
 }
 
 func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
@@ -94,7 +94,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the ref's name is too long")
 	}
 	for _, o := range b.Objects {
-		sum, err := parseSHA256(o.OID)
+		sum, err := parseOID(o.OID)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -119,7 +119,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	ctx, cancel := api.Hold(r)
 	defer cancel()
 	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: time.Now().Add(urlLife).Unix()}
-	stored, err := s.files.Find(ctx, t.target(), sums)
+	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
 	if err != nil {
 		return err
 	}

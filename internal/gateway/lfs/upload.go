@@ -9,7 +9,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
-	"granary/internal/gateway/upload"
 )
 
 // The ticket travels in the query, which is kept out of logs.
@@ -27,10 +26,6 @@ type ticket struct {
 	Size     int64
 	PartSize int64 // zero for an upload in one piece
 	Expires  int64
-}
-
-func (t ticket) target() upload.Target {
-	return upload.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
 }
 
 func (t ticket) parts() int {
@@ -77,7 +72,7 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
 		src.Offset = int64(n-1) * t.PartSize
 		src.Size, src.SHA256 = min(t.PartSize, t.Size-src.Offset), catalog.SHA256{}
 	}
-	stored, err := s.files.Put(r.Context(), t.target(), src)
+	stored, err := s.files.Put(r.Context(), t.Pass.Target(t.Rev), src)
 	if err != nil {
 		return err
 	}
@@ -100,13 +95,13 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) erro
 		return api.Invalid("this upload has %d parts, not %d", len(parts), len(req.Parts))
 	}
 	for _, p := range req.Parts {
-		sum, err := parseSHA256(strings.Trim(p.ETag, `"`))
+		sum, err := parseOID(strings.Trim(p.ETag, `"`))
 		if err != nil || p.Number < 1 || p.Number > len(parts) {
 			return api.Invalid("part %d has a wrong number or ETag", p.Number)
 		}
 		parts[p.Number-1] = sum
 	}
-	if err := s.files.Join(r.Context(), t.target(), parts, t.SHA256, t.Size); err != nil {
+	if err := s.files.Join(r.Context(), t.Pass.Target(t.Rev), parts, t.SHA256, t.Size); err != nil {
 		return err
 	}
 	return api.JSON(w, http.StatusOK, struct{}{})

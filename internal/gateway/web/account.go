@@ -82,16 +82,10 @@ func (p *webPage) tokens() error {
 }
 
 func (p *webPage) ownTokens() ([]catalog.Token, error) {
-	if err := p.Caller.SignedIn(); err != nil {
-		return nil, err
-	}
 	return api.Read(p.Lookup, catalog.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 }
 
 func (p *webPage) createToken() error {
-	if err := p.Caller.MayChange(); err != nil {
-		return err
-	}
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
 		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
@@ -108,9 +102,6 @@ func (p *webPage) createToken() error {
 }
 
 func (p *webPage) revokeToken() error {
-	if err := p.Caller.MayChange(); err != nil {
-		return err
-	}
 	id, _ := strconv.ParseUint(p.Request.PostFormValue("id"), 10, 64)
 	if _, err := api.Do(p.Lookup, catalog.RevokeToken{By: p.Caller.ID, User: p.Caller.Name, ID: id}); err != nil {
 		return err

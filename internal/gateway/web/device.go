@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -20,9 +19,6 @@ import (
 const deviceResultPage = hub.DevicePage + "/result"
 
 func (p *webPage) deviceForm() error {
-	if err := p.Caller.SignedIn(); err != nil {
-		return err
-	}
 	return p.show("device", "Sign in a device", fields{"Code": p.Request.FormValue("user_code")})
 }
 
@@ -48,9 +44,6 @@ func (p *webPage) deviceToken(code string) (catalog.Token, error) {
 }
 
 func (p *webPage) answerDevice() error {
-	if err := p.Caller.MayChange(); err != nil {
-		return err
-	}
 	code, err := p.deviceCode()
 	if err != nil {
 		return err
@@ -72,7 +65,7 @@ func (p *webPage) answerDevice() error {
 
 func (p *webPage) deviceResult() error {
 	code, err := p.deviceCode()
-	if err = cmp.Or(p.Caller.SignedIn(), err); err != nil {
+	if err != nil {
 		return err
 	}
 	// In this order, an answer that is collected between the two reads is not missed.

@@ -33,7 +33,7 @@ func (p *webPage) path() string { return strings.Trim(p.Request.PathValue("path"
 func (p *webPage) tree() error {
 	p.Tab = "files"
 	if p.path() != "" {
-		e, err := api.Forever(p.Lookup, catalog.Stat{Repo: p.Repo.ID, Root: p.At.Root, Path: p.path()})
+		e, err := p.contents().Stat(p.At, p.path())
 		switch {
 		case err != nil:
 			return err

@@ -28,9 +28,6 @@ func older(shownTo, total int) string {
 
 // search lists all repositories, one kind of them, or one owner's.
 func (p *webPage) search() error {
-	if err := p.auth.MayBrowse(p.Caller); err != nil {
-		return err
-	}
 	f, title := hub.Filter{Words: p.Request.FormValue("q"), Tags: p.Request.URL.Query()["tag"]}, "Repositories"
 	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
 	case "":

@@ -50,9 +50,6 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 }
 
 func (p *webPage) status() error {
-	if err := p.Caller.MayOperate(); err != nil {
-		return err
-	}
 	ctx, cancel := api.Hold(p.Request)
 	defer cancel()
 	st, err := p.operators.Status(ctx)

@@ -51,21 +51,21 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 	fixed, models := http.NewServeMux(), http.NewServeMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
 	for pattern, show := range map[string]func(*webPage) error{
-		"GET /{$}":                     (*webPage).search,
-		"GET /{owner}":                 (*webPage).search,
+		"GET /{$}":                     guarded(auth.MayBrowse, (*webPage).search),
+		"GET /{owner}":                 guarded(auth.MayBrowse, (*webPage).search),
 		"GET /login":                   (*webPage).loginForm,
 		"POST /login":                  (*webPage).login,
 		"POST /logout":                 (*webPage).logout,
-		"GET " + hub.DevicePage:        (*webPage).deviceForm,
-		"POST " + hub.DevicePage:       (*webPage).answerDevice,
-		"GET /settings/tokens":         (*webPage).tokens,
-		"POST /settings/tokens":        (*webPage).createToken,
-		"POST /settings/tokens/revoke": (*webPage).revokeToken,
-		"GET " + deviceResultPage:      (*webPage).deviceResult,
+		"GET " + hub.DevicePage:        guarded(api.Caller.SignedIn, (*webPage).deviceForm),
+		"POST " + hub.DevicePage:       guarded(api.Caller.MayChange, (*webPage).answerDevice),
+		"GET /settings/tokens":         guarded(api.Caller.SignedIn, (*webPage).tokens),
+		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
+		"POST /settings/tokens/revoke": guarded(api.Caller.MayChange, (*webPage).revokeToken),
+		"GET " + deviceResultPage:      guarded(api.Caller.SignedIn, (*webPage).deviceResult),
 	} {
 		fixed.Handle(pattern, s.route(show))
 	}
-	fixed.Handle("GET /status", s.live(s.route((*webPage).status)))
+	fixed.Handle("GET /status", s.live(s.route(guarded(api.Caller.MayOperate, (*webPage).status))))
 	for pattern, show := range map[string]func(*webPage) error{
 		"":                      (*webPage).card,
 		"/{$}":                  (*webPage).card,
@@ -117,6 +117,16 @@ func (s *site) route(show func(*webPage) error) http.HandlerFunc {
 		if err != nil {
 			p.fail(err)
 		}
+	}
+}
+
+// guarded shows a page only to callers who pass the guard.
+func guarded(may api.Guard, show func(*webPage) error) func(*webPage) error {
+	return func(p *webPage) error {
+		if err := may(p.Caller); err != nil {
+			return err
+		}
+		return show(p)
 	}
 }
 

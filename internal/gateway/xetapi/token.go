@@ -1,6 +1,7 @@
 package xetapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -8,8 +9,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/upload"
 )
 
 const (
@@ -33,10 +34,6 @@ type grant struct {
 	Rev     string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
-}
-
-func (g grant) target() upload.Target {
-	return upload.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.
@@ -91,7 +88,7 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	}
 	t.setHeaders(w.Header().Set)
 	stop := keepAlive(w, "application/json", " ")
-	s.files.AwaitRoom(r.Context(), g.target())
+	s.files.AwaitRoom(r.Context(), g.Pass.Target(g.Rev))
 	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
@@ -144,4 +141,26 @@ func (t *token) setHeaders(set func(name, value string)) {
 	set("X-Xet-Cas-Url", t.URL)
 	set("X-Xet-Access-Token", t.Token)
 	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
+}
+
+// epoch returns the number that ends a user's casUrl. A new number gives the user's clients an
+// empty cache.
+func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
+	if s.cluster.Version() < catalog.V2 {
+		return remote.Fresh(ctx, s.cluster, catalog.GetEpoch{})
+	}
+	return remote.Fresh(ctx, s.cluster, catalog.GetUserEpoch{User: user})
+}
+
+// newEpoch moves the user past the epoch of the casUrl that the request was sent to.
+// During an upgrade it has to move everyone, since released gateways know only one epoch.
+func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
+	era := r.PathValue("era")
+	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
+	var cmd catalog.Command[struct{}] = catalog.NewUserEpoch{User: user, Seen: seen}
+	if s.cluster.Version() < catalog.V2 {
+		cmd = catalog.ForgetBundles{Epoch: seen}
+	}
+	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, cmd)
+	return err
 }

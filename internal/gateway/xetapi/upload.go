@@ -39,7 +39,7 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 		return tooLong("bundle", upload.MaxBody)
 	}
 	var stop func() bool
-	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
+	err = s.files.PutBundle(r.Context(), g.Pass.Target(g.Rev), hash, r.ContentLength, r.Body, func() {
 		stop = keepAlive(w, "application/json", " ")
 	})
 	inserted := object{"was_inserted": true}
@@ -123,7 +123,7 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
 	defer cancel()
 	began := time.Now()
-	err := s.files.AddManifest(ctx, g.target(), manifest)
+	err := s.files.AddManifest(ctx, g.Pass.Target(g.Rev), manifest)
 	if catalog.CodeOf(err) != catalog.BundleMissing {
 		return err
 	}
