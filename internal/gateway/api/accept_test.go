@@ -39,7 +39,11 @@ func dial(t *testing.T, budget *fair.Pool, route Handler) net.Conn {
 	conns <- server
 	srv := &http.Server{Handler: Accept(budget, route)}
 	go func() { _ = srv.Serve(onePipe{conns: conns, close: sync.OnceFunc(func() { close(conns) })}) }()
-	t.Cleanup(func() { client.Close(); srv.Close() })
+	t.Cleanup(func() {
+		client.Close()
+		srv.Close()
+		time.Sleep(time.Second) // the server lingers on a connection with an unread body, and must end within the simulated time
+	})
 	return client
 }
 
