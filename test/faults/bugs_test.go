@@ -39,11 +39,11 @@ var plantedBugs = []struct {
 	{name: "a leader answers without confirming that it still leads", breaks: NeverOlder, edits: []edit{
 		{"n.Raft.Confirm(ctx); err != nil {", "consensus.ErrNotLeader; n.Raft.Status().Leader != n.Raft.Status().Self {"}}},
 	{name: "a commit is applied in two steps", breaks: AllOrNone, edits: []edit{
-		{"made, err := withFiles(c, body.cmd, sums)", `if half := body.cmd; half.Parent == "" {
+		{"made, err := withFiles(c, body.cmd, body.sums())", `if half := body.cmd; half.Parent == "" {
 			half.Changes = half.Changes[:len(half.Changes)/2]
-			_, _ = withFiles(c, half, sums)
+			_, _ = withFiles(c, half, body.sums())
 		}
-		made, err := withFiles(c, body.cmd, sums)`}}},
+		made, err := withFiles(c, body.cmd, body.sums())`}}},
 	{name: "a reference does not save a bundle that was retired", breaks: KeepsUsed, edits: []edit{
 		{"ok && row.retired() {", "ok && row.retired() && false {"},
 		{"\t\t\tidleBundles.delete(tx, hash[:])", "if row, _ := idleBundles.get(tx.View, hash[:]); !row.retired() { idleBundles.delete(tx, hash[:]) }"},
