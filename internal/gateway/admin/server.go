@@ -8,15 +8,8 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/control/consensus"
-	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
 	"granary/internal/rpc"
-)
-
-// The operators' routes for the stored data. They take as long as they need.
-const (
-	GCRoute   Route[struct{}, upkeep.GCReport]             = "gc"
-	FsckRoute Route[upkeep.FsckRequest, upkeep.FsckReport] = "fsck"
 )
 
 // leaderWait is longer than an election takes. After it, the operator is told why there is no
@@ -33,13 +26,7 @@ type Server struct {
 // New returns the API.
 func New(auth *api.Auth) *Server {
 	s := &Server{auth: auth, cluster: auth.Cluster, mux: http.NewServeMux()}
-	InspectRoute.handle(s, anyone, s.inspect)
-	GCRoute.handleSlow(s, operator, func(r *http.Request, _ api.Caller, in struct{}) (upkeep.GCReport, error) {
-		return remote.CallLong(r.Context(), s.cluster, upkeep.GCMethod, in)
-	})
-	FsckRoute.handleSlow(s, observer, func(r *http.Request, _ api.Caller, in upkeep.FsckRequest) (upkeep.FsckReport, error) {
-		return remote.CallLong(r.Context(), s.cluster, upkeep.FsckMethod, in)
-	})
+	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
