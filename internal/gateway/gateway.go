@@ -1,4 +1,9 @@
-// Package gateway puts the parts of the gateway role together.
+// Package gateway puts the parts of the gateway role together, and divides its memory between
+// them.
+//
+// A client's request passes api.Accept, then the log and metrics (observe), then waits until the
+// gateway has joined the cluster (onceJoined). The Xet, LFS and operator APIs have paths of their
+// own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
 
 import (
@@ -17,8 +22,8 @@ import (
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
-	"granary/internal/gateway/filestore"
 	"granary/internal/gateway/hub"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -54,11 +59,11 @@ func SplitMemory(memory, cacheSize int64) (cache, uploads, heap int64) {
 }
 
 const (
-	// leastHeap lets two users make the largest commit at once.
+	// leastHeap is the smallest Go heap that lets two users make the largest commit at once.
 	leastHeap = 480 << 20
-	// programSize is for the code, which is resident too.
+	// programSize is set aside for the program's code, which is resident too.
 	programSize = 32 << 20
-	// sharedHeap holds the caches of catalog answers and of listings, in the least heap.
+	// sharedHeap is what the caches of catalog answers and of listings take of the smallest heap.
 	sharedHeap = 160 << 20
 )
 
@@ -70,7 +75,7 @@ type Gateway struct {
 	http.Handler
 	cfg   Config
 	cache *cache.Cache
-	files *filestore.Store
+	files *ingest.Store
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -91,7 +96,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	store := filestore.New(filestore.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
+	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := xetapi.New(store)
@@ -104,13 +109,14 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, CAS: xet, LFS: large, Fallback: web.New(auth, store, operators)}))
-	g.Handler = api.WithArrival(whileConnected(api.Limit(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))))
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
+		Fallback: web.New(auth, store.Reader, operators)}))
+	g.Handler = api.Accept(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }
 
-// onceJoined holds requests until the gateway has its id and knows the other nodes.
-// The operator's API passes, since it says why there is no leader to join.
+// onceJoined holds requests until the gateway has its id and knows the other nodes. Requests to
+// the operator's API are let through, since that API explains why there is no leader to join.
 func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {
@@ -130,12 +136,13 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
-	g.files.Register(mux)
+	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.Boot, Capacity: g.cfg.CacheSize}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
-		g.files.Drop()
+		g.files.Hasher.Drop()
+		g.files.Reader.Drop()
 		return none, nil
 	})
 }
@@ -147,8 +154,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	g.markJoined()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{g.cfg.Cluster.Run, g.cache.Run} {
-		group.Go(func() error { return run(ctx) })
-	}
+	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
+	group.Go(func() error { return g.cache.Run(ctx) })
 	return group.Wait()
 }

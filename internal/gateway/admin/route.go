@@ -1,8 +1,10 @@
-// Package admin is the operator's HTTP API, and the client that the commands use.
+// Package admin is the operator's HTTP API, and the client that the commands use. Each route is a
+// typed constant that both ends share. A guard says who may call it.
 package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -71,21 +73,14 @@ func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp
 	return out, nil
 }
 
-// A guard is the least that a route asks of its caller.
-type guard func(api.Caller) error
-
+// The guards of the routes.
 func anyone(c api.Caller) error   { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }
-func operator(c api.Caller) error {
-	if err := c.MayOperate(); err != nil {
-		return err
-	}
-	return c.MayChange()
-}
+func operator(c api.Caller) error { return cmp.Or(c.MayOperate(), c.MayChange()) }
 
 // handle serves the route to callers that pass the guard, within api.Hold.
-func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
+func (rt Route[Req, Resp]) handle(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	rt.handleSlow(s, may, func(r *http.Request, c api.Caller, in Req) (Resp, error) {
 		ctx, cancel := api.Hold(r)
 		defer cancel()
@@ -93,8 +88,8 @@ func (rt Route[Req, Resp]) handle(s *Server, may guard, serve func(*http.Request
 	})
 }
 
-// handleSlow is handle with no bound but the caller's patience.
-func (rt Route[Req, Resp]) handleSlow(s *Server, may guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
+// handleSlow is handle with no time limit. The work ends if the caller leaves.
+func (rt Route[Req, Resp]) handleSlow(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	s.mux.Handle("POST "+Prefix+string(rt), api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.authenticate(r)
 		if err == nil {
@@ -107,37 +102,20 @@ func (rt Route[Req, Resp]) handleSlow(s *Server, may guard, serve func(*http.Req
 		if err != nil {
 			return err
 		}
-		var out Resp
-		done := make(chan struct{})
-		go func() {
-			defer close(done)
-			out, err = serve(r, caller, in)
-		}()
-		started := keepOpen(w, done)
+		stop := api.KeepAlive(w, keepAlive, "application/json", "\n")
+		defer stop() // in case serve panics
+		out, err := serve(r, caller, in)
+		started := stop()
 		switch err = s.explain(r.Context(), err); {
 		case !started && err != nil:
 			return err
 		case !started:
 			return api.JSON(w, http.StatusOK, out)
 		case err != nil:
-			_ = json.NewEncoder(w).Encode(map[string]string{"error": api.Explain(err).Message})
+			api.AppendJSON(w, map[string]string{"error": api.Explain(err).Message})
 		default:
-			_ = json.NewEncoder(w).Encode(out)
+			api.AppendJSON(w, out)
 		}
 		return nil
 	}))
-}
-
-// keepOpen waits for done, and reports whether it had to start the reply.
-func keepOpen(w http.ResponseWriter, done <-chan struct{}) (started bool) {
-	w.Header().Set("Content-Type", "application/json")
-	for ; ; started = true {
-		select {
-		case <-done:
-			return started
-		case <-time.After(keepAlive):
-			w.Write([]byte("\n"))
-			_ = http.NewResponseController(w).Flush() // if the caller has gone, the work ends
-		}
-	}
 }

@@ -4,15 +4,13 @@ import (
 	"context"
 	"net/http"
 
-	"golang.org/x/sync/errgroup"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
+	"granary/internal/parallel"
 )
 
 // Warming is open to whoever can read the repository, as a download would have
@@ -46,7 +44,7 @@ type Slice struct {
 }
 
 // ServeWarm adds the routes that load store's cache.
-func (s *Server) ServeWarm(store *filestore.Store) {
+func (s *Server) ServeWarm(store *ingest.Store) {
 	ReleaseRoute.handle(s, anyone, s.release)
 	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
 		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
@@ -86,32 +84,31 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 	}
 }
 
-// warm loads the terms that start within the slice, each at its owner.
-func warm(ctx context.Context, store *filestore.Store, repo catalog.RepoID, in Slice) error {
+// warm loads the terms that start within the slice, each into the cache of the gateway that owns
+// it.
+func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slice) error {
 	file, err := remote.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
 	if err != nil {
 		return err
 	}
-	terms, err := store.Terms(ctx, file)
+	l, err := store.Reader.Layout(ctx, file)
 	if err != nil {
 		return err
 	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(8)
+	var terms []catalog.Term
 	var at int64
-	for _, t := range terms {
+	for _, t := range l.Terms {
 		if in.From <= at && at < in.To {
-			g.Go(func() error { return warmTerm(ctx, store, file.Refs[t.Bundle], t) })
+			terms = append(terms, t)
 		}
 		at += int64(t.Size)
 	}
-	return g.Wait()
-}
-
-func warmTerm(ctx context.Context, store *filestore.Store, ref bundle.Ref, t catalog.Term) error {
-	table, err := store.Cache.Table(ctx, ref)
-	if err != nil {
-		return err
-	}
-	return store.Cache.Warm(ctx, ref, table.Offset(int(t.Start)), table.Offset(int(t.End)))
+	return parallel.For(ctx, len(terms), 8, func(ctx context.Context, i int) error {
+		t := terms[i]
+		table, err := store.Cache.Table(ctx, l.Refs[t.Bundle])
+		if err != nil {
+			return err
+		}
+		return store.Cache.Warm(ctx, l.Refs[t.Bundle], table.Offset(int(t.Start)), table.Offset(int(t.End)))
+	})
 }

@@ -25,7 +25,7 @@ type Caller struct{ catalog.Bearer }
 // NewToken returns a fresh secret. Store only catalog.HashToken of it.
 func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
 
-// The stock client matches this message exactly.
+// The stock client recognises a bad token by this exact message.
 var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Authorization header")
 
 var errNoToken = Errorf(http.StatusUnauthorized, "this needs a token: set HF_TOKEN or run `hf auth login`")
@@ -38,46 +38,67 @@ type confirmed struct {
 
 func (c confirmed) Value(key any) any { return c.values.Value(key) }
 
-// Authenticate identifies the holder of a Bearer token, or of one sent as a
-// Basic password. Cached reads under the returned request's context share its
-// confirmation (see cluster.Client.Confirm). A missing token is no error.
-func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
+// confirm makes sure that the gateway is up to date, and then runs check, all within Hold. Cached
+// reads under the returned request's context share that confirmation (see remote.Client.Confirm).
+func confirm(r *http.Request, c *remote.Client, check func(context.Context) error) (*http.Request, error) {
+	ctx, cancel := Hold(r)
+	defer cancel()
+	ctx, err := c.Confirm(ctx)
+	if err != nil {
+		return r, err
+	}
+	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), check(ctx)
+}
+
+// tokenOf returns the token that a request carries as a Bearer token or a Basic password, if any.
+func tokenOf(r *http.Request) (token string, wellFormed bool) {
 	header := r.Header.Get("Authorization")
-	_, token, basic := r.BasicAuth()
-	if header != "" && !basic {
-		scheme, rest, _ := strings.Cut(header, " ")
-		if token = strings.TrimSpace(rest); token == "" || !strings.EqualFold(scheme, "Bearer") {
-			return r, Caller{}, errBadToken
-		}
+	if _, token, basic := r.BasicAuth(); basic || header == "" {
+		return token, true
+	}
+	scheme, token, _ := strings.Cut(header, " ")
+	token = strings.TrimSpace(token)
+	return token, token != "" && strings.EqualFold(scheme, "Bearer")
+}
+
+// checkToken turns the answer to catalog.Identify into a refusal if the token is unknown or expired.
+func checkToken(bearer catalog.Bearer, err error) (catalog.Bearer, error) {
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+		return catalog.Bearer{}, errBadToken
+	}
+	return bearer, err
+}
+
+// Authenticate identifies the caller. A missing token is no error. Cached reads under the
+// returned request's context need no further confirmation.
+func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
+	token, wellFormed := tokenOf(r)
+	if !wellFormed {
+		return r, Caller{}, errBadToken
 	}
 	return a.AuthenticateToken(r, token)
 }
 
 // AuthenticateToken is Authenticate for a token that came some other way.
 func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, Caller, error) {
-	ctx, cancel := Hold(r)
-	defer cancel()
-	ctx, err := a.Cluster.Confirm(ctx)
-	if err != nil {
-		return r, Caller{}, err
-	}
-	r = r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)})
-	if token == "" {
-		return r, Caller{}, nil
-	}
-	bearer, err := remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)})
-	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
-		return r, Caller{}, errBadToken
-	}
-	admit(ctx, bearer.ID)
-	return r, Caller{bearer}, err
+	var c Caller
+	r, err := confirm(r, a.Cluster, func(ctx context.Context) (err error) {
+		if token != "" {
+			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)}))
+		}
+		if c.ID != 0 {
+			admit(ctx, c.ID)
+		}
+		return err
+	})
+	return r, c, err
 }
 
 // SessionCookie holds the token that a browser signed in with.
 const SessionCookie = "granary_session"
 
-// WithSession lets the cookie stand for a token. Browsers send it unasked, so
-// next must change nothing, or refuse requests that another site has made.
+// WithSession lets the session cookie stand for a token. Browsers send the cookie with every
+// request, so next must change nothing, or must refuse requests that another site has made.
 func WithSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if cookie, err := r.Cookie(SessionCookie); err == nil && r.Header.Get("Authorization") == "" {
@@ -87,13 +108,17 @@ func WithSession(next http.Handler) http.Handler {
 	})
 }
 
-// Lifetime shortens that of a token which the caller makes, so that it does not outlive the caller's own.
+// Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
+// caller's own token.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	if left := max(time.Until(c.Token.Expires), 1); !c.Token.Expires.IsZero() && (asked == 0 || asked > left) {
 		return left
 	}
 	return asked
 }
+
+// A Guard is the least that a route asks of its caller, such as Caller.SignedIn.
+type Guard func(Caller) error
 
 // SignedIn refuses a caller with no token.
 func (c Caller) SignedIn() error {
@@ -111,7 +136,8 @@ func (c Caller) MayChange() error {
 	return c.SignedIn()
 }
 
-// MayOperate refuses all but operators. Commands need MayChange too.
+// MayOperate refuses everyone but operators. A route that changes something must call MayChange
+// too.
 func (c Caller) MayOperate() error {
 	if c.ID != 0 && !c.Operator {
 		return Errorf(http.StatusForbidden, "only an operator may do this")
@@ -119,7 +145,7 @@ func (c Caller) MayOperate() error {
 	return c.SignedIn()
 }
 
-// MayBrowse refuses a caller with no token, unless the hub is open to them.
+// MayBrowse refuses a caller with no token, unless the hub allows anonymous reads.
 func (a *Auth) MayBrowse(c Caller) error {
 	if a.AnonymousRead {
 		return nil
@@ -127,14 +153,15 @@ func (a *Auth) MayBrowse(c Caller) error {
 	return c.SignedIn()
 }
 
-// Over plain HTTP the stock client recognises a 401 only by this code.
+// errHidden answers a caller with no token, whether or not the repository exists. Over plain HTTP
+// the stock client recognises the 401 only by this code.
 var errHidden = &Error{
 	Status: http.StatusUnauthorized, Code: string(catalog.RepoNotFound),
 	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
 }
 
-// Repo finds a repository in which the caller has the role; any role above Read
-// also needs MayChange. r must come from Authenticate.
+// Repo finds a repository to which the caller has the needed access. Any access above Read also
+// needs a token that is not read-only. r must come from Authenticate.
 func (a *Auth) Repo(r *http.Request, c Caller, t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
 	if a.MayBrowse(c) != nil {
 		return catalog.Repo{}, errHidden

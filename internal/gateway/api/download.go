@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"strconv"
@@ -57,8 +58,8 @@ func (d *Download) Finish(err error) error {
 	return err
 }
 
-// ParseRange reads one range of a Range header, without "bytes=", as [from, to)
-// within size. It cannot be satisfied if from is size.
+// ParseRange reads one range of a Range header, without "bytes=", as [from, to) within size. If
+// from equals size, the range cannot be satisfied.
 func ParseRange(spec string, size int64) (from, to int64, ok bool) {
 	first, last, isRange := strings.Cut(strings.TrimSpace(spec), "-")
 	a, errA := strconv.ParseUint(first, 10, 64)
@@ -74,4 +75,9 @@ func ParseRange(spec string, size int64) (from, to int64, ok bool) {
 		return within(a), min(within(b)+1, size), true
 	}
 	return 0, 0, false
+}
+
+// ContentRange is the header's value for bytes [from, to) of size.
+func ContentRange(from, to, size int64) string {
+	return fmt.Sprintf("bytes %d-%d/%d", from, to-1, size)
 }

@@ -3,14 +3,36 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/memory"
 )
 
-// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever
-// are package cluster's, each bounded by Hold.
+const (
+	// holdTime is how long a request waits for the control nodes.
+	holdTime = time.Minute
+	// turnTime replaces holdTime for the stock client's lookups, which are then told to ask again. The
+	// client asks 20 times, so it too waits a minute in all. It must stay below the 7 s that
+	// deploy/haproxy.cfg gives a HEAD, and the client's 10 s.
+	turnTime = 3 * time.Second
+)
+
+// Hold bounds one wait for the control nodes. All the waits of the stock
+// client's HEAD share one limit, because a late answer makes it use its old copy.
+func Hold(r *http.Request) (context.Context, context.CancelFunc) {
+	switch _, ok := asLookup(r); {
+	case !ok:
+		return context.WithTimeout(r.Context(), holdTime)
+	case r.Method == http.MethodHead:
+		return context.WithDeadline(r.Context(), arrival(r).Add(turnTime))
+	}
+	return context.WithTimeout(r.Context(), turnTime)
+}
+
+// Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call their
+// namesakes in package remote within Hold, and charge the answer to the request's memory.
 type Lookup struct {
 	Request *http.Request
 	Cluster *remote.Client

@@ -1,22 +1,17 @@
 package hub
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
 	"granary/internal/catalog"
-	"granary/internal/gateway/api"
-	"granary/internal/gateway/memory"
 )
 
 const (
@@ -50,7 +45,8 @@ func SplitCard(readme string) (metadata, markdown string) {
 var errCardSize = fmt.Errorf("the metadata is larger than %d bytes, has more than %d keys and list items, or is nested more than %d deep",
 	catalog.MaxCardData, maxCardMarks, maxCardDepth)
 
-// cardMarks counts the characters that can start a YAML value. None starts more than three.
+// cardMarks counts the marks, which are the characters that can start a YAML value. No mark starts
+// more than three values.
 func cardMarks(metadata string) (n int) {
 	for i, c := range []byte(metadata) {
 		if strings.IndexByte(",:?[{", c) >= 0 || c == '-' && (i+1 == len(metadata) || metadata[i+1] <= ' ' || metadata[i+1] >= 0x80) {
@@ -60,7 +56,7 @@ func cardMarks(metadata string) (n int) {
 	return n
 }
 
-// What parsing a card's metadata takes.
+// The memory that parsing a card's metadata takes.
 const (
 	perMark, perByte = 900, 24
 	ifAliases        = perByte * catalog.MaxCardData
@@ -203,59 +199,8 @@ func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
 	return card
 }
 
-// validateCard needs no token: ModelCard.validate sends none, and it reads nothing of the hub's.
-// An upload does send its token, and then does not wait behind callers who have none.
-func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
-	if r.Header.Get("Authorization") != "" {
-		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none
-	}
-	metadata, t, err := readCard(w, r)
-	if err == nil {
-		if err = memory.Use(r.Context(), int64(len(metadata))+cardMemory(metadata)); err == nil {
-			_, _, err = parseCard(metadata, t)
-		}
-	}
-	if errors.Is(err, memory.ErrBusy) {
-		return err
-	} else if err != nil {
-		e := api.Errorf(http.StatusBadRequest, "invalid metadata in %s: %.500v", catalog.CardPath, err)
-		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
-		return e
-	}
-	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": []object{}})
-}
-
-// readCard reads a request to validate a README. Its body may be as large as the
-// README, and decodes to nothing but strings.
-func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ catalog.RepoType, _ error) {
-	const most, small = 2 * maxRegular, 16 << 10
-	size := r.ContentLength
-	if size > most {
-		return "", "", &http.MaxBytesError{Limit: most}
-	} else if size < 0 {
-		size = most
-	}
-	if size > small {
-		// Its metadata is not known yet, so take enough for the worst that it could hold.
-		if err := memory.Expect(r.Context(), min(size*perMark+ifAliases, mostCardMemory)+3*size); err != nil {
-			return "", "", err
-		}
-	}
-	var body bytes.Buffer
-	body.Grow(int(size) + bytes.MinRead)
-	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, most)); err != nil {
-		return "", "", err
-	}
-	if !utf8.Valid(body.Bytes()) {
-		return "", "", errors.New("the request is not UTF-8")
-	}
-	var req struct{ Content, RepoType string }
-	err := json.Unmarshal(body.Bytes(), &req)
-	return metadataOf(req.Content), catalog.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
-}
-
-// metadataOf copies a README's metadata, so that the rest can be let go. It cuts
-// what is too long to parse, leaving it too long.
+// metadataOf copies a README's metadata, so that the rest can be freed. Metadata that is too long
+// to parse is cut to one byte over the limit, so that it is still refused.
 func metadataOf(readme string) string {
 	metadata, _ := SplitCard(readme)
 	return strings.Clone(metadata[:min(len(metadata), catalog.MaxCardData+1)])

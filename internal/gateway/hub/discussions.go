@@ -10,7 +10,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// num is the discussion that the URL names, or zero, which is none.
+// num returns the number of the discussion that the URL names, or zero, which no discussion has.
 func (c *call) num() int {
 	n, _ := strconv.Atoi(c.Request.PathValue("num"))
 	return n
@@ -89,14 +89,12 @@ func (c *call) discussion() error {
 	return c.reply(out)
 }
 
-func (c *call) openDiscussion() error {
-	var req struct {
-		Title, Description string
-		PullRequest        bool
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+type openDiscussionRequest struct {
+	Title, Description string
+	PullRequest        bool
+}
+
+func (c *call) openDiscussion(req openDiscussionRequest) error {
 	d, err := api.Do(c.Lookup, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
 	if err != nil {
 		return err
@@ -124,11 +122,7 @@ func (c *call) discuss(t catalog.EventType, field string) error {
 	return c.reply(object{field: eventJSON(e)})
 }
 
-func (c *call) editComment() error {
-	var req struct{ Content string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) editComment(req struct{ Content string }) error {
 	num, _ := strconv.ParseInt(c.Request.PathValue("event"), 16, 32)
 	e, err := api.Do(c.Lookup, catalog.EditComment{
 		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.Request.URL.Path, "/hide"),
@@ -139,18 +133,14 @@ func (c *call) editComment() error {
 	return c.reply(object{"updatedComment": eventJSON(e)})
 }
 
-func (c *call) merge() error {
-	var req struct{ Comment string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) merge(req struct{ Comment string }) error {
 	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}
 	var sums []catalog.SHA256
 	for _, d := range t.Changes {
-		if d.New.Kind == catalog.Stored || d.New.Kind == catalog.Large {
+		if inBundles(d.New.Kind) {
 			sums = append(sums, d.New.SHA256)
 		}
 	}

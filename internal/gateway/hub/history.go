@@ -12,6 +12,16 @@ import (
 	"granary/internal/gateway/api"
 )
 
+// RefsUnder returns the refs whose names have the prefix, with that taken off.
+func RefsUnder(refs []catalog.Ref, prefix string) (out []catalog.Ref) {
+	for _, ref := range refs {
+		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
+			out = append(out, catalog.Ref{Name: name, Commit: ref.Commit})
+		}
+	}
+	return out
+}
+
 func (c *call) refs() error {
 	refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
 	if err != nil {
@@ -19,10 +29,8 @@ func (c *call) refs() error {
 	}
 	under := func(prefix string) []object {
 		out := []object{}
-		for _, ref := range refs {
-			if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-				out = append(out, object{"name": name, "ref": ref.Name, "targetCommit": ref.Commit.String()})
-			}
+		for _, ref := range RefsUnder(refs, prefix) {
+			out = append(out, object{"name": ref.Name, "ref": prefix + ref.Name, "targetCommit": ref.Commit.String()})
 		}
 		return out
 	}
@@ -33,14 +41,12 @@ func (c *call) refs() error {
 	return c.reply(out)
 }
 
-func (c *call) createBranch() error {
-	var req struct {
-		StartingPoint          string
-		EmptyBranch, Overwrite bool
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+type createBranchRequest struct {
+	StartingPoint          string
+	EmptyBranch, Overwrite bool
+}
+
+func (c *call) createBranch(req createBranchRequest) error {
 	if req.EmptyBranch || req.Overwrite {
 		return finish(c, catalog.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
@@ -49,11 +55,7 @@ func (c *call) createBranch() error {
 	return finish(c, catalog.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
 
-func (c *call) createTag() error {
-	var req struct{ Tag, Message string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) createTag(req struct{ Tag, Message string }) error {
 	repo := c.repo
 	err := untilCurrent(func() (err error) {
 		cmd := catalog.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
@@ -79,7 +81,8 @@ func (c *call) createTag() error {
 	return c.ok()
 }
 
-// wholeRevision returns the id of the commit that the URL names, and refuses one with a purged file.
+// wholeRevision returns the id of the commit that the URL names. It refuses a commit that has a
+// purged file.
 func (c *call) wholeRevision() (string, error) {
 	at, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 	if err != nil {
@@ -89,7 +92,7 @@ func (c *call) wholeRevision() (string, error) {
 		if len(purged.Files) == 0 {
 			return nil
 		}
-		// Not 409, which create_tag(exist_ok=True) takes for success.
+		// The status is not 409, which create_tag(exist_ok=True) takes for success.
 		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
 			c.rev(), purged.Files[0])
 	})
@@ -103,7 +106,8 @@ func (c *call) deleteTag() error {
 	return finish(c, catalog.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
 }
 
-// commits pages by naming the next commit as the revision.
+// commits lists a revision's history. The link to the next page names the next commit as its
+// revision.
 func (c *call) commits() error {
 	at, err := c.revision()
 	if err != nil {
@@ -131,11 +135,7 @@ func (c *call) commits() error {
 	return c.reply(out)
 }
 
-func (c *call) squash() error {
-	var req struct{ Message string }
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) squash(req struct{ Message string }) error {
 	id, err := api.Do(c.Lookup, catalog.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
 	var freed catalog.Freed
 	for step := (catalog.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {

@@ -24,13 +24,14 @@ var configFiles = []struct {
 
 const maxConfig = 256 << 10 // bytes taken from one file
 
-// pythonNumbers matches what Python writes for numbers that JSON lacks, where a value can stand.
+// pythonNumbers matches the NaN and Infinity that Python writes as values, although JSON lacks
+// them.
 var pythonNumbers = regexp.MustCompile(`(?m)^(\s*(?:"\w+": )?)(?:-?Infinity|NaN)(,?)$`)
 
 func (d *digests) config(c Contents, at catalog.Commit) (json.RawMessage, error) {
 	out := object{}
 	for _, f := range configFiles {
-		e, err := c.stat(at, f.path)
+		e, err := c.Stat(at, f.path)
 		if err != nil {
 			return nil, err
 		} else if !e.IsFile() {

@@ -18,23 +18,24 @@ func (c *call) mayCommit() (catalog.Commit, error) {
 	return api.Fresh(c.Lookup, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
-// writeToken ignores the revision when it can: for a new pull request it may be the word None.
+// writeToken gives a Xet write token. It looks at the revision only if it must, since for a new
+// pull request that may be the word None.
 func (c *call) writeToken() error {
 	if c.caller.AccessTo(c.repo) < catalog.Write && !c.flag("create_pr") {
 		if _, err := c.mayCommit(); err != nil {
 			return err
 		}
 	}
-	return c.CAS.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
+	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
 // lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
-func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo, "") }
+func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo) }
 
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
 
-// largeTypes are large files at any size, as on the public Hub.
+// largeTypes lists the extensions that make a file large at any size, as on the public Hub.
 var largeTypes = strings.Fields(`.7z .arrow .bin .bz2 .ckpt .gguf .gz .h5 .joblib .model .msgpack .npy .npz .onnx
 	.parquet .pb .pickle .pkl .pt .pth .safetensors .tar .tflite .tgz .xz .zip .zst`)
 
@@ -47,20 +48,18 @@ func uploadMode(name string, size int64, sample []byte) string {
 	return "regular"
 }
 
-func (c *call) preupload() error {
-	var req struct {
-		Files []struct {
-			Path   string
-			Size   int64
-			Sample []byte
-		}
-		GitIgnore *string
+type preuploadRequest struct {
+	Files []struct {
+		Path   string
+		Size   int64
+		Sample []byte
 	}
-	if err := api.ReadJSON(c.w, c.Request, maxJSON, &req); err != nil {
-		return err
-	}
+	GitIgnore *string
+}
+
+func (c *call) preupload(req preuploadRequest) error {
 	if len(req.Files) > maxPreupload {
-		return invalid("ask about at most %d files at a time", maxPreupload)
+		return api.Invalid("ask about at most %d files at a time", maxPreupload)
 	}
 	paths := make([]string, len(req.Files))
 	for i, f := range req.Files {
@@ -100,7 +99,7 @@ func (c *call) preupload() error {
 		e, ignored := existing[i].Entry, false
 		if !e.IsFile() {
 			if ignored, err = ignore.ignores(matching, f.Path); err != nil {
-				return invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
+				return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
 			}
 		}
 		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": ignored}
@@ -111,15 +110,16 @@ func (c *call) preupload() error {
 			large = append(large, f.Size)
 		}
 	}
-	c.Files.Expect(c.target(), large)
+	c.Hasher.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
-// lostAmong finds the files that a client must send even if its own are the same, so that they heal.
+// lostAmong finds the files whose bytes are lost. A client must send those even if it has not
+// changed them, which restores them.
 func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
-		if e := info.Entry; e.Kind == catalog.Stored || e.Kind == catalog.Large {
+		if e := info.Entry; inBundles(e.Kind) {
 			sums = append(sums, e.SHA256)
 		}
 	}

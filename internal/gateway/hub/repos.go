@@ -8,8 +8,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 )
 
 func repoType(s string) (catalog.RepoType, error) {
@@ -19,20 +20,22 @@ func repoType(s string) (catalog.RepoType, error) {
 	case "space", "kernel", "bucket":
 		return "", notImplemented(features[s+"s"])
 	}
-	return "", invalid("unknown repository type %.20q", s)
+	return "", api.Invalid("unknown repository type %.20q", s)
 }
 
-// visibility comes in either form, depending on the client's version.
+// visibility is how a request says public or private. Which field it uses depends on the client's
+// version.
 type visibility struct {
 	Visibility string
 	Private    *bool
 }
 
-// private errs towards hiding when the two forms disagree.
+// private reports whether the request asks for a private repository, or returns otherwise if it
+// does not say. If its two fields disagree, private wins.
 func (v visibility) private(otherwise bool) (bool, error) {
 	switch {
 	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
-		return false, invalid("visibility must be public or private, not %.20q", v.Visibility)
+		return false, api.Invalid("visibility must be public or private, not %.20q", v.Visibility)
 	case v.Visibility == "" && v.Private == nil:
 		return otherwise, nil
 	}
@@ -92,7 +95,8 @@ func (c *call) createRepo() error {
 	if err != nil {
 		return err
 	}
-	// Every upload starts by creating its repository, so spare the log the usual conflict.
+	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
+	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, catalog.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
@@ -105,7 +109,8 @@ func (c *call) createRepo() error {
 	return c.created(repo, err)
 }
 
-// exactly does not follow a former name: nobody means to delete or move what it now leads to.
+// exactly finds a repository by its current name only. A caller who deletes or moves a former name
+// does not mean the repository that it now leads to.
 func (c *call) exactly(t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
 	repo, err := c.Auth.Repo(c.Request, c.caller, t, name, need)
 	if err == nil && !strings.EqualFold(repo.Name, name) {
@@ -142,21 +147,17 @@ func (c *call) moveRepo() error {
 	return finish(c, catalog.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
-func (c *call) settings() error {
-	var body json.RawMessage
-	if err := c.body(&body); err != nil {
-		return err
-	}
+func (c *call) settings(body json.RawMessage) error {
 	var req struct {
 		Gated      any
 		XetEnabled *bool
 		visibility
 	}
-	// Every member is a change that the caller wants, so an unknown one cannot be passed over.
+	// Each member asks for a change, so an unknown one is refused and not ignored.
 	strict := json.NewDecoder(bytes.NewReader(body))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode(&req); err != nil {
-		return invalid("only a repository's visibility can be set: %.200v", err)
+		return api.Invalid("only a repository's visibility can be set: %.200v", err)
 	}
 	if req.XetEnabled != nil && !*req.XetEnabled {
 		return notImplemented("turning Xet off for a repository: set HF_HUB_DISABLE_XET=1 on the client")
@@ -176,15 +177,13 @@ func (c *call) settings() error {
 	return c.reply(object{"private": private})
 }
 
+type copyFilesRequest struct {
+	Target struct{ Type, Name string }
+	Files  []struct{ XetHash, SHA256 string }
+}
+
 // copyFiles lets another repository commit large files of this one.
-func (c *call) copyFiles() error {
-	var req struct {
-		Target struct{ Type, Name string }
-		Files  []struct{ XetHash, SHA256 string }
-	}
-	if err := c.body(&req); err != nil {
-		return err
-	}
+func (c *call) copyFiles(req copyFilesRequest) error {
 	t, err := repoType(req.Target.Type)
 	if err != nil {
 		return err
@@ -195,11 +194,11 @@ func (c *call) copyFiles() error {
 		return err
 	}
 	if len(req.Files) > catalog.MaxLargeFiles {
-		return invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
+		return api.Invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
 	}
 	found, failed := []catalog.Located{}, []object{}
 	for _, f := range req.Files {
-		sum, err := parseSHA256(f.SHA256)
+		sum, err := api.ParseSHA256(f.SHA256)
 		if err != nil {
 			return err
 		}
@@ -208,13 +207,13 @@ func (c *call) copyFiles() error {
 			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
 		} else if err != nil {
 			return err
-		} else if err := memory.Use(c.Request.Context(), filestore.RecordMemory(file)); err != nil {
+		} else if err := memory.Use(c.Request.Context(), dedup.RecordMemory(file)); err != nil {
 			return err
 		} else {
 			found = append(found, file)
 		}
 	}
-	if err := c.Files.Copy(c.Request.Context(), filestore.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+	if err := c.Files.Copy(c.Request.Context(), upload.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
 		return err
 	}
 	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})

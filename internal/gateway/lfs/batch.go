@@ -1,10 +1,13 @@
-// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The
-// hub chunks them itself, so they share storage with files that came by Xet.
+// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The hub chunks them
+// itself, so they share storage with files that came by Xet.
+//
+// A batch request gets a signed URL for each object that the caller cannot already read, which
+// works on any gateway. Parts may arrive in any order, and each is chunked as it arrives.
+// Completion reads them once more, for the SHA-256 and to chunk the seams again.
 package lfs
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -14,30 +17,32 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
+	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
 )
 
 const (
 	maxObjects   = 1000 // in one batch
 	maxBatchBody = 1 << 20
-	// A part is one bundle's worth, or more if the batch would need too many URLs.
+	// A part has the size of a bundle, or more if the batch would otherwise need too many URLs.
 	minPartSize   = 64 << 20
 	maxBatchParts = 10_000
-	// urlLife covers the slowest batch: the stock client asks for all its URLs first.
+	// urlLife is long enough for the slowest batch, since the stock client asks for all its URLs
+	// before it uploads.
 	urlLife = 7 * 24 * time.Hour
 )
 
 // Server is the LFS API of one gateway.
 type Server struct {
-	files   *filestore.Store
+	files   *ingest.Store
 	xet     *xetapi.Server
 	tickets signed.Codec[ticket]
 }
 
 // New returns a server that stores through store, and sends clients that speak Xet to xet.
-func New(store *filestore.Store, xet *xetapi.Server) *Server {
+func New(store *ingest.Store, xet *xetapi.Server) *Server {
 	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
 }
 
@@ -68,12 +73,13 @@ type objectError struct {
 	Message string `json:"message"`
 }
 
-func parseSHA256(text string) (sum catalog.SHA256, err error) {
-	b, err := hex.DecodeString(text)
-	if err != nil || len(b) != len(sum) || catalog.SHA256(b) == sum {
+// parseOID refuses zero too, which to ingest.Input would mean that any bytes will do.
+func parseOID(text string) (catalog.SHA256, error) {
+	sum, err := api.ParseSHA256(text)
+	if err != nil || sum == (catalog.SHA256{}) {
 		return sum, api.Errorf(http.StatusUnprocessableEntity, "%.80q is not a SHA-256", text)
 	}
-	return catalog.SHA256(b), nil
+	return sum, nil
 }
 
 func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
@@ -88,12 +94,12 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the ref's name is too long")
 	}
 	for _, o := range b.Objects {
-		sum, err := parseSHA256(o.OID)
+		sum, err := parseOID(o.OID)
 		if err != nil {
 			return nil, 0, err
 		}
-		if o.Size < 0 || o.Size > filestore.MaxFileSize {
-			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", filestore.MaxFileSize, o.Size)
+		if o.Size < 0 || o.Size > upload.MaxFileSize {
+			return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "a file may have 0 to %d bytes, not %d", upload.MaxFileSize, o.Size)
 		}
 		sums, total = append(sums, sum), total+o.Size
 	}
@@ -101,7 +107,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 }
 
 // Batch answers R.git/info/lfs/objects/batch for a caller who may upload to the repository.
-func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, _ string) error {
+func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo) error {
 	var req batchRequest
 	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
 		return err
@@ -113,21 +119,21 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	ctx, cancel := api.Hold(r)
 	defer cancel()
 	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: time.Now().Add(urlLife).Unix()}
-	stored, err := s.files.Find(ctx, t.target(), sums)
+	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
 	if err != nil {
 		return err
 	}
 
-	transfer, upload := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
+	transfer, actionFor := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
 	if slices.Contains(req.Transfers, "xet") {
 		header, err := s.xet.WriteHeaders(r, caller, repo, t.Rev)
 		if err != nil {
 			return err
 		}
 		href := api.BaseURL(r) + repo.APIPath() + "/xet-write-token/" + url.PathEscape(cmp.Or(t.Rev, "main"))
-		transfer, upload = "xet", func(ticket) action { return action{href, header} }
+		transfer, actionFor = "xet", func(ticket) action { return action{href, header} }
 	} else if slices.Contains(req.Transfers, "multipart") {
-		transfer, upload = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
+		transfer, actionFor = "multipart", func(t ticket) action { return s.multipart(r, t, max(minPartSize, total/maxBatchParts)) }
 	}
 
 	objects := make([]object, len(sums))
@@ -135,7 +141,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 		objects[i] = object{OID: o.OID, Size: o.Size}
 		if stored[i].SHA256 != sums[i] {
 			t.SHA256, t.Size = sums[i], o.Size
-			objects[i].Actions = map[string]action{"upload": upload(t)}
+			objects[i].Actions = map[string]action{"upload": actionFor(t)}
 		} else if stored[i].Size != o.Size {
 			objects[i].Error = &objectError{http.StatusUnprocessableEntity, fmt.Sprintf(
 				"the file changed during upload: that SHA-256 belongs to %d bytes, not %d", stored[i].Size, o.Size)}

@@ -8,7 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/ingest"
 )
 
 // The ticket travels in the query, which is kept out of logs.
@@ -26,10 +26,6 @@ type ticket struct {
 	Size     int64
 	PartSize int64 // zero for an upload in one piece
 	Expires  int64
-}
-
-func (t ticket) target() filestore.Target {
-	return filestore.Target{User: t.Pass.User, Repo: t.Pass.Repo, Rev: t.Rev}
 }
 
 func (t ticket) parts() int {
@@ -67,16 +63,16 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
-	src := filestore.Source{Body: api.Body(w, r), Size: t.Size, SHA256: t.SHA256}
+	src := ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256}
 	if t.PartSize > 0 {
 		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
 		if n < 1 || n > t.parts() {
-			return api.Errorf(http.StatusBadRequest, "this upload has parts 1 to %d", t.parts())
+			return api.Invalid("this upload has parts 1 to %d", t.parts())
 		}
 		src.Offset = int64(n-1) * t.PartSize
 		src.Size, src.SHA256 = min(t.PartSize, t.Size-src.Offset), catalog.SHA256{}
 	}
-	stored, err := s.files.Put(r.Context(), t.target(), src)
+	stored, err := s.files.Put(r.Context(), t.Pass.Target(t.Rev), src)
 	if err != nil {
 		return err
 	}
@@ -96,16 +92,16 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) erro
 	}
 	parts := make([]catalog.SHA256, t.parts())
 	if len(parts) == 0 || len(req.Parts) != len(parts) {
-		return api.Errorf(http.StatusBadRequest, "this upload has %d parts, not %d", len(parts), len(req.Parts))
+		return api.Invalid("this upload has %d parts, not %d", len(parts), len(req.Parts))
 	}
 	for _, p := range req.Parts {
-		sum, err := parseSHA256(strings.Trim(p.ETag, `"`))
+		sum, err := parseOID(strings.Trim(p.ETag, `"`))
 		if err != nil || p.Number < 1 || p.Number > len(parts) {
-			return api.Errorf(http.StatusBadRequest, "part %d has a wrong number or ETag", p.Number)
+			return api.Invalid("part %d has a wrong number or ETag", p.Number)
 		}
 		parts[p.Number-1] = sum
 	}
-	if err := s.files.Join(r.Context(), t.target(), parts, t.SHA256, t.Size); err != nil {
+	if err := s.files.Join(r.Context(), t.Pass.Target(t.Rev), parts, t.SHA256, t.Size); err != nil {
 		return err
 	}
 	return api.JSON(w, http.StatusOK, struct{}{})

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"html/template"
 	"math"
-	"net/url"
 	"path"
 	"regexp"
 	"strings"
@@ -34,12 +33,9 @@ func percent(part, whole int64) string {
 	return fmt.Sprintf("%.0f%%", math.Floor(100*float64(max(part, 0))/float64(max(whole, 1))))
 }
 
-// escapePath keeps a path's slashes.
-func escapePath(p string) string { return strings.ReplaceAll(url.PathEscape(p), "%2F", "/") }
-
 var plainWord = regexp.MustCompile(`^[\w./@:+=-]+$`)
 
-// shellWord keeps a user's name for something one word of a command.
+// shellWord quotes a name that a user chose, so that a shell takes it as one word.
 func shellWord(s string) string {
 	if plainWord.MatchString(s) {
 		return s

@@ -12,13 +12,13 @@ import (
 
 const searchPage = 50
 
-// from is the position of a list's first row.
-func (p *page) from() int {
+// from returns the position of the first row to show of a list.
+func (p *webPage) from() int {
 	n, _ := strconv.ParseUint(p.Request.FormValue("from"), 10, 24)
 	return int(n)
 }
 
-// older is the position of the next page, or "" on the last.
+// older returns the position at which a list's next page starts, or "" if there is none.
 func older(shownTo, total int) string {
 	if shownTo >= total {
 		return ""
@@ -27,10 +27,7 @@ func older(shownTo, total int) string {
 }
 
 // search lists all repositories, one kind of them, or one owner's.
-func (p *page) search() error {
-	if err := p.auth.MayBrowse(p.Caller); err != nil {
-		return err
-	}
+func (p *webPage) search() error {
 	f, title := hub.Filter{Words: p.Request.FormValue("q"), Tags: p.Request.URL.Query()["tag"]}, "Repositories"
 	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
 	case "":
@@ -41,9 +38,7 @@ func (p *page) search() error {
 	default:
 		f.Author, title = p.Tab, p.Tab
 	}
-	ctx, cancel := api.Hold(p.Request)
-	defer cancel()
-	found, err := hub.Search(ctx, p.auth, p.Caller, f)
+	found, err := hub.Search(p.Request, p.auth, p.Caller, f)
 	if err != nil {
 		return err
 	}

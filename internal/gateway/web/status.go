@@ -12,7 +12,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// nodeView is one cell of the map.
+// nodeView is one cell in the status page's map of nodes.
 type nodeView struct {
 	leaderapi.NodeStatus
 	Class string // good, warn or bad
@@ -33,13 +33,14 @@ const (
 	statusWait    = 15 * time.Second
 )
 
-// live answers that the hub is down, instead of holding the request as other pages do.
+// live wraps a page that reloads itself. While there is no leader it answers that the hub is down,
+// instead of holding the request as other pages do.
 func (s *site) live(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Refresh", statusRefresh)
 		if err := s.operators.AwaitLeader(r.Context(), leaderWait); err != nil {
-			p := &page{site: s, Lookup: api.Lookup{Request: r}, w: w, Title: "Status", Data: fields{"Why": err.Error(), "Now": time.Now()}}
-			p.write(http.StatusServiceUnavailable, "down")
+			p := &webPage{site: s, Lookup: api.Lookup{Request: r}, w: w}
+			p.write(http.StatusServiceUnavailable, "down", "Status", fields{"Why": err.Error(), "Now": time.Now()})
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), statusWait)
@@ -48,10 +49,7 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 	}
 }
 
-func (p *page) status() error {
-	if err := p.Caller.MayOperate(); err != nil {
-		return err
-	}
+func (p *webPage) status() error {
 	ctx, cancel := api.Hold(p.Request)
 	defer cancel()
 	st, err := p.operators.Status(ctx)

@@ -13,7 +13,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/upload"
 )
 
 var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -23,15 +24,14 @@ var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 // offerID is one client's interest in one repository's head.
 type offerID struct {
-	to     filestore.Target
+	to     upload.Target
 	client string
 	repo   catalog.RepoID
 }
 
-// offer tracks whether a client has a head yet. It chunks several files at
-// once, and each that is told "no" before the head is in its index resends what
-// it has read by then. So the head goes to every query until one answer has
-// arrived and had time to be indexed.
+// offer tracks whether a client has been sent a head yet. The client chunks several files at once,
+// and any file that gets a miss before the head is in the client's index sends its chunks again.
+// So the head goes to every query until one answer has arrived and had time to be indexed.
 type offer struct{ until time.Time }
 
 // offerAgain is when a client that keeps running is offered the head again, since others may have moved it.
@@ -42,7 +42,7 @@ func clientID(r *http.Request, g grant) string {
 	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
 }
 
-// indexingTime allows a slow client 10 MB/s.
+// indexingTime is how long a slow client, at 10 MB/s, takes to index an answer.
 func indexingTime(answerLen int) time.Duration {
 	return 50*time.Millisecond + time.Duration(answerLen)*100*time.Nanosecond
 }
@@ -55,14 +55,15 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	var offered *offer
 	offerHead := func(repo catalog.RepoID) bool {
-		offered = s.openOffer(offerID{g.target(), clientID(r, g), repo})
+		offered = s.openOffer(offerID{g.Pass.Target(g.Rev), clientID(r, g), repo})
 		return offered != nil
 	}
 	size := 0
-	err = s.files.Dedup(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
-		// A miss reveals nothing and skips this check, so failing it must look like a miss.
+	err = s.files.Dedup.Answer(r.Context(), g.Pass.Target(g.Rev), chunk, offerHead, func(answer net.Buffers) error {
+		// A miss reveals nothing and so skips this check. Failing the check must therefore look like a
+		// miss.
 		if _, err := g.Pass.Check(r, s.cluster); err != nil {
-			return filestore.ErrNoMatch
+			return dedup.ErrNoMatch
 		}
 		for _, part := range answer {
 			size += len(part)
@@ -75,7 +76,7 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		_ = rc.SetWriteDeadline(time.Time{})
 		return nil
 	})
-	if offered != nil && (err == nil || err == filestore.ErrNoMatch) { //nolint:errorlint // returned bare
+	if offered != nil && (err == nil || err == dedup.ErrNoMatch) { //nolint:errorlint // returned bare
 		s.closeOffer(offered, indexingTime(size))
 	}
 	if err != nil && api.Explain(err).Status >= 500 {
@@ -85,7 +86,8 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	return err
 }
 
-// openOffer returns nil if the client has the head already.
+// openOffer returns the offer that is being made to a client, or nil if the client has the head
+// already.
 func (s *Server) openOffer(id offerID) *offer {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -3,15 +3,12 @@ package xetapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
@@ -19,7 +16,7 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// interval is a range of chunks without its End, or of bytes with it.
+// interval is a range of chunks, which excludes End, or a range of bytes, which includes it.
 type interval struct {
 	Start int `json:"start"`
 	End   int `json:"end"`
@@ -71,10 +68,10 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 			return err
 		}
 		if len(ranges) > 1 {
-			return api.Errorf(http.StatusBadRequest, "a reconstruction covers one range")
+			return api.Invalid("a reconstruction covers one range")
 		}
 		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
-		if errors.Is(err, bundleread.ErrGone) || errors.Is(err, bundleread.ErrUnreadable) {
+		if goneOrUnreadable(err) {
 			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
 		} else if err != nil {
 			return err
@@ -92,17 +89,18 @@ const (
 )
 
 func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located, want byteRange, base string) (*plan, error) {
-	terms, err := s.files.Terms(ctx, file)
+	l, err := s.files.Reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err
 	}
-	terms, before, after := overlapping(terms, want)
+	cover := l.Cover(want.From, want.To)
+	terms := cover.Terms
 	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
 	if err := memory.Use(ctx, int64(perTerm*len(terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
 		return nil, err
 	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
-	users := map[uint32][]int{} // of each bundle, as indexes of terms
+	users := map[uint32][]int{} // for each bundle, the indexes of the terms that use it
 	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
 	for i, t := range terms {
 		users[t.Bundle] = append(users[t.Bundle], i)
@@ -124,17 +122,12 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 			}
 			name, chunks := ref.Hash.String(), make([]interval, len(indexes))
 			for n, i := range indexes {
-				c := interval{int(terms[i].Start), int(terms[i].End)}
-				if i == len(terms)-1 {
-					end := table.DecodedOffset(c.End) - after
-					c.End = chunkAt(table, end-1) + 1
-				}
+				t, skip := cover.Trim(i, table)
 				if i == 0 {
-					start := table.DecodedOffset(c.Start) + before
-					c.Start = chunkAt(table, start)
-					out.Skip = start - table.DecodedOffset(c.Start)
+					out.Skip = skip
 				}
-				out.Terms[i], chunks[n] = planTerm{name, table.DecodedOffset(c.End) - table.DecodedOffset(c.Start), c}, c
+				chunks[n] = interval{int(t.Start), int(t.End)}
+				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
 				p, ranges := passFor(table, group)
@@ -156,27 +149,8 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located
 	return out, nil
 }
 
-// overlapping keeps the terms that overlap want, and says how many of their bytes lie before and after it.
-func overlapping(terms []catalog.Term, want byteRange) (_ []catalog.Term, before, after int) {
-	var at int64
-	for len(terms) > 0 && at+int64(terms[0].Size) <= want.From {
-		at, terms = at+int64(terms[0].Size), terms[1:]
-	}
-	before = int(want.From - at)
-	n := 0
-	for ; n < len(terms) && at < want.To; n++ {
-		at += int64(terms[n].Size)
-	}
-	return terms[:n], before, int(at - want.To)
-}
-
-// chunkAt is the chunk that holds a decoded offset.
-func chunkAt(t bundle.Table, offset int) int {
-	return sort.Search(t.Chunks(), func(i int) bool { return t.DecodedOffset(i+1) > offset })
-}
-
-// merged joins the intervals that touch or overlap. It leaves gaps, however
-// small: their chunks may belong to a file that the caller cannot read.
+// merged joins the intervals that touch or overlap. It never bridges a gap, however small, since
+// the chunks there may belong to a file that the caller cannot read.
 func merged(all []interval) []interval {
 	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.Start, b.Start) })
 	out := all[:1]
@@ -190,16 +164,17 @@ func merged(all []interval) []interval {
 	return out
 }
 
-func passFor(table bundle.Table, chunks []interval) (p pass, ranges []planRange) {
+func passFor(table bundle.Table, chunks []interval) (p urlPass, ranges []planRange) {
 	for _, c := range chunks {
 		from, to := table.Offset(c.Start), table.Offset(c.End)
 		ranges = append(ranges, planRange{c, interval{from, to - 1}})
-		p.Spans = append(p.Spans, span{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
+		p.Spans = append(p.Spans, chunkRange{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
 	}
 	return p, ranges
 }
 
-// firstVersion is the same plan with a URL beside each range.
+// firstVersion returns the plan in the form of the API's first version, with a URL beside each
+// range.
 func (p *plan) firstVersion() any {
 	type fetch struct {
 		Chunks interval `json:"range"`

@@ -23,14 +23,15 @@ type releasedSource struct {
 	_    struct{} `cbor:",toarray"`
 	Repo catalog.RepoID
 	File catalog.SHA256
-	// Terms is a digest. A released gateway answers 403 only if it is the file's, so we leave it zero.
+	// Terms is a digest of the file's terms. A gateway of the first release answers 403 only if it
+	// matches the file's, so it is left zero.
 	Terms uint64
 }
 
 // releasedPassLifetime is short because a released gateway checks no access.
 const releasedPassLifetime = time.Hour
 
-func (p pass) forReleasedGateway() releasedPass {
+func (p urlPass) forReleasedGateway() releasedPass {
 	old := releasedPass{Expires: time.Now().Add(releasedPassLifetime).Unix(), Ref: p.Ref,
 		Of: releasedSource{Repo: p.Holder.Repo, File: p.File}}
 	for _, s := range p.Spans {
@@ -39,10 +40,10 @@ func (p pass) forReleasedGateway() releasedPass {
 	return old
 }
 
-func (old releasedPass) upgraded() pass {
-	p := pass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true}
+func (old releasedPass) upgraded() urlPass {
+	p := urlPass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true}
 	for _, r := range old.Ranges {
-		p.Spans = append(p.Spans, span{From: r.From, To: r.To})
+		p.Spans = append(p.Spans, chunkRange{From: r.From, To: r.To})
 	}
 	return p
 }

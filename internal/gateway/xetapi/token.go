@@ -1,6 +1,7 @@
 package xetapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -8,19 +9,20 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/filestore"
 )
 
 const (
-	// The client asks for a new token 30 s before the end. That request is
-	// where full staging holds it at no cost, so a write token is short.
+	// The client asks for a new token 30 s before the old one ends. Holding that request is the
+	// cheapest way to slow an upload when staging is full, so a write token is short-lived.
 	writeTokenLife = time.Minute
 	readTokenLife  = time.Hour
 	// tokenSlack is how long a token works after its stated end, for requests
 	// that were queued and for clocks that differ.
 	tokenSlack = time.Hour
-	// Only a hint, so a long revision name need not travel in every request.
+	// maxRevHint is the longest revision name that a token carries. The name is only a hint for
+	// deduplication.
 	maxRevHint = 256
 )
 
@@ -32,10 +34,6 @@ type grant struct {
 	Rev     string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
-}
-
-func (g grant) target() filestore.Target {
-	return filestore.Target{User: g.Pass.User, Repo: g.Pass.Repo, Rev: g.Rev}
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.
@@ -51,7 +49,8 @@ func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *ht
 
 var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
 
-// signedFor leaves it to serve to check the pass before it answers.
+// signedFor admits requests whose token has the scope. serve must check the pass before it reveals
+// anything.
 func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
@@ -88,13 +87,13 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 		return err
 	}
 	t.setHeaders(w.Header().Set)
-	h := startHold(w, "application/json", " ")
-	s.files.AwaitRoom(r.Context(), g.target())
-	if !h.end() {
+	stop := keepAlive(w, "application/json", " ")
+	s.files.AwaitRoom(r.Context(), g.Pass.Target(g.Rev))
+	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
 	t.sign(s, g, writeTokenLife)
-	h.send(t)
+	api.AppendJSON(w, t)
 	return nil
 }
 
@@ -120,9 +119,9 @@ type token struct {
 	Exp   int64  `json:"exp"`
 }
 
-// issue makes a token. The client keeps one cache of known bundles for each
-// casUrl, so that names everything which makes such knowledge wrong: another
-// cluster at the same address, another user, and a cleanup since.
+// issue makes a token. The client keeps one cache of known bundles for each casUrl, so the URL
+// changes with whatever makes that cache wrong: another cluster at the same address, another user,
+// or a cleanup.
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()
@@ -142,4 +141,26 @@ func (t *token) setHeaders(set func(name, value string)) {
 	set("X-Xet-Cas-Url", t.URL)
 	set("X-Xet-Access-Token", t.Token)
 	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
+}
+
+// epoch returns the number that ends a user's casUrl. A new number gives the user's clients an
+// empty cache.
+func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
+	if s.cluster.Version() < catalog.V2 {
+		return remote.Fresh(ctx, s.cluster, catalog.GetEpoch{})
+	}
+	return remote.Fresh(ctx, s.cluster, catalog.GetUserEpoch{User: user})
+}
+
+// newEpoch moves the user past the epoch of the casUrl that the request was sent to.
+// During an upgrade it has to move everyone, since released gateways know only one epoch.
+func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
+	era := r.PathValue("era")
+	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
+	var cmd catalog.Command[struct{}] = catalog.NewUserEpoch{User: user, Seen: seen}
+	if s.cluster.Version() < catalog.V2 {
+		cmd = catalog.ForgetBundles{Epoch: seen}
+	}
+	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, cmd)
+	return err
 }

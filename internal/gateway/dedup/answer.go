@@ -1,0 +1,165 @@
+package dedup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
+)
+
+const (
+	// maxAnswerChunks bounds a dedup answer to 48 MiB, which describes about 64 GB.
+	maxAnswerChunks     = 1 << 20
+	bytesPerListedChunk = 48
+	// smallFile is the size below which a file is not worth a query of its own.
+	smallFile = 32 << 20
+	// answerWithin bounds a query, because the client stops work on the file until it has the answer.
+	// A query that times out only makes the client send chunks again.
+	answerWithin = 20 * time.Second
+)
+
+// ErrNoMatch means that the hub has nothing to offer for a chunk.
+var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
+
+// Answer answers a query about a chunk by calling send. It describes the whole file that holds the
+// chunk, and for a small file also the head of that file's repository. If no file holds the chunk,
+// it describes the target's head. A head is included only if offerHead agrees, since a client
+// needs each head once.
+//
+// The chunks' hashes are keyed, and chunks of the same bundles that belong to other files are
+// blank.
+func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	memory.Identify(ctx, to.User)
+	likely, err := d.likelyFiles(ctx, to, chunk, offerHead)
+	if err != nil {
+		return err
+	}
+	l, err := d.files.Joined(ctx, likely)
+	if err != nil {
+		return err
+	}
+	if len(likely) == 1 && likely[0].Size > maxAnswerChunks*(32<<10) {
+		if l, err = d.startingAt(ctx, l, chunk); err != nil {
+			return err
+		}
+	}
+	l, chunks := listable(l)
+	if chunks == 0 {
+		return ErrNoMatch
+	}
+	if err := memory.Use(ctx, chunks*bytesPerListedChunk+fileread.TablesMemory(l.Refs)); err != nil {
+		return err
+	}
+	listings, err := d.listings(ctx, l)
+	if err != nil {
+		return err
+	}
+	// The dates change once a day, so equal answers have equal bytes, which the client indexes only
+	// once.
+	today := time.Now().Truncate(24 * time.Hour)
+	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
+}
+
+func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
+	f, err := d.FindChunk(ctx, to, chunk)
+	if err == nil {
+		if likely = append(likely, f); f.Repo != to.Repo {
+			to.Repo, to.Rev = f.Repo, ""
+		}
+	} else if catalog.CodeOf(err) != catalog.NotFound {
+		return nil, err
+	}
+	if f.Size >= smallFile || !offerHead(to.Repo) {
+		return likely, nil
+	}
+	head, err := d.Head(ctx, to)
+	if slices.ContainsFunc(head, func(h catalog.Located) bool { return h.SHA256 == f.SHA256 }) {
+		return head, nil
+	}
+	if catalog.CodeOf(err) != "" {
+		err = nil
+	}
+	return append(likely, head...), err
+}
+
+// startingAt drops the terms that come before the chunk'd.
+func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Hash) (fileread.Layout, error) {
+	found, first := errors.New("found"), 0
+	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
+		for c := l.Terms[i].Start; c < l.Terms[i].End; c++ {
+			if table.Hash(int(c)) == chunk {
+				first = i
+				return found
+			}
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, found) {
+		return l, err
+	}
+	return fileread.Layout{Refs: l.Refs, Terms: l.Terms[first:]}, nil
+}
+
+// listable keeps as many of the first terms as fit in one answer, and sorts them by bundle. It
+// also returns how many chunks their listings will have.
+func listable(l fileread.Layout) (_ fileread.Layout, chunks int64) {
+	ends, n := make([]uint32, len(l.Refs)), 0
+	for ; n < len(l.Terms); n++ {
+		t := l.Terms[n]
+		more := max(int64(t.End)-int64(ends[t.Bundle]), 0)
+		if chunks+more > maxAnswerChunks {
+			break
+		}
+		chunks, ends[t.Bundle] = chunks+more, max(ends[t.Bundle], t.End)
+	}
+	terms := slices.Clone(l.Terms[:n])
+	slices.SortFunc(terms, func(a, b catalog.Term) int {
+		return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Start, b.Start))
+	})
+	return fileread.Layout{Refs: l.Refs, Terms: terms}, chunks
+}
+
+// listings encodes one listing for each bundle of a sorted layout.
+func (d *Finder) listings(ctx context.Context, l fileread.Layout) (encoded [][]byte, _ error) {
+	key := xet.NewKeyed(d.key)
+	var chunks []xet.Chunk
+	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
+		t := l.Terms[i]
+		for c := len(chunks); c < int(t.End); c++ {
+			var listed xet.Chunk
+			if c >= int(t.Start) {
+				hash := table.Hash(c)
+				listed = xet.Chunk{Hash: key.Sum(hash[:]), Size: uint32(fileread.ChunkSize(table, c))}
+			}
+			chunks = append(chunks, listed)
+		}
+		if i+1 == len(l.Terms) || l.Terms[i+1].Bundle != t.Bundle {
+			encoded = append(encoded, xet.Listing{Bundle: l.Refs[t.Bundle].Hash, Chunks: chunks}.Append(nil))
+			chunks = chunks[:0]
+		}
+		return nil
+	})
+	return encoded, err
+}
+
+// LoadTables caches the chunk tables that a dedup answer about the files would need.
+func (d *Finder) LoadTables(ctx context.Context, files []catalog.Located) error {
+	defer memory.Restart(ctx)
+	all, err := d.files.Joined(ctx, files)
+	if err != nil {
+		return err
+	}
+	all, _ = listable(all)
+	return d.files.EachTerm(ctx, all, func(int, bundle.Table) error { return nil })
+}

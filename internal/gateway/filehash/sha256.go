@@ -1,0 +1,164 @@
+package filehash
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding"
+	"hash"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "granary_sha256_bytes_total",
+	Help: "Bytes of files hashed after their manifest, hashed ahead of it on a guess, and skipped thanks to a saved state.",
+}, []string{"when"})
+
+const (
+	// A trail is the marks of one file, in order. It has about marksPerFile at most, of 140 bytes
+	// each.
+	marksPerFile = 128
+	minMarkGap   = 2 << 20
+	maxTrails    = 4096
+)
+
+// mark is SHA-256's state after some of a file's bytes.
+type mark struct {
+	offset int64
+	state  []byte
+}
+
+// digest computes a SHA-256 and leaves a trail of marks. Hashing any file that starts the same way
+// can resume from one of them.
+type digest struct {
+	sha          hash.Hash
+	offset, next int64
+	gap          int64
+	trail        []mark
+}
+
+// resume returns a digest for a file of the given size whose first shared bytes are those of the
+// trail's file. It starts at the last mark within them.
+func resume(trail []mark, shared, size int64) *digest {
+	h := &digest{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
+	for _, m := range trail {
+		if m.offset > shared {
+			break
+		}
+		if h.offset = m.offset; m.offset >= h.next {
+			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
+		}
+		must.Do(h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state))
+	}
+	h.next = h.offset + h.gap
+	return h
+}
+
+func (h *digest) Write(p []byte) (int, error) {
+	h.sha.Write(p)
+	if h.offset += int64(len(p)); h.offset >= h.next {
+		h.mark()
+	}
+	return len(p), nil
+}
+
+func (h *digest) mark() {
+	state := must.Get(h.sha.(encoding.BinaryMarshaler).MarshalBinary())
+	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
+}
+
+// fileVersion is a recorded file, with its terms.
+type fileVersion struct {
+	SHA256 catalog.SHA256
+	Layout fileread.Layout
+}
+
+// sumRequest asks for the SHA-256 of a file whose terms have been checked.
+type sumRequest struct {
+	Flow     upload.Flow
+	File     fileread.Layout
+	Previous fileVersion // the file that it most resembles, if any
+}
+
+const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
+
+// sumHere hashes a file, from the furthest mark that this gateway has for its
+// start: one left by the previous version, or by a follower's guess. A mark is
+// used only as far as the chunks' hashes agree, so a wrong guess costs only time.
+func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
+	size := req.File.Size()
+	h := resume(nil, 0, size)
+	consider := func(l fileread.Layout, trail []mark) {
+		if len(trail) > 0 && trail[len(trail)-1].offset > h.offset {
+			if other := resume(trail, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
+				h = other
+			}
+		}
+	}
+	if f := s.followers.take(followerID{req.Flow, req.Previous.SHA256}); f != nil {
+		consider(f.stop())
+	}
+	trail, _ := s.trails.Get(req.Previous.SHA256)
+	consider(req.Previous.Layout, trail)
+
+	sumBytes.WithLabelValues("skipped").Add(float64(h.offset))
+	if err := s.advance(ctx, h, req.File, "after"); err != nil {
+		return sum, err
+	}
+	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= largeFile {
+		s.trails.Add(sum, slices.Clip(h.trail))
+	}
+	return sum, nil
+}
+
+// advance feeds h the rest of l. After an error h has still been fed only a prefix of l, so it
+// stays usable.
+func (s *Hasher) advance(ctx context.Context, h *digest, l fileread.Layout, when string) error {
+	if err := s.hashing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.hashing.Release(1)
+	from := h.offset
+	err := s.Files.Copy(ctx, h, l, from, l.Size())
+	sumBytes.WithLabelValues(when).Add(float64(h.offset - from))
+	return err
+}
+
+// sharedPrefix is the length of the chunks with which both layouts are known to start.
+func (s *Hasher) sharedPrefix(ctx context.Context, a, b fileread.Layout) (shared int64) {
+	x, y := cursor{Layout: a}, cursor{Layout: b}
+	for x.next(ctx, s) && y.next(ctx, s) && x.table.Hash(x.chunk) == y.table.Hash(y.chunk) {
+		shared += int64(fileread.ChunkSize(x.table, x.chunk))
+	}
+	return shared
+}
+
+// cursor steps through a layout's chunks.
+type cursor struct {
+	fileread.Layout // the terms that are left
+	table           bundle.Table
+	chunk, end      int
+}
+
+// next moves to the next chunk. It reports false at the end, and if a table cannot be read.
+func (c *cursor) next(ctx context.Context, s *Hasher) bool {
+	if c.chunk++; c.chunk < c.end {
+		return true
+	}
+	if len(c.Terms) == 0 {
+		return false
+	}
+	t := c.Terms[0]
+	table, err := s.Cache.Table(ctx, c.Refs[t.Bundle])
+	c.Terms, c.table, c.chunk, c.end = c.Terms[1:], table, int(t.Start), int(t.End)
+	return err == nil
+}

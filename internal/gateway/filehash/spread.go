@@ -1,0 +1,173 @@
+package filehash
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
+	"granary/internal/rpc"
+)
+
+// Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash
+// fixes its bytes, so one that was hashed before, by anyone, is not read again. The others go to
+// the home of their previous version, which has most of their bytes.
+func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Located) error {
+	const hashesPerQuery = 4096
+	var unknown []*catalog.Located
+	for batch := range slices.Chunk(files, hashesPerQuery) {
+		hashes := make([]xet.Hash, len(batch))
+		for i, d := range batch {
+			hashes[i] = d.Hash
+		}
+		sums, err := remote.Read(ctx, s.Cluster, catalog.KnownFiles{Hashes: hashes})
+		if err != nil {
+			return err
+		}
+		for i, d := range batch {
+			if d.SHA256, d.Home = sums[i], s.Cluster.Self().ID; d.SHA256 == (catalog.SHA256{}) {
+				unknown = append(unknown, d)
+			}
+		}
+	}
+	// The longest files start first, since one file cannot be shared between cores.
+	slices.SortStableFunc(unknown, func(a, b *catalog.Located) int { return cmp.Compare(b.Size, a.Size) })
+	requests, gateways := s.assign(ctx, to, unknown)
+	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
+		d := unknown[i]
+		if home, ok := s.peer(d.Home); ok {
+			if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
+				return err
+			}
+			slog.Warn("hashing a file here instead", "err", err)
+		}
+		d.Home = s.Cluster.Self().ID
+		d.SHA256, err = s.sumHere(ctx, requests[i])
+		return err
+	})
+}
+
+// assign gives each large file a home, and returns a request for every file and the number of
+// gateways. New files stay on this gateway, where they arrived, until they would fill half of its
+// cores or cache.
+func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*catalog.Located) (_ []sumRequest, gateways int) {
+	var earlier *overlaps
+	if len(files) > 0 && files[0].Size >= largeFile {
+		earlier = s.overlaps(ctx, to)
+	}
+	self, turns := s.Cluster.Self().ID, []catalog.NodeID{}
+	for _, m := range s.Cluster.Roster().WithRole(catalog.Gateway) {
+		if m.Up && m.ID != self {
+			turns = append(turns, m.ID)
+		}
+	}
+	rand.Shuffle(len(turns), func(i, j int) { turns[i], turns[j] = turns[j], turns[i] })
+	turns = slices.Insert(turns, 0, self)
+
+	requests := make([]sumRequest, len(files))
+	turn, count, bytes := 0, 0, int64(0)
+	for i, d := range files {
+		if requests[i] = (sumRequest{Flow: to.Flow(), File: fileread.Layout{Refs: d.Refs, Terms: d.Terms}}); d.Size < largeFile {
+			continue
+		}
+		if requests[i].Previous, d.Home = earlier.closest(d); slices.Contains(turns, d.Home) {
+			continue
+		}
+		if count > 0 && (count >= runtime.GOMAXPROCS(0)/2 || bytes+d.Size > s.CacheSize/2) {
+			turn, count, bytes = turn+1, 0, 0
+		}
+		d.Home, count, bytes = turns[turn%len(turns)], count+1, bytes+d.Size
+	}
+	return requests, len(turns)
+}
+
+// peer finds a gateway that is up and is not this one.
+func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
+	m, ok := s.Cluster.Roster().Member(id)
+	return m.Peer(), ok && m.Up && id != s.Cluster.Self().ID
+}
+
+// sumThere has another gateway hash a file. That may take minutes, so it probes the gateway
+// meanwhile, and gives up on one that is paused or cut off.
+func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
+	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for err := error(nil); err == nil; {
+			if clock.Sleep(ctx, probeEvery) != nil {
+				return
+			}
+			probing, stop := context.WithTimeout(ctx, probeWithin)
+			_, err = rpc.Probe.Call(probing, s.Cluster.RPC, gateway, struct{}{})
+			stop()
+		}
+	}()
+	return sumMethod.Call(ctx, s.Cluster.RPC, gateway, req)
+}
+
+// overlaps says which of the head's large files holds each chunk.
+type overlaps struct {
+	versions []fileVersion
+	homes    []catalog.NodeID
+	byBundle map[uint64][]holding // by generation
+}
+
+type holding struct {
+	version    int
+	start, end uint32
+}
+
+// overlaps indexes the target's head. It leaves out whatever it cannot read, since the result only
+// guides a choice.
+func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
+	const maxHoldings = 1024 // of one bundle, which bounds the work of closest
+	o := &overlaps{byBundle: map[uint64][]holding{}}
+	head, _ := s.Dedup.Head(ctx, to)
+	for _, f := range head {
+		if f.Size < largeFile {
+			continue
+		}
+		l, err := s.Files.Layout(ctx, f)
+		if err != nil {
+			break
+		}
+		for _, t := range l.Terms {
+			if gen := l.Refs[t.Bundle].Gen; len(o.byBundle[gen]) < maxHoldings {
+				o.byBundle[gen] = append(o.byBundle[gen], holding{len(o.versions), t.Start, t.End})
+			}
+		}
+		o.versions, o.homes = append(o.versions, fileVersion{f.SHA256, l}), append(o.homes, f.Home)
+	}
+	return o
+}
+
+// closest finds the file that shares the most chunks with d, and the newest if several do.
+func (o *overlaps) closest(d *catalog.Located) (_ fileVersion, home catalog.NodeID) {
+	shared, best := map[int]int{}, -1
+	for _, t := range d.Terms {
+		for _, h := range o.byBundle[d.Refs[t.Bundle].Gen] {
+			shared[h.version] += max(int(min(t.End, h.end))-int(max(t.Start, h.start)), 0)
+		}
+	}
+	for v, n := range shared {
+		if n > shared[best] || n == shared[best] && v < best {
+			best = v
+		}
+	}
+	if best < 0 {
+		return fileVersion{}, 0
+	}
+	return o.versions[best], o.homes[best]
+}
