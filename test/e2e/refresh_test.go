@@ -100,7 +100,11 @@ func TestADownloadKeepsItsTermsWhileItsRepositoryChanges(t *testing.T) {
 		client.Endpoint, client.Token = sleepyProxy(t, c.Endpoint, asleep, wake), ann.Token
 		go func() {
 			dir := filepath.Join(client.Home, "download")
-			_, err := client.HF("download", "ann/private", "weights.bin", "--local-dir", dir)
+			which := "weights.bin"
+			if version == cluster.V036 {
+				which = "--include=weights.bin" // it is given no Xet for a single file of a branch
+			}
+			_, err := client.HF("download", "ann/private", which, "--local-dir", dir)
 			if got, _ := os.ReadFile(filepath.Join(dir, "weights.bin")); err == nil && !bytes.Equal(got, want) {
 				err = fmt.Errorf("client %s exited 0 with %d wrong bytes", version, len(got))
 			}

@@ -37,9 +37,7 @@ const (
 	termsAhead   = 32
 )
 
-var (
-	blocks pool.Of[[blockLen]byte]
-)
+var blocks pool.Of[[blockLen]byte]
 
 // Reader is one gateway's reader of files.
 type Reader struct {
