@@ -16,6 +16,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
@@ -66,7 +67,7 @@ func hostsUp(ctx context.Context, c *remote.Client) (*remote.Roster, error) {
 		if err := c.Refresh(ctx); err != nil {
 			return nil, err
 		}
-		if r := c.Roster(); !slices.ContainsFunc(r.WithRole(catalog.Host), func(m remote.Member) bool { return !m.Up || m.Boot == 0 }) {
+		if r := c.Roster(); !slices.ContainsFunc(r.WithRole(storage.Host), func(m remote.Member) bool { return !m.Up || m.BootID == 0 }) {
 			return r, nil
 		}
 	}
@@ -93,8 +94,8 @@ func (p *placer) runCase(ctx context.Context, t *target, condition string, out *
 		}
 		return all
 	}
-	p.stagers, p.gateways = fleets(len(p.roster.WithRole(catalog.Stager))), fleets(p.Target.Gateways)
-	for i, m := range p.roster.WithRole(catalog.Stager) {
+	p.stagers, p.gateways = fleets(len(p.roster.WithRole(storage.Stager))), fleets(p.Target.Gateways)
+	for i, m := range p.roster.WithRole(storage.Stager) {
 		p.stagers[i].Self = func() catalog.NodeID { return m.ID }
 	}
 	hosts := piece.Client{RPC: client}
@@ -145,7 +146,7 @@ func (p *placer) ref() bundle.Ref {
 func (p *placer) offer(ctx context.Context, hosts piece.Client, d time.Duration, s *samples) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, next, end := 0, time.Now(), time.Now().Add(d); next.Before(end) && ctx.Err() == nil; i++ {
-		g, attempt := catalog.Generation{Ref: p.ref(), Shards: make(catalog.Pieces, erasure.Shards)}, 1<<62+p.rng.Uint64N(1<<62)
+		g, attempt := storage.Generation{Ref: p.ref(), Shards: make(storage.Pieces, erasure.Shards)}, 1<<62+p.rng.Uint64N(1<<62)
 		copy(g.Key[:], fmt.Sprint(attempt))
 		stored := p.data[p.rng.Int64N(int64(len(p.data))-g.Ref.Len()):][:g.Ref.Len()]
 		group.Go(func() error { return p.cycle(ctx, hosts, i, g, attempt, stored, s) })
@@ -158,7 +159,7 @@ func (p *placer) offer(ctx context.Context, hosts piece.Client, d time.Duration,
 var readBuffers sync.Pool
 
 // cycle places one bundle, reads it back and deletes it.
-func (p *placer) cycle(ctx context.Context, hosts piece.Client, i int, g catalog.Generation, attempt uint64, stored []byte, s *samples) error {
+func (p *placer) cycle(ctx context.Context, hosts piece.Client, i int, g storage.Generation, attempt uint64, stored []byte, s *samples) error {
 	start := time.Now()
 	placed, err := p.stagers[i%len(p.stagers)].Place(ctx, g, attempt, stored, nil)
 	if err != nil {
@@ -166,8 +167,8 @@ func (p *placer) cycle(ctx context.Context, hosts piece.Client, i int, g catalog
 	}
 	s.add("place", time.Since(start).Seconds())
 	for _, r := range placed.Receipts {
-		placed.Strays = append(placed.Strays, catalog.Location{Node: r.Node, Index: r.Index})
-		g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt}
+		placed.Strays = append(placed.Strays, storage.Location{Node: r.Node, Index: r.Index})
+		g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt}
 	}
 	got, ok := readBuffers.Get().(*[]byte)
 	if !ok {

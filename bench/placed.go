@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -36,7 +36,7 @@ func (t *target) watchPlacement(ctx context.Context, s *samples) {
 	const window = 200 // numbers, on each side of the highest seen
 	since, placed := map[uint64]time.Time{}, map[uint64]bool{}
 	for highest := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, 40*time.Millisecond) {
-		var q catalog.GetGenerations
+		var q storage.GetGenerations
 		for gen := max(highest, window) - window + 1; gen <= highest+window; gen++ {
 			if _, staged := since[gen]; !staged && !placed[gen] {
 				q.Gens = append(q.Gens, gen)

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
 	"granary/internal/format/xet"
 	"granary/internal/piece"
@@ -58,7 +58,7 @@ func (s *standIns) list(host int, r piece.Range) piece.ListPage {
 		r.FromGen = r.After.Gen + 1
 	}
 	offer := func(gen uint64) {
-		if d := (host - firstHost(gen) + hosts) % hosts; d%stride == 0 && d/stride < catalog.Shards && !page.More {
+		if d := (host - firstHost(gen) + hosts) % hosts; d%stride == 0 && d/stride < storage.Shards && !page.More {
 			page.Pieces = append(page.Pieces, piece.Info{Name: piece.Name{Gen: gen, Attempt: gen, Index: uint8(d / stride)}, Size: size})
 			page.More = len(page.Pieces) == piece.MaxBatch
 		}

@@ -16,6 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/format/xet"
@@ -73,9 +77,9 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 	if err != nil {
 		return err
 	}
-	must(backup.Apply(db, catalog.Found{}))
+	must(backup.Apply(db, accounts.Found{}))
 	must(backup.Apply(db, hostNodes("http://unset", hostBoot)))
-	must(backup.Apply(db, catalog.FinishCleanup{}))
+	must(backup.Apply(db, files.FinishCleanup{}))
 	skipTo := func(id uint64) {
 		meta := *catalog.NewView(db).Meta()
 		meta.LastID = id - 1
@@ -83,13 +87,13 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 	}
 	for i := from; i < to && ctx.Err() == nil; i++ {
 		skipTo(uint64(100 + i))
-		repo := must(backup.Apply(db, catalog.CreateRepo{User: admin, Type: catalog.Model, Name: repoName(i)}))
+		repo := must(backup.Apply(db, repos.CreateRepo{User: admin, Type: repos.Model, Name: repoName(i)}))
 		skipTo(uint64(firstGen + i*bundlesPerRepo))
 		for v := range 3 {
 			hashes := make([]xet.Hash, bundlesPerRepo/3)
 			for j := range hashes {
 				hashes[j] = bundleHash(uint64(i*bundlesPerRepo + v*len(hashes) + j))
-				must(backup.Apply(db, upload(must(backup.Apply(db, catalog.OpenUpload{Hash: hashes[j]})).Gen, hashes[j])))
+				must(backup.Apply(db, upload(must(backup.Apply(db, storage.OpenUpload{Hash: hashes[j]})).Gen, hashes[j])))
 			}
 			record, commit := checkpoint(repo.ID, uint64(3*i+v), hashes)
 			must(backup.Apply(db, record))
@@ -122,7 +126,7 @@ func merge(parts []string, dir string) error {
 		}
 		defer db.Close()
 		m := *catalog.NewView(db).Meta()
-		m.Step, m.Bundles, m.Placed = m.Step+total.Step, m.Bundles+total.Bundles, m.Placed+total.Placed
+		m.LastCommand, m.Bundles, m.Placed = m.LastCommand+total.LastCommand, m.Bundles+total.Bundles, m.Placed+total.Placed
 		m.UniqueBytes, m.LogicalBytes = m.UniqueBytes+total.UniqueBytes, m.LogicalBytes+total.LogicalBytes
 		total = m
 		it := must(db.NewIter(nil))

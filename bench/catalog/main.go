@@ -14,6 +14,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
@@ -63,35 +66,35 @@ const stride = 7
 func firstHost(gen uint64) int { return int((gen * 0x9e3779b97f4a7c15 >> 32) % hosts) }
 
 // upload is the record of a bundle that is already on its 30 hosts.
-func upload(gen uint64, hash xet.Hash) catalog.RecordUpload {
-	c := catalog.RecordUpload{Ref: ref(gen, hash), Key: digest('k', gen), User: admin, Receipts: make([]catalog.Receipt, catalog.Shards)}
+func upload(gen uint64, hash xet.Hash) storage.RecordUpload {
+	c := storage.RecordUpload{Ref: ref(gen, hash), Key: digest('k', gen), User: admin, Receipts: make([]storage.Receipt, storage.Shards)}
 	for i := range c.Receipts {
-		c.Receipts[i] = catalog.Receipt{Node: catalog.NodeID((firstHost(gen)+i*stride)%hosts + 1), Boot: hostBoot, Index: uint8(i)}
+		c.Receipts[i] = storage.Receipt{Node: catalog.NodeID((firstHost(gen)+i*stride)%hosts + 1), BootID: hostBoot, Index: uint8(i)}
 	}
 	return c
 }
 
 // checkpoint deals bundles into files, and returns the two steps that commit them.
-func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (catalog.RecordFiles, catalog.MakeCommit) {
-	record := catalog.RecordFiles{Repo: repo, User: admin}
-	commit := catalog.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
+func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.RecordFiles, repos.MakeCommit) {
+	record := files.RecordFiles{Repo: repo, User: admin}
+	commit := repos.MakeCommit{User: admin, Repo: repo, Rev: "main", Summary: fmt.Sprint("Checkpoint ", version)}
 	for i := range filesPerCommit {
 		part, n := bundles[i*len(bundles)/filesPerCommit:(i+1)*len(bundles)/filesPerCommit], version*filesPerCommit+uint64(i)
-		f := catalog.File{FileInfo: catalog.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
+		f := files.File{FileInfo: files.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
 		f.Bundles = part
 		for j, hash := range part {
-			f.Terms = append(f.Terms, catalog.Term{Bundle: uint32(j), End: 1024, Size: bundleSize})
+			f.Terms = append(f.Terms, files.Term{Bundle: uint32(j), End: 1024, Size: bundleSize})
 			f.Samples = append(f.Samples, binary.BigEndian.Uint64(hash[16:]))
 		}
 		record.Files = append(record.Files, f)
-		commit.Changes = append(commit.Changes, catalog.Change{Path: fmt.Sprintf("model-%02d.safetensors", i), Kind: catalog.Large, SHA256: f.SHA256, Size: f.Size})
+		commit.Changes = append(commit.Changes, repos.Change{Path: fmt.Sprintf("model-%02d.safetensors", i), Kind: repos.Large, SHA256: f.SHA256, Size: f.Size})
 	}
 	return record, commit
 }
 
-func hostNodes(base string, boot uint64) (c catalog.AddNodes) {
+func hostNodes(base string, boot uint64) (c storage.AddNodes) {
 	for i := range hosts {
-		c.Nodes = append(c.Nodes, catalog.Node{Name: fmt.Sprint("host-", i), Role: catalog.Host, URL: fmt.Sprint(base, "/", i), Boot: boot})
+		c.Nodes = append(c.Nodes, storage.Node{Name: fmt.Sprint("host-", i), Role: storage.Host, URL: fmt.Sprint(base, "/", i), BootID: boot})
 	}
 	return c
 }

@@ -17,6 +17,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
@@ -88,7 +90,7 @@ var errFinished = errors.New("finished")
 func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) error {
 	for tick := time.Tick(every); ; <-tick {
 		i := c.Repos/100 + rand.IntN(c.Repos-c.Repos/100) // the first hundredth is for cleanup
-		repo, err := remote.Read(ctx, c.catalog, catalog.GetRepo{Type: catalog.Model, Name: repoName(i)})
+		repo, err := remote.Read(ctx, c.catalog, repos.GetRepo{Type: repos.Model, Name: repoName(i)})
 		if err != nil {
 			return err
 		}
@@ -111,7 +113,7 @@ func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) er
 			_, err = remote.Do(ctx, c.catalog, commit)
 		}
 		// While a host is out, a gateway would stage its bundles again. Here the refusal is only counted.
-		if e, ok := errors.AsType[*catalog.Error](err); err != nil && (!ok || e.Code != catalog.NotDurable) {
+		if e, ok := errors.AsType[*catalog.Error](err); err != nil && (!ok || e.Code != storage.NotDurable) {
 			return err
 		}
 		c.mu.Lock()
@@ -125,7 +127,7 @@ func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) er
 }
 
 func (c *runCmd) upload(ctx context.Context, hash xet.Hash) error {
-	open, err := remote.Do(ctx, c.catalog, catalog.OpenUpload{Hash: hash})
+	open, err := remote.Do(ctx, c.catalog, storage.OpenUpload{Hash: hash})
 	if err == nil {
 		c.hosts.add(open.Gen)
 		_, err = remote.Do(ctx, c.catalog, upload(open.Gen, hash))
@@ -172,7 +174,7 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		start := time.Now()
-		_, _ = remote.Do(ctx, c.catalog, catalog.CloseAttempts{})
+		_, _ = remote.Do(ctx, c.catalog, storage.CloseAttempts{})
 		longest = max(longest, time.Since(start))
 	}
 	return longest
@@ -194,7 +196,7 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 				_ = c.controls.procs[leader].Process.Kill()
 			}
 			time.Sleep(5 * time.Millisecond) // for the signal to land
-			if _, err := remote.Do(ctx, c.catalog, catalog.CloseAttempts{}); err != nil {
+			if _, err := remote.Do(ctx, c.catalog, storage.CloseAttempts{}); err != nil {
 				return "", err
 			}
 			pauses = append(pauses, time.Since(start).Milliseconds())
@@ -217,7 +219,7 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 		})
 		c.hosts.boots[0].Store(boot)
 	case "restart-host":
-		_, err = remote.Do(ctx, c.catalog, catalog.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
+		_, err = remote.Do(ctx, c.catalog, storage.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
 		c.awaitStatus(ctx, hostIs(leaderapi.Verifying))
 		c.awaitStatus(ctx, hostIs(leaderapi.Up))
 	case "cleanup":
@@ -229,7 +231,7 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 // cleanUp deletes a hundredth of the repositories, and runs the passes that retire and then delete their bundles.
 func (c *runCmd) cleanUp(ctx context.Context) (string, error) {
 	for i := range c.Repos / 100 {
-		if _, err := remote.Do(ctx, c.catalog, catalog.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
+		if _, err := remote.Do(ctx, c.catalog, repos.DeleteRepo{User: admin, Repo: catalog.RepoID(100 + i)}); err != nil {
 			return "", err
 		}
 	}

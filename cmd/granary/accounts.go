@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/admin"
 )
 
@@ -34,9 +34,9 @@ type userAdd struct {
 }
 
 func (c *userAdd) Run(ctx context.Context) error {
-	account := admin.Account{Name: c.Name, Kind: catalog.Person, Operator: c.Operator}
+	account := admin.Account{Name: c.Name, Kind: accounts.Person, Operator: c.Operator}
 	if c.Service {
-		account.Kind = catalog.Service
+		account.Kind = accounts.Service
 	}
 	_, err := admin.AddAccountRoute.Call(ctx, c.Client, account)
 	return confirm(err, "Added %s. To give them a token: granary token create %[1]s", c.Name)
@@ -60,7 +60,7 @@ type orgAdd struct {
 }
 
 func (c *orgAdd) Run(ctx context.Context) error {
-	_, err := admin.AddAccountRoute.Call(ctx, c.Client, admin.Account{Name: c.Name, Kind: catalog.Organisation})
+	_, err := admin.AddAccountRoute.Call(ctx, c.Client, admin.Account{Name: c.Name, Kind: accounts.Organisation})
 	return confirm(err, "Added %s.", c.Name)
 }
 

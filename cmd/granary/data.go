@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
@@ -19,14 +19,14 @@ func init() {
 
 // revision is embedded by commands that name a repository at some revision.
 type revision struct {
-	Repo     string           `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
-	Revision string           `default:"main" help:"A branch, tag or commit id."`
-	RepoType catalog.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
+	Repo     string         `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
+	Revision string         `default:"main" help:"A branch, tag or commit id."`
+	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
 }
 
-func (r revision) repo() (catalog.RepoType, string) {
+func (r revision) repo() (repos.RepoType, string) {
 	if name, ok := strings.CutPrefix(r.Repo, "datasets/"); ok {
-		return catalog.Dataset, name
+		return repos.Dataset, name
 	}
 	return r.RepoType, r.Repo
 }

@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
@@ -33,7 +34,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 	leader := remote.New(rpc.NewClient(secret, "operator"), controls)
 	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	known, err := remote.Read(asking, leader, catalog.ListNodes{})
+	known, err := remote.Read(asking, leader, storage.ListNodes{})
 	if err != nil && c.Revoke {
 		return fmt.Errorf("--revoke needs the control nodes: %w", remote.ErrUnavailable)
 	} else if err != nil {
@@ -41,7 +42,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 		leader = nil
 	}
 	for _, name := range c.Names {
-		added := slices.ContainsFunc(known, func(n catalog.Node) bool { return n.Name == name })
+		added := slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == name })
 		if err := c.issue(ctx, secret, leader, name, added); err != nil {
 			return err
 		}
@@ -54,13 +55,13 @@ func (c *hostKey) Run(ctx context.Context) error {
 func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.Client, name string, added bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	raise := catalog.RaiseHostKeys{Name: name}
+	raise := storage.RaiseHostKeys{Name: name}
 	upgraded := leader != nil && leader.Version() >= catalog.V2
 	switch {
 	case leader == nil:
 		raise.To.Issued = rpc.NextKey(0)
 	case upgraded:
-		last, err := remote.Read(ctx, leader, catalog.GetHostKeys{Name: name})
+		last, err := remote.Read(ctx, leader, storage.GetHostKeys{Name: name})
 		if err != nil {
 			return err
 		}

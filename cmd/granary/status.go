@@ -7,7 +7,7 @@ import (
 	"math"
 	"strings"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
@@ -77,7 +77,7 @@ func withinReach(b leaderapi.BundleInfo) string {
 	case b.Reach == nil:
 		return "-"
 	case b.Reach.Copies > 0:
-		return fmt.Sprintf("%d of %d copies", b.Reach.Copies, catalog.Copies)
+		return fmt.Sprintf("%d of %d copies", b.Reach.Copies, storage.Copies)
 	}
 	return count(int64(b.Reach.Shards), "shard")
 }
@@ -99,9 +99,9 @@ func printNodes(t *table, st admin.Status) {
 	}
 	t.row("Control", fmt.Sprintf("%d of %d vote; %s leads", len(st.Controls)-len(notes), len(st.Controls), st.Leader))
 	for _, r := range []struct {
-		role  catalog.Role
+		role  storage.Role
 		label string
-	}{{catalog.Gateway, "Gateways"}, {catalog.Stager, "Stagers"}, {catalog.Host, "Hosts"}} {
+	}{{storage.Gateway, "Gateways"}, {storage.Stager, "Stagers"}, {storage.Host, "Hosts"}} {
 		var all, up, unknown int
 		var used, capacity int64
 		for _, n := range st.Nodes {
@@ -121,7 +121,7 @@ func printNodes(t *table, st admin.Status) {
 		if unknown > 0 {
 			text += fmt.Sprintf(", %d not known yet", unknown)
 		}
-		if r.role == catalog.Host {
+		if r.role == storage.Host {
 			text += fmt.Sprintf("; %s of %s used", size(used), size(capacity))
 		}
 		t.row(r.label, text)

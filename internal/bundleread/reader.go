@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
@@ -36,7 +36,7 @@ type Reader struct {
 	store   piece.Client
 	fleet   *shardio.Fleet
 	telling chan struct{} // bounds the reports under way
-	records recent[uint64, catalog.Generation]
+	records recent[uint64, storage.Generation]
 	tables  recent[bundle.Ref, bundle.Table]
 }
 
@@ -52,7 +52,7 @@ const (
 func New(c *remote.Client, f *shardio.Fleet) *Reader {
 	return &Reader{
 		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
-		records: newRecent[uint64, catalog.Generation](recordsKept),
+		records: newRecent[uint64, storage.Generation](recordsKept),
 		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
 	}
 }
@@ -135,10 +135,10 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 	return fmt.Errorf("generation %d: %w: %v", ref.Gen, ErrUnreadable, failure.Error())
 }
 
-func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (catalog.Generation, error) {
-	found, err := remote.Read(ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{ref.Gen}})
+func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation, error) {
+	found, err := remote.Read(ctx, r.cluster, storage.GetGenerations{Gens: []uint64{ref.Gen}})
 	if err != nil {
-		return catalog.Generation{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		return storage.Generation{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	g := found[0]
 	if g.Ref != ref {
@@ -156,7 +156,7 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (catalog.Generation
 }
 
 // try reads from staging first, which is nearer and costs the hosts nothing.
-func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error {
+func (r *Reader) try(ctx context.Context, g storage.Generation, t *target) error {
 	if t.end() == t.checked {
 		return nil
 	}
@@ -174,7 +174,7 @@ func (r *Reader) try(ctx context.Context, g catalog.Generation, t *target) error
 
 // report tells the leader of pieces that are absent or corrupt. If too many reports
 // are under way it drops this one, and the next reader or audit finds the pieces.
-func (r *Reader) report(bad []catalog.Location) {
+func (r *Reader) report(bad []storage.Location) {
 	select {
 	case r.telling <- struct{}{}:
 	default:

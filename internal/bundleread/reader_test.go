@@ -17,6 +17,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim"
 	"granary/internal/format/bundle"
@@ -49,27 +50,27 @@ func newRig(t *testing.T, hosts int) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	r, control := &rig{t: t, ctx: ctx, holders: map[catalog.NodeID]holder{}}, remotetest.New(t)
-	leaderapi.SuspectMethod.Handle(control.Mux, func(_ context.Context, bad []catalog.Location) (struct{}, error) {
+	leaderapi.SuspectMethod.Handle(control.Mux, func(_ context.Context, bad []storage.Location) (struct{}, error) {
 		for _, at := range bad {
 			r.suspects.Store(at, true)
 		}
 		return struct{}{}, nil
 	})
 	c := control.Client(t, "gateway-0")
-	for i := range catalog.Copies + hosts {
-		node := catalog.Node{Role: catalog.Host}
-		if i < catalog.Copies {
-			node.Role = catalog.Stager
+	for i := range storage.Copies + hosts {
+		node := storage.Node{Role: storage.Host}
+		if i < storage.Copies {
+			node.Role = storage.Stager
 		}
 		node.Name = fmt.Sprint(node.Role, "-", i)
 		h, mux := holder{Node: sim.New(node.Name, sim.Faults{}, nil), dir: t.TempDir()}, http.NewServeMux()
 		h.store = must.Get(piece.Open(h.dir, 0))
 		h.store.Register(mux)
-		node.URL, node.Boot = control.Serve(t, node.Name, h.Wrap(mux)).URL, must.Get(h.store.Health()).Boot
+		node.URL, node.BootID = control.Serve(t, node.Name, h.Wrap(mux)).URL, must.Get(h.store.Health()).Boot
 		t.Cleanup(h.Reset)
-		r.holders[must.Get(remote.Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0].ID] = h
+		r.holders[must.Get(remote.Do(ctx, c, storage.AddNodes{Nodes: []storage.Node{node}}))[0].ID] = h
 	}
-	must.Do(c.Join(ctx, catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
+	must.Do(c.Join(ctx, storage.Node{Name: "gateway-0", Role: storage.Gateway, URL: "http://gateway", BootID: 1}))
 	r.Reader = New(c, shardio.New(c))
 
 	var tree xet.Tree
@@ -85,11 +86,11 @@ func newRig(t *testing.T, hosts int) *rig {
 	return r
 }
 
-func (r *rig) generation() catalog.Generation {
-	return must.Get(remote.Read(r.ctx, r.cluster, catalog.GetGenerations{Gens: []uint64{r.ref.Gen}}))[0]
+func (r *rig) generation() storage.Generation {
+	return must.Get(remote.Read(r.ctx, r.cluster, storage.GetGenerations{Gens: []uint64{r.ref.Gen}}))[0]
 }
 
-func (r *rig) copies() (all []catalog.Location) {
+func (r *rig) copies() (all []storage.Location) {
 	g := r.generation()
 	for at := range g.Pieces() {
 		all = append(all, at)
@@ -97,12 +98,12 @@ func (r *rig) copies() (all []catalog.Location) {
 	return all
 }
 
-func nameOf(at catalog.Location) piece.Name {
+func nameOf(at storage.Location) piece.Name {
 	return piece.Name{Gen: at.Gen, Attempt: at.Attempt, Index: at.Index}
 }
 
 // flip changes one bit of a piece on its holder's disk.
-func (r *rig) flip(at catalog.Location, off int) {
+func (r *rig) flip(at storage.Location, off int) {
 	must.Do(filepath.WalkDir(r.holders[at.Node].dir, func(path string, entry os.DirEntry, err error) error {
 		if err != nil || entry.Name() != nameOf(at).String() {
 			return err
@@ -143,16 +144,16 @@ func (r *rig) readRanges() {
 }
 
 func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
-	r := newRig(t, catalog.Shards)
+	r := newRig(t, storage.Shards)
 	r.readRanges()
 	stored := make([]byte, r.ref.Len())
 	must.Do(r.Stored(r.ctx, r.ref, stored))
 
 	staged := r.generation()
-	opened := must.Get(remote.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0]
+	opened := must.Get(remote.Do(r.ctx, r.cluster, storage.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0]
 	placed := must.Get(r.fleet.Place(r.ctx, staged, opened.Attempt, stored, nil))
-	outcome := catalog.Outcome{Attempt: opened.Attempt, Gen: r.ref.Gen, Receipts: placed.Receipts}
-	for _, at := range must.Get(remote.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))[0].Condemned {
+	outcome := storage.Outcome{Attempt: opened.Attempt, Gen: r.ref.Gen, Receipts: placed.Receipts}
+	for _, at := range must.Get(remote.Do(r.ctx, r.cluster, storage.RecordPieces{Outcomes: []storage.Outcome{outcome}}))[0].Condemned {
 		must.Do(r.holders[at.Node].store.Delete(nameOf(at)))
 	}
 	if g := r.generation(); len(g.Copies) > 0 {
@@ -172,7 +173,7 @@ func TestOneGoodCopyIsEnough(t *testing.T) {
 	r.holders[copies[0].Node].Set(sim.Change{Stall: new(1.0)})
 	r.flip(copies[1], len(r.body)/2)
 	r.flip(copies[1], len(r.body)+50)
-	must.Get(remote.Do(r.ctx, r.cluster, catalog.MarkPieces{Missing: copies[2:]}))
+	must.Get(remote.Do(r.ctx, r.cluster, storage.MarkPieces{Missing: copies[2:]}))
 	r.readRanges()
 	for _, told := r.suspects.Load(copies[1]); !told && r.ctx.Err() == nil; _, told = r.suspects.Load(copies[1]) {
 		time.Sleep(time.Millisecond)

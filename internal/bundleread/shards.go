@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/shardio"
 )
 
@@ -21,7 +21,7 @@ var wrongRebuilds = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_wr
 // The head, the caller's parts and the tail are read side by side, each by a read
 // of its own. A head or tail is short, so it costs a block or two from the hosts
 // that hold those bytes, where one longer read would take ten more at each end.
-func (r *Reader) fromShards(ctx context.Context, g catalog.Generation, t *target) error {
+func (r *Reader) fromShards(ctx context.Context, g storage.Generation, t *target) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var reads sync.WaitGroup
 	defer reads.Wait()
@@ -82,7 +82,7 @@ func (r *Reader) fromShards(ctx context.Context, g catalog.Generation, t *target
 }
 
 // checkOrSalvage checks the frames that end by byte filled, and rebuilds wrong ones from other shards.
-func (r *Reader) checkOrSalvage(ctx context.Context, g catalog.Generation, t *target, filled int64) error {
+func (r *Reader) checkOrSalvage(ctx context.Context, g storage.Generation, t *target, filled int64) error {
 	for t.checkUpTo(filled) != nil {
 		wrongRebuilds.Inc()
 		off, frame := t.checked, make([]byte, t.frameEnd()-t.checked)

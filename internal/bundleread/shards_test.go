@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/must"
 	"granary/internal/piece"
@@ -21,25 +22,25 @@ func (r *rig) placeWrongly(off, wrong, kept int) {
 	must.Do(r.Stored(r.ctx, r.ref, stored))
 	shards, flipped := erasuretest.Shards(g.Ref, g.Key, stored), erasuretest.Flipped(g.Ref, g.Key, stored, off)
 	copy(shards[:], flipped[:wrong])
-	attempt := must.Get(remote.Do(r.ctx, r.cluster, catalog.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0].Attempt
-	outcome := catalog.Outcome{Attempt: attempt, Gen: r.ref.Gen}
+	attempt := must.Get(remote.Do(r.ctx, r.cluster, storage.OpenAttempts{Owner: 1, Gens: []uint64{r.ref.Gen}}))[0].Attempt
+	outcome := storage.Outcome{Attempt: attempt, Gen: r.ref.Gen}
 	for i, shard := range shards {
-		at := catalog.Location{Node: catalog.NodeID(catalog.Copies + 1 + i), Gen: r.ref.Gen, Attempt: attempt, Index: uint8(i)}
+		at := storage.Location{Node: catalog.NodeID(storage.Copies + 1 + i), Gen: r.ref.Gen, Attempt: attempt, Index: uint8(i)}
 		disk := r.holders[at.Node].store
 		receipt := must.Get(disk.Put(piece.Put{Name: nameOf(at), Len: int64(len(shard))}, bytes.NewReader(shard)))
-		outcome.Receipts = append(outcome.Receipts, catalog.Receipt{Node: at.Node, Boot: receipt.Boot, Index: at.Index})
+		outcome.Receipts = append(outcome.Receipts, storage.Receipt{Node: at.Node, BootID: receipt.Boot, Index: at.Index})
 		if i >= kept {
 			must.Do(disk.Delete(nameOf(at)))
 		}
 	}
-	must.Get(remote.Do(r.ctx, r.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{outcome}}))
+	must.Get(remote.Do(r.ctx, r.cluster, storage.RecordPieces{Outcomes: []storage.Outcome{outcome}}))
 	r.Drop()
 }
 
 func TestReadGetsRoundWronglySealedShards(t *testing.T) {
 	for _, inTable := range []bool{false, true} {
 		t.Run("", func(t *testing.T) {
-			r, off := newRig(t, catalog.Shards), 700_000
+			r, off := newRig(t, storage.Shards), 700_000
 			if inTable {
 				off = len(r.body) + 100
 			}
@@ -56,7 +57,7 @@ func TestReadGetsRoundWronglySealedShards(t *testing.T) {
 }
 
 func TestWrongBytesAreRefusedAndTheRestIsServed(t *testing.T) {
-	r := newRig(t, catalog.Shards)
+	r := newRig(t, storage.Shards)
 	r.placeWrongly(700_000, 30, 30)
 	for _, span := range [][2]int{{0, len(r.body)}, {700_000, 1}, {699_999, 1}, {700_001, 1}} {
 		if err := r.read(span[0], span[1]); !errors.Is(err, ErrUnreadable) || !errors.Is(err, shardio.ErrWrongBytes) {
@@ -68,8 +69,8 @@ func TestWrongBytesAreRefusedAndTheRestIsServed(t *testing.T) {
 }
 
 func TestTooFewShardsAreNotCalledWrong(t *testing.T) {
-	r := newRig(t, catalog.Shards)
-	r.placeWrongly(700_000, 30, catalog.ShardsNeeded-1)
+	r := newRig(t, storage.Shards)
+	r.placeWrongly(700_000, 30, storage.ShardsNeeded-1)
 	if err := r.read(700_000, 1); !errors.Is(err, ErrUnreadable) || errors.Is(err, shardio.ErrWrongBytes) {
 		t.Fatalf("got %v", err)
 	}

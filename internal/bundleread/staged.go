@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/hedge"
 	"granary/internal/piece"
@@ -54,7 +54,7 @@ type race struct {
 }
 
 type stagedCopy struct {
-	at      catalog.Location
+	at      storage.Location
 	peer    rpc.Peer
 	doubted bool
 }
@@ -62,7 +62,7 @@ type stagedCopy struct {
 var errNoStager = errors.New("no stager of its copies is known")
 
 // fromCopies fills the rest of the target from the stagers.
-func (r *Reader) fromCopies(ctx context.Context, g catalog.Generation, t *target) error {
+func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target) error {
 	c := &race{Reader: r, target: t, stall: stallAlone, results: make(chan error, len(g.Copies)),
 		untried: r.copiesOf(g), wanted: 1, failure: errNoStager, last: t.checked, moved: time.Now()}
 	if g.Placed {
@@ -75,10 +75,10 @@ func (r *Reader) fromCopies(ctx context.Context, g catalog.Generation, t *target
 }
 
 // copiesOf lists the copies at random, with those that are missing or on absent stagers last.
-func (r *Reader) copiesOf(g catalog.Generation) []stagedCopy {
+func (r *Reader) copiesOf(g storage.Generation) []stagedCopy {
 	var copies []stagedCopy
 	for at, p := range g.Pieces() {
-		if m, ok := r.cluster.Roster().Member(p.Node); ok && at.Index == catalog.CopyIndex {
+		if m, ok := r.cluster.Roster().Member(p.Node); ok && at.Index == storage.CopyIndex {
 			copies = append(copies, stagedCopy{at, m.Peer(), p.Missing || !m.Up})
 		}
 	}
@@ -96,7 +96,7 @@ func (c *race) Plan(ctx context.Context) error {
 		c.runners.Go(func() {
 			err := c.readCopy(ctx, from)
 			if shardio.Damaged(err) {
-				c.report([]catalog.Location{from.at})
+				c.report([]storage.Location{from.at})
 			}
 			c.results <- err
 		})

@@ -1,11 +1,14 @@
-// Package catalog is the replicated state machine: accounts, repositories,
-// commits, files, bundles and where their pieces lie. It has no network and no
-// clock; the leader stamps the time on each entry.
+// Package catalog is the replicated state machine. It has no network and no clock;
+// the leader stamps the time on each entry.
+//
+// This package is the machine alone: log entries, tables, budgets and versions.
+// What it stores is in four packages, each of which imports only those after it:
+// repos, files, storage and accounts. Each declares its own tables and operations.
 //
 // An operation is a struct with an Apply method (a Command) or a Run method (a
 // Query), registered under a fixed name in the file that defines it. Read Version
 // before changing one. A command does bounded work, and changes nothing if it
-// returns an error.
+// returns an error. Commands are numbered in the order in which they run.
 package catalog
 
 import (
@@ -21,8 +24,8 @@ type Entry struct {
 	Request
 	// ID makes a resent entry return its first result instead of running twice.
 	ID [16]byte
-	// After is a step that had been applied before the entry was first sent. It
-	// tells the catalog whether it would still remember an earlier arrival.
+	// After is the number of a command that had run before the entry was first sent. It
+	// tells the catalog whether it would still remember the entry, had it run already.
 	After uint64
 	Time  time.Time
 	// Fence is set on a change that a client asked for.
@@ -33,10 +36,10 @@ type Entry struct {
 
 // Versions tells a cache whether anything it holds may be out of date.
 type Versions struct {
-	Step  uint64 // counts commands
-	Names uint64 // last step that changed accounts, repositories, refs, what is committed, or the epoch
-	Data  uint64 // last step that retired, removed or replaced a file or a bundle
-	// Withdrawn is the last step that may have taken away a right to read a file. It is zero at V1.
+	LastCommand uint64 `cbor:"Step"` // the number of the latest command
+	Names       uint64 // the last command that changed accounts, repositories, refs, what is committed, or the dedup epoch
+	Data        uint64 // the last command that retired, removed or replaced a file or a bundle
+	// Withdrawn is the last command that may have taken away a right to read a file. It is zero at V1.
 	Withdrawn uint64 `cbor:",omitzero" since:"2"`
 }
 
@@ -45,7 +48,8 @@ type Reply struct {
 	Value    cbor.RawMessage `cbor:",omitempty"`
 	Err      *Error          `cbor:",omitempty"`
 	Versions Versions
-	// Era is the control node's, on answers to queries. Versions of different eras cannot be compared.
+	// Era names the last election among all control nodes, and is set on answers to queries.
+	// Commands may be lost between eras, so their Versions cannot be compared.
 	Era uint64 `cbor:",omitempty"`
 	// Version is the cluster's, or zero for V1.
 	Version Version `cbor:",omitzero" since:"2"`
@@ -60,7 +64,7 @@ func Result[R any](r Reply) (out R, err error) {
 	return out, err
 }
 
-// Reply wraps the outcome of a request that met this state.
+// Reply wraps a request's outcome with the versions of the state that it saw.
 func (v *View) Reply(value any, err error) Reply {
 	reply := Reply{Versions: v.Meta().Versions, Version: v.Meta().Version}
 	if err == nil {
@@ -80,7 +84,7 @@ func Answer(v *View, req Request) Reply { return AnswerWithin(v, req, QueryBudge
 func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	op, args, err := req.decode()
 	if err == nil && op.run == nil {
-		err = refuse(Invalid, "%s is not a query", req.Op)
+		err = Refuse(Invalid, "%s is not a query", req.Op)
 	}
 	if err != nil {
 		return v.Reply(nil, err)
@@ -88,12 +92,12 @@ func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	return v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
 }
 
-// remembered is how many steps a result is kept for resent entries.
+// remembered is for how many commands a result is kept, in case its entry is sent again.
 const remembered = 1 << 17
 
 var (
-	results    = newTable[Reply](0x11)    // entry ID
-	resultRing = newTable[[16]byte](0x12) // step modulo remembered
+	results    = NewTable[Reply](0x11)    // entry ID
+	resultRing = NewTable[[16]byte](0x12) // command number modulo remembered
 )
 
 // Machine applies log entries. It panics if the disk fails or an entry comes
@@ -108,7 +112,7 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if errors.Is(err, ErrUnknown) {
 		check(err)
 	}
-	return step(b, e, func(tx *Tx) (any, error) {
+	return applyOnce(b, e, func(tx *Tx) (any, error) {
 		if err != nil {
 			return nil, err
 		}
@@ -122,24 +126,23 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 // Refuse records a refusal as the entry's result, so that it does not run if it is sent again.
 func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	var e Entry
-	_ = Unmarshal(raw, &e) // that may be why it failed
-	return step(b, e, func(*Tx) (any, error) {
-		return nil, refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
+	_ = Unmarshal(raw, &e) // the entry may have failed because it cannot be decoded
+	return applyOnce(b, e, func(*Tx) (any, error) {
+		return nil, Refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
 	})
 }
 
-// step runs a command once, however often its entry is sent.
-func step(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
-	tx := &Tx{View: NewView(b), batch: b, Now: e.Time}
-	tx.rows = map[string][]byte{}
+// applyOnce runs a command once, however often its entry is sent.
+func applyOnce(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
+	tx := newTx(b, e.Time)
 	meta := tx.Meta()
-	if first, ok := results.get(tx.View, e.ID[:]); ok {
+	if first, ok := results.Get(tx.View, e.ID[:]); ok {
 		return Marshal(first)
 	}
-	if meta.Step >= e.After+remembered {
-		return Marshal(tx.Reply(nil, refuse(Expired, "the request is too old to tell whether it already ran")))
+	if meta.LastCommand >= e.After+remembered {
+		return Marshal(tx.Reply(nil, Refuse(Expired, "the request is too old to tell whether it already ran")))
 	}
-	meta.Step++
+	meta.LastCommand++
 	before := *meta
 	value, err := tx.run(e, run)
 	if err != nil {
@@ -154,13 +157,13 @@ func step(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	tx.checkVersion(V1, value)
 	reply := tx.Reply(value, err)
 
-	slot := key{}.u64(meta.Step % remembered)
-	if old, ok := resultRing.get(tx.View, slot); ok {
-		results.delete(tx, old[:])
+	slot := IDKey(meta.LastCommand % remembered)
+	if old, ok := resultRing.Get(tx.View, slot); ok {
+		results.Delete(tx, old[:])
 	}
-	resultRing.put(tx, slot, e.ID)
-	results.put(tx, e.ID[:], reply)
-	metas.put(tx, nil, *meta)
+	resultRing.Put(tx, slot, e.ID)
+	results.Put(tx, e.ID[:], reply)
+	metas.Put(tx, nil, *meta)
 	return Marshal(reply)
 }
 

@@ -8,7 +8,7 @@ import (
 // Code says why the catalog refused a request.
 type Code string
 
-// The general codes. Files with more particular refusals define their own.
+// The general codes. Each area defines its own for more particular refusals.
 const (
 	Invalid   Code = "Invalid"
 	NotFound  Code = "NotFound"
@@ -25,7 +25,8 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-func refuse(code Code, format string, args ...any) error {
+// Refuse makes an Error.
+func Refuse(code Code, format string, args ...any) error {
 	return &Error{code, fmt.Sprintf(format, args...)}
 }
 

@@ -10,7 +10,7 @@ import (
 // A gateway proposes a client's change only after seeing that the client is still
 // connected. Yet the gateway or the leader may freeze at any instant after that, while
 // the client gives up and makes a newer change elsewhere. That newer request arrives
-// when the catalog is at step Connected or past it. So the catalog refuses a command
+// when the catalog has run command Connected, or later. So the catalog refuses a command
 // once it has run one of the same scope that arrived so late, and the gateway looks at
 // the connection again and proposes anew.
 //
@@ -18,9 +18,9 @@ import (
 // each goes round at most once because of the others. Only new arrivals can overtake it
 // again, and Reserve ends that.
 type Fence struct {
-	// Arrived is a step that the leader confirmed after the request had arrived.
+	// Arrived is a command number that the leader confirmed after the request had arrived.
 	Arrived uint64
-	// Connected is a step that had been applied before the client was last seen connected.
+	// Connected is the number of a command that had run before the client was last seen connected.
 	Connected uint64
 	// Reserve asks that, if the command is refused, later arrivals wait until it has
 	// run or this much time has passed. Safety does not depend on it.
@@ -42,7 +42,7 @@ type scopeOrder struct {
 	ReservedUntil time.Time `cbor:",omitzero"`
 }
 
-var scopeOrders = newTable[scopeOrder](0x62).addedIn(V2) // scope
+var scopeOrders = NewTable[scopeOrder](0x62).AddedIn(V2) // scope
 
 // A scope is a number for commands whose order matters. Repositories share repoScopes
 // of them, so that no row needs deleting. Sharing one costs only a rare second proposal.
@@ -51,6 +51,9 @@ const (
 	repoScopes = 1 << 16
 )
 
+// RepoNamer marks a command on one repository that also takes or frees a repository's name.
+type RepoNamer interface{ ChangesRepoNames() }
+
 // scopesOf gives the repositories that a command names, or else the hub.
 func scopesOf(command any) (scopes []uint64) {
 	for _, field := range reflect.ValueOf(command).Fields() {
@@ -58,12 +61,8 @@ func scopesOf(command any) (scopes []uint64) {
 			scopes = append(scopes, 1+field.Uint()%repoScopes)
 		}
 	}
-	switch command.(type) {
-	case DeleteRepo, MoveRepo, BeginDuplicate:
+	if _, names := command.(RepoNamer); names || scopes == nil {
 		return append(scopes, hubScope)
-	}
-	if scopes == nil {
-		return []uint64{hubScope}
 	}
 	return scopes
 }
@@ -74,17 +73,17 @@ func (tx *Tx) passFence(f Fence, command any) (refusal error) {
 	if f == (Fence{}) {
 		return nil
 	}
-	f.Arrived = min(f.Arrived, tx.meta.Step-1) // the catalog may have lost steps that the gateway saw
+	f.Arrived = min(f.Arrived, tx.meta.LastCommand-1) // the catalog may have lost commands that the gateway saw
 	scopes := scopesOf(command)
 	for _, scope := range scopes {
-		if o, _ := scopeOrders.get(tx.View, idKey(scope)); o.Past > f.Connected {
-			refusal = refuse(Overtaken, "a later request has overtaken this one")
+		if o, _ := scopeOrders.Get(tx.View, IDKey(scope)); o.Past > f.Connected {
+			refusal = Refuse(Overtaken, "a later request has overtaken this one")
 		} else if refusal == nil && o.bars(f, tx.Now) {
-			refusal = refuse(Reserved, "an earlier request goes first")
+			refusal = Refuse(Reserved, "an earlier request goes first")
 		}
 	}
 	for _, scope := range scopes {
-		o, _ := scopeOrders.get(tx.View, idKey(scope))
+		o, _ := scopeOrders.Get(tx.View, IDKey(scope))
 		switch {
 		case refusal == nil && f.Reserve > 0 && f.Arrived == o.ReservedFor:
 			o = scopeOrder{Past: max(o.Past, f.Arrived+1)}
@@ -93,7 +92,7 @@ func (tx *Tx) passFence(f Fence, command any) (refusal error) {
 		case f.Reserve > 0 && !o.bars(f, tx.Now):
 			o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
 		}
-		scopeOrders.put(tx, idKey(scope), o)
+		scopeOrders.Put(tx, IDKey(scope), o)
 	}
 	tx.undo = nil // so that a refusal does not take these rows back
 	return refusal

@@ -1,4 +1,4 @@
-package catalog
+package catalog_test
 
 import (
 	"crypto/rand"
@@ -6,49 +6,54 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
+	"granary/internal/must"
 )
 
 func TestAReservationHoldsBackOnlyLaterArrivalsAndOnlyForAWhile(t *testing.T) {
-	r := newHubRig(t)
-	cmd := SetPrivate{User: r.admin, Repo: r.repo("admin/model")}
-	now := func() uint64 { return r.view().Meta().Step }
-	want := func(code Code, f Fence) {
+	r := catalogtest.New(t)
+	cmd := repos.SetPrivate{User: r.Admin, Repo: r.NewRepo("admin/model")}
+	now := func() uint64 { return r.View().Meta().LastCommand }
+	want := func(code catalog.Code, f catalog.Fence) {
 		t.Helper()
-		e := Entry{Request: NewRequest(cmd), After: now(), Time: r.now, Fence: f}
+		e := catalog.Entry{Request: catalog.NewRequest(cmd), After: now(), Time: r.Now, Fence: f}
 		rand.Read(e.ID[:])
-		b := r.db.NewIndexedBatch()
+		b := r.DB.NewIndexedBatch()
 		defer b.Close()
-		var reply Reply
-		check(Unmarshal(Machine{}.Apply(b, 0, Marshal(e)), &reply))
-		check(b.Commit(pebble.NoSync))
-		if _, err := Result[struct{}](reply); CodeOf(err) != code {
+		var reply catalog.Reply
+		must.Do(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(e)), &reply))
+		must.Do(b.Commit(pebble.NoSync))
+		if _, err := catalog.Result[struct{}](reply); catalog.CodeOf(err) != code {
 			t.Fatalf("%+v: got %v, want %q", f, err, code)
 		}
 	}
-	arrival := func() Fence { return Fence{Arrived: now(), Connected: now()} }
+	arrival := func() catalog.Fence { return catalog.Fence{Arrived: now(), Connected: now()} }
 	reserve := func() uint64 {
 		f := arrival()
 		want("", f)
 		f.Reserve = time.Second
-		want(Overtaken, f)
-		want(Reserved, arrival())
+		want(catalog.Overtaken, f)
+		want(catalog.Reserved, arrival())
 		return f.Arrived
 	}
 
 	holder := reserve()
-	want("", Fence{Arrived: holder - 1, Connected: now()})
-	want(Reserved, arrival())
-	want("", Fence{Arrived: holder, Connected: now(), Reserve: time.Second})
+	want("", catalog.Fence{Arrived: holder - 1, Connected: now()})
+	want(catalog.Reserved, arrival())
+	want("", catalog.Fence{Arrived: holder, Connected: now(), Reserve: time.Second})
 	want("", arrival())
 
 	for _, jump := range []time.Duration{time.Second, -time.Hour} {
 		reserve()
-		r.now = r.now.Add(jump)
+		r.Now = r.Now.Add(jump)
 		want("", arrival())
 	}
 
 	// A gateway that saw steps which the catalog has since lost must not bar everyone until they come again.
-	r.now = r.now.Add(2 * time.Hour)
-	want("", Fence{Arrived: now() + 1000, Connected: now() + 1000})
+	r.Now = r.Now.Add(2 * time.Hour)
+	want("", catalog.Fence{Arrived: now() + 1000, Connected: now() + 1000})
 	want("", arrival())
 }

@@ -5,13 +5,13 @@ type Meta struct {
 	Versions
 	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
 
-	LastID    uint64 // of generations, attempts and whatever else needs a number that is never reused
+	LastID    uint64 // the last number that NewID issued
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
 
-	Epoch     uint64 // part of casUrl: a new value makes clients forget the bundles they know
-	Pass      uint64 // the latest cleanup pass
-	EpochPass uint64 // the latest pass that changed Epoch
+	DedupEpoch     uint64 `cbor:"Epoch"`     // counts the times that all clients had to forget the bundles they know; it is part of casUrl
+	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
+	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch
 
 	Bundles      int64
 	Staged       int64 // bundles that have staged copies
@@ -21,44 +21,33 @@ type Meta struct {
 	LogicalBytes int64 // size of the committed files, counting each once in each repository
 }
 
-var metas = newTable[Meta](0x10)
+var metas = NewTable[Meta](0x10)
 
-func init() {
-	registerQuery(V1, "GetMeta", GetMeta{})
-	registerQuery(V1, "GetEpoch", GetEpoch{})
-}
+func init() { RegisterQuery(V1, "GetMeta", GetMeta{}) }
 
 // Meta returns the counters. Only a command may change them.
 func (v *View) Meta() *Meta {
 	if v.meta == nil {
-		m, _ := metas.get(v, nil)
+		m, _ := metas.Get(v, nil)
 		v.meta = &m
 	}
 	return v.meta
 }
 
-func (tx *Tx) newID() uint64 {
+// NewID issues a number that is never used again: for a generation, attempt, account, token, repository or backup.
+func (tx *Tx) NewID() uint64 {
 	tx.meta.LastID++
 	return tx.meta.LastID
 }
 
-// namesChanged and dataChanged invalidate what gateways have cached; see Versions.
-func (tx *Tx) namesChanged() { tx.meta.Names = tx.meta.Step }
-func (tx *Tx) dataChanged()  { tx.meta.Data = tx.meta.Step }
+// NamesChanged makes gateways drop what they have cached by Versions.Names.
+func (tx *Tx) NamesChanged() { tx.meta.Names = tx.meta.LastCommand }
 
-func (tx *Tx) newEpoch() {
-	tx.meta.Epoch++
-	tx.namesChanged()
-}
+// DataChanged makes gateways drop what they have cached by Versions.Data.
+func (tx *Tx) DataChanged() { tx.meta.Data = tx.meta.LastCommand }
 
 // GetMeta reads the counters.
 type GetMeta struct{}
 
 // Run implements Query.
 func (GetMeta) Run(v *View) (Meta, error) { return *v.Meta(), nil }
-
-// GetEpoch reads Meta.Epoch. It may be cached by Versions.Names.
-type GetEpoch struct{}
-
-// Run implements Query.
-func (GetEpoch) Run(v *View) (uint64, error) { return v.Meta().Epoch, nil }

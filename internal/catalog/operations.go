@@ -8,7 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Command is one step of the state machine, with result R.
+// Command changes the state, and has the result R.
 type Command[R any] interface{ Apply(*Tx) (R, error) }
 
 // Query reads one consistent state, with result R.
@@ -17,7 +17,7 @@ type Query[R any] interface{ Run(*View) (R, error) }
 // operation is a registered command or query. Exactly one of apply and run is set.
 type operation struct {
 	name         string  // on the wire and in the log; it never changes
-	since        Version // the first that has it
+	since        Version // the first version that has it
 	args, result reflect.Type
 	apply        func(*Tx, any) (any, error)
 	run          func(*View, any) (any, error)
@@ -35,12 +35,14 @@ func register(op *operation) {
 	operations[op.name], operationsByType[op.args] = op, op
 }
 
-func registerCommand[C Command[R], R any](since Version, name string, _ C) {
+// RegisterCommand makes a command known under its name on the wire, from the given version on.
+func RegisterCommand[C Command[R], R any](since Version, name string, _ C) {
 	register(&operation{name: name, since: since, args: reflect.TypeFor[C](), result: reflect.TypeFor[R](),
 		apply: func(tx *Tx, args any) (any, error) { return args.(C).Apply(tx) }})
 }
 
-func registerQuery[Q Query[R], R any](since Version, name string, _ Q) {
+// RegisterQuery is RegisterCommand for a query.
+func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 	register(&operation{name: name, since: since, args: reflect.TypeFor[Q](), result: reflect.TypeFor[R](),
 		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
 }
@@ -73,7 +75,7 @@ func (r Request) decode() (*operation, any, error) {
 	if _, ok := errors.AsType[*cbor.UnknownFieldError](err); ok {
 		return nil, nil, fmt.Errorf("%w: operation %q: %w", ErrUnknown, r.Op, err)
 	} else if err != nil {
-		return op, nil, refuse(Invalid, "%v", err)
+		return op, nil, Refuse(Invalid, "%v", err)
 	}
 	return op, args.Elem().Interface(), nil
 }
@@ -86,7 +88,7 @@ func (r Request) Admit(cluster Version) error {
 	case err != nil:
 		return err
 	case op.apply == nil:
-		return refuse(Invalid, "%s is not a command", r.Op)
+		return Refuse(Invalid, "%s is not a command", r.Op)
 	}
 	if _, raises := args.(RaiseVersion); raises {
 		return nil // its sender has checked that every replica understands it

@@ -3,14 +3,17 @@ package catalog
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/must"
 )
 
 func TestPrefetchReadsWhatGetWould(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	check(err)
+	must.Do(err)
 	defer db.Close()
 	b := db.NewIndexedBatch()
 	defer b.Close()
@@ -18,23 +21,22 @@ func TestPrefetchReadsWhatGetWould(t *testing.T) {
 	for i := range 200 {
 		k := []byte{0x10, byte(i)}
 		keys = append(keys, k)
-		check(db.Set(append(k, 0), []byte("a longer key"), nil))
+		must.Do(db.Set(append(k, 0), []byte("a longer key"), nil))
 		if i%2 == 0 {
-			check(db.Set(k, []byte{1, byte(i)}, nil))
+			must.Do(db.Set(k, []byte{1, byte(i)}, nil))
 		}
 		if i%3 == 0 {
-			check(b.Set(k, []byte{2, byte(i)}, nil))
+			must.Do(b.Set(k, []byte{2, byte(i)}, nil))
 		}
 		if i%5 == 0 {
-			check(b.Delete(k, nil))
+			must.Do(b.Delete(k, nil))
 		}
 		if i == 100 {
-			check(db.Flush())
+			must.Do(db.Flush())
 		}
 	}
-	tx := &Tx{View: NewView(b), batch: b}
-	tx.rows = map[string][]byte{}
-	tx.prefetch(keys)
+	tx := newTx(b, time.Time{})
+	tx.Prefetch(keys)
 	for _, k := range keys {
 		got, ok := tx.rows[string(k)]
 		if want := NewView(b).read(k); !ok || !bytes.Equal(got, want) || (got == nil) != (want == nil) {

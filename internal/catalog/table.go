@@ -2,206 +2,137 @@ package catalog
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"iter"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 )
 
-var (
-	encMode, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
-	decMode    = newDecMode(cbor.ExtraDecErrorNone)
-	strictMode = newDecMode(cbor.ExtraDecErrorUnknownField)
-)
-
-func newDecMode(refused cbor.ExtraDecErrorCond) cbor.DecMode {
-	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid, ExtraReturnErrors: refused}.DecMode()
-	check(err)
-	return mode
-}
-
-// Marshal encodes a row, request or result.
-func Marshal(v any) []byte {
-	b, err := encMode.Marshal(v)
-	check(err)
-	return b
-}
-
-// Unmarshal is the reverse of Marshal.
-func Unmarshal(b []byte, v any) error { return decMode.Unmarshal(b, v) }
-
-// check stops at a failed disk or a row that cannot be decoded.
-func check(err error) {
-	if err != nil {
-		panic(fmt.Errorf("catalog: %w", err))
-	}
-}
-
-// View is one consistent state. It is not safe for concurrent use.
-type View struct {
-	meter
-	reader pebble.Reader
-	meta   *Meta
-	nodes  map[NodeID]Node   // those read so far
-	rows   map[string][]byte // during a command, those read or written so far; nil if absent
-}
-
-// NewView reads from a snapshot or an indexed batch.
-func NewView(r pebble.Reader) *View { return &View{reader: r, nodes: map[NodeID]Node{}} }
-
-func (v *View) read(k []byte) []byte {
-	value := v.load(k)
-	v.charge(readPrice + len(k) + len(value))
-	return value
-}
-
-// load is read without the charge.
-func (v *View) load(k []byte) []byte {
-	if value, ok := v.rows[string(k)]; ok {
-		return value
-	}
-	value, closer, err := v.reader.Get(k)
-	if !errors.Is(err, pebble.ErrNotFound) {
-		check(err)
-		value = slices.Clone(value)
-		check(closer.Close())
-	}
-	if v.rows != nil {
-		v.rows[string(k)] = value
-	}
-	return value
-}
-
-// Tx is the state during one command, which sees its own writes.
-type Tx struct {
-	*View
-	// Now is the leader's clock. Safety never depends on it.
-	Now   time.Time
-	batch *pebble.Batch
-	undo  [][2][]byte // key and earlier value, nil if it had none
-}
-
-func (tx *Tx) write(k, value []byte) {
-	old := tx.load(k)
-	tx.charge(writePrice + len(k) + len(old) + len(value))
-	tx.undo = append(tx.undo, [2][]byte{k, old})
-	tx.set(k, value)
-}
-
-func (tx *Tx) set(k, value []byte) {
-	tx.rows[string(k)] = value
-	if value == nil {
-		check(tx.batch.Delete(k, nil))
-	} else {
-		check(tx.batch.Set(k, value, nil))
-	}
-}
-
-func (tx *Tx) rollBack() {
-	for _, u := range slices.Backward(tx.undo) {
-		tx.set(u[0], u[1])
-	}
-}
-
-// key is built from fixed-length parts, so that byte order is the order of the
+// Key is built from fixed-length parts, so that byte order is the order of the
 // parts. Only the last part may vary in length.
-type key []byte
+type Key []byte
 
-func (k key) u64(n uint64) key   { return binary.BigEndian.AppendUint64(slices.Clip(k), n) }
-func (k key) bytes(b []byte) key { return append(slices.Clip(k), b...) }
-func (k key) str(s string) key   { return append(slices.Clip(k), s...) }
+// IDKey is the key that starts with a number.
+func IDKey[ID ~uint32 | ~uint64](id ID) Key { return binary.BigEndian.AppendUint64(nil, uint64(id)) }
 
-// u64At reads the number that starts at byte i.
-func (k key) u64At(i int) uint64 { return binary.BigEndian.Uint64(k[i:]) }
+// U64, Bytes and Str return the key with one more part.
+func (k Key) U64(n uint64) Key   { return binary.BigEndian.AppendUint64(slices.Clip(k), n) }
+func (k Key) Bytes(b []byte) Key { return append(slices.Clip(k), b...) }
+func (k Key) Str(s string) Key   { return append(slices.Clip(k), s...) }
 
-// table is the rows under one prefix byte: 0x10 to 0x3f for storage, 0x40 and
-// up for accounts and repositories. Prefixes are part of the stored format.
-type table[V any] struct {
+// U64At reads the number that starts at byte i.
+func (k Key) U64At(i int) uint64 { return binary.BigEndian.Uint64(k[i:]) }
+
+// Table is the rows under one prefix byte: prefixes are part of the stored format.
+// The comment beside each table's declaration lists the parts of its key.
+type Table[V any] struct {
 	prefix byte
 	names  bool
 	since  Version
 }
 
-// tableInfo describes a table, for the test of the stored form.
+// tableInfo is what the machine knows of a table without knowing the type of its rows.
 type tableInfo struct {
-	row   reflect.Type
-	since Version
+	row       reflect.Type
+	since     Version
+	withdrawn func(v *View, k Key, before []byte) bool // nil unless the table grants access
 }
 
 var tables = map[byte]*tableInfo{}
 
-func newTable[V any](prefix byte) table[V] {
+// NewTable declares a table. It panics if the prefix is taken.
+func NewTable[V any](prefix byte) Table[V] {
 	if tables[prefix] != nil {
 		panic(fmt.Sprintf("catalog: two tables have prefix %#x", prefix))
 	}
-	tables[prefix] = &tableInfo{reflect.TypeFor[V](), V1}
-	return table[V]{prefix: prefix, since: V1}
+	tables[prefix] = &tableInfo{row: reflect.TypeFor[V](), since: V1}
+	return Table[V]{prefix: prefix, since: V1}
 }
 
-// addedIn marks a table that stays empty until the cluster is at the version.
-func (t table[V]) addedIn(version Version) table[V] {
+// AddedIn marks a table that stays empty until the cluster is at the version.
+func (t Table[V]) AddedIn(version Version) Table[V] {
 	t.since, tables[t.prefix].since = version, version
 	return t
 }
 
-// newNamesTable makes a table in which every write advances Versions.Names.
-func newNamesTable[V any](prefix byte) table[V] {
-	t := newTable[V](prefix)
+// NewNamesTable makes a table in which every write advances Versions.Names.
+func NewNamesTable[V any](prefix byte) Table[V] {
+	t := NewTable[V](prefix)
 	t.names = true
 	return t
 }
 
-func (t table[V]) full(k key) []byte { return append([]byte{t.prefix}, k...) }
+// RowKey is a row's key in the database, as Tx.Prefetch takes it.
+func (t Table[V]) RowKey(k Key) []byte { return append([]byte{t.prefix}, k...) }
 
-func (t table[V]) get(v *View, k key) (row V, ok bool) {
-	raw := v.read(t.full(k))
+// decodeRow returns the zero row for nil.
+func decodeRow[V any](raw []byte) (row V) {
 	if raw != nil {
 		check(Unmarshal(raw, &row))
 	}
-	return row, raw != nil
+	return row
 }
 
-func (t table[V]) has(v *View, k key) bool { return v.read(t.full(k)) != nil }
+// Get reads a row. It returns the zero row and false if there is none.
+func (t Table[V]) Get(v *View, k Key) (V, bool) {
+	raw := t.Encoded(v, k)
+	return decodeRow[V](raw), raw != nil
+}
 
-func (t table[V]) put(tx *Tx, k key, row V) {
+// Encoded reads a row without decoding it. It returns nil if there is none.
+func (t Table[V]) Encoded(v *View, k Key) []byte { return v.read(t.RowKey(k)) }
+
+// Has reports whether the row exists.
+func (t Table[V]) Has(v *View, k Key) bool { return t.Encoded(v, k) != nil }
+
+// Put stores a row.
+func (t Table[V]) Put(tx *Tx, k Key, row V) {
 	tx.checkVersion(t.since, row)
 	t.write(tx, k, Marshal(row))
 }
 
-func (t table[V]) delete(tx *Tx, k key) { t.write(tx, k, nil) }
+// Delete removes a row, if it exists.
+func (t Table[V]) Delete(tx *Tx, k Key) { t.write(tx, k, nil) }
 
-func (t table[V]) write(tx *Tx, k key, value []byte) {
-	tx.write(t.full(k), value)
+func (t Table[V]) write(tx *Tx, k Key, value []byte) {
+	tx.write(t.RowKey(k), value)
 	if t.names {
-		tx.namesChanged()
+		tx.NamesChanged()
 	}
 }
 
-// scan yields, in order, the rows whose key starts with prefix and is not below
+// Scan yields, in order, the rows whose key starts with prefix and is not below
 // from. Writes made during the scan do not show in it.
-func (t table[V]) scan(v *View, prefix, from key) iter.Seq2[key, V] {
-	return func(yield func(key, V) bool) {
-		lower := t.full(prefix)
-		v.charge(2 * readPrice)
+func (t Table[V]) Scan(v *View, prefix, from Key) iter.Seq2[Key, V] {
+	return func(yield func(Key, V) bool) {
+		lower := t.RowKey(prefix)
+		v.Charge(2 * ReadPrice)
 		it, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: after(lower)})
 		check(err)
 		defer func() { check(it.Close()) }()
-		for it.SeekGE(t.full(from)); it.Valid(); it.Next() {
+		for it.SeekGE(t.RowKey(from)); it.Valid(); it.Next() {
 			raw, err := it.ValueAndErr()
 			check(err)
-			v.charge(readPrice + len(it.Key()) + len(raw))
-			var row V
-			check(Unmarshal(raw, &row))
-			if !yield(slices.Clone(it.Key()[1:]), row) {
+			v.Charge(ReadPrice + len(it.Key()) + len(raw))
+			if !yield(slices.Clone(it.Key()[1:]), decodeRow[V](raw)) {
 				return
 			}
 		}
 	}
+}
+
+// Raw is a table's rows without decoding them.
+func (t Table[V]) Raw() Table[cbor.RawMessage] { return Table[cbor.RawMessage]{prefix: t.prefix} }
+
+// First finds the least key that starts with prefix.
+func (t Table[V]) First(v *View, prefix Key) (Key, bool) {
+	for k := range t.Raw().Scan(v, prefix, nil) {
+		return k, true
+	}
+	return nil, false
 }
 
 // after is the least key above all that start with prefix.

@@ -42,7 +42,7 @@ const Upgrading Code = "Upgrading"
 // Allows refuses with Upgrading unless v is at least the version needed.
 func (v Version) Allows(needed Version) error {
 	if v < needed {
-		return refuse(Upgrading, "this needs cluster version %d, and the upgrade is not finished: `granary status` names the nodes that are behind", needed)
+		return Refuse(Upgrading, "this needs cluster version %d, and the upgrade is not finished: `granary status` names the nodes that are behind", needed)
 	}
 	return nil
 }
@@ -57,7 +57,7 @@ func (tx *Tx) checkVersion(since Version, value any) {
 	}
 }
 
-func init() { registerCommand(V2, "RaiseVersion", RaiseVersion{}) }
+func init() { RegisterCommand(V2, "RaiseVersion", RaiseVersion{}) }
 
 // RaiseVersion raises the cluster's version. It never lowers it.
 type RaiseVersion struct{ To Version }
@@ -68,7 +68,7 @@ func (c RaiseVersion) Apply(tx *Tx) (struct{}, error) {
 		panic(ErrUnknown)
 	}
 	tx.meta.Version = max(tx.meta.Version, c.To)
-	tx.namesChanged()
+	tx.NamesChanged()
 	return struct{}{}, nil
 }
 

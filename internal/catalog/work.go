@@ -16,7 +16,7 @@ type Work int64
 
 // The budgets. docs/limits.md says what fits in them.
 const (
-	// CommandBudget holds the largest file, MaxFileBundles, in any step that handles it whole.
+	// CommandBudget is enough for the largest file, of files.MaxFileBundles, in any command that handles it whole.
 	CommandBudget Work = 3 << 19
 	// QueryBudget also bounds an answer, since it is made of what the query has read.
 	QueryBudget Work = 1 << 19
@@ -26,10 +26,10 @@ const (
 
 // The prices, in bytes. A row's key and value are added to the first two.
 const (
-	readPrice  = 512 // one unit of Work
-	writePrice = 2 * readPrice
-	// glancePrice is for looking again at something that the request has already decoded.
-	glancePrice = readPrice / 8
+	ReadPrice  = 512 // one unit of Work
+	writePrice = 2 * ReadPrice
+	// GlancePrice is for looking again at something that the request has already decoded.
+	GlancePrice = ReadPrice / 8
 )
 
 const (
@@ -41,9 +41,9 @@ const (
 )
 
 var (
-	errTooLarge = refuse(TooLarge, "this is more than the hub does in one step, and nothing was changed: "+
+	errTooLarge = Refuse(TooLarge, "this is more than the hub does in one step, and nothing was changed: "+
 		"split it into parts with fewer files or paths. What was uploaded need not be sent again")
-	errOverAllowance = refuse(OverAllowance, "the request needs a larger allowance")
+	errOverAllowance = Refuse(OverAllowance, "the request needs a larger allowance")
 )
 
 // meter counts a View's work, in bytes. The zero meter has no limit.
@@ -52,18 +52,20 @@ type meter struct{ used, limit int64 }
 // outOfWork is the panic by which a meter stops a request.
 type outOfWork struct{}
 
-func (m *meter) charge(bytes int) {
+// Charge counts work, in bytes, and stops the request if that takes it over its budget.
+func (m *meter) Charge(bytes int) {
 	if m.used += int64(bytes); m.limit != 0 && m.used > m.limit {
 		panic(outOfWork{})
 	}
 }
 
-func (m *meter) done() Work { return Work(m.used / readPrice) }
+// WorkDone is what the request has cost so far.
+func (m *meter) WorkDone() Work { return Work(m.used / ReadPrice) }
 
-// expect stops a request at once if it cannot afford the rows that it is about to read.
-func (m *meter) expect(rows int) {
-	m.charge(rows * readPrice)
-	m.used -= int64(rows * readPrice)
+// Expect stops a request at once if it cannot afford the rows that it is about to read.
+func (m *meter) Expect(rows int) {
+	m.Charge(rows * ReadPrice)
+	m.used -= int64(rows * ReadPrice)
 }
 
 // limited runs a request within its budget, or within the allowance if that is set and is less.
@@ -72,7 +74,7 @@ func (m *meter) limited(req Request, budget, allowance Work, run func() (any, er
 	if allowance > 0 && allowance < budget {
 		budget, refusal = allowance, errOverAllowance
 	}
-	*m = meter{limit: int64(budget) * readPrice}
+	*m = meter{limit: int64(budget) * ReadPrice}
 	defer func() {
 		m.limit = 0
 		if p := recover(); p == (outOfWork{}) {
@@ -81,7 +83,7 @@ func (m *meter) limited(req Request, budget, allowance Work, run func() (any, er
 			panic(p)
 		}
 	}()
-	m.charge(len(req.Args))
+	m.Charge(len(req.Args))
 	return run()
 }
 
@@ -89,22 +91,22 @@ func (m *meter) limited(req Request, budget, allowance Work, run func() (any, er
 func (tx *Tx) run(e Entry, apply func(*Tx) (any, error)) (any, error) {
 	budget := CommandBudget
 	if tx.Version() < V2 {
-		budget = math.MaxInt64 / readPrice
+		budget = math.MaxInt64 / ReadPrice
 	}
 	return tx.limited(e.Request, budget, e.Allowance, func() (any, error) { return apply(tx) })
 }
 
-// stepWrites is how many rows a background step should change.
-const stepWrites = 2048
+// StepWrites is how many rows a background step should change.
+const StepWrites = 2048
 
-// spent tells a loop in a background step to stop and leave the rest to the next
+// Spent tells a loop in a background step to stop and leave the rest to the next
 // step. It leaves enough of CommandBudget for the largest object that the loop can meet.
-func (tx *Tx) spent() bool {
-	return len(tx.undo) >= stepWrites || tx.Version() >= V2 && tx.done() >= stepWork
+func (tx *Tx) Spent() bool {
+	return len(tx.undo) >= StepWrites || tx.Version() >= V2 && tx.WorkDone() >= stepWork
 }
 
 // LeastWork is what the request costs before it has read anything.
-func (r Request) LeastWork() Work { return Work(len(r.Args) / readPrice) }
+func (r Request) LeastWork() Work { return Work(len(r.Args) / ReadPrice) }
 
 // Payer is whom the leader charges for a request when it shares its time out: the
 // id of the user that it names, or else of its repository. It is zero for the hub's own work.

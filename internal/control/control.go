@@ -18,6 +18,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
@@ -67,9 +68,9 @@ func leaveGap(era uint64, lossy bool, version int) []byte {
 	e := catalog.Entry{After: neverStale, Time: time.Now().UTC()}
 	switch {
 	case catalog.Version(version) >= catalog.V2:
-		e.Request = catalog.NewRequest(catalog.LeaveGap{Era: era, Lossy: lossy})
+		e.Request = catalog.NewRequest(storage.LeaveGap{Era: era, Lossy: lossy})
 	case lossy:
-		e.Request = catalog.NewRequest(catalog.SkipIDs{})
+		e.Request = catalog.NewRequest(storage.SkipIDs{})
 	default:
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 )
 
 // slowLog applies commands one at a time, at a microsecond for each unit of work.
@@ -42,7 +43,7 @@ func (log slowLog) costing(work catalog.Work) runner {
 }
 
 func commitBy(user catalog.UserID) catalog.Request {
-	return catalog.NewRequest(catalog.MakeCommit{User: user})
+	return catalog.NewRequest(repos.MakeCommit{User: user})
 }
 
 // The clock here is simulated, so the times count work and are the same in every run.
@@ -91,7 +92,7 @@ func TestAFloodOfQueriesLeavesCoresForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns, running := newTurns(), make(chan catalog.RepoID, 2000)
 		ask := func(repo catalog.RepoID) {
-			_, _ = turns.query(t.Context(), catalog.NewRequest(catalog.Diff{Repo: repo}), func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
+			_, _ = turns.query(t.Context(), catalog.NewRequest(repos.Diff{Repo: repo}), func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
 				if allowance != 0 {
 					return catalog.Reply{Err: &catalog.Error{Code: catalog.OverAllowance}}, nil
 				}

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/rpc"
 )
@@ -55,9 +56,9 @@ func (n *Node) upgrade(context.Context, struct{}) (out remote.Upgrade, err error
 		for _, m := range status.Members {
 			check(m.Name)
 		}
-		nodes, err := catalog.ListNodes{}.Run(v)
+		nodes, err := storage.ListNodes{}.Run(v)
 		for _, node := range nodes {
-			if node.Role != catalog.Host {
+			if node.Role != storage.Host {
 				check(node.Name)
 			}
 		}

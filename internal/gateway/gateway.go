@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/fair"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
@@ -40,7 +40,7 @@ const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"
 
 // Config describes one gateway.
 type Config struct {
-	Self          catalog.Node // Name, Role and URL
+	Self          storage.Node // Name, Role and URL
 	Dir           string
 	Secret        rpc.Secret
 	Cluster       *remote.Client
@@ -83,7 +83,7 @@ type Gateway struct {
 
 // New opens the gateway's folder.
 func New(cfg Config) (g *Gateway, err error) {
-	cfg.Self.Boot = rand.Uint64() | 1
+	cfg.Self.BootID = rand.Uint64() | 1
 	g = &Gateway{cfg: cfg}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
@@ -138,7 +138,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
-		return rpc.Health{Boot: g.cfg.Self.Boot, Capacity: g.cfg.CacheSize}, nil
+		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		g.files.Hasher.Drop()

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/control"
 	"granary/internal/control/consensus"
@@ -88,12 +88,12 @@ func (f *Control) build() (service, error) {
 // AdminToken returns a new token of Admin, and makes that account in a new cluster.
 func AdminToken(ctx context.Context, c *remote.Client) (string, error) {
 	token := api.NewToken()
-	if founded, err := remote.Do(ctx, c, catalog.Found{Token: catalog.HashToken(token)}); founded || err != nil {
+	if founded, err := remote.Do(ctx, c, accounts.Found{Token: accounts.HashToken(token)}); founded || err != nil {
 		return token, err
 	}
-	admin, err := remote.Read(ctx, c, catalog.GetAccount{Name: Admin})
+	admin, err := remote.Read(ctx, c, accounts.GetAccount{Name: Admin})
 	if err == nil {
-		_, err = remote.Do(ctx, c, catalog.CreateToken{By: admin.ID, User: Admin, Hash: catalog.HashToken(token), Name: "admin-token"})
+		_, err = remote.Do(ctx, c, accounts.CreateToken{By: admin.ID, User: Admin, Hash: accounts.HashToken(token), Name: "admin-token"})
 	}
 	return token, err
 }

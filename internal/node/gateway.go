@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/gateway"
 )
 
@@ -44,7 +44,7 @@ func (f *Gateway) Run(ctx context.Context) error {
 }
 
 func (f *Gateway) build() (service, error) {
-	m, err := f.link(f.Common, catalog.Gateway)
+	m, err := f.link(f.Common, storage.Gateway)
 	if err != nil {
 		return service{}, err
 	}

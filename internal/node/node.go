@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/dev/sim"
 	"granary/internal/rpc"
@@ -64,10 +64,10 @@ func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler
 type member struct {
 	secret rpc.Secret
 	client *remote.Client
-	self   catalog.Node
+	self   storage.Node
 }
 
-func (m Member) link(c Common, role catalog.Role) (member, error) {
+func (m Member) link(c Common, role storage.Role) (member, error) {
 	secret, controls, err := m.Open()
 	if err != nil {
 		return member{}, err
@@ -82,7 +82,7 @@ func (m Member) link(c Common, role catalog.Role) (member, error) {
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
 	client := remote.New(rpc.NewClient(secret, c.Name), controls)
-	return member{secret, client, catalog.Node{Name: c.Name, Role: role, URL: url}}, nil
+	return member{secret, client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
 // Refresh makes a stager or gateway fetch the roster now. It fails until that node has joined.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/stager"
 )
 
@@ -19,7 +19,7 @@ type Stager struct {
 // Run serves until ctx ends.
 func (f *Stager) Run(ctx context.Context) error {
 	return f.run(ctx, "stager", f.Memory, func() (service, error) {
-		m, err := f.link(f.Common, catalog.Stager)
+		m, err := f.link(f.Common, storage.Stager)
 		if err != nil {
 			return service{}, err
 		}

@@ -11,10 +11,11 @@ import (
 	"encoding/hex"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 )
 
 // Copy is the Index of a staged copy. Shards have the indexes from 0 to 29.
-const Copy = catalog.CopyIndex
+const Copy = storage.CopyIndex
 
 // Name names a piece. A name is never reused for other bytes.
 type Name struct {
@@ -24,14 +25,14 @@ type Name struct {
 }
 
 // NameAt is the name of the piece that the catalog lists at a location.
-func NameAt(at catalog.Location) Name { return Name{at.Gen, at.Attempt, at.Index} }
+func NameAt(at storage.Location) Name { return Name{at.Gen, at.Attempt, at.Index} }
 
 // CopyName is the name of the staged copies that an attempt writes.
 func CopyName(gen, attempt uint64) Name { return Name{gen, attempt, Copy} }
 
 // On is the location of the piece on a node. It is the reverse of NameAt.
-func (n Name) On(node catalog.NodeID) catalog.Location {
-	return catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index}
+func (n Name) On(node catalog.NodeID) storage.Location {
+	return storage.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index}
 }
 
 // Compare orders names by generation, attempt and index.

@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
@@ -17,7 +17,7 @@ import (
 
 // Check reads one whole shard from its host, authenticates it, and returns its fingerprints.
 // Damaged tells whether an error is the shard's fault.
-func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) (got erasure.Fingerprints, err error) {
+func (f *Fleet) Check(ctx context.Context, g storage.Generation, index int) (got erasure.Fingerprints, err error) {
 	err = f.fetch(ctx, g, index, func(r io.Reader) (err error) {
 		got, err = erasure.NewCoder(g.Ref, g.Key).CheckShard(r, shardOf(shardName(g, index)))
 		return err
@@ -27,7 +27,7 @@ func (f *Fleet) Check(ctx context.Context, g catalog.Generation, index int) (got
 
 // Copy verifies one shard and places it on another host, which takes a tenth of the reading
 // that rebuilding it does. An error that matches Damaged is about the shard that was read.
-func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, index int) (Placement, error) {
+func (f *Fleet) Copy(ctx context.Context, g storage.Generation, attempt uint64, index int) (Placement, error) {
 	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
 	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
 		return coder.CopyShard(shard, r, shardOf(shardName(g, index)), f.keyOf(attempt))
@@ -47,7 +47,7 @@ func (f *Fleet) Copy(ctx context.Context, g catalog.Generation, attempt uint64, 
 }
 
 // fetch passes one whole shard to read.
-func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, read func(io.Reader) error) error {
+func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read func(io.Reader) error) error {
 	size := erasure.ShardLen(g.Ref)
 	return f.withHolder(ctx, g, index, size, func(ctx context.Context, host rpc.Peer) error {
 		body, err := f.client.Get(ctx, host, shardName(g, index), 0, size)
@@ -64,7 +64,7 @@ func (f *Fleet) fetch(ctx context.Context, g catalog.Generation, index int, read
 }
 
 // withHolder runs call on the host of a shard, with a deadline long enough to read size bytes.
-func (f *Fleet) withHolder(ctx context.Context, g catalog.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
+func (f *Fleet) withHolder(ctx context.Context, g storage.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
 	host, ok := holder(f.roster(), g, index)
 	if !ok {
 		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
@@ -77,7 +77,7 @@ func (f *Fleet) withHolder(ctx context.Context, g catalog.Generation, index int,
 
 // SpotCheck reads and authenticates a shard's last block, which is a few kilobytes
 // that no host can make up. Damaged tells whether an error is the shard's fault.
-func (f *Fleet) SpotCheck(ctx context.Context, g catalog.Generation, index int) error {
+func (f *Fleet) SpotCheck(ctx context.Context, g storage.Generation, index int) error {
 	return f.withHolder(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
 		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))
 	})

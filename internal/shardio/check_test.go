@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
@@ -38,10 +39,10 @@ func TestReceiptCountsOnlyOnceItsShardIsReadBack(t *testing.T) {
 	}
 	g, stored := r.newBundle(testBody)
 	p := must.Get(r.Place(r.ctx, g, r.lastID, stored, nil))
-	if g = r.record(g, p); slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node <= 9 }) {
+	if g = r.record(g, p); slices.ContainsFunc(g.Shards, func(p storage.Piece) bool { return p.Node <= 9 }) {
 		t.Fatalf("a bad host has a shard: %v", g.Shards)
 	}
-	if slices.ContainsFunc(p.Unkept, func(at catalog.Location) bool { return at.Node > 6 }) {
+	if slices.ContainsFunc(p.Unkept, func(at storage.Location) bool { return at.Node > 6 }) {
 		t.Fatalf("a host is blamed wrongly: %v", p.Unkept)
 	}
 }
@@ -67,7 +68,7 @@ func TestShardsStayReadableByTheFirstReleaseUntilTheUpgradeEnds(t *testing.T) {
 	}
 }
 
-func (r *rig) path(g catalog.Generation, index int) string {
+func (r *rig) path(g storage.Generation, index int) string {
 	f := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
 	defer f.Close()
 	return f.Name()

@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -28,7 +29,7 @@ const maxHostTries = 4
 
 // candidates lists the hosts that may take a shard of g, and counts by failure
 // domain the shards that stay where they are.
-func (f *Fleet) candidates(roster *remote.Roster, g catalog.Generation, indexes []int, size int64) (hosts []*candidate, staying map[string]int) {
+func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes []int, size int64) (hosts []*candidate, staying map[string]int) {
 	staying = map[string]int{}
 	slots := map[catalog.NodeID]int{}
 	for i, p := range g.Shards {
@@ -40,7 +41,7 @@ func (f *Fleet) candidates(roster *remote.Roster, g catalog.Generation, indexes 
 	now, ours := time.Now(), f.share(roster)
 	for _, m := range roster.Members {
 		slot, holder := slots[m.ID]
-		if m.Role != catalog.Host || !m.Up || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
+		if m.Role != storage.Host || !m.Up || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
 			piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}
@@ -62,7 +63,7 @@ func (f *Fleet) candidates(roster *remote.Roster, g catalog.Generation, indexes 
 func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 	var stagers, rank uint64
 	for _, m := range roster.Members {
-		if m.Role == catalog.Stager && m.Up {
+		if m.Role == storage.Stager && m.Up {
 			if stagers++; f.Self != nil && m.ID == f.Self() {
 				rank = stagers
 			}

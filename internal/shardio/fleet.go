@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/hedge"
@@ -79,7 +80,7 @@ func (f *Fleet) keyOf(attempt uint64) uint64 {
 }
 
 // holder returns the host of a shard, and false if g lists none that the roster knows.
-func holder(roster *remote.Roster, g catalog.Generation, index int) (remote.Member, bool) {
+func holder(roster *remote.Roster, g storage.Generation, index int) (remote.Member, bool) {
 	if index < 0 || index >= len(g.Shards) {
 		return remote.Member{}, false
 	}
@@ -87,22 +88,22 @@ func holder(roster *remote.Roster, g catalog.Generation, index int) (remote.Memb
 }
 
 // Location says where g lists the shard with this index.
-func Location(g catalog.Generation, index int) catalog.Location {
+func Location(g storage.Generation, index int) storage.Location {
 	p := g.Shards[index]
-	return catalog.Location{Node: p.Node, Gen: g.Ref.Gen, Attempt: p.Attempt, Index: uint8(index)}
+	return storage.Location{Node: p.Node, Gen: g.Ref.Gen, Attempt: p.Attempt, Index: uint8(index)}
 }
 
 // Locations says where g lists all its shards.
-func Locations(g catalog.Generation) (shards []catalog.Location) {
+func Locations(g storage.Generation) (shards []storage.Location) {
 	for at := range g.Pieces() {
-		if at.Index != catalog.CopyIndex {
+		if at.Index != storage.CopyIndex {
 			shards = append(shards, at)
 		}
 	}
 	return shards
 }
 
-func shardName(g catalog.Generation, index int) piece.Name { return piece.NameAt(Location(g, index)) }
+func shardName(g storage.Generation, index int) piece.Name { return piece.NameAt(Location(g, index)) }
 
 func shardOf(name piece.Name) erasure.Shard {
 	return erasure.Shard{Index: int(name.Index), Attempt: name.Attempt}

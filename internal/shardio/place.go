@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
 	"granary/internal/hedge"
 	"granary/internal/piece"
@@ -30,12 +30,12 @@ const (
 
 // Placement is what an attempt wrote.
 type Placement struct {
-	Receipts []catalog.Receipt
+	Receipts []storage.Receipt
 	// Strays are shards that were sent whole but got no accepted receipt, so their hosts may
 	// have kept them. They are condemned once the attempt is closed, and must not be deleted before.
-	Strays []catalog.Location
+	Strays []storage.Location
 	// Unkept are the strays whose hosts gave a receipt, and then could not produce them.
-	Unkept []catalog.Location
+	Unkept []storage.Location
 }
 
 // Place codes the shards of g at indexes, or all 30 if there are none, and puts
@@ -43,7 +43,7 @@ type Placement struct {
 // a spare host too. stored is the body and then the table. A receipt counts only
 // once the end of its shard has been read back from the host. The caller should
 // record the Placement even if there is an error.
-func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
+func (f *Fleet) Place(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
 	if len(indexes) == 0 {
 		for i := range erasure.Shards {
 			indexes = append(indexes, i)
@@ -59,7 +59,7 @@ func (f *Fleet) Place(ctx context.Context, g catalog.Generation, attempt uint64,
 // placing is the state of one placement. Only its loop touches it.
 type placing struct {
 	*Fleet
-	gen       catalog.Generation
+	gen       storage.Generation
 	coder     *erasure.Coder // checks what is read back; the writer has another, so a key that changes in memory is noticed
 	attempt   uint64
 	size      int64
@@ -87,7 +87,7 @@ type put struct {
 	err      error
 }
 
-func (f *Fleet) place(ctx context.Context, g catalog.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
+func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
 	roster := f.roster()
 	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
 		domainCap: roster.DomainCap, open: slices.Clone(indexes), results: make(chan *put), lastTick: time.Now()}
@@ -178,7 +178,7 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 			s.sent, s.spoilt = err == nil, errors.Is(err, erasure.ErrMemory)
 			return err
 		}, t.reach)
-		if err == nil && receipt.Boot != host.Boot {
+		if err == nil && receipt.Boot != host.BootID {
 			err = fmt.Errorf("%s: %w", host.Name, errOtherBoot) // the catalog would refuse the receipt
 		}
 		if err == nil {
@@ -234,8 +234,8 @@ func (p *placing) settle(s *put) {
 	s.score(p.puts, failed)
 	if at := slices.Index(p.open, s.index); s.err == nil && at >= 0 {
 		p.open = slices.Delete(p.open, at, at+1)
-		p.Receipts = append(p.Receipts, catalog.Receipt{Node: s.to.ID, Boot: s.to.Boot, Index: uint8(s.index)})
-		p.Strays = slices.DeleteFunc(p.Strays, func(l catalog.Location) bool { return l == p.location(s) })
+		p.Receipts = append(p.Receipts, storage.Receipt{Node: s.to.ID, BootID: s.to.BootID, Index: uint8(s.index)})
+		p.Strays = slices.DeleteFunc(p.Strays, func(l storage.Location) bool { return l == p.location(s) })
 		for _, rival := range p.sends {
 			if rival.index == s.index && rival != s {
 				if !rival.dropped && rival.start.After(s.start) {
@@ -263,6 +263,6 @@ func (p *placing) settle(s *put) {
 	}
 }
 
-func (p *placing) location(s *put) catalog.Location {
-	return catalog.Location{Node: s.to.ID, Gen: p.gen.Ref.Gen, Attempt: p.attempt, Index: uint8(s.index)}
+func (p *placing) location(s *put) storage.Location {
+	return storage.Location{Node: s.to.ID, Gen: p.gen.Ref.Gen, Attempt: p.attempt, Index: uint8(s.index)}
 }

@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim"
 	"granary/internal/format/erasure"
 	"granary/internal/must"
@@ -26,7 +27,7 @@ func TestPlaceGoesRoundBadHosts(t *testing.T) {
 				fault(r.hosts[id+1])
 			}
 			g, _ := r.placeNew(testBody)
-			if slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node <= 10 }) {
+			if slices.ContainsFunc(g.Shards, func(p storage.Piece) bool { return p.Node <= 10 }) {
 				t.Fatalf("a bad host has a shard: %v", g.Shards)
 			}
 		})
@@ -42,8 +43,8 @@ func TestPlaceObeysTheRoster(t *testing.T) {
 	r.members[55].Lost = true
 	r.members[56].Draining = true
 	r.members[57].Used = r.members[57].Capacity - 1
-	r.members[58].Role = catalog.Stager
-	r.members[59].Boot++
+	r.members[58].Role = storage.Stager
+	r.members[59].BootID++
 	faults["stalled"](r.hosts[1])
 	faults["failing"](r.hosts[2])
 	g, _ := r.placeNew(testBody)
@@ -66,13 +67,13 @@ func TestPlaceOnTwentyNineHostsFailsAndCanBeFinished(t *testing.T) {
 	if !errors.Is(err, ErrTooFewHosts) || len(first.Receipts) != 29 {
 		t.Fatalf("%d receipts and %v", len(first.Receipts), err)
 	}
-	g.Shards = make(catalog.Pieces, erasure.Shards)
+	g.Shards = make(storage.Pieces, erasure.Shards)
 	for _, receipt := range first.Receipts {
-		g.Shards[receipt.Index] = catalog.Piece{Node: receipt.Node, Attempt: r.lastID}
+		g.Shards[receipt.Index] = storage.Piece{Node: receipt.Node, Attempt: r.lastID}
 	}
 	r.hosts[7].Reset()
 	r.lastID++
-	r.record(g, must.Get(r.Place(r.ctx, g, r.lastID, stored, []int{slices.Index(g.Shards, catalog.Piece{})})))
+	r.record(g, must.Get(r.Place(r.ctx, g, r.lastID, stored, []int{slices.Index(g.Shards, storage.Piece{})})))
 }
 
 func TestPlaceEndsWithItsContext(t *testing.T) {
@@ -96,7 +97,7 @@ func TestPlaceEndsWithItsContext(t *testing.T) {
 func TestStagersShareTheHostsEvenly(t *testing.T) {
 	var members []remote.Member
 	for id := range catalog.NodeID(6) {
-		members = append(members, remote.Member{Node: catalog.Node{ID: id + 1, Role: catalog.Stager}, Up: id < 5})
+		members = append(members, remote.Member{Node: storage.Node{ID: id + 1, Role: storage.Stager}, Up: id < 5})
 	}
 	owners := map[catalog.NodeID]int{}
 	for _, stager := range members[:5] {

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/erasure"
 	"granary/internal/hedge"
@@ -28,13 +28,13 @@ var ErrUnreadable = errors.New("too few shards can be read")
 // each time that grows. It must not block. Nothing writes to dst after Read returns.
 //
 // damaged lists the shards found absent or corrupt, with or without an error.
-func (f *Fleet) Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(n int)) (damaged []catalog.Location, err error) {
+func (f *Fleet) Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(n int)) (damaged []storage.Location, err error) {
 	return f.ReadParts(ctx, g, off, [][]byte{dst}, ready)
 }
 
 // ReadParts is Read into consecutive parts, which need not be adjacent in memory.
 // Parts that end where stripes do are the cheapest.
-func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, dst [][]byte, ready func(n int)) (damaged []catalog.Location, err error) {
+func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, dst [][]byte, ready func(n int)) (damaged []storage.Location, err error) {
 	var n int64
 	for _, part := range dst {
 		n += int64(len(part))
@@ -78,7 +78,7 @@ func (f *Fleet) ReadParts(ctx context.Context, g catalog.Generation, off int64, 
 // the same step: find the first stripe that falls short, and open a stream there.
 type reading struct {
 	*Fleet
-	gen    catalog.Generation
+	gen    storage.Generation
 	coder  *erasure.Coder
 	off    int64
 	length int64

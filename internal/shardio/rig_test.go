@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim"
 	"granary/internal/format/erasure"
 	"granary/internal/format/erasure/erasuretest"
@@ -54,7 +55,7 @@ func newRig(t *testing.T, hosts int) *rig {
 		health := must.Get(h.store.Health())
 		r.hosts[id] = h
 		r.members = append(r.members, remote.Member{Up: true, Capacity: health.Capacity,
-			Node: catalog.Node{ID: id, Name: name, Role: catalog.Host, URL: server.URL, Boot: health.Boot, Verified: true}})
+			Node: storage.Node{ID: id, Name: name, Role: storage.Host, URL: server.URL, BootID: health.Boot, Verified: true}})
 	}
 	r.forget()
 	return r
@@ -83,13 +84,13 @@ var faults = map[string]func(*rigHost){
 	"slow":    func(h *rigHost) { h.Set(sim.Change{Bandwidth: new(int64(200))}) },
 }
 
-func (r *rig) newBundle(bodyLen int) (catalog.Generation, []byte) {
+func (r *rig) newBundle(bodyLen int) (storage.Generation, []byte) {
 	r.lastID++
 	ref, stored := erasuretest.Bundle(r.lastID, bodyLen, 4444)
-	return catalog.Generation{Ref: ref, Key: [32]byte{byte(r.lastID)}}, stored
+	return storage.Generation{Ref: ref, Key: [32]byte{byte(r.lastID)}}, stored
 }
 
-func (r *rig) placeNew(bodyLen int) (catalog.Generation, []byte) {
+func (r *rig) placeNew(bodyLen int) (storage.Generation, []byte) {
 	r.t.Helper()
 	g, stored := r.newBundle(bodyLen)
 	r.lastID++
@@ -97,11 +98,11 @@ func (r *rig) placeNew(bodyLen int) (catalog.Generation, []byte) {
 }
 
 // record takes in the receipts of attempt lastID, and checks that all 30 shards are whole on 30 hosts.
-func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
+func (r *rig) record(g storage.Generation, p Placement) storage.Generation {
 	r.t.Helper()
-	g.Shards = append(slices.Clone(g.Shards), make(catalog.Pieces, erasure.Shards-len(g.Shards))...)
+	g.Shards = append(slices.Clone(g.Shards), make(storage.Pieces, erasure.Shards-len(g.Shards))...)
 	for _, receipt := range p.Receipts {
-		g.Shards[receipt.Index] = catalog.Piece{Node: receipt.Node, Attempt: r.lastID}
+		g.Shards[receipt.Index] = storage.Piece{Node: receipt.Node, Attempt: r.lastID}
 	}
 	seen := map[catalog.NodeID]bool{0: true}
 	for i, piece := range g.Shards {
@@ -112,17 +113,17 @@ func (r *rig) record(g catalog.Generation, p Placement) catalog.Generation {
 		f := must.Get(r.hosts[piece.Node].store.Open(shardName(g, i)))
 		must.Get(erasure.NewCoder(g.Ref, g.Key).CheckShard(f, shardOf(shardName(g, i))))
 		f.Close()
-		if slices.Contains(p.Strays, catalog.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: uint8(i)}) {
+		if slices.Contains(p.Strays, storage.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: uint8(i)}) {
 			r.t.Fatalf("shard %d is called a stray", i)
 		}
 	}
 	return g
 }
 
-func (r *rig) holder(g catalog.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
+func (r *rig) holder(g storage.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
 
 // rot damages the block at off in a shard on disk.
-func (r *rig) rot(g catalog.Generation, index int, off int64) {
+func (r *rig) rot(g storage.Generation, index int, off int64) {
 	piece := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
 	defer piece.Close()
 	f := must.Get(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
@@ -131,7 +132,7 @@ func (r *rig) rot(g catalog.Generation, index int, off int64) {
 }
 
 // expectRead checks the bytes, and that each prefix was right when it was announced.
-func (r *rig) expectRead(g catalog.Generation, stored []byte, off, n int) []catalog.Location {
+func (r *rig) expectRead(g storage.Generation, stored []byte, off, n int) []storage.Location {
 	r.t.Helper()
 	dst, final := make([]byte, n), 0
 	damaged, err := r.ReadParts(r.ctx, g, int64(off), [][]byte{dst[:n/3], nil, dst[n/3:]}, func(ready int) {

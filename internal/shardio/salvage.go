@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
 )
 
@@ -32,7 +32,7 @@ type heldBlocks struct {
 
 // Salvage is for a short range that Read gave wrongly. It asks all hosts, and fills
 // dst from one set of ten shards after another until check accepts it.
-func (f *Fleet) Salvage(ctx context.Context, g catalog.Generation, off int64, dst []byte, check func() error) error {
+func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, dst []byte, check func() error) error {
 	coder := erasure.NewCoder(g.Ref, g.Key)
 	first, end := coder.StripeAt(off), coder.StripeAt(off+int64(len(dst))-1)+1
 	fetching, cancel := context.WithTimeout(ctx, salvageTime)
@@ -97,7 +97,7 @@ func (f *Fleet) Salvage(ctx context.Context, g catalog.Generation, off int64, ds
 
 // likelySets yields some of the 30 million sets of ten shards. A flipped bit makes one
 // data shard wrong, and any of the parity shards that the same attempt coded from it.
-func likelySets(g catalog.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] {
+func likelySets(g storage.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] {
 	const atRandom = 500
 	return func(yield func([]heldBlocks) bool) {
 		all := slices.SortedFunc(slices.Values(have), func(a, b heldBlocks) int { return a.index - b.index })

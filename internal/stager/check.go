@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
@@ -22,7 +22,7 @@ import (
 func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
-	shards := map[catalog.Location]erasure.Fingerprints{} // those that authenticate
+	shards := map[storage.Location]erasure.Fingerprints{} // those that authenticate
 	for _, at := range job.Check {
 		read := func() {
 			got, err := s.judge(ctx, job, at)
@@ -35,12 +35,12 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 			case err != nil:
 				result.Silent = append(result.Silent, at)
 			default:
-				if result.Good = append(result.Good, at); at.Index != catalog.CopyIndex {
+				if result.Good = append(result.Good, at); at.Index != storage.CopyIndex {
 					shards[at] = got
 				}
 			}
 		}
-		if at.Index == catalog.CopyIndex {
+		if at.Index == storage.CopyIndex {
 			read() // the job has memory for only one staged copy at a time
 		} else {
 			reads.Go(read)
@@ -51,12 +51,12 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 		return nil
 	}
 	err := s.compare(ctx, job, shards, result)
-	result.Good = slices.DeleteFunc(result.Good, func(at catalog.Location) bool { return slices.Contains(result.Wrong, at) })
+	result.Good = slices.DeleteFunc(result.Good, func(at storage.Location) bool { return slices.Contains(result.Wrong, at) })
 	return err
 }
 
 // compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
-func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[catalog.Location]erasure.Fingerprints, result *leaderapi.Result) error {
+func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[storage.Location]erasure.Fingerprints, result *leaderapi.Result) error {
 	g := job.Generation
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
@@ -85,7 +85,7 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[cata
 
 // judge reads a piece until it is good, has been bad twice, or has had four
 // tries. So a byte flipped on the way condemns nothing.
-func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at catalog.Location) (got erasure.Fingerprints, err error) {
+func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location) (got erasure.Fingerprints, err error) {
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at); shardio.Damaged(err) {
@@ -99,9 +99,9 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at catalog.Locati
 	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
 }
 
-func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at catalog.Location) (erasure.Fingerprints, error) {
+func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at storage.Location) (erasure.Fingerprints, error) {
 	switch {
-	case at.Index == catalog.CopyIndex:
+	case at.Index == storage.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
 	case job.Spot:
 		return nil, s.fleet.SpotCheck(ctx, job.Generation, int(at.Index))
@@ -109,7 +109,7 @@ func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at catalog.Lo
 	return s.fleet.Check(ctx, job.Generation, int(at.Index))
 }
 
-func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at catalog.Location) error {
+func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at storage.Location) error {
 	g := job.Generation
 	m, ok := s.Cluster.Roster().Member(at.Node)
 	if !ok {

@@ -22,8 +22,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
@@ -88,7 +88,7 @@ func (s *Stager) Run(ctx context.Context) error {
 		if health.WantsStamp {
 			health.Boot = 0 // the leader assumes that a node which joins for the first time holds nothing, so make it probe this one
 		}
-		err = s.Cluster.Join(ctx, catalog.Node{Name: s.Name, Role: catalog.Stager, URL: s.URL, Boot: health.Boot, Disk: health.Disk})
+		err = s.Cluster.Join(ctx, storage.Node{Name: s.Name, Role: storage.Stager, URL: s.URL, BootID: health.Boot, Disk: health.Disk})
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -131,7 +131,7 @@ const cutOffAfter = 2500 * time.Millisecond
 // this stager alone is cut off from them, and a job would take minutes to fail.
 func (s *Stager) watchHosts(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, cutOffAfter/10) {
-		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(catalog.Host), func(m remote.Member) bool { return !m.Up })
+		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(storage.Host), func(m remote.Member) bool { return !m.Up })
 		if len(hosts) == 0 {
 			continue
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/bundle"
@@ -42,7 +42,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 		return s.check(ctx, job, result)
 	}
 
-	opened, err := remote.Do(ctx, s.Cluster, catalog.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
+	opened, err := remote.Do(ctx, s.Cluster, storage.OpenAttempts{Owner: s.Cluster.Self().ID, Gens: []uint64{job.Gen}})
 	if err != nil || len(opened) == 0 {
 		return err
 	}
@@ -60,20 +60,20 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 	}
 	result.Unkept = wrote.Unkept
 
-	recorded, err := remote.Do(ctx, s.Cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
+	recorded, err := remote.Do(ctx, s.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: attempt, Gen: job.Gen, Receipts: wrote.Receipts}}})
 	if err != nil {
 		return err
 	}
 	for _, r := range wrote.Receipts {
-		if at := (catalog.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded[0].Condemned, at) {
-			if result.Stored++; at.Index != catalog.CopyIndex {
+		if at := (storage.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded[0].Condemned, at) {
+			if result.Stored++; at.Index != storage.CopyIndex {
 				result.Written = append(result.Written, at)
 			}
 		}
 	}
 	s.delete(ctx, recorded[0].Condemned)
 	if len(wrote.Strays) > 0 {
-		strays, _ := remote.Read(ctx, s.Cluster, catalog.FilterCondemned{Pieces: wrote.Strays})
+		strays, _ := remote.Read(ctx, s.Cluster, storage.FilterCondemned{Pieces: wrote.Strays})
 		s.delete(ctx, strays)
 	}
 	if result.Stored < len(wrote.Receipts) || failure != nil {
@@ -83,7 +83,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 }
 
 // write stores the job's pieces under the attempt's name.
-func (s *Stager) write(ctx context.Context, job leaderapi.Job, g catalog.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
+func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
 	if job.Kind != leaderapi.Copy && len(job.Write) == 0 {
 		return s.move(ctx, g, attempt, job.Move, result)
 	}
@@ -113,10 +113,10 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g catalog.Generat
 	if bundle.CheckStored(g.Ref, stored) != nil { // the bytes changed in memory while they were being written
 		return shardio.Placement{}, erasure.ErrMemory
 	}
-	return shardio.Placement{Receipts: []catalog.Receipt{{Node: s.Cluster.Self().ID, Boot: receipt.Boot, Index: catalog.CopyIndex}}}, nil
+	return shardio.Placement{Receipts: []storage.Receipt{{Node: s.Cluster.Self().ID, BootID: receipt.Boot, Index: storage.CopyIndex}}}, nil
 }
 
-func attemptOf(g catalog.Generation, index uint8) uint64 {
+func attemptOf(g storage.Generation, index uint8) uint64 {
 	if len(g.Shards) == 0 {
 		return 0
 	}
@@ -124,7 +124,7 @@ func attemptOf(g catalog.Generation, index uint8) uint64 {
 }
 
 // move copies shards off draining hosts, one at a time so that no two go to one host.
-func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
+func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
 		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
 		if failure = errors.Join(failure, err); shardio.Damaged(err) {
@@ -134,14 +134,14 @@ func (s *Stager) move(ctx context.Context, g catalog.Generation, attempt uint64,
 		all.Unkept = append(all.Unkept, wrote.Unkept...)
 		for _, r := range wrote.Receipts {
 			to, _ := s.Cluster.Roster().Member(r.Node)
-			g.Shards[i] = catalog.Piece{Node: r.Node, Attempt: attempt, Life: to.Life}
+			g.Shards[i] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: to.Starts}
 		}
 	}
 	return all, failure
 }
 
 // delete removes condemned pieces at once, since uploads may be waiting for the room.
-func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
+func (s *Stager) delete(ctx context.Context, condemned []storage.Location) {
 	for _, at := range condemned {
 		if m, ok := s.Cluster.Roster().Member(at.Node); ok && !m.Lost {
 			s.work.Go(func() {
@@ -154,7 +154,7 @@ func (s *Stager) delete(ctx context.Context, condemned []catalog.Location) {
 }
 
 // load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
-func (s *Stager) load(ctx context.Context, g catalog.Generation, stored []byte, result *leaderapi.Result) error {
+func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, result *leaderapi.Result) error {
 	for at := range g.Pieces() {
 		if at.Node != s.Cluster.Self().ID {
 			continue

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
 	hub "granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/node"
@@ -74,7 +74,7 @@ func (w weights) sealWrongly(first, end int) {
 	must(t, err)
 	client := hub.New(rpc.NewClient(secret, "test"), controls)
 	must(t, client.Refresh(ctx))
-	found, err := hub.Read(ctx, client, catalog.GetGenerations{Gens: []uint64{w.bundle().Generation}})
+	found, err := hub.Read(ctx, client, storage.GetGenerations{Gens: []uint64{w.bundle().Generation}})
 	must(t, err)
 	g, stored := found[0], make([]byte, found[0].Ref.Len())
 	must(t, bundleread.New(client, shardio.New(client)).Stored(ctx, g.Ref, stored))

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/dev/hubclient"
 	"granary/internal/gateway/admin"
 )
@@ -20,14 +20,14 @@ func (w *Workload) addOwners(ctx context.Context) error {
 	operator := admin.Client{Endpoint: w.Endpoints[0], Token: w.Token}
 	alice, errA := addUser(ctx, operator, "alice")
 	bob, errB := addUser(ctx, operator, "bob")
-	_, errOrg := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: organisation, Kind: catalog.Organisation})
+	_, errOrg := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: organisation, Kind: accounts.Organisation})
 	w.Owners = []string{w.User, alice.User, bob.User, organisation}
 	w.Tokens = map[string]string{alice.User: alice.Secret, bob.User: bob.Secret, organisation: alice.Secret}
 	return errors.Join(errA, errB, errOrg, setRole(ctx, operator, alice.User, "admin"))
 }
 
 func addUser(ctx context.Context, operator admin.Client, name string) (admin.Token, error) {
-	if _, err := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: name, Kind: catalog.Person}); err != nil {
+	if _, err := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: name, Kind: accounts.Person}); err != nil {
 		return admin.Token{}, err
 	}
 	return admin.CreateTokenRoute.Call(ctx, operator, admin.NewToken{User: name, Name: "faults"})

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	controls "granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -53,12 +55,12 @@ func (w *watcher) saved() map[savedFile]bool {
 
 // resolve asks what a file is made of now.
 func (w *watcher) resolve(ctx context.Context, f savedFile) error {
-	repo, err := controls.Read(ctx, w.catalog, catalog.GetRepo{Type: catalog.Model, Name: f.repo})
+	repo, err := controls.Read(ctx, w.catalog, repos.GetRepo{Type: repos.Model, Name: f.repo})
 	if err != nil {
 		return err
 	}
 	sum, _ := hex.DecodeString(f.sha256) // the client computed it
-	file, err := controls.Read(ctx, w.catalog, catalog.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
+	file, err := controls.Read(ctx, w.catalog, files.GetFile{Repo: repo.ID, SHA256: catalog.SHA256(sum)})
 	if err != nil {
 		return fmt.Errorf("%v: %w", f, err)
 	}

@@ -5,18 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 )
 
 const keepFor = 7 * 24 * time.Hour
 
-func (w *world) beginBackup() catalog.Backup {
-	return catalog.Backup{ID: must(w, catalog.BeginBackup{KeepFor: keepFor}).Latest, Time: w.now}
+func (w *world) beginBackup() storage.Backup {
+	return storage.Backup{ID: must(w, storage.BeginBackup{KeepFor: keepFor}).Latest, Time: w.now}
 }
 
-func (w *world) finishBackup(b catalog.Backup) {
+func (w *world) finishBackup(b storage.Backup) {
 	b.LastID = w.view.Meta().LastID
-	must(w, catalog.FinishBackup{Backup: b, KeepFor: keepFor})
+	must(w, storage.FinishBackup{Backup: b, KeepFor: keepFor})
 }
 
 func (w *world) backUp() { w.finishBackup(w.beginBackup()) }
@@ -29,12 +29,12 @@ func (w *world) cleanUp() {
 }
 
 // lostShards writes the shards that lost commands would have: shard i on the ith host.
-func (w *world) lostShards(gen, attempt uint64) (found catalog.AdoptPieces) {
-	found.Lives = map[nodeID]uint32{}
-	for i := range uint8(catalog.Shards) {
+func (w *world) lostShards(gen, attempt uint64) (found storage.AdoptPieces) {
+	found.NodeStarts = map[nodeID]uint32{}
+	for i := range uint8(storage.Shards) {
 		at := location{Node: 1 + stagers + nodeID(i), Gen: gen, Attempt: attempt, Index: i}
 		w.put(at)
-		found.Found, found.Lives[at.Node] = append(found.Found, at), w.view.Node(at.Node).Life
+		found.Found, found.NodeStarts[at.Node] = append(found.Found, at), storage.NodeByID(w.view, at.Node).Starts
 	}
 	return found
 }
@@ -64,11 +64,11 @@ func TestUnfinishedBackupMayNeedAnything(t *testing.T) {
 	w.mend(w.upload('a').Gen)
 	w.cleanUp()
 	w.holds(30)
-	must(w, catalog.AbandonBackup{ID: b.ID})
+	must(w, storage.AbandonBackup{ID: b.ID})
 	w.cleanUp()
 	w.holds(0)
-	_, err := do(w, catalog.FinishBackup{Backup: b})
-	w.refused(err, catalog.AttemptClosed)
+	_, err := do(w, storage.FinishBackup{Backup: b})
+	w.refused(err, storage.AttemptClosed)
 }
 
 func TestReplacedGenerationIsKeptAndRepaired(t *testing.T) {
@@ -101,7 +101,7 @@ func TestBackupsThinOutAndReachBackAsFarAsTheGrace(t *testing.T) {
 	for hour := range 30 * 24 {
 		w.now = w.now.Add(time.Hour)
 		w.backUp()
-		kept := w.view.Backups().Kept
+		kept := storage.ReadBackups(w.view).Kept
 		reach, lived := w.now.Sub(kept[0].Time), time.Duration(hour)*time.Hour
 		w.expect(reach >= min(lived, keepFor*6/7) && reach < keepFor && len(kept) <= 20, "after %v there are %d backups, which reach back %v", lived, len(kept), reach)
 		for i, b := range kept[1:] {
@@ -120,10 +120,10 @@ func TestOrphansAreAdoptedOnce(t *testing.T) {
 		if openBefore {
 			attempt = w.open(gen).Attempt
 		}
-		must(w, catalog.LeaveGap{Era: 1})
-		must(w, catalog.AdoptBackups{Gap: w.view.LastGap().To})
-		must(w, catalog.CloseAttempts{IDs: []uint64{attempt}})
-		must(w, catalog.LeaveGap{Era: 2})
+		must(w, storage.LeaveGap{Era: 1})
+		must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To})
+		must(w, storage.CloseAttempts{IDs: []uint64{attempt}})
+		must(w, storage.LeaveGap{Era: 2})
 		found := w.lostShards(gen, attempt)
 		w.cleanUp()
 		w.holds(33)
@@ -131,10 +131,10 @@ func TestOrphansAreAdoptedOnce(t *testing.T) {
 		w.has('a', 3, 30)
 
 		// One is moved, and a late order deletes the old piece. It must not be listed again meanwhile.
-		must(w, catalog.DrainNode{Name: w.view.Node(found.Found[0].Node).Name, Draining: true})
+		must(w, storage.DrainNode{Name: storage.NodeByID(w.view, found.Found[0].Node).Name, Draining: true})
 		o := w.open(gen)
 		orders := w.record(o, w.place(o, 0, 30))
-		must(w, catalog.MarkPieces{Missing: w.list(w.generation('a').Shards[0].Node)})
+		must(w, storage.MarkPieces{Missing: w.list(w.generation('a').Shards[0].Node)})
 		w.expect(slices.Contains(orders, found.Found[0]) && must(w, found) == 0, "a condemned piece was adopted")
 	}
 }
@@ -145,8 +145,8 @@ func TestOrphansGoWithTheirGenerationAndNoSooner(t *testing.T) {
 	w.mend(gen)
 	w.save(0, "a")
 	attempt := w.view.Meta().LastID + 1
-	must(w, catalog.LeaveGap{Era: 1})
-	must(w, catalog.AdoptBackups{Gap: w.view.LastGap().To})
+	must(w, storage.LeaveGap{Era: 1})
+	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To})
 	spare := w.lostShards(gen, attempt)
 	w.stage(gen, attempt, 1)
 	spare.Spare = append(w.list(1), spare.Found...)
@@ -161,7 +161,7 @@ func TestOrphansGoWithTheirGenerationAndNoSooner(t *testing.T) {
 func TestOrphanOnARestartedHostMustBeReadAgain(t *testing.T) {
 	w := script(t)
 	gen := w.upload('a').Gen
-	must(w, catalog.LeaveGap{Era: 1})
+	must(w, storage.LeaveGap{Era: 1})
 	found := w.lostShards(gen, gen+1)
 	w.restart(found.Found[0].Node, map[location]bool{})
 	w.probe(found.Found[0].Node)
@@ -171,20 +171,20 @@ func TestOrphanOnARestartedHostMustBeReadAgain(t *testing.T) {
 func TestBackupTakenByLostCommandsKeepsItsBundles(t *testing.T) {
 	w := script(t)
 	w.backUp()
-	deleted, first := w.view.Backups().Latest, w.view.Meta().LastID+1
-	must(w, catalog.LeaveGap{Era: 1, Lossy: true})
+	deleted, first := storage.ReadBackups(w.view).Latest, w.view.Meta().LastID+1
+	must(w, storage.LeaveGap{Era: 1, Lossy: true})
 	w.lostShards(first, first)
 	w.lostShards(first+2, first+2) // after that backup
 	w.cleanUp()
 	w.holds(60)
-	_, err := do(w, catalog.BeginBackup{KeepFor: keepFor})
-	w.refused(err, catalog.AttemptClosed)
+	_, err := do(w, storage.BeginBackup{KeepFor: keepFor})
+	w.refused(err, storage.AttemptClosed)
 
-	must(w, catalog.AdoptBackups{Gap: w.view.LastGap().To, Found: []catalog.Backup{{ID: first + 1, Time: w.now, LastID: first + 1}}})
+	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To, Found: []storage.Backup{{ID: first + 1, Time: w.now, LastID: first + 1}}})
 	w.backUp()
 	w.cleanUp()
 	w.holds(30)
-	w.expect(!w.view.Backups().Condemned(first+1) && w.view.Backups().Condemned(deleted), "the backups are %+v", w.view.Backups())
+	w.expect(!storage.ReadBackups(w.view).Condemned(first+1) && storage.ReadBackups(w.view).Condemned(deleted), "the backups are %+v", storage.ReadBackups(w.view))
 	w.now = w.now.Add(keepFor)
 	w.backUp()
 	w.cleanUp()
@@ -196,11 +196,11 @@ func TestStartingTwiceFromOneStateReusesNoNumber(t *testing.T) {
 	for era := range uint64(2) {
 		w := script(t)
 		w.now = time.Date(2027, 1, 1, 0, int(era), 0, 0, time.UTC)
-		must(w, catalog.LeaveGap{Era: era + 1})
-		gap := w.view.LastGap()
-		must(w, catalog.LeaveGap{Era: era + 1}) // by the next leader
-		w.expect(w.view.LastGap() == gap && gap.To > issued+1e6, "the gap %+v does not cover %d", gap, issued)
+		must(w, storage.LeaveGap{Era: era + 1})
+		gap := storage.LastGap(w.view)
+		must(w, storage.LeaveGap{Era: era + 1}) // by the next leader
+		w.expect(storage.LastGap(w.view) == gap && gap.To > issued+1e6, "the gap %+v does not cover %d", gap, issued)
 		issued = w.upload('a').Gen
-		w.expect(w.view.IssuedID(0.1) < gap.From && w.view.IssuedID(1) == issued, "an audit would start in the gap")
+		w.expect(storage.IssuedID(w.view, 0.1) < gap.From && storage.IssuedID(w.view, 1) == issued, "an audit would start in the gap")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 )
 
 // stamping is a host of the bundle that can stamp its folder.
@@ -24,7 +25,7 @@ func TestCommitRestsOnARestartedDiskOnlyIfItIsKnownToBeTheSame(t *testing.T) {
 			w.probe(host)
 		}
 		w.refused(w.recordFile(w.repos[0], "a"), "")
-		w.refused(w.commit(0, "a"), map[catalog.Version]catalog.Code{catalog.V1: catalog.NotDurable}[version])
+		w.refused(w.commit(0, "a"), map[catalog.Version]catalog.Code{catalog.V1: storage.NotDurable}[version])
 
 		// An empty disk is known at the first probe, and a further restart does not make it the old one.
 		for range 2 {
@@ -46,7 +47,7 @@ func TestRolledBackDiskFreesNoCopy(t *testing.T) {
 		w.restartOn(host, w.disks[host].id, map[location]bool{})
 		w.probe(host)
 		w.erase(w.record(last, wrote))
-		w.expect(w.onDisk(w.generation('a')) == catalog.Health{Copies: 3, Shards: 29}, "the copies were freed")
+		w.expect(w.onDisk(w.generation('a')) == storage.Health{Copies: 3, Shards: 29}, "the copies were freed")
 
 		w.mend(gen) // with no inventory of that host
 		w.has('a', 0, 30)
@@ -69,23 +70,23 @@ func TestReturningDiskCountsAgainExceptWhatWasFoundCorrupt(t *testing.T) {
 	}
 	// The second shard is absent, then read and found good, and at last found corrupt.
 	away()
-	must(w, catalog.RestorePieces{Pieces: corrupt, Lives: map[nodeID]uint32{host: w.view.Node(host).Life}})
+	must(w, storage.RestorePieces{Pieces: corrupt, NodeStarts: map[nodeID]uint32{host: storage.NodeByID(w.view, host).Starts}})
 	w.inventory(host, w.check)
 	w.has('b', 0, 30)
-	must(w, catalog.MarkPieces{Missing: corrupt})
+	must(w, storage.MarkPieces{Missing: corrupt})
 
 	away()
 	w.inventory(host, w.check)
 	w.has('a', 0, 30)
-	w.expect(w.view.Health(w.generation('b')).Shards == 29, "a listing cleared a corrupt shard")
+	w.expect(storage.HealthOf(w.view, w.generation('b')).Shards == 29, "a listing cleared a corrupt shard")
 }
 
 func TestListingOvertakenByAWipeBringsNothingBack(t *testing.T) {
 	w := script(t)
 	w.mend(w.upload('a').Gen)
 	host := w.stamping('a')
-	must(w, catalog.RecordListing{Absent: w.list(host)})
-	late := catalog.RecordListing{Life: w.view.Node(host).Life, Back: w.list(host)}
+	must(w, storage.RecordListing{Absent: w.list(host)})
+	late := storage.RecordListing{NodeStarts: storage.NodeByID(w.view, host).Starts, Back: w.list(host)}
 	w.restart(host, map[location]bool{})
 	w.probe(host)
 	w.inventory(host, w.check)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
 )
 
 func script(t *testing.T) *world { return scriptAt(t, catalog.Latest) }
@@ -25,8 +27,8 @@ func atEachVersion(t *testing.T, test func(*testing.T, catalog.Version)) {
 
 func (w *world) has(letter rune, copies, shards int) {
 	w.t.Helper()
-	g, want := w.generation(letter), catalog.Health{Copies: copies, Shards: shards}
-	w.expect(w.onDisk(g) == want && w.view.Health(g) == want, "bundle %c has %+v and counts %+v, want %+v", letter, w.onDisk(g), w.view.Health(g), want)
+	g, want := w.generation(letter), storage.Health{Copies: copies, Shards: shards}
+	w.expect(w.onDisk(g) == want && storage.HealthOf(w.view, g) == want, "bundle %c has %+v and counts %+v, want %+v", letter, w.onDisk(g), storage.HealthOf(w.view, g), want)
 }
 
 func (w *world) holds(pieces int) {
@@ -52,7 +54,7 @@ func TestMatchWithABundleThatIsOnlyStaged(t *testing.T) {
 	w.restart(1, map[location]bool{})
 	w.probe(1)
 	w.refused(w.recordFile(w.repos[0], "a"), "")
-	w.refused(w.commit(0, "a"), catalog.NotDurable)
+	w.refused(w.commit(0, "a"), storage.NotDurable)
 	o := w.open(ref.Gen)
 	w.erase(w.record(o, w.stage(ref.Gen, o.Attempt, 4)))
 	w.refused(w.commit(0, "a"), "")
@@ -110,8 +112,8 @@ func TestCommitDuringCollection(t *testing.T) {
 			between()
 			w.erase(w.pass(between))
 			if recordAt == 2 { // too late, and told so
-				w.refused(recordErr, catalog.BundleMissing)
-				w.refused(commitErr, catalog.FileMissing)
+				w.refused(recordErr, files.BundleMissing)
+				w.refused(commitErr, files.FileMissing)
 				w.holds(0)
 				continue
 			}
@@ -127,11 +129,11 @@ func TestCommitAfterItsBundleWasCollected(t *testing.T) {
 	w := script(t)
 	old := w.upload('a')
 	w.refused(w.recordFile(w.repos[0], "a"), "")
-	epoch := w.view.Meta().Epoch
+	epoch := w.view.Meta().DedupEpoch
 	w.collect()
 	w.collect()
-	w.refused(w.commit(0, "a"), catalog.FileMissing)
-	w.expect(w.view.Meta().Epoch > epoch, "clients were not told to forget the bundle")
+	w.refused(w.commit(0, "a"), files.FileMissing)
+	w.expect(w.view.Meta().DedupEpoch > epoch, "clients were not told to forget the bundle")
 	w.expect(w.upload('a').Gen != old.Gen, "the generation came back")
 	w.save(0, "a")
 }
@@ -172,7 +174,7 @@ func TestStraySweepAgainstALateResult(t *testing.T) {
 	// The attempt is given up first: the sweep takes its shards, and its result is refused.
 	late := w.open(ref.Gen)
 	wrote := w.place(late, 0, 30)
-	must(w, catalog.CloseAttempts{IDs: []uint64{late.Attempt}})
+	must(w, storage.CloseAttempts{IDs: []uint64{late.Attempt}})
 	w.sweepStrays()
 	w.erase(w.record(late, wrote))
 	w.has('a', 3, 0)
@@ -223,10 +225,10 @@ func TestReturningHostCountsUntilItsShardIsReplaced(t *testing.T) {
 	ref := w.upload('a')
 	w.mend(ref.Gen)
 	host := w.generation('a').Shards[0].Node
-	must(w, catalog.NodesLost{IDs: []nodeID{host}})
+	must(w, storage.NodesLost{IDs: []nodeID{host}})
 	w.sweepStrays()
 	w.probe(host)
-	w.expect(w.view.Health(w.generation('a')).Shards == 29, "a shard counts before its host has been listed")
+	w.expect(storage.HealthOf(w.view, w.generation('a')).Shards == 29, "a shard counts before its host has been listed")
 	w.inventory(host, w.check)
 	w.has('a', 0, 30)
 }
@@ -236,11 +238,11 @@ func TestRepairDoesNotTradeTwoShardsForOne(t *testing.T) {
 	gen := w.upload('a').Gen
 	w.mend(gen)
 	absent, liar := w.generation('a').Shards[0].Node, w.generation('a').Shards[1].Node
-	must(w, catalog.NodesLost{IDs: []nodeID{absent}})
-	must(w, catalog.MarkPieces{Missing: w.list(liar)})
+	must(w, storage.NodesLost{IDs: []nodeID{absent}})
+	must(w, storage.MarkPieces{Missing: w.list(liar)})
 	o := w.open(gen)
 	offered := location{Node: liar, Gen: gen, Attempt: o.Attempt, Index: 0}
-	condemned := w.record(o, []catalog.Receipt{w.put(offered)})
+	condemned := w.record(o, []storage.Receipt{w.put(offered)})
 	w.expect(len(condemned) == 1 && condemned[0] == offered, "the absent host's shard was given up for one on a host that had another")
 }
 
@@ -249,8 +251,8 @@ func TestGoodReadOvertakenByAWipe(t *testing.T) {
 	w.mend(w.upload('a').Gen)
 	host := w.generation('a').Shards[0].Node
 	shard := w.list(host)
-	must(w, catalog.MarkPieces{Missing: shard})
-	good := catalog.RestorePieces{Pieces: shard, Lives: map[nodeID]uint32{host: w.view.Node(host).Life}}
+	must(w, storage.MarkPieces{Missing: shard})
+	good := storage.RestorePieces{Pieces: shard, NodeStarts: map[nodeID]uint32{host: storage.NodeByID(w.view, host).Starts}}
 	old := maps.Clone(w.disks[host].pieces)
 	w.restart(host, map[location]bool{})
 	w.probe(host)
@@ -261,7 +263,7 @@ func TestGoodReadOvertakenByAWipe(t *testing.T) {
 	w.restart(host, old)
 	w.probe(host)
 	w.inventory(host, w.check)
-	good.Lives[host] = w.view.Node(host).Life
+	good.NodeStarts[host] = storage.NodeByID(w.view, host).Starts
 	must(w, good)
 	w.has('a', 0, 30)
 }
@@ -288,14 +290,14 @@ func TestRestoreAdoptsShardsThatHaveChangedPlaces(t *testing.T) {
 	gen := w.upload('a').Gen
 	w.mend(gen)
 	a, b := w.generation('a').Shards[0].Node, w.generation('a').Shards[1].Node
-	must(w, catalog.MarkPieces{Missing: append(w.list(a), w.list(b)...)})
+	must(w, storage.MarkPieces{Missing: append(w.list(a), w.list(b)...)})
 	later := w.open(gen).Attempt
-	must(w, catalog.LeaveGap{Era: 1})
-	lives := map[nodeID]uint32{a: w.view.Node(a).Life, b: w.view.Node(b).Life}
+	must(w, storage.LeaveGap{Era: 1})
+	lives := map[nodeID]uint32{a: storage.NodeByID(w.view, a).Starts, b: storage.NodeByID(w.view, b).Starts}
 	found := []location{{Node: a, Gen: gen, Attempt: later, Index: 1}, {Node: b, Gen: gen, Attempt: later, Index: 0}}
 	for _, at := range found {
 		w.put(at)
 	}
-	w.expect(must(w, catalog.AdoptPieces{Found: found, Lives: lives}) == 2, "a shard was left out")
+	w.expect(must(w, storage.AdoptPieces{Found: found, NodeStarts: lives}) == 2, "a shard was left out")
 	w.has('a', 0, 30)
 }

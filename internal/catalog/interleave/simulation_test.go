@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 )
 
 var (
@@ -27,7 +28,7 @@ const (
 	hostLosses   = 20
 )
 
-var files = []file{"a", "b", "ab", "bc"}
+var fileList = []file{"a", "b", "ab", "bc"}
 
 // simulation runs activities as coroutines, and at each event resumes a random
 // one. Any of them may be cut short, as if its node had died.
@@ -151,7 +152,7 @@ func (s *simulation) note(what string, happened bool) {
 }
 
 func (s *simulation) push(pause func()) {
-	f, i := pick(s, files), s.rng.IntN(len(s.repos))
+	f, i := pick(s, fileList), s.rng.IntN(len(s.repos))
 	for _, letter := range f {
 		if s.generation(letter).Ref.Gen != 0 && s.rng.IntN(3) > 0 {
 			continue // a dedup match
@@ -188,7 +189,7 @@ func (s *simulation) job(pause func()) {
 	if !s.onDisk(g).Readable() {
 		return
 	}
-	var receipts []catalog.Receipt
+	var receipts []storage.Receipt
 	if s.rng.IntN(4) == 0 {
 		receipts = s.stage(g.Ref.Gen, o.Attempt, []nodeID{1, 2, 3, 4}[s.rng.IntN(stagers):]...)
 	} else {
@@ -196,9 +197,9 @@ func (s *simulation) job(pause func()) {
 	}
 	pause()
 	orders := s.record(o, receipts)
-	now, _ := s.view.Generation(g.Ref.Gen)
+	now, _ := storage.GenerationByID(s.view, g.Ref.Gen)
 	s.note("placed", now.Placed && !g.Placed)
-	s.note("repaired", g.Placed && slices.ContainsFunc(now.Shards, func(p catalog.Piece) bool { return p.Attempt == o.Attempt }))
+	s.note("repaired", g.Placed && slices.ContainsFunc(now.Shards, func(p storage.Piece) bool { return p.Attempt == o.Attempt }))
 	s.note("result refused", slices.ContainsFunc(orders, func(at location) bool { return at.Attempt == o.Attempt }))
 	s.later(orders)
 }
@@ -213,7 +214,7 @@ func (s *simulation) clean(pause func()) {
 func (s *simulation) survey(pause func()) {
 	node := s.node()
 	for n := range nodeID(len(s.disks)) {
-		if known := s.view.Node(n); n > 0 && (known.Boot != s.disks[n].boot || known.Lost || !known.Verified) && s.rng.IntN(2) == 0 {
+		if known := storage.NodeByID(s.view, n); n > 0 && (known.BootID != s.disks[n].boot || known.Lost || !known.Verified) && s.rng.IntN(2) == 0 {
 			node = n
 		}
 	}
@@ -240,14 +241,14 @@ func (s *simulation) fault(func()) {
 		s.restart(node, s.disks[node].pieces)
 		s.probe(node)
 	case kind == 7:
-		must(s.world, catalog.NodesDoubted{IDs: []nodeID{node}})
+		must(s.world, storage.NodesDoubted{IDs: []nodeID{node}})
 	case kind == 8 && s.removed[node].pieces != nil && s.mayLose(node):
 		s.losses[stager]++ // of what the node has taken since
 		s.note("disk back", true)
 		s.restartOn(node, s.removed[node].id, s.removed[node].pieces)
 		delete(s.removed, node)
 	case kind == 1:
-		must(s.world, catalog.NodesLost{IDs: []nodeID{node}})
+		must(s.world, storage.NodesLost{IDs: []nodeID{node}})
 	case kind == 2 && !stager: // many at once
 		for n := node; int(n) < len(s.disks) && s.losses[false] < hostLosses; n++ {
 			s.lose(n)
@@ -278,14 +279,14 @@ func (s *simulation) operate(pause func()) {
 	case 0:
 		s.deleteRepo(s.rng.IntN(len(s.repos)))
 	case 1:
-		must(s.world, catalog.DrainNode{Name: s.view.Node(s.node()).Name, Draining: s.rng.IntN(3) > 0})
+		must(s.world, storage.DrainNode{Name: storage.NodeByID(s.view, s.node()).Name, Draining: s.rng.IntN(3) > 0})
 	default:
 		var ids []uint64
-		for a := range s.view.Attempts() {
+		for a := range storage.Attempts(s.view) {
 			ids = append(ids, a.ID)
 		}
 		pause()
-		must(s.world, catalog.CloseAttempts{IDs: ids})
+		must(s.world, storage.CloseAttempts{IDs: ids})
 	}
 }
 
@@ -297,15 +298,15 @@ func (s *simulation) recheck(pause func()) {
 		return
 	}
 	pieces = []location{pick(s, pieces)}
-	if _, listed := s.view.Piece(pieces[0]); !listed {
+	if _, listed := storage.PieceAt(s.view, pieces[0]); !listed {
 		return
 	}
-	must(s.world, catalog.MarkPieces{Missing: pieces})
+	must(s.world, storage.MarkPieces{Missing: pieces})
 	pause()
-	lives := map[nodeID]uint32{node: s.view.Node(node).Life}
+	lives := map[nodeID]uint32{node: storage.NodeByID(s.view, node).Starts}
 	if pause(); s.disks[node].pieces[pieces[0]] {
 		pause()
-		must(s.world, catalog.RestorePieces{Pieces: pieces, Lives: lives})
+		must(s.world, storage.RestorePieces{Pieces: pieces, NodeStarts: lives})
 		s.note("restored", true)
 	}
 }
@@ -314,16 +315,16 @@ func (s *simulation) recheck(pause func()) {
 // shards, nothing else stays on any disk, and then deleting frees everything.
 func (s *simulation) settle() {
 	var open []uint64
-	for a := range s.view.Attempts() {
+	for a := range storage.Attempts(s.view) {
 		open = append(open, a.ID)
 	}
-	must(s.world, catalog.CloseAttempts{IDs: open})
+	must(s.world, storage.CloseAttempts{IDs: open})
 	for node := nodeID(1); int(node) < len(s.disks); node++ {
-		n := s.view.Node(node)
+		n := storage.NodeByID(s.view, node)
 		if n.Draining {
-			must(s.world, catalog.DrainNode{Name: n.Name})
+			must(s.world, storage.DrainNode{Name: n.Name})
 		}
-		if n.Boot != s.disks[node].boot || n.Lost || !n.Verified {
+		if n.BootID != s.disks[node].boot || n.Lost || !n.Verified {
 			s.probe(node)
 			s.inventory(node, func() {})
 		}

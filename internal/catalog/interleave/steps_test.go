@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 )
 
@@ -12,39 +15,39 @@ import (
 
 // openUpload opens a generation whose body has the given length, as if compressed in its own way.
 func (w *world) openUpload(letter rune, length uint32) bundle.Ref {
-	return bundle.Ref{Gen: must(w, catalog.OpenUpload{Hash: hashOf(letter)}).Gen, Hash: hashOf(letter), BodyLen: length}
+	return bundle.Ref{Gen: must(w, storage.OpenUpload{Hash: hashOf(letter)}).Gen, Hash: hashOf(letter), BodyLen: length}
 }
 
-func (w *world) stage(gen, attempt uint64, on ...nodeID) (receipts []catalog.Receipt) {
+func (w *world) stage(gen, attempt uint64, on ...nodeID) (receipts []storage.Receipt) {
 	for _, node := range on {
-		receipts = append(receipts, w.put(location{Node: node, Gen: gen, Attempt: attempt, Index: catalog.CopyIndex}))
+		receipts = append(receipts, w.put(location{Node: node, Gen: gen, Attempt: attempt, Index: storage.CopyIndex}))
 	}
 	return receipts
 }
 
-func (w *world) recordUpload(ref bundle.Ref, receipts []catalog.Receipt) (catalog.Uploaded, error) {
-	out, err := do(w, catalog.RecordUpload{Ref: ref, User: w.user, Receipts: receipts})
+func (w *world) recordUpload(ref bundle.Ref, receipts []storage.Receipt) (storage.Uploaded, error) {
+	out, err := do(w, storage.RecordUpload{Ref: ref, User: w.user, Receipts: receipts})
 	w.condemn(out.Condemned)
 	return out, err
 }
 
 func (w *world) recordFile(repo catalog.RepoID, f file) error {
-	record := catalog.File{FileInfo: catalog.FileInfo{SHA256: f.sum(), Hash: [32]byte(f.sum()), Size: 1}}
+	record := files.File{FileInfo: files.FileInfo{SHA256: f.sum(), Hash: [32]byte(f.sum()), Size: 1}}
 	for _, letter := range f {
 		record.Bundles = append(record.Bundles, hashOf(letter))
 	}
-	_, err := do(w, catalog.RecordFiles{Repo: repo, User: w.user, Files: []catalog.File{record}})
+	_, err := do(w, files.RecordFiles{Repo: repo, User: w.user, Files: []files.File{record}})
 	return err
 }
 
 // commit adds a file, and holds the catalog to its promise if it succeeds.
 func (w *world) commit(i int, f file) error {
-	_, err := do(w, catalog.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: "add",
-		Changes: []catalog.Change{{Path: string(f), Kind: catalog.Large, SHA256: f.sum(), Size: -1}}})
+	_, err := do(w, repos.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: "add",
+		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: -1}}})
 	if err == nil && !w.saved[i][f] {
 		w.saved[i][f] = true
 		for _, letter := range f {
-			h := w.view.Health(w.generation(letter))
+			h := storage.HealthOf(w.view, w.generation(letter))
 			w.expect(h.Copies >= 3 || h.Shards == 30, "file %q was committed on %+v", f, h)
 		}
 	}
@@ -52,8 +55,8 @@ func (w *world) commit(i int, f file) error {
 }
 
 // open opens an attempt, or returns the zero Opened if the generation is gone.
-func (w *world) open(gen uint64) (o catalog.Opened) {
-	if opened := must(w, catalog.OpenAttempts{Owner: 1, Gens: []uint64{gen}}); len(opened) > 0 {
+func (w *world) open(gen uint64) (o storage.Opened) {
+	if opened := must(w, storage.OpenAttempts{Owner: 1, Gens: []uint64{gen}}); len(opened) > 0 {
 		o = opened[0]
 	}
 	return o
@@ -61,19 +64,19 @@ func (w *world) open(gen uint64) (o catalog.Opened) {
 
 // place writes up to limit of the shards that the attempt found wanting, trying hosts from the nth on.
 // A host whose shard is missing gets that one again.
-func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Receipt) {
+func (w *world) place(o storage.Opened, nth, limit int) (receipts []storage.Receipt) {
 	g := o.Generation
 	var free []nodeID
 	for i := range hosts {
-		n := w.view.Node(nodeID(1 + stagers + (nth+i)%hosts))
-		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p catalog.Piece) bool { return p.Node == n.ID }) {
+		n := storage.NodeByID(w.view, nodeID(1+stagers+(nth+i)%hosts))
+		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p storage.Piece) bool { return p.Node == n.ID }) {
 			free = append(free, n.ID)
 		}
 	}
-	for i := range uint8(catalog.Shards) {
+	for i := range uint8(storage.Shards) {
 		var to nodeID
 		if len(g.Shards) > 0 {
-			switch n := w.view.Node(g.Shards[i].Node); {
+			switch n := storage.NodeByID(w.view, g.Shards[i].Node); {
 			case n.Draining:
 			case n.Counts(g.Shards[i]) && (len(g.Copies) == 0 || n.Proves(g.Shards[i])):
 				continue
@@ -92,19 +95,19 @@ func (w *world) place(o catalog.Opened, nth, limit int) (receipts []catalog.Rece
 }
 
 // record returns the orders to delete.
-func (w *world) record(o catalog.Opened, receipts []catalog.Receipt) []location {
+func (w *world) record(o storage.Opened, receipts []storage.Receipt) []location {
 	gen := o.Generation.Ref.Gen
-	before, _ := w.view.Generation(gen)
-	wasOpen := slices.ContainsFunc(slices.Collect(w.view.Attempts()), func(a catalog.Attempt) bool { return a.ID == o.Attempt })
-	out := must(w, catalog.RecordPieces{Outcomes: []catalog.Outcome{{Attempt: o.Attempt, Gen: gen, Receipts: receipts}}})[0]
-	after, _ := w.view.Generation(gen)
+	before, _ := storage.GenerationByID(w.view, gen)
+	wasOpen := slices.ContainsFunc(slices.Collect(storage.Attempts(w.view)), func(a storage.Attempt) bool { return a.ID == o.Attempt })
+	out := must(w, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: o.Attempt, Gen: gen, Receipts: receipts}}})[0]
+	after, _ := storage.GenerationByID(w.view, gen)
 	copies, shards := w.countProven(after.Copies), w.countProven(after.Shards)
 	if len(before.Copies) > 0 && len(after.Copies) == 0 {
 		w.expect(shards == 30, "generation %d left staging with %d proven shards", gen, shards)
 	}
 	for _, at := range out.Condemned {
-		if displaced := at.Attempt != o.Attempt; displaced && at.Index == catalog.CopyIndex {
-			renewed := slices.ContainsFunc(after.Copies, func(p catalog.Piece) bool { return p.Node == at.Node && w.proven(p) })
+		if displaced := at.Attempt != o.Attempt; displaced && at.Index == storage.CopyIndex {
+			renewed := slices.ContainsFunc(after.Copies, func(p storage.Piece) bool { return p.Node == at.Node && w.proven(p) })
 			w.expect(renewed || copies >= 3 || shards == 30, "%+v was given up for %d proven copies", at, copies)
 		} else if displaced {
 			w.expect(w.proven(after.Shards[at.Index]), "%+v was given up for a shard that is not proven", at)
@@ -112,25 +115,25 @@ func (w *world) record(o catalog.Opened, receipts []catalog.Receipt) []location 
 	}
 	// Nor is a fresh shard turned away for one that merely counts.
 	for _, r := range receipts {
-		n := w.view.Node(r.Node)
-		if wasOpen && r.Index != catalog.CopyIndex && r.Boot == n.Boot && !n.Lost && len(after.Shards) > 0 {
-			elsewhere := slices.ContainsFunc(slices.Concat(before.Shards, after.Shards), func(p catalog.Piece) bool { return p.Node == n.ID })
+		n := storage.NodeByID(w.view, r.Node)
+		if wasOpen && r.Index != storage.CopyIndex && r.BootID == n.BootID && !n.Lost && len(after.Shards) > 0 {
+			elsewhere := slices.ContainsFunc(slices.Concat(before.Shards, after.Shards), func(p storage.Piece) bool { return p.Node == n.ID })
 			w.expect(elsewhere || w.proven(after.Shards[r.Index]), "shard %d on node %d was refused for one that is not proven", r.Index, r.Node)
 		}
 	}
 	return w.condemn(out.Condemned)
 }
 
-func (w *world) countProven(pieces catalog.Pieces) int {
-	return len(slices.DeleteFunc(slices.Clone(pieces), func(p catalog.Piece) bool { return !w.proven(p) }))
+func (w *world) countProven(pieces storage.Pieces) int {
+	return len(slices.DeleteFunc(slices.Clone(pieces), func(p storage.Piece) bool { return !w.proven(p) }))
 }
 
 // pass runs a cleanup pass, calls between after each of its steps, and returns the orders to delete.
 func (w *world) pass(between func()) (orders []location) {
-	for must(w, catalog.Release{}) {
+	for must(w, repos.Release{}) {
 		between()
 	}
-	for step := (&catalog.Sweep{Grace: grace}); step != nil; between() {
+	for step := (&files.Sweep{Grace: grace}); step != nil; between() {
 		swept := must(w, *step)
 		step, orders = swept.Next, append(orders, w.condemn(swept.Condemned)...)
 	}
@@ -140,13 +143,13 @@ func (w *world) pass(between func()) (orders []location) {
 func (w *world) probe(node nodeID) { must(w, w.probed(node)) }
 
 // probed is what the leader makes of the nodes' answers to a probe.
-func (w *world) probed(nodes ...nodeID) catalog.NodesBooted {
-	c := catalog.NodesBooted{Boots: map[nodeID]uint64{}}
+func (w *world) probed(nodes ...nodeID) storage.NodesBooted {
+	c := storage.NodesBooted{BootIDs: map[nodeID]uint64{}}
 	if w.version >= catalog.V2 {
 		c.Disks = map[nodeID]uint64{}
 	}
 	for _, node := range nodes {
-		if c.Boots[node] = w.disks[node].boot; c.Disks != nil {
+		if c.BootIDs[node] = w.disks[node].boot; c.Disks != nil {
 			c.Disks[node] = w.disks[node].id
 		}
 	}
@@ -155,9 +158,9 @@ func (w *world) probed(nodes ...nodeID) catalog.NodesBooted {
 
 // inventory is the keeper's: read the catalog, list the node, mark, verify.
 func (w *world) inventory(node nodeID, between func()) {
-	n := w.view.Node(node)
+	n := storage.NodeByID(w.view, node)
 	var listed, away []location
-	for g := range w.view.Generations(0) {
+	for g := range storage.Generations(w.view, 0) {
 		for at, p := range g.Pieces() {
 			if at.Node == node && !p.Missing {
 				listed = append(listed, at)
@@ -166,24 +169,24 @@ func (w *world) inventory(node nodeID, between func()) {
 			}
 		}
 	}
-	if between(); w.disks[node].boot != n.Boot {
+	if between(); w.disks[node].boot != n.BootID {
 		return
 	}
 	absent := slices.DeleteFunc(listed, func(at location) bool { return w.disks[node].pieces[at] })
 	back := slices.DeleteFunc(away, func(at location) bool { return !w.disks[node].pieces[at] })
 	if between(); len(back) > 0 {
-		must(w, catalog.RecordListing{Life: n.Life, Back: back})
+		must(w, storage.RecordListing{NodeStarts: n.Starts, Back: back})
 		between()
 	}
 	if len(absent) > 0 && w.version >= catalog.V2 {
-		must(w, catalog.RecordListing{Absent: absent})
+		must(w, storage.RecordListing{Absent: absent})
 		between()
 	} else if len(absent) > 0 {
-		must(w, catalog.MarkPieces{Missing: absent})
+		must(w, storage.MarkPieces{Missing: absent})
 		between()
 	}
 	if !n.Verified {
-		must(w, catalog.NodesVerified{Lives: map[nodeID]uint32{node: n.Life}})
+		must(w, storage.NodesVerified{NodeStarts: map[nodeID]uint32{node: n.Starts}})
 	}
 }
 

@@ -14,11 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 )
 
 type (
-	location = catalog.Location
+	location = storage.Location
 	nodeID   = catalog.NodeID
 )
 
@@ -70,16 +74,16 @@ func newCatalog(t *testing.T) *pebble.DB {
 	t.Cleanup(func() { db.Close() })
 	w := &world{t: t, batch: db.NewIndexedBatch()}
 	w.view = catalog.NewView(w.batch)
-	must(w, catalog.Found{})
-	var nodes []catalog.Node
+	must(w, accounts.Found{})
+	var nodes []storage.Node
 	for i := range stagers + hosts {
-		n := catalog.Node{Name: fmt.Sprint("node-", i+1), Role: catalog.Host, URL: "http://node", Boot: 1}
+		n := storage.Node{Name: fmt.Sprint("node-", i+1), Role: storage.Host, URL: "http://node", BootID: 1}
 		if i < stagers {
-			n.Role = catalog.Stager
+			n.Role = storage.Stager
 		}
 		nodes = append(nodes, n)
 	}
-	must(w, catalog.AddNodes{Nodes: nodes})
+	must(w, storage.AddNodes{Nodes: nodes})
 	if err := w.batch.Commit(nil); err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +96,7 @@ func newWorld(t *testing.T, db *pebble.DB, version catalog.Version) *world {
 	if version > catalog.V1 {
 		must(w, catalog.RaiseVersion{To: version})
 	}
-	admin, _ := catalog.GetAccount{Name: "admin"}.Run(w.view)
+	admin, _ := accounts.GetAccount{Name: "admin"}.Run(w.view)
 	w.user = admin.ID
 	for i := range w.disks {
 		w.disks[i] = disk{1, uint64(i) * min(uint64(i)%5, 1), map[location]bool{}} // every fifth node cannot stamp
@@ -121,7 +125,7 @@ func (w *world) expect(ok bool, format string, args ...any) {
 
 // do applies one command as a log entry.
 func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
-	step := w.view.Meta().Step
+	step := w.view.Meta().LastCommand
 	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now}
 	binary.BigEndian.PutUint64(e.ID[:], step)
 	w.trace = append(w.trace, cmd)
@@ -140,30 +144,30 @@ func must[R any](w *world, cmd catalog.Command[R]) R {
 }
 
 func (w *world) createRepo(i int) {
-	w.repos[i] = must(w, catalog.CreateRepo{User: w.user, Type: catalog.Model, Name: fmt.Sprint("admin/repo", i)}).ID
+	w.repos[i] = must(w, repos.CreateRepo{User: w.user, Type: repos.Model, Name: fmt.Sprint("admin/repo", i)}).ID
 	w.saved[i] = map[file]bool{}
 }
 
 func (w *world) deleteRepo(i int) {
-	must(w, catalog.DeleteRepo{User: w.user, Repo: w.repos[i]})
+	must(w, repos.DeleteRepo{User: w.user, Repo: w.repos[i]})
 	w.createRepo(i)
 }
 
-func (w *world) generation(letter rune) catalog.Generation {
-	g, _ := w.view.Generation(w.view.Bundle(hashOf(letter)).Ref.Gen)
+func (w *world) generation(letter rune) storage.Generation {
+	g, _ := storage.GenerationByID(w.view, storage.BundleByHash(w.view, hashOf(letter)).Ref.Gen)
 	return g
 }
 
 // put writes a piece to a node's disk.
-func (w *world) put(at location) catalog.Receipt {
+func (w *world) put(at location) storage.Receipt {
 	w.disks[at.Node].pieces[at] = true
-	return catalog.Receipt{Node: at.Node, Boot: w.disks[at.Node].boot, Index: at.Index}
+	return storage.Receipt{Node: at.Node, BootID: w.disks[at.Node].boot, Index: at.Index}
 }
 
 // condemn notes the catalog's word that pieces may be deleted.
 func (w *world) condemn(pieces []location) []location {
 	for _, at := range pieces {
-		w.expect(w.view.Condemned(at), "%+v was handed out for deletion, but is not condemned", at)
+		w.expect(storage.IsCondemned(w.view, at), "%+v was handed out for deletion, but is not condemned", at)
 		w.condemned[at] = true
 	}
 	return pieces
@@ -186,7 +190,7 @@ func (w *world) list(node nodeID) []location {
 
 // strays asks the catalog which of these pieces may go.
 func (w *world) strays(pieces []location) []location {
-	condemned, _ := catalog.FilterCondemned{Pieces: pieces}.Run(w.view)
+	condemned, _ := storage.FilterCondemned{Pieces: pieces}.Run(w.view)
 	return w.condemn(condemned)
 }
 
@@ -213,22 +217,22 @@ func (w *world) restartOn(node nodeID, id uint64, pieces map[location]bool) {
 
 // proven is the model's own reading of Node.Proves: the piece counts, and the
 // node's present life has either taken it or been through an inventory.
-func (w *world) proven(p catalog.Piece) bool {
-	n := w.view.Node(p.Node)
-	return n.Counts(p) && (n.Verified || p.Life == n.Life)
+func (w *world) proven(p storage.Piece) bool {
+	n := storage.NodeByID(w.view, p.Node)
+	return n.Counts(p) && (n.Verified || p.NodeStarts == n.Starts)
 }
 
 // checkStep holds one command to the rules of restarts. A piece that is not proven
 // counts only if it did before, on the same stamped disk. And a restart on that disk costs nothing.
 func (w *world) checkStep(cmd any) {
-	_, probe := cmd.(catalog.NodesBooted)
+	_, probe := cmd.(storage.NodesBooted)
 	counted := map[location]uint64{}
-	for g := range w.view.Generations(0) {
+	for g := range storage.Generations(w.view, 0) {
 		for at, p := range g.Pieces() {
-			n := w.view.Node(at.Node)
+			n := storage.NodeByID(w.view, at.Node)
 			was, did := w.counted[at]
 			same := did && was != 0 && was == n.Disk
-			_, reread := cmd.(catalog.RestorePieces)
+			_, reread := cmd.(storage.RestorePieces)
 			switch counts := n.Counts(*p); {
 			case counts && !w.proven(*p) && !same && (!reread || n.Disk == 0):
 				w.failf("%+v counts on an unverified disk, though it is not the one that it counted on", at)
@@ -243,11 +247,11 @@ func (w *world) checkStep(cmd any) {
 }
 
 // onDisk counts the pieces that g lists and that are really there.
-func (w *world) onDisk(g catalog.Generation) (h catalog.Health) {
+func (w *world) onDisk(g storage.Generation) (h storage.Health) {
 	for at := range g.Pieces() {
 		switch {
 		case !w.disks[at.Node].pieces[at]:
-		case at.Index == catalog.CopyIndex:
+		case at.Index == storage.CopyIndex:
 			h.Copies++
 		default:
 			h.Shards++
@@ -266,10 +270,10 @@ func (w *world) stored() (pieces int) {
 // check tests everything that must hold between any two events.
 func (w *world) check() {
 	var sum catalog.Meta
-	gens := map[uint64]catalog.Generation{}
-	for g := range w.view.Generations(0) {
+	gens := map[uint64]storage.Generation{}
+	for g := range storage.Generations(w.view, 0) {
 		gens[g.Ref.Gen] = g
-		if w.checkGeneration(g); w.view.Superseded(g.Ref.Gen) {
+		if w.checkGeneration(g); storage.IsSuperseded(w.view, g.Ref.Gen) {
 			continue
 		}
 		sum.Bundles++
@@ -282,18 +286,18 @@ func (w *world) check() {
 		}
 	}
 	m, staged := w.view.Meta(), int64(0)
-	for gen := range w.view.Staged(0) {
+	for gen := range storage.StagedSince(w.view, 0) {
 		w.expect(len(gens[gen].Copies) > 0, "generation %d is in the staged index without copies", gen)
-		if !w.view.Superseded(gen) {
+		if !storage.IsSuperseded(w.view, gen) {
 			staged++
 		}
 	}
 	w.expect(m.Bundles == sum.Bundles && m.UniqueBytes == sum.UniqueBytes && m.Placed == sum.Placed && m.Staged == sum.Staged && staged == sum.Staged,
 		"the counters say %+v, but the rows %+v", m, sum)
 
-	for i, files := range w.saved {
-		for f := range files {
-			found, err := catalog.GetFile{Repo: w.repos[i], SHA256: f.sum()}.Run(w.view)
+	for i, fileList := range w.saved {
+		for f := range fileList {
+			found, err := files.GetFile{Repo: w.repos[i], SHA256: f.sum()}.Run(w.view)
 			w.expect(err == nil, "saved file %q is gone: %v", f, err)
 			for _, ref := range found.Refs {
 				w.expect(w.onDisk(gens[ref.Gen]).Readable(), "saved file %q cannot be rebuilt: generation %d has %+v", f, ref.Gen, w.onDisk(gens[ref.Gen]))
@@ -302,19 +306,19 @@ func (w *world) check() {
 	}
 }
 
-func (w *world) checkGeneration(g catalog.Generation) {
+func (w *world) checkGeneration(g storage.Generation) {
 	var holds [len(w.disks)]bool
 	for at, p := range g.Pieces() {
-		n, d := w.view.Node(at.Node), w.disks[at.Node]
+		n, d := storage.NodeByID(w.view, at.Node), w.disks[at.Node]
 		switch {
 		case w.condemned[at]:
 			w.failf("%+v is listed after it was condemned", at)
 		case holds[at.Node]:
 			w.failf("node %d has two pieces of generation %d", at.Node, at.Gen)
-		case w.proven(*p) && n.Boot == d.boot && !d.pieces[at]:
+		case w.proven(*p) && n.BootID == d.boot && !d.pieces[at]:
 			w.failf("%+v counts, but the incarnation that the catalog knows does not have it", at)
 		}
 		holds[at.Node] = true
 	}
-	w.expect(g.Placed || len(g.Copies) >= catalog.Copies, "generation %d has %d copies and was never placed", g.Ref.Gen, len(g.Copies))
+	w.expect(g.Placed || len(g.Copies) >= storage.Copies, "generation %d has %d copies and was never placed", g.Ref.Gen, len(g.Copies))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 )
 
 // barrier batches confirmations. At most one is under way, and a caller always
@@ -74,7 +75,7 @@ func (c *Client) runBarrier() {
 		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
-		reply, err := c.query(ctx, catalog.NewRequest(catalog.GetEpoch{}))
+		reply, err := c.query(ctx, catalog.NewRequest(storage.GetEpoch{}))
 		cancel()
 		f.value, f.err = reply.Versions, err
 		close(f.done)

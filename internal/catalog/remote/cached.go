@@ -34,7 +34,7 @@ func Stable[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, e
 	if err != nil {
 		return out, err
 	}
-	return cached(ctx, c, q, v.Data, v.Step)
+	return cached(ctx, c, q, v.Data, v.LastCommand)
 }
 
 // Granted is Fresh for a query about a right to read: a token, a role or a committed
@@ -158,7 +158,7 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 		return
 	}
 	f.value, f.err = catalog.Result[R](reply)
-	f.step, f.read = reply.Versions.Step, true
+	f.step, f.read = reply.Versions.LastCommand, true
 
 	a := c.answers
 	a.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
 
@@ -43,7 +44,7 @@ type Client struct {
 	closed   chan struct{}
 	close    func()
 
-	self    atomic.Pointer[catalog.Node]
+	self    atomic.Pointer[storage.Node]
 	roster  atomic.Pointer[Roster]
 	reports sync.Map // name to func() any
 }
@@ -89,7 +90,7 @@ func (c *Client) propose(ctx context.Context, entry catalog.Entry) (catalog.Repl
 		if err != nil {
 			return catalog.Reply{}, err
 		}
-		entry.After = versions.Step
+		entry.After = versions.LastCommand
 	}
 	reply, err := Call(ctx, c, ProposeMethod, entry)
 	if err == nil {
@@ -136,8 +137,8 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
 	c.version.Store(int64(reply.Version))
-	c.lastStep.Store(reply.Versions.Step)
-	for old := c.step.Load(); old < reply.Versions.Step && !c.step.CompareAndSwap(old, reply.Versions.Step); {
+	c.lastStep.Store(reply.Versions.LastCommand)
+	for old := c.step.Load(); old < reply.Versions.LastCommand && !c.step.CompareAndSwap(old, reply.Versions.LastCommand); {
 		old = c.step.Load()
 	}
 }

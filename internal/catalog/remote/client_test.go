@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/must"
 	"granary/internal/rpc"
 )
@@ -23,7 +24,7 @@ func through(t *testing.T, control *remotetest.Control, h http.HandlerFunc) *rem
 }
 
 func newEpoch(t *testing.T, c *remote.Client) {
-	must.Get(remote.Do(t.Context(), c, catalog.ForgetBundles{Epoch: 1 << 60}))
+	must.Get(remote.Do(t.Context(), c, storage.ForgetBundles{Epoch: 1 << 60}))
 }
 
 func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
@@ -37,7 +38,7 @@ func TestCommandRunsOnceWhenRepliesAreLost(t *testing.T) {
 		control.Mux.ServeHTTP(w, r)
 	})
 	newEpoch(t, c)
-	if epoch := must.Get(remote.Read(t.Context(), c, catalog.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
+	if epoch := must.Get(remote.Read(t.Context(), c, storage.GetEpoch{})); epoch != 1 || sent.Load() != 4 {
 		t.Fatalf("after %d sends the command ran %d times", sent.Load(), epoch)
 	}
 }
@@ -55,15 +56,15 @@ func TestFreshNeverSharesAnEarlierConfirmation(t *testing.T) {
 		}
 		_, _ = w.Write(reply.Body.Bytes())
 	})
-	must.Get(remote.Fresh(t.Context(), reader, catalog.GetEpoch{}))
+	must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{}))
 
 	var wg sync.WaitGroup
 	hold.Store(true)
-	wg.Go(func() { must.Get(remote.Fresh(t.Context(), reader, catalog.GetEpoch{})) })
+	wg.Go(func() { must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})) })
 	<-answered
 	newEpoch(t, control.Client(t, "gateway-1"))
 	time.AfterFunc(50*time.Millisecond, func() { close(release) })
-	if epoch := must.Get(remote.Fresh(t.Context(), reader, catalog.GetEpoch{})); epoch != 1 {
+	if epoch := must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})); epoch != 1 {
 		t.Errorf("a read that began after the change saw epoch %d", epoch)
 	}
 	wg.Wait()
@@ -78,7 +79,7 @@ func TestFreshSeesEveryEarlierWriteInACrowd(t *testing.T) {
 		wg.Go(func() {
 			for floor := uint64(0); floor < 100; {
 				floor = written.Load()
-				if got := must.Get(remote.Fresh(t.Context(), reader, catalog.GetEpoch{})); got < floor {
+				if got := must.Get(remote.Fresh(t.Context(), reader, storage.GetEpoch{})); got < floor {
 					t.Errorf("read epoch %d after %d was acknowledged", got, floor)
 				}
 			}
@@ -103,7 +104,7 @@ func TestCachedQueryRunsOncePerChange(t *testing.T) {
 	ctx := must.Get(c.Confirm(t.Context()))
 	var wg sync.WaitGroup
 	for range 500 {
-		wg.Go(func() { must.Get(remote.Fresh(ctx, c, catalog.ListNodes{})) })
+		wg.Go(func() { must.Get(remote.Fresh(ctx, c, storage.ListNodes{})) })
 	}
 	wg.Wait()
 	if n := queries.Load(); n != 2 {
@@ -131,7 +132,7 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 	c := remotetest.Dial(t, rpc.NewClient(control.Secret, "gateway-0"), old, next)
 	newEpoch(t, c)
 	paused.Store(true)
-	must.Get(remote.CallLong(t.Context(), c, remote.QueryMethod, catalog.NewRequest(catalog.GetEpoch{})))
+	must.Get(remote.CallLong(t.Context(), c, remote.QueryMethod, catalog.NewRequest(storage.GetEpoch{})))
 	if c.Leader() != next {
 		t.Fatalf("the leader is %v", c.Leader())
 	}
@@ -146,11 +147,11 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 		}
 		control.Mux.ServeHTTP(w, r)
 	})
-	must.Get(remote.Fresh(t.Context(), c, catalog.GetEpoch{}))
+	must.Get(remote.Fresh(t.Context(), c, storage.GetEpoch{}))
 	cut.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if _, err := remote.Fresh(ctx, c, catalog.GetEpoch{}); !errors.Is(err, remote.ErrUnavailable) {
+	if _, err := remote.Fresh(ctx, c, storage.GetEpoch{}); !errors.Is(err, remote.ErrUnavailable) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -158,9 +159,9 @@ func TestCutOffClientAnswersNothingFromItsCache(t *testing.T) {
 func TestRosterStaysWholeWhenHostsAreLeftOut(t *testing.T) {
 	c := remotetest.New(t).Client(t, "gateway-0")
 	go func() { _ = c.Run(t.Context()) }() // it ends with the test
-	for i, n := range []catalog.Node{{Name: "host-0", Role: catalog.Host}, {Name: "stager-0", Role: catalog.Stager}, {Name: "host-1", Role: catalog.Host}} {
+	for i, n := range []storage.Node{{Name: "host-0", Role: storage.Host}, {Name: "stager-0", Role: storage.Stager}, {Name: "host-1", Role: storage.Host}} {
 		n.URL = "http://" + n.Name
-		id := must.Get(remote.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{n}}))[0].ID
+		id := must.Get(remote.Do(t.Context(), c, storage.AddNodes{Nodes: []storage.Node{n}}))[0].ID
 		for _, ok := c.Roster().Member(id); !ok; _, ok = c.Roster().Member(id) {
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -37,7 +37,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	if err != nil {
 		return catalog.Reply{}, err
 	}
-	fence := catalog.Fence{Arrived: arrived.Step, Connected: arrived.Step}
+	fence := catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
 	for overtaken := 0; ; {
 		// The step is read before the connection is checked, so the client was still connected at that step.
 		fence.Connected = max(fence.Connected, c.lastStep.Load())
@@ -52,7 +52,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 		if err != nil || reply.Err == nil {
 			return reply, err
 		}
-		fence.Connected = reply.Versions.Step
+		fence.Connected = reply.Versions.LastCommand
 		switch reply.Err.Code {
 		case catalog.Overtaken:
 			if overtaken++; overtaken >= overtakenBeforeReserving {

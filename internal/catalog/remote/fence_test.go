@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/repos"
 	"granary/internal/must"
 )
 
@@ -37,11 +39,11 @@ func newFenceRig(t *testing.T, version catalog.Version) *fenceRig {
 		}
 		control.Mux.ServeHTTP(w, req)
 	})
-	must.Get(remote.Do(t.Context(), r.quick, catalog.Found{Token: catalog.HashToken("admin")}))
-	r.admin = must.Get(remote.Read(t.Context(), r.quick, catalog.GetAccount{Name: "admin"})).ID
+	must.Get(remote.Do(t.Context(), r.quick, accounts.Found{Token: accounts.HashToken("admin")}))
+	r.admin = must.Get(remote.Read(t.Context(), r.quick, accounts.GetAccount{Name: "admin"})).ID
 	r.repo = must.Get(remote.Do(t.Context(), r.quick, r.create("admin/model"))).ID
-	must.Get(remote.Do(t.Context(), r.quick, catalog.AddAccount{By: r.admin, Name: "lab", Kind: catalog.Organisation}))
-	must.Get(remote.Do(t.Context(), r.quick, catalog.AddAccount{By: r.admin, Name: "ann", Kind: catalog.Person}))
+	must.Get(remote.Do(t.Context(), r.quick, accounts.AddAccount{By: r.admin, Name: "lab", Kind: accounts.Organisation}))
+	must.Get(remote.Do(t.Context(), r.quick, accounts.AddAccount{By: r.admin, Name: "ann", Kind: accounts.Person}))
 	return r
 }
 
@@ -49,17 +51,17 @@ func (r *fenceRig) connected() context.Context {
 	return remote.ForClient(r.t.Context(), func() bool { return false })
 }
 
-func (r *fenceRig) create(name string) catalog.CreateRepo {
-	return catalog.CreateRepo{User: r.admin, Type: catalog.Model, Name: name}
+func (r *fenceRig) create(name string) repos.CreateRepo {
+	return repos.CreateRepo{User: r.admin, Type: repos.Model, Name: name}
 }
 
-func (r *fenceRig) commit(text string) catalog.MakeCommit {
-	return catalog.MakeCommit{User: r.admin, Repo: r.repo, Summary: text,
-		Changes: []catalog.Change{{Path: "config.json", Kind: catalog.Inline, Content: []byte(text)}}}
+func (r *fenceRig) commit(text string) repos.MakeCommit {
+	return repos.MakeCommit{User: r.admin, Repo: r.repo, Summary: text,
+		Changes: []repos.Change{{Path: "config.json", Kind: repos.Inline, Content: []byte(text)}}}
 }
 
-func (r *fenceRig) head() catalog.Commit {
-	return must.Get(remote.Read(r.t.Context(), r.quick, catalog.Resolve{Repo: r.repo}))
+func (r *fenceRig) head() repos.Commit {
+	return must.Get(remote.Read(r.t.Context(), r.quick, repos.Resolve{Repo: r.repo}))
 }
 
 type change func(context.Context, *remote.Client) error
@@ -73,25 +75,25 @@ func changeOf[R any](cmd catalog.Command[R]) change {
 
 func TestAProposalThatIsDelayedPastItsClientsNextChangeIsRefused(t *testing.T) {
 	r := newFenceRig(t, catalog.Latest)
-	member := catalog.SetMember{By: r.admin, Org: "lab", User: "ann", Access: catalog.Admin}
+	member := accounts.SetMember{By: r.admin, Org: "lab", User: "ann", Access: accounts.Admin}
 	noMember := member
-	noMember.Access = catalog.NoAccess
+	noMember.Access = accounts.NoAccess
 	for name, c := range map[string]struct{ old, next change }{
 		"commit, then commit":   {changeOf(r.commit("old")), changeOf(r.commit("new"))},
-		"squash, then commit":   {changeOf(catalog.Squash{User: r.admin, Repo: r.repo, Summary: "squash"}), changeOf(r.commit("newer"))},
-		"deletion, then commit": {changeOf(catalog.DeleteRepo{User: r.admin, Repo: r.repo}), changeOf(r.commit("newest"))},
-		"public, then private": {changeOf(catalog.SetPrivate{User: r.admin, Repo: r.repo}),
-			changeOf(catalog.SetPrivate{User: r.admin, Repo: r.repo, Private: true})},
-		"tag, then a deletion that finds none": {changeOf(catalog.CreateRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"}),
-			changeOf(catalog.DeleteRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"})},
-		"move, then creation":  {changeOf(catalog.MoveRepo{User: r.admin, Repo: r.repo, To: "admin/moved"}), changeOf(r.create("admin/other"))},
+		"squash, then commit":   {changeOf(repos.Squash{User: r.admin, Repo: r.repo, Summary: "squash"}), changeOf(r.commit("newer"))},
+		"deletion, then commit": {changeOf(repos.DeleteRepo{User: r.admin, Repo: r.repo}), changeOf(r.commit("newest"))},
+		"public, then private": {changeOf(repos.SetPrivate{User: r.admin, Repo: r.repo}),
+			changeOf(repos.SetPrivate{User: r.admin, Repo: r.repo, Private: true})},
+		"tag, then a deletion that finds none": {changeOf(repos.CreateRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"}),
+			changeOf(repos.DeleteRef{User: r.admin, Repo: r.repo, Tag: true, Name: "v1"})},
+		"move, then creation":  {changeOf(repos.MoveRepo{User: r.admin, Repo: r.repo, To: "admin/moved"}), changeOf(r.create("admin/other"))},
 		"member, then removal": {changeOf(member), changeOf(noMember)},
 	} {
 		var hungUp atomic.Bool
 		var names uint64
 		r.beforeProposal = func() {
 			hungUp.Store(true)
-			if err := c.next(r.connected(), r.quick); err != nil && catalog.CodeOf(err) != catalog.RevisionNotFound {
+			if err := c.next(r.connected(), r.quick); err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
 				t.Errorf("%s: %v", name, err)
 			}
 			names = must.Get(r.quick.Versions(t.Context())).Names

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/rpc"
 )
@@ -25,8 +26,8 @@ const silentBeats = 3
 
 // Join registers this node by Name, Role, URL, Boot and Disk, and fetches the
 // first roster. It waits for as long as another process has the name.
-func (c *Client) Join(ctx context.Context, self catalog.Node) error {
-	known, err := Read(ctx, c, catalog.ListNodes{})
+func (c *Client) Join(ctx context.Context, self storage.Node) error {
+	known, err := Read(ctx, c, storage.ListNodes{})
 	if err != nil {
 		return err
 	}
@@ -44,7 +45,7 @@ func (c *Client) Join(ctx context.Context, self catalog.Node) error {
 }
 
 // awaitName returns once no other process answers as self.
-func (c *Client) awaitName(ctx context.Context, self, holder catalog.Node) error {
+func (c *Client) awaitName(ctx context.Context, self, holder storage.Node) error {
 	say := rate.Sometimes{Interval: time.Minute}
 	for silent := 0; ; {
 		if err := c.Refresh(ctx); err != nil {
@@ -67,7 +68,7 @@ func (c *Client) awaitName(ctx context.Context, self, holder catalog.Node) error
 }
 
 // answersAsAnother reports whether the address that self advertises leads to another process.
-func (c *Client) answersAsAnother(ctx context.Context, self catalog.Node) bool {
+func (c *Client) answersAsAnother(ctx context.Context, self storage.Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	answered, err := processMethod.Call(ctx, c.RPC, self.Peer(), struct{}{})
@@ -83,8 +84,8 @@ func RegisterProcess(mux *http.ServeMux) {
 	processMethod.Handle(mux, func(context.Context, struct{}) (uint64, error) { return thisProcess, nil })
 }
 
-func (c *Client) register(ctx context.Context, self catalog.Node) error {
-	added, err := Do(ctx, c, catalog.AddNodes{Nodes: []catalog.Node{self}})
+func (c *Client) register(ctx context.Context, self storage.Node) error {
+	added, err := Do(ctx, c, storage.AddNodes{Nodes: []storage.Node{self}})
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (c *Client) Displaced() error {
 	return fmt.Errorf("%s has been removed from the cluster: restart it to add it again", self.Name)
 }
 
-func nameTaken(holder catalog.Node) error {
+func nameTaken(holder storage.Node) error {
 	return fmt.Errorf("another process runs as %s, at %s: stop one of the two, or give it a name and a folder of its own", holder.Name, holder.URL)
 }
 
@@ -130,7 +131,7 @@ func (n *nameClaim) renew(ctx context.Context, c *Client) error {
 		n.silent = 0
 		slog.Info("taking this node's name back", "from", m.URL)
 		// The leader's next probe finds the incarnation and the disk.
-		return c.register(ctx, catalog.Node{Name: self.Name, Role: self.Role, URL: self.URL})
+		return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
 	}
 	return nil
 }

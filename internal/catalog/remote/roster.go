@@ -11,13 +11,14 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
 // Member is a node's record and what the leader's probes last found.
 type Member struct {
-	catalog.Node
+	storage.Node
 	Up             bool
 	Used, Capacity int64
 }
@@ -47,7 +48,7 @@ func Summed(members []Member, domainCap int) *Roster {
 	r := NewRoster(members, domainCap)
 	var h maphash.Hash
 	h.SetSeed(sumSeed)
-	for _, m := range r.WithRole(catalog.Host) {
+	for _, m := range r.WithRole(storage.Host) {
 		m.Used, m.Capacity = 0, 0
 		maphash.WriteComparable(&h, m)
 	}
@@ -61,7 +62,7 @@ var sumSeed = maphash.MakeSeed()
 func (r *Roster) For(beat Heartbeat) Roster {
 	reply := *r
 	if beat.HostsSum == r.HostsSum {
-		reply.Members = append(r.WithRole(catalog.Stager), r.WithRole(catalog.Gateway)...)
+		reply.Members = append(r.WithRole(storage.Stager), r.WithRole(storage.Gateway)...)
 	}
 	return reply
 }
@@ -76,7 +77,7 @@ func (r *Roster) Member(id catalog.NodeID) (Member, bool) {
 }
 
 // WithRole returns a new list of the members that have the role.
-func (r *Roster) WithRole(role catalog.Role) (members []Member) {
+func (r *Roster) WithRole(role storage.Role) (members []Member) {
 	for _, m := range r.Members {
 		if m.Role == role {
 			members = append(members, m)
@@ -105,11 +106,11 @@ const (
 )
 
 // Self is this node's record as of Join, or zero before it.
-func (c *Client) Self() catalog.Node {
+func (c *Client) Self() storage.Node {
 	if n := c.self.Load(); n != nil {
 		return *n
 	}
-	return catalog.Node{}
+	return storage.Node{}
 }
 
 // Roster returns the latest roster, at once.
@@ -131,7 +132,7 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 		return err
 	}
 	if r.HostsSum != 0 && r.HostsSum == have.HostsSum {
-		r.Members = append(r.Members, have.WithRole(catalog.Host)...)
+		r.Members = append(r.Members, have.WithRole(storage.Host)...)
 		slices.SortFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	}
 	now := NewRoster(r.Members, r.DomainCap)

@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
 
 func TestIndexIsSealed(t *testing.T) {
 	secret, key := rpc.NewSecret(), [32]byte(bytes.Repeat([]byte{7}, 32))
-	sealed := index{Segments: []catalog.Generation{{Key: key}}}.seal(secret)
+	sealed := index{Segments: []storage.Generation{{Key: key}}}.seal(secret)
 	if x, err := openIndex(secret, sealed); err != nil || x.Segments[0].Key != key {
 		t.Fatalf("opened %+v, %v", x, err)
 	}
@@ -39,8 +40,8 @@ func TestWhichBackupsAreKept(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	var state catalog.Backups
-	run := func(cmd catalog.Command[catalog.Backups], want ...uint64) {
+	var state storage.Backups
+	run := func(cmd catalog.Command[storage.Backups], want ...uint64) {
 		t.Helper()
 		if state, err = Apply(db, cmd); err != nil {
 			t.Fatal(err)
@@ -55,9 +56,9 @@ func TestWhichBackupsAreKept(t *testing.T) {
 			t.Fatalf("after %+v the hosts keep %v, want %v", cmd, safe, want)
 		}
 	}
-	begin := catalog.BeginBackup{KeepFor: 24 * time.Hour}
-	finish := func(id uint64) catalog.FinishBackup {
-		return catalog.FinishBackup{Backup: catalog.Backup{ID: id, Time: time.Now().Add(-time.Hour)}, KeepFor: begin.KeepFor}
+	begin := storage.BeginBackup{KeepFor: 24 * time.Hour}
+	finish := func(id uint64) storage.FinishBackup {
+		return storage.FinishBackup{Backup: storage.Backup{ID: id, Time: time.Now().Add(-time.Hour)}, KeepFor: begin.KeepFor}
 	}
 	run(begin, 1)
 	run(begin, 2)
@@ -71,7 +72,7 @@ func TestWhichBackupsAreKept(t *testing.T) {
 	run(finish(4), 2, 3, 4)
 	run(begin, 2, 3, 4, 5)
 	run(finish(5), 3, 4, 5)
-	run(catalog.BeginBackup{KeepFor: time.Minute}, 5, 6)
+	run(storage.BeginBackup{KeepFor: time.Minute}, 5, 6)
 }
 
 func TestRestoringTwiceReusesNoNumber(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -26,7 +26,7 @@ func persist(ctx context.Context, f func() error) error {
 }
 
 // list returns the pieces of backups that a host has. After an error it returns those found so far.
-func list(ctx context.Context, c piece.Client, host catalog.Node) (pieces []piece.Info, _ error) {
+func list(ctx context.Context, c piece.Client, host storage.Node) (pieces []piece.Info, _ error) {
 	pages := 0
 	for page, err := range piece.Pages(allBackups, func(r piece.Range) (piece.ListPage, error) { return c.List(ctx, host.Peer(), r) }) {
 		pieces = append(pieces, page.Pieces...)
@@ -38,8 +38,8 @@ func list(ctx context.Context, c piece.Client, host catalog.Node) (pieces []piec
 }
 
 // onEach runs call for every host, many at once, and gives each callTimeout. The errors are in the hosts' order.
-func onEach(ctx context.Context, hosts []catalog.Node, call func(context.Context, catalog.Node) error) []error {
-	return rpc.Each(hosts, func(host catalog.Node) error {
+func onEach(ctx context.Context, hosts []storage.Node, call func(context.Context, storage.Node) error) []error {
+	return rpc.Each(hosts, func(host storage.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		return call(ctx, host)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -36,9 +37,9 @@ func segmentAttempt(i int) uint64 { return Reserved | uint64(i+1) }
 
 // index is all that is needed to read a backup.
 type index struct {
-	catalog.Backup
-	Hosts    []catalog.Node
-	Segments []catalog.Generation
+	storage.Backup
+	Hosts    []storage.Node
+	Segments []storage.Generation
 	Sums     [][sha256.Size]byte // of the segments; the first release wrote none
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/erasure"
 )
@@ -17,7 +18,7 @@ import (
 // tend looks after the backups that exist, until ctx ends. It mends them when
 // a host has been lost, restarted, added or set to drain, and also every hour.
 func (w *Writer) tend(ctx context.Context) {
-	var mended []catalog.Node
+	var mended []storage.Node
 	var mendedAt time.Time
 	for pause := time.Duration(0); clock.Sleep(ctx, pause) == nil; {
 		began := time.Now()
@@ -44,36 +45,36 @@ func (w *Writer) tend(ctx context.Context) {
 
 // settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
 // one that was left unfinished. The caller holds w.taking.
-func (w *Writer) settle(ctx context.Context) (catalog.Backups, error) {
-	state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
+func (w *Writer) settle(ctx context.Context) (storage.Backups, error) {
+	state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
 	if err == nil && state.Unsearched != 0 {
-		var found []catalog.Backup
+		var found []storage.Backup
 		if found, err = w.search(ctx, state); err == nil {
-			state, err = remote.Do(ctx, w.cfg.Cluster, catalog.AdoptBackups{Gap: state.Unsearched, Found: found})
+			state, err = remote.Do(ctx, w.cfg.Cluster, storage.AdoptBackups{Gap: state.Unsearched, Found: found})
 		}
 	}
 	if err == nil && state.Unfinished() && w.cfg.Cluster.Version() >= catalog.V2 {
-		state, err = remote.Do(ctx, w.cfg.Cluster, catalog.AbandonBackup{ID: state.Latest})
+		state, err = remote.Do(ctx, w.cfg.Cluster, storage.AbandonBackup{ID: state.Latest})
 	}
 	return state, err
 }
 
 // search lists the backups on the hosts. Each index went to every host that
 // answered, so it needs to hear from half of them, or from enough for a new backup.
-func (w *Writer) search(ctx context.Context, state catalog.Backups) (found []catalog.Backup, _ error) {
+func (w *Writer) search(ctx context.Context, state storage.Backups) (found []storage.Backup, _ error) {
 	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	all, up := w.hosts()
-	all = slices.DeleteFunc(all, func(n catalog.Node) bool { return n.Boot == 0 })
+	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
 	s := newSurvey(w.store, w.cfg.Secret)
-	if answered := s.ask(ctx, up); 2*answered < len(all) && answered < catalog.Shards {
+	if answered := s.ask(ctx, up); 2*answered < len(all) && answered < storage.Shards {
 		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
 	}
 	for _, id := range s.openIndexes(ctx) {
-		if i := slices.IndexFunc(state.Kept, func(k catalog.Backup) bool { return k.ID == id }); i >= 0 {
+		if i := slices.IndexFunc(state.Kept, func(k storage.Backup) bool { return k.ID == id }); i >= 0 {
 			found = append(found, state.Kept[i])
-		} else if holders := len(s.holdings[indexName(id)]); !state.Condemned(id) && holders > catalog.Shards-catalog.ShardsNeeded { // so many hosts are unlikely all to lie
+		} else if holders := len(s.holdings[indexName(id)]); !state.Condemned(id) && holders > storage.Shards-storage.ShardsNeeded { // so many hosts are unlikely all to lie
 			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", holders, id, s.lastErr)
 		}
 	}
@@ -84,7 +85,7 @@ func (w *Writer) search(ctx context.Context, state catalog.Backups) (found []cat
 }
 
 // mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
-func (w *Writer) mend(ctx context.Context, state catalog.Backups) (failure error) {
+func (w *Writer) mend(ctx context.Context, state storage.Backups) (failure error) {
 	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (w *Writer) mend(ctx context.Context, state catalog.Backups) (failure error
 			}
 		}
 		holders := s.holdings[indexName(x.ID)]
-		w.spread(ctx, x, slices.DeleteFunc(slices.Clone(up), func(n catalog.Node) bool {
+		w.spread(ctx, x, slices.DeleteFunc(slices.Clone(up), func(n storage.Node) bool {
 			return !s.asked[n.Name] || slices.ContainsFunc(holders, func(h holding) bool { return h.host.ID == n.ID })
 		}))
 	}
@@ -128,9 +129,9 @@ func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment in
 
 // shortfall returns a segment as it lies now, and the shards to write. Like a
 // bundle's, a shard is not rebuilt while the host that first took it is only absent.
-func (w *Writer) shortfall(s *survey, x index, segment int) (g catalog.Generation, wanted []int) {
+func (w *Writer) shortfall(s *survey, x index, segment int) (g storage.Generation, wanted []int) {
 	size := erasure.ShardLen(x.Segments[segment].Ref)
-	for i := range catalog.Shards {
+	for i := range storage.Shards {
 		name := shardName(x.ID, segment, i)
 		s.holdings[name] = slices.DeleteFunc(s.holdings[name], func(h holding) bool { return h.size != size })
 	}

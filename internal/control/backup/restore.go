@@ -15,6 +15,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/consensus"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -22,7 +23,7 @@ import (
 )
 
 // Restore rebuilds one control node's folder from the hosts. The pieces that were
-// written after the backup are for the leader to find: see catalog.Gap.
+// written after the backup are for the leader to find: see storage.Gap.
 type Restore struct {
 	Dir    string
 	Secret rpc.Secret
@@ -33,7 +34,7 @@ type Restore struct {
 }
 
 // Run leaves the folder as it was if it fails. It changes nothing on other nodes.
-func (r Restore) Run(ctx context.Context) (catalog.Backup, error) {
+func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	client := rpc.NewClient(r.Secret, "restore")
 	defer client.Close()
 	s := newSurvey(piece.Client{RPC: client}, r.Secret)
@@ -57,16 +58,16 @@ func (r Restore) Run(ctx context.Context) (catalog.Backup, error) {
 
 // amend brings the restored catalog up to this release's version, marks it as having lost commands, and adds the
 // newest list of hosts.
-func (r Restore) amend(db *pebble.DB, b catalog.Backup, hosts []catalog.Node, floor uint64) error {
+func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, floor uint64) error {
 	if _, err := Apply(db, catalog.RaiseVersion{To: catalog.Latest}); err != nil {
 		return err
 	}
-	if _, err := Apply(db, catalog.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().Step+idGap)}); err != nil {
+	if _, err := Apply(db, storage.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().LastCommand+idGap)}); err != nil {
 		return err
 	}
-	var add catalog.AddNodes
+	var add storage.AddNodes
 	for _, n := range hosts {
-		add.Nodes = append(add.Nodes, catalog.Node{Name: n.Name, Role: catalog.Host, URL: n.URL, Domain: n.Domain})
+		add.Nodes = append(add.Nodes, storage.Node{Name: n.Name, Role: storage.Host, URL: n.URL, Domain: n.Domain})
 	}
 	_, err := Apply(db, add)
 	return err
@@ -74,7 +75,7 @@ func (r Restore) amend(db *pebble.DB, b catalog.Backup, hosts []catalog.Node, fl
 
 // Apply runs a command on a catalog that no node is serving yet.
 func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().Step, Time: time.Now().UTC()}
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().LastCommand, Time: time.Now().UTC()}
 	rand.Read(entry.ID[:])
 	b := db.NewIndexedBatch()
 	defer b.Close()
@@ -97,18 +98,18 @@ func floorFor(id uint64, now time.Time) uint64 {
 
 // findHosts asks the given hosts for their backups, and then all the hosts that the newest backup names. It
 // returns all those hosts, with ids that hold only for this restore.
-func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []catalog.Node) {
-	var named []catalog.Node
+func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node) {
+	var named []storage.Node
 	for _, p := range r.Hosts {
-		named = append(named, catalog.Node{Name: p.Name, URL: p.URL})
+		named = append(named, storage.Node{Name: p.Name, URL: p.URL})
 	}
 	for {
 		asked := len(hosts)
 		for _, n := range named {
-			if i := slices.IndexFunc(hosts, func(h catalog.Node) bool { return h.Name == n.Name }); i >= 0 {
+			if i := slices.IndexFunc(hosts, func(h storage.Node) bool { return h.Name == n.Name }); i >= 0 {
 				hosts[i].Domain = n.Domain
 			} else {
-				n.ID, n.Role, n.Lost = catalog.NodeID(len(hosts)+1), catalog.Host, false
+				n.ID, n.Role, n.Lost = catalog.NodeID(len(hosts)+1), storage.Host, false
 				hosts = append(hosts, n)
 			}
 		}
@@ -138,12 +139,12 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 	return x, nil
 }
 
-func (r Restore) download(ctx context.Context, s *survey, hosts []catalog.Node, x index, w io.Writer) error {
+func (r Restore) download(ctx context.Context, s *survey, hosts []storage.Node, x index, w io.Writer) error {
 	var members []remote.Member
 	for _, n := range hosts {
 		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
 	}
-	roster := remote.NewRoster(members, catalog.Shards)
+	roster := remote.NewRoster(members, storage.Shards)
 	reader := shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
 	buf := make([]byte, min(x.Bytes, segmentSize))
 	for i := range x.Segments {

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -30,7 +31,7 @@ type survey struct {
 
 // holding is one host's claim to have a piece.
 type holding struct {
-	host catalog.Node
+	host storage.Node
 	size int64
 }
 
@@ -39,9 +40,9 @@ func newSurvey(c piece.Client, secret rpc.Secret) *survey {
 }
 
 // ask adds what these hosts hold, and returns how many answered.
-func (s *survey) ask(ctx context.Context, hosts []catalog.Node) (answered int) {
+func (s *survey) ask(ctx context.Context, hosts []storage.Node) (answered int) {
 	var mu sync.Mutex
-	onEach(ctx, hosts, func(ctx context.Context, host catalog.Node) error {
+	onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		var pieces []piece.Info
 		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
 		mu.Lock()
@@ -118,15 +119,15 @@ func shardName(id uint64, segment, shard int) piece.Name {
 
 // locate returns a segment with a host for each shard that one claims. No host
 // gets two, and one that is draining gets only a shard that no other has.
-func (s *survey) locate(x index, segment int) catalog.Generation {
+func (s *survey) locate(x index, segment int) storage.Generation {
 	g, used := x.Segments[segment], map[catalog.NodeID]bool{}
-	g.Shards = make(catalog.Pieces, catalog.Shards)
+	g.Shards = make(storage.Pieces, storage.Shards)
 	for _, draining := range []bool{false, true} {
 		for i := range g.Shards {
 			holders := s.holdings[shardName(x.ID, segment, i)]
 			for _, j := range rand.Perm(len(holders)) {
 				if host := holders[j].host; g.Shards[i].Node == 0 && !used[host.ID] && host.Draining == draining {
-					g.Shards[i], used[host.ID] = catalog.Piece{Node: host.ID, Attempt: segmentAttempt(segment), Life: host.Life}, true
+					g.Shards[i], used[host.ID] = storage.Piece{Node: host.ID, Attempt: segmentAttempt(segment), NodeStarts: host.Starts}, true
 				}
 			}
 		}
@@ -135,7 +136,7 @@ func (s *survey) locate(x index, segment int) catalog.Generation {
 }
 
 // disbelieve forgets that hosts hold the shards which a read has found damaged.
-func (s *survey) disbelieve(damaged []catalog.Location) {
+func (s *survey) disbelieve(damaged []storage.Location) {
 	for _, at := range damaged {
 		name := piece.NameAt(at)
 		s.holdings[name] = slices.DeleteFunc(s.holdings[name], func(h holding) bool { return h.host.ID == at.Node })
@@ -144,7 +145,7 @@ func (s *survey) disbelieve(damaged []catalog.Location) {
 
 // segmentReader reads a generation from its shards.
 type segmentReader interface {
-	Read(ctx context.Context, g catalog.Generation, off int64, dst []byte, ready func(int)) ([]catalog.Location, error)
+	Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(int)) ([]storage.Location, error)
 }
 
 // read returns a segment's checked bytes in buf. While reads find damaged shards, it tries again with other

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -15,9 +16,9 @@ import (
 // liars stands for hosts of which those numbered above 30 claim shards that they do not have.
 type liars struct{ content string }
 
-func (l liars) Read(_ context.Context, g catalog.Generation, _ int64, dst []byte, _ func(int)) (damaged []catalog.Location, err error) {
+func (l liars) Read(_ context.Context, g storage.Generation, _ int64, dst []byte, _ func(int)) (damaged []storage.Location, err error) {
 	for at := range g.Pieces() {
-		if at.Node > catalog.Shards {
+		if at.Node > storage.Shards {
 			damaged, err = append(damaged, at), shardio.ErrUnreadable
 		}
 	}
@@ -26,13 +27,13 @@ func (l liars) Read(_ context.Context, g catalog.Generation, _ int64, dst []byte
 }
 
 func TestReadPassesOverFalseClaimsAndChecksTheSegment(t *testing.T) {
-	x := index{Backup: catalog.Backup{ID: 1}, Sums: [][sha256.Size]byte{sha256.Sum256([]byte("good"))},
-		Segments: []catalog.Generation{{Ref: bundle.Ref{Gen: Reserved | 1, BodyLen: 4}}}}
+	x := index{Backup: storage.Backup{ID: 1}, Sums: [][sha256.Size]byte{sha256.Sum256([]byte("good"))},
+		Segments: []storage.Generation{{Ref: bundle.Ref{Gen: Reserved | 1, BodyLen: 4}}}}
 	s := newSurvey(piece.Client{}, rpc.Secret{})
-	for shard := range catalog.Shards {
-		holders := []holding{{host: catalog.Node{ID: catalog.NodeID(1 + shard)}}}
+	for shard := range storage.Shards {
+		holders := []holding{{host: storage.Node{ID: catalog.NodeID(1 + shard)}}}
 		for liar := range catalog.NodeID(20) {
-			holders = append(holders, holding{host: catalog.Node{ID: catalog.Shards + 1 + liar}})
+			holders = append(holders, holding{host: storage.Node{ID: storage.Shards + 1 + liar}})
 		}
 		s.holdings[shardName(1, 0, shard)] = holders
 	}

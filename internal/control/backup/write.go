@@ -20,6 +20,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/format/bundle"
@@ -29,7 +30,7 @@ import (
 )
 
 // TakeMethod has the leader take a backup now. Call it with remote.CallLong.
-const TakeMethod rpc.Method[struct{}, catalog.Backup] = "/v1/backup"
+const TakeMethod rpc.Method[struct{}, storage.Backup] = "/v1/backup"
 
 // RenewMethod has the leader replace backups that have outlived the grace, so that cleanup can free the bundles
 // that only they need. Call it with remote.CallLong.
@@ -67,7 +68,7 @@ func NewWriter(cfg Config) *Writer {
 
 // Register adds TakeMethod and RenewMethod.
 func (w *Writer) Register(mux *http.ServeMux) {
-	TakeMethod.Handle(mux, func(ctx context.Context, _ struct{}) (catalog.Backup, error) {
+	TakeMethod.Handle(mux, func(ctx context.Context, _ struct{}) (storage.Backup, error) {
 		b, err := w.Take(ctx)
 		return b, conflict(err)
 	})
@@ -83,15 +84,15 @@ func conflict(err error) error {
 }
 
 // local reads the list of backups and the hosts from this node's catalog.
-func (w *Writer) local() (state catalog.Backups, hosts []catalog.Node, err error) {
+func (w *Writer) local() (state storage.Backups, hosts []storage.Node, err error) {
 	err = w.cfg.View(func(r pebble.Reader) (err error) {
 		v := catalog.NewView(r)
-		if state = v.Backups(); len(state.Kept) > 0 {
-			hosts, err = catalog.ListNodes{}.Run(v)
+		if state = storage.ReadBackups(v); len(state.Kept) > 0 {
+			hosts, err = storage.ListNodes{}.Run(v)
 		}
 		return err
 	})
-	return state, slices.DeleteFunc(hosts, func(n catalog.Node) bool { return n.Role != catalog.Host }), err
+	return state, slices.DeleteFunc(hosts, func(n storage.Node) bool { return n.Role != storage.Host }), err
 }
 
 // Lead takes backups and looks after them until ctx ends.
@@ -111,7 +112,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 	}
 	first, failures := time.Now().Add(min(period, retryAfter)), 0
 	for {
-		state, err := remote.Read(ctx, w.cfg.Cluster, catalog.GetBackups{})
+		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
 		due := first
 		if n := len(state.Kept); n > 0 {
 			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
@@ -136,26 +137,26 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 }
 
 // Take writes a backup that holds everything committed before the call.
-func (w *Writer) Take(ctx context.Context) (catalog.Backup, error) {
+func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()
 	if _, err := w.settle(ctx); err != nil {
-		return catalog.Backup{}, err
+		return storage.Backup{}, err
 	}
 	return w.take(ctx)
 }
 
 // take is Take for a caller that holds w.taking and has run settle.
-func (w *Writer) take(ctx context.Context) (catalog.Backup, error) {
-	state, err := remote.Do(ctx, w.cfg.Cluster, catalog.BeginBackup{KeepFor: w.cfg.GCGrace})
+func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
+	state, err := remote.Do(ctx, w.cfg.Cluster, storage.BeginBackup{KeepFor: w.cfg.GCGrace})
 	if err != nil {
-		return catalog.Backup{}, err
+		return storage.Backup{}, err
 	}
 	defer func() { w.prune(ctx, state) }()
-	x := index{Backup: catalog.Backup{ID: state.Latest, Time: time.Now().UTC().Truncate(time.Second)}}
+	x := index{Backup: storage.Backup{ID: state.Latest, Time: time.Now().UTC().Truncate(time.Second)}}
 	err = w.cfg.View(func(r pebble.Reader) error {
 		v := catalog.NewView(r)
-		if v.Backups().Latest != x.ID {
+		if storage.ReadBackups(v).Latest != x.ID {
 			return consensus.ErrNotLeader
 		}
 		if v.Version() >= catalog.V2 {
@@ -167,12 +168,12 @@ func (w *Writer) take(ctx context.Context) (catalog.Backup, error) {
 	if err != nil {
 		return x.Backup, err
 	}
-	var up []catalog.Node
+	var up []storage.Node
 	x.Hosts, up = w.hosts()
-	if n := w.spread(ctx, x, up); n < catalog.Shards {
-		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, catalog.Shards)
+	if n := w.spread(ctx, x, up); n < storage.Shards {
+		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, storage.Shards)
 	}
-	if state, err = remote.Do(ctx, w.cfg.Cluster, catalog.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
+	if state, err = remote.Do(ctx, w.cfg.Cluster, storage.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
 		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", time.Since(x.Time))
 		lastBackup.Set(float64(x.Time.Unix()))
 	}
@@ -198,7 +199,7 @@ func (s *segments) Write(p []byte) (n int, err error) {
 }
 
 func (s *segments) place(data []byte) error {
-	g := catalog.Generation{Ref: bundle.Ref{Gen: Reserved | s.x.ID, BodyLen: uint32(len(data))}, Shards: make(catalog.Pieces, catalog.Shards)}
+	g := storage.Generation{Ref: bundle.Ref{Gen: Reserved | s.x.ID, BodyLen: uint32(len(data))}, Shards: make(storage.Pieces, storage.Shards)}
 	rand.Read(g.Key[:])
 	s.x.Sums = append(s.x.Sums, sha256.Sum256(data))
 	attempt := segmentAttempt(len(s.x.Segments))
@@ -215,7 +216,7 @@ func (s *segments) place(data []byte) error {
 		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
 		for _, r := range placed.Receipts {
 			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
-			g.Shards[r.Index] = catalog.Piece{Node: r.Node, Attempt: attempt, Life: host.Life}
+			g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: host.Starts}
 		}
 		return err
 	})
@@ -225,8 +226,8 @@ func (s *segments) place(data []byte) error {
 }
 
 // hosts lists all hosts, and those that answer.
-func (w *Writer) hosts() (all, up []catalog.Node) {
-	for _, m := range w.cfg.Cluster.Roster().WithRole(catalog.Host) {
+func (w *Writer) hosts() (all, up []storage.Node) {
+	for _, m := range w.cfg.Cluster.Roster().WithRole(storage.Host) {
 		if all = append(all, m.Node); m.Up {
 			up = append(up, m.Node)
 		}
@@ -235,9 +236,9 @@ func (w *Writer) hosts() (all, up []catalog.Node) {
 }
 
 // spread gives hosts the index, so that a restore can start from any, and returns how many took it.
-func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int {
+func (w *Writer) spread(ctx context.Context, x index, hosts []storage.Node) int {
 	sealed := x.seal(w.cfg.Secret)
-	errs := onEach(ctx, hosts, func(ctx context.Context, host catalog.Node) error {
+	errs := onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		return persist(ctx, func() error {
 			_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(x.ID), Len: int64(len(sealed)), Repair: true},
 				func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
@@ -248,9 +249,9 @@ func (w *Writer) spread(ctx context.Context, x index, hosts []catalog.Node) int 
 }
 
 // prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
-func (w *Writer) prune(ctx context.Context, state catalog.Backups) {
+func (w *Writer) prune(ctx context.Context, state storage.Backups) {
 	_, up := w.hosts()
-	onEach(ctx, up, func(ctx context.Context, host catalog.Node) error {
+	onEach(ctx, up, func(ctx context.Context, host storage.Node) error {
 		pieces, _ := list(ctx, w.store, host)
 		var names []piece.Name
 		for _, p := range pieces {

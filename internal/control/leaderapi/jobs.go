@@ -2,6 +2,7 @@ package leaderapi
 
 import (
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
 
@@ -40,10 +41,10 @@ type Ticket struct {
 // Job is work on one generation. Running one twice, or late, is harmless.
 type Job struct {
 	Ticket
-	Generation catalog.Generation
+	Generation storage.Generation
 	Write      []uint8            // shards to code and place
 	Move       []uint8            // shards to copy to other hosts
-	Check      []catalog.Location // pieces to read in full
+	Check      []storage.Location // pieces to read in full
 	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
 	Spot       bool               // read only the last block of each, and report only the Bad
 }
@@ -63,15 +64,15 @@ type Result struct {
 	Error  string
 	Stored int // pieces that the catalog accepted
 
-	Good   []catalog.Location
-	Bad    []catalog.Location // absent or corrupt on every try
-	Silent []catalog.Location // their nodes gave no answer
+	Good   []storage.Location
+	Bad    []storage.Location // absent or corrupt on every try
+	Silent []storage.Location // their nodes gave no answer
 
 	// Right and Wrong are the outcome of a Rebuild. The Right shards are also in Good, and the Wrong ones are not.
-	Right, Wrong []catalog.Location
+	Right, Wrong []storage.Location
 	// Broken means that enough shards could be read, but do not make the bundle. All are then Wrong.
 	Broken bool
 
-	Written []catalog.Location // the shards among the Stored
-	Unkept  []catalog.Location // shards that were acknowledged and could not be read back, and so were not recorded
+	Written []storage.Location // the shards among the Stored
+	Unkept  []storage.Location // shards that were acknowledged and could not be read back, and so were not recorded
 }

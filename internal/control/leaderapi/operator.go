@@ -7,7 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/rpc"
 )
@@ -22,7 +22,7 @@ const (
 	FsckMethod rpc.Method[FsckRequest, FsckReport] = "/v1/keeper/fsck"
 	// SuspectMethod names pieces that a reader found absent or corrupt. A stager
 	// checks them before they stop counting, so a false alarm is harmless.
-	SuspectMethod rpc.Method[[]catalog.Location, struct{}] = "/v1/keeper/suspect"
+	SuspectMethod rpc.Method[[]storage.Location, struct{}] = "/v1/keeper/suspect"
 )
 
 // LoadReport names the heartbeat report in which a gateway counts, as a uint64,
@@ -38,7 +38,7 @@ type Status struct {
 	LogicalBytes int64         `json:"logical_bytes"`
 	UniqueBytes  int64         `json:"unique_bytes"`
 	// ShardsLeft counts placed bundles by how many of their shards are within reach.
-	ShardsLeft [catalog.Shards + 1]int64 `json:"shards_left"`
+	ShardsLeft [storage.Shards + 1]int64 `json:"shards_left"`
 	// CensusAgeSeconds is the age of Degraded, Lost and ShardsLeft, which take a while to count in a large catalog.
 	CensusAgeSeconds float64      `json:"census_age_seconds"`
 	Repair           RepairStatus `json:"repair"`
@@ -108,7 +108,7 @@ const (
 // NodeStatus is one stager, gateway or host.
 type NodeStatus struct {
 	Name     string       `json:"name"`
-	Role     catalog.Role `json:"role"`
+	Role     storage.Role `json:"role"`
 	URL      string       `json:"url"`
 	Domain   string       `json:"domain,omitempty"`
 	State    NodeState    `json:"state"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -25,20 +26,20 @@ const (
 	forRoutine
 )
 
-func (l *leader) suspect(_ context.Context, pieces []catalog.Location) (none struct{}, err error) {
+func (l *leader) suspect(_ context.Context, pieces []storage.Location) (none struct{}, err error) {
 	if len(pieces) > maxSuspects {
 		return none, rpc.Errorf(http.StatusBadRequest, "a report names at most %d pieces", maxSuspects)
 	}
 	var tasks []*task
-	p, doubted := l.picture.Load(), map[uint64][]catalog.Location{}
+	p, doubted := l.picture.Load(), map[uint64][]storage.Location{}
 	err = l.read(func(v *catalog.View) {
 		for _, at := range pieces {
-			if piece, ok := v.Piece(at); ok && p.reaches(piece) {
+			if piece, ok := storage.PieceAt(v, at); ok && p.reaches(piece) {
 				doubted[at.Gen] = append(doubted[at.Gen], at)
 			}
 		}
 		for gen, pieces := range doubted {
-			g, _ := v.Generation(gen)
+			g, _ := storage.GenerationByID(v, gen)
 			tasks = append(tasks, p.check(&g, leaderapi.Recheck, pieces, rebuilt))
 		}
 	})
@@ -47,14 +48,14 @@ func (l *leader) suspect(_ context.Context, pieces []catalog.Location) (none str
 }
 
 // check makes a task that reads the given pieces.
-func (p *picture) check(g *catalog.Generation, kind leaderapi.Kind, pieces []catalog.Location, d depth) *task {
+func (p *picture) check(g *storage.Generation, kind leaderapi.Kind, pieces []storage.Location, d depth) *task {
 	t := p.task(leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g, Check: pieces, Rebuild: d == rebuilt})
 	t.check, t.depth = pieces, d
 	return t
 }
 
 // readable lists g's pieces on nodes that are up. If only is not 0, it lists just those on that node.
-func (p *picture) readable(g *catalog.Generation, only catalog.NodeID) (pieces []catalog.Location) {
+func (p *picture) readable(g *storage.Generation, only catalog.NodeID) (pieces []storage.Location) {
 	for at := range g.Pieces() {
 		if n := p.node(at.Node); n.up && !n.Lost && (only == 0 || only == at.Node) {
 			pieces = append(pieces, at)
@@ -86,13 +87,13 @@ func (l *leader) auditor() func() error {
 			return nil
 		}
 		if next == 0 {
-			if err := l.read(func(v *catalog.View) { next = v.IssuedID(rand.Float64()) }); err != nil {
+			if err := l.read(func(v *catalog.View) { next = storage.IssuedID(v, rand.Float64()) }); err != nil {
 				return err
 			}
 		}
 		var tasks []*task
 		p, due := l.picture.Load(), int(owed)
-		next, err = l.walk(next, due, func(_ *catalog.View, g *catalog.Generation) {
+		next, err = l.walk(next, due, func(_ *catalog.View, g *storage.Generation) {
 			if pieces := p.readable(g, 0); len(pieces) > 0 && !p.cutOff {
 				tasks = append(tasks, p.check(g, leaderapi.Audit, pieces, rebuilt))
 			}
@@ -140,7 +141,7 @@ func (l *leader) auditSuspects() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for id, n := range l.live.nodes {
-		if from := n.badGen; from != 0 && n.Role == catalog.Host && !n.searching && l.searches < inventories {
+		if from := n.badGen; from != 0 && n.Role == storage.Host && !n.searching && l.searches < inventories {
 			n.badGen, n.searching = 0, true
 			l.searches++
 			l.work.Go(func() {
@@ -162,8 +163,8 @@ func (l *leader) searchHost(id catalog.NodeID, start uint64) (err error) {
 	for from := start; !wrapped || from < start; {
 		var tasks []*task
 		p := l.picture.Load()
-		if from, err = l.walk(from, walkGens, func(_ *catalog.View, g *catalog.Generation) {
-			sound := slices.ContainsFunc(g.Shards, func(piece catalog.Piece) bool { return piece.Node == id && p.reaches(piece) })
+		if from, err = l.walk(from, walkGens, func(_ *catalog.View, g *storage.Generation) {
+			sound := slices.ContainsFunc(g.Shards, func(piece storage.Piece) bool { return piece.Node == id && p.reaches(piece) })
 			if sound && (!wrapped || g.Ref.Gen < start) {
 				tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, id), wholePiece))
 			}

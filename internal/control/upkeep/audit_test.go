@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
 
 // check stands for a stager that finds pieces good or bad. read counts its reads of each.
-func (r *rig) check(t *testing.T, bad func(catalog.Location) bool) (read func() map[catalog.Location]int) {
+func (r *rig) check(t *testing.T, bad func(storage.Location) bool) (read func() map[storage.Location]int) {
 	ctx, stop := context.WithCancel(r.ctx)
-	reads := map[catalog.Location]int{}
+	reads := map[storage.Location]int{}
 	var stager sync.WaitGroup
 	r.began = time.Time{}
 	stager.Go(func() {
@@ -36,12 +37,12 @@ func (r *rig) check(t *testing.T, bad func(catalog.Location) bool) (read func() 
 			}
 		}
 	})
-	return func() map[catalog.Location]int { stop(); stager.Wait(); return reads }
+	return func() map[storage.Location]int { stop(); stager.Wait(); return reads }
 }
 
-func (r *rig) missing() (pieces []catalog.Location) {
+func (r *rig) missing() (pieces []storage.Location) {
 	r.control.View(func(v *catalog.View) {
-		for g := range v.Generations(0) {
+		for g := range storage.Generations(v, 0) {
 			for at, p := range g.Pieces() {
 				if p.Missing {
 					pieces = append(pieces, at)
@@ -56,11 +57,11 @@ func inOrder(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
 
 func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
 	r := newRig(t, 30, 1)
-	var shards []catalog.Location
+	var shards []storage.Location
 	for range 20 {
 		shards = append(shards, r.place(inOrder)...)
 	}
-	read := r.check(t, func(at catalog.Location) bool { return at == shards[11] })
+	read := r.check(t, func(at storage.Location) bool { return at == shards[11] })
 	r.AuditEvery = time.Nanosecond
 	step := r.auditor()
 	if r.noteBusy(); step() != nil || r.audited.Load() != 0 {
@@ -79,14 +80,14 @@ func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
 
 func TestOneBadShardLeadsToTheOthersOnItsHost(t *testing.T) {
 	r := newRig(t, 30, 1)
-	var shards []catalog.Location
+	var shards []storage.Location
 	for range 150 {
 		shards = append(shards, r.place(inOrder)...)
 	}
 	// The search starts near the end, wraps round, and stops after a long clean run.
-	bad := []catalog.Location{shards[3], shards[30], shards[140], shards[149]}
-	read := r.check(t, func(at catalog.Location) bool { return slices.Contains(bad, at) })
-	must.Get(r.suspect(r.ctx, []catalog.Location{shards[140], shards[141], {Node: 4, Gen: 1 << 40}}))
+	bad := []storage.Location{shards[3], shards[30], shards[140], shards[149]}
+	read := r.check(t, func(at storage.Location) bool { return slices.Contains(bad, at) })
+	must.Get(r.suspect(r.ctx, []storage.Location{shards[140], shards[141], {Node: 4, Gen: 1 << 40}}))
 	for deadline := time.Now().Add(time.Minute); len(r.missing()) < len(bad) && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		must.Do(r.auditSuspects())
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
@@ -18,7 +19,7 @@ type census struct {
 	began time.Time
 	took  time.Duration
 
-	short          [catalog.Shards]int64 // placed bundles, by the shards within reach
+	short          [storage.Shards]int64 // placed bundles, by the shards within reach
 	spoilt         int64                 // bundles that cannot be rebuilt, and that no committed file uses
 	exposed, lost  int64
 	waiting, bytes int64                    // bundles that need repair, whether or not it can start, and their size
@@ -53,7 +54,7 @@ func newTally(p *picture) *tally {
 	return &tally{census: c, p: p}
 }
 
-func (c *tally) add(v *catalog.View, g *catalog.Generation) {
+func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	p := c.p
 	_, moving := p.crowded(g)
 	if len(c.draining) > 0 && c.countDraining(g) {
@@ -63,18 +64,18 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 	if domain := p.vitalDomain(g, near, moving); domain != "" {
 		c.vital[domain] = true
 	}
-	if near.Shards == catalog.Shards && !moving {
+	if near.Shards == storage.Shards && !moving {
 		return
 	}
-	current := !v.Superseded(g.Ref.Gen) // a superseded generation is repaired, but only backups need it, so it is not counted
-	if current && g.Placed && near.Shards < catalog.Shards {
+	current := !storage.IsSuperseded(v, g.Ref.Gen) // a superseded generation is repaired, but only backups need it, so it is not counted
+	if current && g.Placed && near.Shards < storage.Shards {
 		c.short[near.Shards]++
 	}
 	if current && !g.Placed && !near.Durable() {
 		c.exposed++
 	}
 	if !health(g, p.remains).Readable() {
-		if current && v.Referenced(g.Ref.Hash) {
+		if current && storage.IsReferenced(v, g.Ref.Hash) {
 			c.lost++
 		} else {
 			c.spoilt++
@@ -87,7 +88,7 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 		}
 		return
 	}
-	if len(g.Copies) > 0 || health(g, p.holds).Shards == catalog.Shards && !moving {
+	if len(g.Copies) > 0 || health(g, p.holds).Shards == storage.Shards && !moving {
 		return
 	}
 	c.waiting++
@@ -100,7 +101,7 @@ func (c *tally) add(v *catalog.View, g *catalog.Generation) {
 }
 
 // countDraining counts g's pieces on draining nodes, and reports whether there are any.
-func (c *tally) countDraining(g *catalog.Generation) (found bool) {
+func (c *tally) countDraining(g *storage.Generation) (found bool) {
 	p := c.p
 	for at, piece := range g.Pieces() {
 		// A missing piece need not move. The wrong shards of a lost bundle must, since they still give most of its chunks.
@@ -136,9 +137,9 @@ const walkGens = 1 << 14
 
 // walk calls visit, which must not block, for up to limit generations from the
 // given one. It returns where to go on, or 0 at the end.
-func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *catalog.Generation)) (next uint64, err error) {
+func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *storage.Generation)) (next uint64, err error) {
 	err = l.read(func(v *catalog.View) {
-		for g := range v.Generations(from) {
+		for g := range storage.Generations(v, from) {
 			if limit--; limit < 0 {
 				next = g.Ref.Gen
 				return
@@ -166,7 +167,7 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 	}
 	if old := l.census.Load(); old != nil {
 		troubled := old.degraded()+old.exposed+old.lost+old.spoilt+old.waiting > 0 || len(old.draining) > 0 || !p.calm() || p.lopsided() && (len(old.vital) == 0) == (meta.Placed > 0)
-		if old.by.version == p.version && old.marks == marks && (old.step == meta.Step || !troubled) {
+		if old.by.version == p.version && old.marks == marks && (old.step == meta.LastCommand || !troubled) {
 			current := *old
 			current.began = time.Now()
 			l.census.Store(&current)
@@ -177,7 +178,7 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 		}
 	}
 	c := newTally(p)
-	c.step, c.marks, c.began = meta.Step, marks, time.Now()
+	c.step, c.marks, c.began = meta.LastCommand, marks, time.Now()
 	for from := uint64(1); from != 0; {
 		if from, err = l.walk(from, walkGens, c.add); err != nil || ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())

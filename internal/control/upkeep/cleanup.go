@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -23,9 +26,9 @@ const longestAttempt = 30 * time.Minute
 func (l *leader) closeStaleAttempts() error {
 	var stale []uint64
 	err := l.read(func(v *catalog.View) {
-		for a := range v.Attempts() {
-			owner := v.Node(a.Owner)
-			orphaned := a.Owner != 0 && (owner.ID == 0 || owner.Lost || owner.Life != a.Life)
+		for a := range storage.Attempts(v) {
+			owner := storage.NodeByID(v, a.Owner)
+			orphaned := a.Owner != 0 && (owner.ID == 0 || owner.Lost || owner.Starts != a.OwnerStarts)
 			if orphaned || time.Since(a.Opened) > longestAttempt {
 				if stale = append(stale, a.ID); len(stale) == stepPieces {
 					return
@@ -34,7 +37,7 @@ func (l *leader) closeStaleAttempts() error {
 		}
 	})
 	if err == nil && len(stale) > 0 {
-		_, err = remote.Do(l.ctx, l.Cluster, catalog.CloseAttempts{IDs: stale})
+		_, err = remote.Do(l.ctx, l.Cluster, storage.CloseAttempts{IDs: stale})
 	}
 	return err
 }
@@ -56,7 +59,7 @@ func (l *leader) releaser() func() error {
 
 func (l *leader) release(ctx context.Context) (err error) {
 	for more := true; more && err == nil; {
-		more, err = remote.Do(ctx, l.Cluster, catalog.Release{})
+		more, err = remote.Do(ctx, l.Cluster, repos.Release{})
 	}
 	return err
 }
@@ -65,7 +68,7 @@ func (l *leader) release(ctx context.Context) (err error) {
 // change of leader neither skips a pass nor puts it off.
 func (l *leader) cleanIfDue() error {
 	var last time.Time
-	if err := l.read(func(v *catalog.View) { last = v.LastCleanup() }); err != nil || time.Since(last) < l.GCEvery {
+	if err := l.read(func(v *catalog.View) { last = files.LastCleanup(v) }); err != nil || time.Since(last) < l.GCEvery {
 		return err
 	}
 	report, err := l.gc(l.ctx, struct{}{})
@@ -86,14 +89,14 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 	if err := l.release(ctx); err != nil {
 		return r, err
 	}
-	if err := l.sweep(ctx, catalog.Sweep{Grace: l.GCGrace}, &r); err != nil {
+	if err := l.sweep(ctx, files.Sweep{Grace: l.GCGrace}, &r); err != nil {
 		return r, err
 	}
 	if r.BytesForBackups > 0 {
 		// A backup that has outlived the grace goes as soon as a newer one exists.
 		if _, err := remote.CallLong(ctx, l.Cluster, backup.RenewMethod, struct{}{}); !l.failed("renewing the backups", err) {
 			r.BytesForBackups = 0
-			if err := l.sweep(ctx, catalog.Sweep{Grace: l.GCGrace, Superseded: true}, &r); err != nil {
+			if err := l.sweep(ctx, files.Sweep{Grace: l.GCGrace, Superseded: true}, &r); err != nil {
 				return r, err
 			}
 		}
@@ -103,13 +106,13 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 		return r, err
 	}
 	r.StrayPieces, r.Unreached = found.strays, l.picture.Load().names(unreached)
-	_, err = remote.Do(ctx, l.Cluster, catalog.FinishCleanup{})
+	_, err = remote.Do(ctx, l.Cluster, files.FinishCleanup{})
 	return r, err
 }
 
 // sweep runs the steps of a pass from the given one on, deletes what they condemn, and adds to the report.
-func (l *leader) sweep(ctx context.Context, first catalog.Sweep, r *leaderapi.GCReport) error {
-	var condemned []catalog.Location
+func (l *leader) sweep(ctx context.Context, first files.Sweep, r *leaderapi.GCReport) error {
+	var condemned []storage.Location
 	for step := &first; step != nil; {
 		swept, err := remote.Do(ctx, l.Cluster, *step)
 		if err != nil {
@@ -129,8 +132,8 @@ func (l *leader) sweep(ctx context.Context, first catalog.Sweep, r *leaderapi.GC
 	return nil
 }
 
-func (l *leader) deleteAll(ctx context.Context, pieces []catalog.Location) {
-	byNode := map[catalog.NodeID][]catalog.Location{}
+func (l *leader) deleteAll(ctx context.Context, pieces []storage.Location) {
+	byNode := map[catalog.NodeID][]storage.Location{}
 	for _, at := range pieces {
 		byNode[at.Node] = append(byNode[at.Node], at)
 	}
@@ -154,7 +157,7 @@ func (l *leader) inventoryAll(ctx context.Context) (sum inventoried, unreached m
 		return sum, nil, err
 	}
 	p, unreached := l.picture.Load(), map[catalog.NodeID]bool{}
-	for _, role := range []catalog.Role{catalog.Stager, catalog.Host} {
+	for _, role := range []storage.Role{storage.Stager, storage.Host} {
 		nodes := p.reachable(role)
 		found, err := l.inventory(ctx, role, nodes)
 		if err != nil {

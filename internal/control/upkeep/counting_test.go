@@ -17,7 +17,7 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 			w := newWatch(40, 0)
 			w.pass(1)
 			host := &w.records[0]
-			if host.Life, host.Verified = 2, false; sameDisk {
+			if host.Starts, host.Verified = 2, false; sameDisk {
 				host.Carried = 2
 			}
 			placed, staged := placedOn(1, 1), placedOn(1, 1)
@@ -43,7 +43,7 @@ func TestHostThatKeepsCrashingBeforeItsInventoryIsLost(t *testing.T) {
 	w := newWatch(40, 0)
 	for range 20 {
 		if host := &w.records[8]; !host.Lost {
-			host.Life, host.Carried, host.Verified = host.Life+1, host.Life+1, false
+			host.Starts, host.Carried, host.Verified = host.Starts+1, host.Starts+1, false
 		}
 		for _, w.silent[9] = range []bool{false, true} {
 			if lost := w.pass(5); slices.Equal(lost, []catalog.NodeID{9}) {

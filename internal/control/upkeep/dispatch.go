@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -66,12 +67,12 @@ func (l *leader) watchStaged() {
 		var tasks []*task
 		fresh := false
 		l.failed("reading the staged bundles", l.read(func(v *catalog.View) {
-			for gen := range v.Staged(0) {
+			for gen := range storage.StagedSince(v, 0) {
 				if now[gen] = true; seen[gen] && !all {
 					continue
 				}
 				fresh = fresh || !seen[gen]
-				g, _ := v.Generation(gen)
+				g, _ := storage.GenerationByID(v, gen)
 				for _, kind := range []leaderapi.Kind{leaderapi.Copy, leaderapi.Place} {
 					if job, ok := p.plan(&g, kind); ok {
 						tasks = append(tasks, p.task(job))
@@ -149,7 +150,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			if t.sent {
 				continue
 			}
-			g, _ := v.Generation(t.Gen)
+			g, _ := storage.GenerationByID(v, t.Gen)
 			job, ok := p.plan(&g, t.Kind)
 			for at := range g.Pieces() {
 				if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
@@ -165,7 +166,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			}
 			t.sent, t.lives = true, map[catalog.NodeID]uint32{}
 			for _, at := range job.Check {
-				t.lives[at.Node] = v.Node(at.Node).Life
+				t.lives[at.Node] = storage.NodeByID(v, at.Node).Starts
 			}
 			if t.failures%2 == 1 { // copying from a draining host may be what failed, so every other try rebuilds
 				job.Write, job.Move = append(job.Write, job.Move...), nil
@@ -194,7 +195,7 @@ func (l *leader) done(ctx context.Context, r leaderapi.Result) (none struct{}, e
 	var next *task
 	if err := l.read(func(v *catalog.View) {
 		p := l.picture.Load()
-		g, _ := v.Generation(t.Gen)
+		g, _ := storage.GenerationByID(v, t.Gen)
 		if job, ok := p.plan(&g, t.Kind); ok {
 			next = p.task(job)
 		}

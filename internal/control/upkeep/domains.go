@@ -3,11 +3,12 @@ package upkeep
 import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 )
 
 // respellDomains joins the failure domains that the first release stored under several spellings.
 func (l *leader) respellDomains() error {
-	rename := catalog.RenameDomains{To: map[string]string{}}
+	rename := storage.RenameDomains{To: map[string]string{}}
 	for _, n := range l.picture.Load().nodes {
 		if n.Domain != n.site {
 			rename.To[n.Domain] = n.site
@@ -21,7 +22,7 @@ func (l *leader) respellDomains() error {
 }
 
 // lopsided reports whether a bundle can be placed with too many shards in one failure domain to survive its loss.
-func (p *picture) lopsided() bool { return p.largestShare > catalog.Shards-catalog.ShardsNeeded }
+func (p *picture) lopsided() bool { return p.largestShare > storage.Shards-storage.ShardsNeeded }
 
 // mostInOneDomain is the most shards of a bundle that placement may give to one
 // failure domain. The catalog applies its cap to each spelling of a name.
@@ -39,9 +40,9 @@ func (p *picture) mostInOneDomain() (most int) {
 // vitalDomain names a failure domain without which a readable bundle could not be rebuilt, if there is one. near
 // counts the pieces within reach, and crowded says that some domain may be over its cap. Those two settle nearly
 // every bundle without counting.
-func (p *picture) vitalDomain(g *catalog.Generation, near catalog.Health, crowded bool) (vital string) {
+func (p *picture) vitalDomain(g *storage.Generation, near storage.Health, crowded bool) (vital string) {
 	withinCap := !crowded && len(p.targets) > 1
-	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= catalog.ShardsNeeded {
+	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= storage.ShardsNeeded {
 		return ""
 	}
 	total, most := 0, 0
@@ -57,7 +58,7 @@ func (p *picture) vitalDomain(g *catalog.Generation, near catalog.Health, crowde
 			}
 		}
 	}
-	if total < catalog.ShardsNeeded || total-most >= catalog.ShardsNeeded {
+	if total < storage.ShardsNeeded || total-most >= storage.ShardsNeeded {
 		return ""
 	}
 	return vital

@@ -21,9 +21,9 @@ func (r *rig) hear(silent int) {
 	for id, n := range r.live.nodes {
 		now := time.Now()
 		if int(id) > len(r.live.nodes)-silent {
-			r.live.observe(id, rpc.Health{}, context.DeadlineExceeded, n.Life, now, now.Add(hostPatience))
+			r.live.observe(id, rpc.Health{}, context.DeadlineExceeded, n.Starts, now, now.Add(hostPatience))
 		} else {
-			r.live.observe(id, rpc.Health{Boot: n.Boot, Capacity: 1 << 30}, nil, n.Life, now, now.Add(time.Hour))
+			r.live.observe(id, rpc.Health{Boot: n.BootID, Capacity: 1 << 30}, nil, n.Starts, now, now.Add(time.Hour))
 		}
 	}
 	must.Do(r.refresh())

@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
@@ -44,20 +45,20 @@ type evidence struct {
 	orphans   int        // of no stored bundle: deleted here, or from another cluster
 	whole     bool       // the counts cover the whole folder
 
-	readable []catalog.Location // a few own, replaced or elsewhere pieces, to be read as proof
+	readable []storage.Location // a few own, replaced or elsewhere pieces, to be read as proof
 
 }
 
-func (e *evidence) add(v *catalog.View, n catalog.Node, have piece.Info) {
+func (e *evidence) add(v *catalog.View, n storage.Node, have piece.Info) {
 	seen, _ := identify(v, n.ID, have)
 	at := seen.at
-	switch piece, listed := v.Piece(at); {
+	switch piece, listed := storage.PieceAt(v, at); {
 	case at.Gen >= backup.Reserved && at.Gen-backup.Reserved <= v.Meta().LastID:
 		return
 	case max(at.Gen, at.Attempt) > v.Meta().LastID:
 		e.alien++
 		return
-	case listed && (!seen.fits || piece.Life == n.Life), !listed && !v.Condemned(at):
+	case listed && (!seen.fits || piece.NodeStarts == n.Starts), !listed && !storage.IsCondemned(v, at):
 		return // no evidence: it is damaged, or was written after the node started
 	case !seen.stored:
 		e.orphans++
@@ -78,17 +79,17 @@ func (e *evidence) add(v *catalog.View, n catalog.Node, have piece.Info) {
 }
 
 // recognised returns the nodes whose folders are their own, and adds the others to failed.
-func (l *leader) recognised(ctx context.Context, nodes []catalog.Node, failed map[catalog.NodeID]error) []catalog.Node {
-	for i, err := range rpc.Each(nodes, func(n catalog.Node) error { return l.checkFolder(ctx, n) }) {
+func (l *leader) recognised(ctx context.Context, nodes []storage.Node, failed map[catalog.NodeID]error) []storage.Node {
+	for i, err := range rpc.Each(nodes, func(n storage.Node) error { return l.checkFolder(ctx, n) }) {
 		if err != nil {
 			failed[nodes[i].ID] = err
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(nodes), func(n catalog.Node) bool { return failed[n.ID] != nil })
+	return slices.DeleteFunc(slices.Clone(nodes), func(n storage.Node) bool { return failed[n.ID] != nil })
 }
 
 // checkFolder judges a node's folder if it has neither a stamp nor an inventory in this life, and notes the outcome.
-func (l *leader) checkFolder(ctx context.Context, n catalog.Node) (err error) {
+func (l *leader) checkFolder(ctx context.Context, n storage.Node) (err error) {
 	var why string
 	if !n.Verified && l.healthOf(n).Disk == 0 {
 		why, err = l.judgeFolder(ctx, n)
@@ -103,9 +104,9 @@ func (l *leader) checkFolder(ctx context.Context, n catalog.Node) (err error) {
 }
 
 // healthOf is the last answer to a probe from the incarnation that n describes, or zero.
-func (l *leader) healthOf(n catalog.Node) (h rpc.Health) {
+func (l *leader) healthOf(n storage.Node) (h rpc.Health) {
 	l.withVitals(n.ID, func(v *vitals) {
-		if v.health.Boot == n.Boot {
+		if v.health.Boot == n.BootID {
 			h = v.health
 		}
 	})
@@ -113,7 +114,7 @@ func (l *leader) healthOf(n catalog.Node) (h rpc.Health) {
 }
 
 // judgeFolder says why a folder is not the node's own. It returns "" if the folder is.
-func (l *leader) judgeFolder(ctx context.Context, n catalog.Node) (why string, err error) {
+func (l *leader) judgeFolder(ctx context.Context, n storage.Node) (why string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
 	e, err := l.sample(ctx, n)
@@ -148,15 +149,15 @@ func (l *leader) judgeFolder(ctx context.Context, n catalog.Node) (why string, e
 
 // keepUnexplained tells the catalog to spare the node's unexplained pieces. It returns once this node has applied
 // that, because the sweep for strays reads the local catalog.
-func (l *leader) keepUnexplained(ctx context.Context, n catalog.Node) error {
-	if _, err := remote.Do(ctx, l.Cluster, catalog.KeepUnexplained{ID: n.ID}); err != nil {
+func (l *leader) keepUnexplained(ctx context.Context, n storage.Node) error {
+	if _, err := remote.Do(ctx, l.Cluster, storage.KeepUnexplained{ID: n.ID}); err != nil {
 		return err
 	}
 	return l.confirm(ctx)
 }
 
 // sample lists the start of a folder, until it has seen enough pieces that say whose it is.
-func (l *leader) sample(ctx context.Context, n catalog.Node) (e evidence, _ error) {
+func (l *leader) sample(ctx context.Context, n storage.Node) (e evidence, _ error) {
 	pages := 0
 	for page, err := range l.pages(ctx, n, piece.Range{ToGen: math.MaxUint64}) {
 		if err == nil {
@@ -175,10 +176,10 @@ func (l *leader) sample(ctx context.Context, n catalog.Node) (e evidence, _ erro
 }
 
 // anyGenuine reports whether one of the node's pieces passes a check that only this cluster's could.
-func (l *leader) anyGenuine(ctx context.Context, n catalog.Node, pieces []catalog.Location) bool {
-	return slices.ContainsFunc(pieces, func(at catalog.Location) bool {
-		var g catalog.Generation
-		if l.read(func(v *catalog.View) { g, _ = v.Generation(at.Gen) }) != nil || g.Ref.Gen == 0 {
+func (l *leader) anyGenuine(ctx context.Context, n storage.Node, pieces []storage.Location) bool {
+	return slices.ContainsFunc(pieces, func(at storage.Location) bool {
+		var g storage.Generation
+		if l.read(func(v *catalog.View) { g, _ = storage.GenerationByID(v, at.Gen) }) != nil || g.Ref.Gen == 0 {
 			return false
 		}
 		return l.call(ctx, n, func(ctx context.Context) error { return l.authenticate(ctx, n, g, at) }) == nil
@@ -186,8 +187,8 @@ func (l *leader) anyGenuine(ctx context.Context, n catalog.Node, pieces []catalo
 }
 
 // authenticate opens a shard with its generation's key, or checks the chunk table of a staged copy.
-func (l *leader) authenticate(ctx context.Context, n catalog.Node, g catalog.Generation, at catalog.Location) error {
-	if at.Index < catalog.Shards {
+func (l *leader) authenticate(ctx context.Context, n storage.Node, g storage.Generation, at storage.Location) error {
+	if at.Index < storage.Shards {
 		return l.shardReader(l.picture.Load()).SpotCheck(ctx, withOnly(g, at), int(at.Index))
 	}
 	body, err := l.stores.Get(ctx, n.Peer(), piece.NameAt(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
@@ -202,10 +203,10 @@ func (l *leader) authenticate(ctx context.Context, n catalog.Node, g catalog.Gen
 	return err
 }
 
-func (l *leader) noteWrongFolder(n catalog.Node, why string) {
+func (l *leader) noteWrongFolder(n storage.Node, why string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if v := l.live.nodes[n.ID]; v != nil && v.Life == n.Life && v.whyWrong != why {
+	if v := l.live.nodes[n.ID]; v != nil && v.Starts == n.Starts && v.whyWrong != why {
 		if v.whyWrong = why; why != "" {
 			slog.Warn("a node's folder does not match the catalog, and is left alone", "name", n.Name, "why", why)
 		}

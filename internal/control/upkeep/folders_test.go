@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -29,19 +30,19 @@ func atEachVersion(t *testing.T, test func(*testing.T, *rig)) {
 }
 
 // seal places a bundle of real shards, and returns its generation.
-func (r *rig) seal() (g catalog.Generation) {
+func (r *rig) seal() (g storage.Generation) {
 	data := []byte(strings.Repeat(rand.Text(), 100))
 	g.Ref = bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}
-	g.Ref.Gen = must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: g.Ref.Hash})).Gen
+	g.Ref.Gen = must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{Hash: g.Ref.Hash})).Gen
 	rand.Read(g.Key[:])
 	var indexes []int
-	for i := range catalog.Shards {
+	for i := range storage.Shards {
 		indexes = append(indexes, i)
 	}
 	hosts := shardio.NewWithRoster(r.Cluster.RPC, func() *remote.Roster { return r.picture.Load().roster })
 	placed := must.Get(hosts.Place(r.ctx, g, g.Ref.Gen, data, indexes))
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: g.Ref, Key: g.Key, Receipts: placed.Receipts}))
-	r.control.View(func(v *catalog.View) { g, _ = v.Generation(g.Ref.Gen) })
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.RecordUpload{Ref: g.Ref, Key: g.Key, Receipts: placed.Receipts}))
+	r.control.View(func(v *catalog.View) { g, _ = storage.GenerationByID(v, g.Ref.Gen) })
 	return g
 }
 
@@ -53,22 +54,22 @@ func (r *rig) held(ids ...catalog.NodeID) (n int) {
 }
 
 func (r *rig) counting(gen uint64) (shards int) {
-	r.control.View(func(v *catalog.View) { g, _ := v.Generation(gen); shards = v.Health(g).Shards })
+	r.control.View(func(v *catalog.View) { g, _ := storage.GenerationByID(v, gen); shards = storage.HealthOf(v, g).Shards })
 	return shards
 }
 
 // takeStock is what the leader does once the hosts have restarted. It returns the warnings.
 func (r *rig) takeStock(ids ...catalog.NodeID) string {
-	var nodes []catalog.Node
+	var nodes []storage.Node
 	for _, id := range ids {
 		nodes = append(nodes, r.restart(id))
 	}
-	must.Get(r.inventory(r.ctx, catalog.Host, nodes))
+	must.Get(r.inventory(r.ctx, storage.Host, nodes))
 	must.Do(r.refresh())
 	return strings.Join(r.live.folderWarnings(), " ")
 }
 
-func holdersOf(g catalog.Generation) (ids []catalog.NodeID) {
+func holdersOf(g storage.Generation) (ids []catalog.NodeID) {
 	for _, shard := range g.Shards {
 		ids = append(ids, shard.Node)
 	}
@@ -97,7 +98,7 @@ func TestSwappedFoldersWithoutStampsAreLeftAlone(t *testing.T) {
 			t.Fatalf("%d shards count, and %d hosts take more", r.counting(g.Ref.Gen), p.hosts)
 		}
 		swap()
-		if said := r.takeStock(hosts...); r.counting(g.Ref.Gen) != catalog.Shards || said != "" {
+		if said := r.takeStock(hosts...); r.counting(g.Ref.Gen) != storage.Shards || said != "" {
 			t.Fatalf("after swapping back %d shards count, with %q", r.counting(g.Ref.Gen), said)
 		}
 	})
@@ -123,18 +124,18 @@ func TestAnotherClustersFolderIsNeverSwept(t *testing.T) {
 
 func TestPiecesOfUnknownOriginOutliveLaterWrites(t *testing.T) {
 	r := newRig(t, 30, 30)
-	gone := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.CloseAttempts{IDs: []uint64{gone}}))
-	r.put(catalog.Location{Node: 4, Gen: gone, Attempt: gone}, 9)
+	gone := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{gone}}))
+	r.put(storage.Location{Node: 4, Gen: gone, Attempt: gone}, 9)
 	if said := r.takeStock(4); r.picture.Load().node(4).state() != leaderapi.Up || !strings.Contains(said, "node-4 (1)") {
 		t.Fatalf("the host is %s, with %q", r.picture.Load().node(4).state(), said)
 	}
 	for range 2 * convincing {
 		r.seal()
 	}
-	later := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.CloseAttempts{IDs: []uint64{later}}))
-	r.put(catalog.Location{Node: 4, Gen: later, Attempt: later}, 9)
+	later := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{later}}))
+	r.put(storage.Location{Node: 4, Gen: later, Attempt: later}, 9)
 	if r.takeStock(4); r.held(4) != 2*convincing+1 {
 		t.Fatalf("it holds %d pieces, want its shards and the unknown one", r.held(4))
 	}
@@ -144,11 +145,11 @@ func TestHostThatIsAddedWithPiecesIsNotTakenForEmpty(t *testing.T) {
 	atEachVersion(t, func(t *testing.T, r *rig) {
 		r.seal()
 		known := r.picture.Load().node(4).Node
-		r.put(catalog.Location{Node: 4, Gen: 1, Attempt: 1, Index: 31}, 9)
-		r.put(catalog.Location{Node: 4, Gen: 1, Attempt: 1, Index: 32}, 9)
+		r.put(storage.Location{Node: 4, Gen: 1, Attempt: 1, Index: 31}, 9)
+		r.put(storage.Location{Node: 4, Gen: 1, Attempt: 1, Index: 32}, 9)
 		before := r.held(4)
-		must.Get(remote.Do(r.ctx, r.Cluster, catalog.RemoveNode{Name: known.Name}))
-		id := must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: known.Name, Role: catalog.Host, URL: known.URL}}}))[0].ID
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.RemoveNode{Name: known.Name}))
+		id := must.Get(remote.Do(r.ctx, r.Cluster, storage.AddNodes{Nodes: []storage.Node{{Name: known.Name, Role: storage.Host, URL: known.URL}}}))[0].ID
 		for range 3 {
 			must.Get(r.gc(r.ctx, struct{}{}))
 		}
@@ -163,9 +164,9 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 		g := r.seal()
 		hosts := holdersOf(g)
 		sweep := func() int {
-			return must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.picture.Load().node(hosts[0]).Node})).strays
+			return must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{r.picture.Load().node(hosts[0]).Node})).strays
 		}
-		listed := catalog.Location{Node: hosts[1], Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: 1}
+		listed := storage.Location{Node: hosts[1], Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: 1}
 		shard := must.Get(os.ReadFile(must.Get(r.disks[listed.Node].Open(piece.NameAt(listed))).Name()))
 		write := func(host catalog.NodeID) {
 			must.Get(r.disks[host].Put(piece.Put{Name: piece.NameAt(listed), Len: int64(len(shard))}, bytes.NewReader(shard)))
@@ -177,7 +178,7 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 			t.Fatal("a shard that was moved to another host was swept, or kept in silence")
 		}
 		write(listed.Node)
-		must.Get(remote.Do(r.ctx, r.Cluster, catalog.NodesLost{IDs: hosts[9:]}))
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: hosts[9:]}))
 		if must.Do(r.refresh()); sweep() != 0 {
 			t.Fatal("a shard of a lost bundle was swept")
 		}
@@ -189,11 +190,11 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 
 func TestSpellingsThatWereStoredAreOneDomain(t *testing.T) {
 	atEachVersion(t, func(t *testing.T, r *rig) {
-		hosts := r.picture.Load().reachable(catalog.Host)
+		hosts := r.picture.Load().reachable(storage.Host)
 		for i := range hosts {
 			hosts[i].Domain = []string{"provider-a", "Provider-A ", "PROVIDER-A", " provider-a"}[i%4]
 		}
-		must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: hosts}))
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.AddNodes{Nodes: hosts}))
 		must.Do(r.refresh())
 		must.Get(r.recount(r.ctx))
 		r.seal()

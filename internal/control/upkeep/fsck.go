@@ -7,6 +7,9 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -19,7 +22,7 @@ const (
 // checkup is what one fsck has learnt, beyond what the catalog says.
 type checkup struct {
 	unreached map[catalog.NodeID]bool
-	silent    map[catalog.Location]bool // pieces that a deep check could not read
+	silent    map[storage.Location]bool // pieces that a deep check could not read
 	broken    map[uint64]bool           // generations whose shards do not make the bundle
 }
 
@@ -28,20 +31,20 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	if err := l.confirm(ctx); err != nil {
 		return r, err
 	}
-	bad, c := l.badPieces.Load(), checkup{silent: map[catalog.Location]bool{}, broken: map[uint64]bool{}}
+	bad, c := l.badPieces.Load(), checkup{silent: map[storage.Location]bool{}, broken: map[uint64]bool{}}
 	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
 	for from := uint64(1); req.Deep && from != 0; {
 		var tasks []*task
 		p := l.picture.Load()
-		if from, err = l.walk(from, walkFiles, func(_ *catalog.View, g *catalog.Generation) {
+		if from, err = l.walk(from, walkFiles, func(_ *catalog.View, g *storage.Generation) {
 			tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, 0), rebuilt))
 		}); err != nil {
 			return r, err
 		}
 		for _, n := range p.nodes {
-			if !n.up && n.ID != 0 && n.Role != catalog.Gateway {
+			if !n.up && n.ID != 0 && n.Role != storage.Gateway {
 				c.unreached[n.ID] = true
 			}
 		}
@@ -64,7 +67,7 @@ func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) erro
 	for range tries {
 		var again []*task
 		l.auditAll(ctx, tasks, forOperator, func(t *task, r leaderapi.Result) {
-			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= catalog.ShardsNeeded {
+			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= storage.ShardsNeeded {
 				t.failedOn = append(t.failedOn, r.Stager)
 				again, failure = append(again, t), r.Error
 			}
@@ -89,11 +92,11 @@ func (c checkup) note(t *task, r leaderapi.Result) {
 	}
 }
 
-func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
+func (c checkup) health(p *picture, g *storage.Generation) (h storage.Health) {
 	for at, piece := range g.Pieces() {
 		switch {
 		case !p.reaches(*piece) || c.unreached[at.Node] || c.silent[at]:
-		case at.Index == catalog.CopyIndex:
+		case at.Index == storage.CopyIndex:
 			h.Copies++
 		case !c.broken[at.Gen]:
 			h.Shards++
@@ -105,9 +108,9 @@ func (c checkup) health(p *picture, g *catalog.Generation) (h catalog.Health) {
 // slack is how many more pieces a bundle can lose. It is negative if the bundle cannot be rebuilt.
 func slack(shards, copies int) int {
 	if copies == 0 {
-		return shards - catalog.ShardsNeeded
+		return shards - storage.ShardsNeeded
 	}
-	return copies + max(shards-catalog.ShardsNeeded, -1)
+	return copies + max(shards-storage.ShardsNeeded, -1)
 }
 
 type weakFile struct {
@@ -124,12 +127,12 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 		more = false
 		p, n := l.picture.Load(), 0
 		if err := cmp.Or(ctx.Err(), l.read(func(v *catalog.View) {
-			for id, info := range v.CommittedFiles(0, repo, from) {
+			for id, info := range files.ListCommitted(v, 0, repo, from) {
 				if n++; n > walkFiles {
 					repo, from, more = id, info.SHA256, true
 					return
 				}
-				if _, exists := v.Repo(id); !exists {
+				if _, exists := repos.ByID(v, id); !exists {
 					continue // deleted, and not yet released
 				}
 				r.Files++
@@ -149,7 +152,7 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 	}
 	return l.read(func(v *catalog.View) {
 		for _, f := range weak {
-			f.Repo, f.Path = v.NameFile(f.repo, f.sum)
+			f.Repo, f.Path = repos.NameFile(v, f.repo, f.sum)
 			r.Problems = append(r.Problems, f.FileProblem)
 		}
 	})
@@ -157,7 +160,7 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 
 // weakest finds the file's weakest bundle, if any is short of pieces.
 func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem, found bool) {
-	for hash, g := range v.FileGenerations(repo, sum) {
+	for hash, g := range files.Generations(v, repo, sum) {
 		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.Shards, h.Copies) < slack(worst.Shards, worst.Copies)) {
 			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
 		}

@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/piece"
 )
@@ -57,7 +58,7 @@ type findings struct {
 // Instead generations and listings are both in order, so one walk serves any
 // number of nodes, a window at a time. Each window is read before its nodes are
 // asked, so a piece that is in it but not in a listing is truly absent.
-func (l *leader) inventory(ctx context.Context, role catalog.Role, nodes []catalog.Node) (inventoried, error) {
+func (l *leader) inventory(ctx context.Context, role storage.Role, nodes []storage.Node) (inventoried, error) {
 	out := inventoried{failed: map[catalog.NodeID]error{}}
 	var mu sync.Mutex
 	nodes = l.recognised(ctx, nodes, out.failed)
@@ -77,14 +78,14 @@ func (l *leader) inventory(ctx context.Context, role catalog.Role, nodes []catal
 				defer func() { <-places }()
 				found, err := l.compare(ctx, n, w)
 				if err == nil && w.last && !n.Verified {
-					_, err = remote.Do(ctx, l.Cluster, catalog.NodesVerified{Lives: map[catalog.NodeID]uint32{n.ID: n.Life}})
+					_, err = remote.Do(ctx, l.Cluster, storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{n.ID: n.Starts}})
 				}
 				mu.Lock()
 				spared[n.ID] += found.spared
 				matches := w.last && spared[n.ID] == 0
 				mu.Unlock()
 				if err == nil && matches && l.healthOf(n).WantsStamp {
-					err = l.call(ctx, n, func(ctx context.Context) error { return l.stores.Stamp(ctx, n.Peer(), n.Boot) })
+					err = l.call(ctx, n, func(ctx context.Context) error { return l.stores.Stamp(ctx, n.Peer(), n.BootID) })
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -99,19 +100,19 @@ func (l *leader) inventory(ctx context.Context, role catalog.Role, nodes []catal
 		if ctx.Err() != nil {
 			return out, ctx.Err()
 		}
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n catalog.Node) bool { return out.failed[n.ID] != nil })
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n storage.Node) bool { return out.failed[n.ID] != nil })
 	}
 	return out, nil
 }
 
-func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from uint64) window {
+func readWindow(v *catalog.View, role storage.Role, nodes []storage.Node, from uint64) window {
 	w := window{from: from, to: v.Meta().LastID + 1, last: true, pieces: make(map[catalog.NodeID][]expected, len(nodes))}
 	for _, n := range nodes {
 		w.pieces[n.ID] = nil
 	}
-	walk := v.Generations(from)
-	if role == catalog.Stager {
-		walk = v.StagedGenerations(from)
+	walk := storage.Generations(v, from)
+	if role == storage.Stager {
+		walk = storage.StagedGenerations(v, from)
 	}
 	pieces, gens := 0, 0
 	for g := range walk {
@@ -130,9 +131,9 @@ func readWindow(v *catalog.View, role catalog.Role, nodes []catalog.Node, from u
 }
 
 // compare does one node's part of a window: it marks what the node lacks, and deletes its strays.
-func (l *leader) compare(ctx context.Context, n catalog.Node, w window) (found findings, err error) {
+func (l *leader) compare(ctx context.Context, n storage.Node, w window) (found findings, err error) {
 	want := w.pieces[n.ID] // in order, as a node has at most one piece of a generation
-	var absent, back []catalog.Location
+	var absent, back []storage.Location
 	listing, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
 	for page, err := range l.pages(listing, n, piece.Range{FromGen: w.from, ToGen: w.to}) {
@@ -163,17 +164,17 @@ func (l *leader) compare(ctx context.Context, n catalog.Node, w window) (found f
 // as soon as it comes back.
 func (l *leader) startInventories() func() error {
 	// A stray on a stager takes room from uploads, so those are looked for often.
-	l.sweepStrays(catalog.Stager, stagersEvery)
-	l.sweepStrays(catalog.Host, 4*l.HostLostAfter)
-	places := map[catalog.Role]chan struct{}{}
-	for _, role := range []catalog.Role{catalog.Stager, catalog.Gateway, catalog.Host} {
+	l.sweepStrays(storage.Stager, stagersEvery)
+	l.sweepStrays(storage.Host, 4*l.HostLostAfter)
+	places := map[storage.Role]chan struct{}{}
+	for _, role := range []storage.Role{storage.Stager, storage.Gateway, storage.Host} {
 		places[role] = make(chan struct{}, inventories)
 	}
 	return func() error {
 		for role, places := range places {
 			// In a large catalog an inventory of hosts takes a core for a minute. So only two run at once, and hosts that
 			// return meanwhile share the next.
-			long := role == catalog.Host && l.picture.Load().bundles > int64(windowGens)
+			long := role == storage.Host && l.picture.Load().bundles > int64(windowGens)
 			if len(places) == cap(places) || long && len(places) >= 2 {
 				continue
 			}
@@ -189,7 +190,7 @@ func (l *leader) startInventories() func() error {
 	}
 }
 
-func (l *leader) sweepStrays(role catalog.Role, pause time.Duration) {
+func (l *leader) sweepStrays(role storage.Role, pause time.Duration) {
 	l.work.Go(func() {
 		for took := time.Duration(0); clock.Sleep(l.ctx, max(pause, min(4*took, 4*pause))) == nil; {
 			began := time.Now()
@@ -201,14 +202,14 @@ func (l *leader) sweepStrays(role catalog.Role, pause time.Duration) {
 }
 
 // returned lists the nodes that are due an inventory of their own, and notes that they are having one.
-func (l *leader) returned(role catalog.Role) (nodes []catalog.Node) {
+func (l *leader) returned(role storage.Role) (nodes []storage.Node) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, n := range l.live.nodes {
 		// A node that was away but did not restart waits for the regular inventory, unless the catalog is small.
-		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Life || n.owesList && l.picture.Load().bundles <= int64(windowGens)
-		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.Boot != 0 && n.health.Boot == n.Boot && !now.Before(n.listAt) {
+		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Starts || n.owesList && l.picture.Load().bundles <= int64(windowGens)
+		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.BootID != 0 && n.health.Boot == n.BootID && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
 			nodes = append(nodes, n.Node)
 		}
@@ -216,15 +217,15 @@ func (l *leader) returned(role catalog.Role) (nodes []catalog.Node) {
 	return nodes
 }
 
-func (l *leader) verify(role catalog.Role, nodes []catalog.Node) {
+func (l *leader) verify(role storage.Role, nodes []storage.Node) {
 	var found inventoried
 	var err error
-	if role == catalog.Gateway { // it holds no pieces
+	if role == storage.Gateway { // it holds no pieces
 		lives := map[catalog.NodeID]uint32{}
 		for _, n := range nodes {
-			lives[n.ID] = n.Life
+			lives[n.ID] = n.Starts
 		}
-		_, err = remote.Do(l.ctx, l.Cluster, catalog.NodesVerified{Lives: lives})
+		_, err = remote.Do(l.ctx, l.Cluster, storage.NodesVerified{NodeStarts: lives})
 	} else {
 		found, err = l.inventory(l.ctx, role, nodes)
 	}
@@ -242,9 +243,9 @@ func (l *leader) verify(role catalog.Role, nodes []catalog.Node) {
 		}
 		n.listing = false
 		if err == nil && found.failed[n.ID] == nil {
-			n.listedIn = node.Life // a node that asks for a stamp gets at most one inventory in each life
+			n.listedIn = node.Starts // a node that asks for a stamp gets at most one inventory in each life
 		}
-		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Life == node.Life {
+		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Starts == node.Starts {
 			n.listAt = now.Add(time.Second)
 			if n.whyWrong != "" {
 				n.listAt = now.Add(min(l.live.delay(n)/4, time.Minute)) // a restart or another folder ends the wait

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -37,55 +38,55 @@ func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
 			r.control.View(func(v *catalog.View) { err = f(v) })
 			return err
 		}})
-	var nodes []catalog.Node
+	var nodes []storage.Node
 	for i := range 3 + hosts {
-		id, n := catalog.NodeID(i+1), catalog.Node{Name: fmt.Sprint("node-", i+1), Role: catalog.Host, URL: "http://127.0.0.1:1", Boot: 1}
+		id, n := catalog.NodeID(i+1), storage.Node{Name: fmt.Sprint("node-", i+1), Role: storage.Host, URL: "http://127.0.0.1:1", BootID: 1}
 		if i < 3 {
-			n.Role = catalog.Stager
+			n.Role = storage.Stager
 		} else if i < 3+real {
 			r.dirs[id] = t.TempDir()
 			r.disks[id] = must.Get(piece.Open(r.dirs[id], 0))
-			n.Boot = must.Get(r.disks[id].Health()).Boot
+			n.BootID = must.Get(r.disks[id].Health()).Boot
 			n.URL = r.control.Serve(t, n.Name, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 				mux := http.NewServeMux()
 				r.disks[id].Register(mux)
 				mux.ServeHTTP(w, req)
 			})).URL
 		}
-		nodes, r.boots[id] = append(nodes, n), n.Boot
+		nodes, r.boots[id] = append(nodes, n), n.BootID
 	}
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: nodes}))
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.AddNodes{Nodes: nodes}))
 	must.Do(r.refresh())
 	return r
 }
 
 // place records a bundle whose shard i is on host(i), and returns the shards on hosts that exist.
-func (r *rig) place(host func(i int) catalog.NodeID) (shards []catalog.Location) {
+func (r *rig) place(host func(i int) catalog.NodeID) (shards []storage.Location) {
 	hash := xet.ChunkHash(fmt.Append(nil, rand.Uint64()))
-	ref := bundle.Ref{Gen: must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
-	var receipts []catalog.Receipt
+	ref := bundle.Ref{Gen: must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{Hash: hash})).Gen, Hash: hash, BodyLen: 100, TableLen: 48}
+	var receipts []storage.Receipt
 	for id := range catalog.NodeID(3) {
-		receipts = append(receipts, catalog.Receipt{Node: id + 1, Boot: 1, Index: catalog.CopyIndex})
+		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
 	}
-	for i := range catalog.Shards {
-		at := catalog.Location{Node: host(i), Gen: ref.Gen, Attempt: ref.Gen, Index: uint8(i)}
-		receipts = append(receipts, catalog.Receipt{Node: at.Node, Boot: r.boots[at.Node], Index: at.Index})
+	for i := range storage.Shards {
+		at := storage.Location{Node: host(i), Gen: ref.Gen, Attempt: ref.Gen, Index: uint8(i)}
+		receipts = append(receipts, storage.Receipt{Node: at.Node, BootID: r.boots[at.Node], Index: at.Index})
 		if r.disks[at.Node] != nil {
 			r.put(at, pieceLen(ref, at))
 			shards = append(shards, at)
 		}
 	}
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RecordUpload{Ref: ref, Receipts: receipts}))
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.RecordUpload{Ref: ref, Receipts: receipts}))
 	return shards
 }
 
-func (r *rig) put(at catalog.Location, size int64) {
+func (r *rig) put(at storage.Location, size int64) {
 	must.Get(r.disks[at.Node].Put(piece.Put{Name: piece.NameAt(at), Len: size}, bytes.NewReader(make([]byte, size))))
 }
 
-func (r *rig) restart(id catalog.NodeID) catalog.Node {
+func (r *rig) restart(id catalog.NodeID) storage.Node {
 	r.disks[id] = must.Get(piece.Open(r.dirs[id], 0))
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.NodesBooted{Boots: map[catalog.NodeID]uint64{id: must.Get(r.disks[id].Health()).Boot}}))
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesBooted{BootIDs: map[catalog.NodeID]uint64{id: must.Get(r.disks[id].Health()).Boot}}))
 	must.Do(r.refresh())
 	return r.picture.Load().node(id).Node
 }
@@ -94,7 +95,7 @@ func TestInventoryOverManyWindows(t *testing.T) {
 	defer func(n int) { windowPieces = n }(windowPieces)
 	windowPieces = 7
 	r, rng := newRig(t, 30, 3), rand.New(rand.NewPCG(1, 1))
-	good, kept, strays := map[catalog.Location]bool{}, 0, 0
+	good, kept, strays := map[storage.Location]bool{}, 0, 0
 	for range 40 {
 		for _, at := range r.place(inOrder) {
 			switch good[at] = false; rng.IntN(5) {
@@ -116,18 +117,18 @@ func TestInventoryOverManyWindows(t *testing.T) {
 		}
 	}
 	// Neither a piece of an open attempt nor one from the catalog's future may be touched.
-	open := must.Get(remote.Do(r.ctx, r.Cluster, catalog.OpenUpload{})).Gen
-	r.put(catalog.Location{Node: 4, Gen: open, Attempt: open}, 3)
-	r.put(catalog.Location{Node: 4, Gen: 1, Attempt: open + 1}, 3)
+	open := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
+	r.put(storage.Location{Node: 4, Gen: open, Attempt: open}, 3)
+	r.put(storage.Location{Node: 4, Gen: 1, Attempt: open + 1}, 3)
 	kept += 2
 
-	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(4), r.restart(5), r.restart(6)}))
+	found := must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{r.restart(4), r.restart(5), r.restart(6)}))
 	if len(found.failed) > 0 || found.strays != strays {
 		t.Fatalf("found %+v, want %d strays", found, strays)
 	}
 	r.control.View(func(v *catalog.View) {
 		for at, want := range good {
-			if p, _ := v.Piece(at); v.Node(at.Node).Counts(p) != want {
+			if p, _ := storage.PieceAt(v, at); storage.NodeByID(v, at.Node).Counts(p) != want {
 				t.Errorf("whether %+v counts should be %v", at, want)
 			}
 		}
@@ -145,7 +146,7 @@ func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
 	r.place(inOrder)
 	n := r.restart(4)
 	r.disks[4] = must.Get(piece.Open(r.dirs[4], 0))
-	found := must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{n}))
+	found := must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{n}))
 	must.Do(r.refresh())
 	if !errors.Is(found.failed[4], errRestarted) || r.picture.Load().node(4).Verified {
 		t.Fatalf("found %+v", found)
@@ -169,18 +170,18 @@ func BenchmarkWalks(b *testing.B) {
 		})
 	}
 	count := func() { r.marks.Add(1); r.census.Store(nil); must.Get(r.recount(r.ctx)) }
-	window := func(nodes []catalog.Node) func() {
+	window := func(nodes []storage.Node) func() {
 		return func() {
 			for w := (window{}); !w.last; {
-				r.control.View(func(v *catalog.View) { w = readWindow(v, catalog.Host, nodes, w.to) })
+				r.control.View(func(v *catalog.View) { w = readWindow(v, storage.Host, nodes, w.to) })
 			}
 		}
 	}
-	all := r.picture.Load().reachable(catalog.Host)
+	all := r.picture.Load().reachable(storage.Host)
 	run("census", count)
 	run("inventory-of-one", window(all[:1]))
 	run("inventory-of-all", window(all))
-	var lost catalog.NodesLost
+	var lost storage.NodesLost
 	for _, i := range rand.Perm(hosts)[:hosts/10] {
 		lost.IDs = append(lost.IDs, all[i].ID)
 	}

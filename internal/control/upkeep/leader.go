@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
@@ -119,8 +120,8 @@ func (k *Keeper) Lead(ctx context.Context) {
 	l.every(time.Second, "closing stale attempts", l.closeStaleAttempts)
 	l.every(time.Second, "releasing references", l.releaser())
 	l.every(time.Second, "cleaning up", l.cleanIfDue)
-	l.every(time.Second, "searching stagers for orphans", paced(func() error { return l.searchForOrphans(catalog.Stager) }))
-	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(catalog.Host) }))
+	l.every(time.Second, "searching stagers for orphans", paced(func() error { return l.searchForOrphans(storage.Stager) }))
+	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(storage.Host) }))
 	l.every(time.Second, "adopting orphans", paced(func() error { return l.adoptOrphans(ctx) }))
 	l.every(time.Second, "auditing", l.auditor())
 	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
@@ -181,7 +182,7 @@ func (l *leader) confirm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if m, err := l.meta(); err != nil || m.Step < latest.Step {
+	if m, err := l.meta(); err != nil || m.LastCommand < latest.LastCommand {
 		return remote.ErrNotLeader
 	}
 	return l.refresh()

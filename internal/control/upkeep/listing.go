@@ -6,6 +6,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
@@ -14,7 +15,7 @@ import (
 )
 
 // call tries a call to a node a few times, and gives up as soon as probes find the node down.
-func (l *leader) call(ctx context.Context, n catalog.Node, do func(context.Context) error) error {
+func (l *leader) call(ctx context.Context, n storage.Node, do func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -30,19 +31,19 @@ func (l *leader) call(ctx context.Context, n catalog.Node, do func(context.Conte
 }
 
 // list returns a page from the incarnation of the node that n describes.
-func (l *leader) list(ctx context.Context, n catalog.Node, r piece.Range) (page piece.ListPage, err error) {
+func (l *leader) list(ctx context.Context, n storage.Node, r piece.Range) (page piece.ListPage, err error) {
 	err = l.call(ctx, n, func(ctx context.Context) (err error) {
 		page, err = l.stores.List(ctx, n.Peer(), r)
 		return err
 	})
-	if err == nil && page.Boot != n.Boot {
+	if err == nil && page.Boot != n.BootID {
 		err = errRestarted
 	}
 	return page, err
 }
 
 // pages lists a range of a node's pieces.
-func (l *leader) pages(ctx context.Context, n catalog.Node, r piece.Range) iter.Seq2[piece.ListPage, error] {
+func (l *leader) pages(ctx context.Context, n storage.Node, r piece.Range) iter.Seq2[piece.ListPage, error] {
 	return piece.Pages(r, func(r piece.Range) (piece.ListPage, error) { return l.list(ctx, n, r) })
 }
 
@@ -88,17 +89,17 @@ func mergePage(want []expected, page piece.ListPage) (rest []expected, d differe
 
 // sighting is a piece in a node's listing, with what the catalog knows of it.
 type sighting struct {
-	at     catalog.Location
+	at     storage.Location
 	size   int64
 	stored bool               // the catalog has its generation
 	fits   bool               // its size is right for that generation
-	twins  []catalog.Location // pieces of the same name that the catalog lists on other nodes
+	twins  []storage.Location // pieces of the same name that the catalog lists on other nodes
 }
 
 // identify looks a piece up in the catalog. It also returns the generation, which is zero unless it is stored.
-func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, catalog.Generation) {
+func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, storage.Generation) {
 	at := locate(node, have.Name)[0]
-	g, stored := v.Generation(at.Gen)
+	g, stored := storage.GenerationByID(v, at.Gen)
 	seen := sighting{at: at, size: have.Size, stored: stored, fits: stored && have.Size == pieceLen(g.Ref, at)}
 	for listed := range g.Pieces() {
 		if listed.Node != node && piece.NameAt(listed) == have.Name {
@@ -108,24 +109,24 @@ func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, 
 	return seen, g
 }
 
-func locate(node catalog.NodeID, names ...piece.Name) (pieces []catalog.Location) {
+func locate(node catalog.NodeID, names ...piece.Name) (pieces []storage.Location) {
 	for _, n := range names {
-		pieces = append(pieces, catalog.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
+		pieces = append(pieces, storage.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
 	}
 	return pieces
 }
 
-func pieceLen(ref bundle.Ref, at catalog.Location) int64 {
-	if at.Index == catalog.CopyIndex {
+func pieceLen(ref bundle.Ref, at storage.Location) int64 {
+	if at.Index == storage.CopyIndex {
 		return ref.Len()
 	}
 	return erasure.ShardLen(ref)
 }
 
 // withOnly returns g with the shard at the given place as its only one, so that an unlisted shard can be read.
-func withOnly(g catalog.Generation, at catalog.Location) catalog.Generation {
-	g.Shards = make(catalog.Pieces, catalog.Shards)
-	g.Shards[at.Index] = catalog.Piece{Node: at.Node, Attempt: at.Attempt}
+func withOnly(g storage.Generation, at storage.Location) storage.Generation {
+	g.Shards = make(storage.Pieces, storage.Shards)
+	g.Shards[at.Index] = storage.Piece{Node: at.Node, Attempt: at.Attempt}
 	return g
 }
 

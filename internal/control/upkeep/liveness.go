@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -22,7 +23,7 @@ const (
 
 // vitals is what this leader has seen of one node.
 type vitals struct {
-	catalog.Node
+	storage.Node
 	health    rpc.Health
 	healthIn  uint32 // the Life in which the probe that brought health began
 	probed    bool   // it has answered or failed at least once
@@ -66,7 +67,7 @@ func (n *vitals) unconfirmed(now time.Time) bool {
 }
 
 func (n *vitals) patience() time.Duration {
-	if n.Role == catalog.Host {
+	if n.Role == storage.Host {
 		return hostPatience
 	}
 	return hubPatience
@@ -95,14 +96,14 @@ func newLiveness(s Settings) *liveness {
 }
 
 func (l *liveness) delay(n *vitals) time.Duration {
-	if n.Role == catalog.Host {
+	if n.Role == storage.Host {
 		return l.settings.HostLostAfter
 	}
 	return l.settings.StagerLostAfter
 }
 
 // sync takes the catalog's list of nodes. A node is up until a probe says otherwise.
-func (l *liveness) sync(records []catalog.Node, now time.Time) {
+func (l *liveness) sync(records []storage.Node, now time.Time) {
 	old, gap := l.nodes, now.Sub(l.synced)
 	l.synced = now
 	l.nodes = make(map[catalog.NodeID]*vitals, len(records))
@@ -110,7 +111,7 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 		n := old[r.ID]
 		if n == nil {
 			n = &vitals{heard: now, excused: now}
-		} else if r.Life != n.Life || r.URL != n.URL {
+		} else if r.Starts != n.Starts || r.URL != n.URL {
 			n.probeAt, n.listAt = now, now
 			if !n.Verified && !r.Verified && !n.Lost && n.unlistable.IsZero() && n.whyWrong == "" {
 				n.unlistable = now // or a node that restarts before every inventory would never be lost
@@ -118,7 +119,7 @@ func (l *liveness) sync(records []catalog.Node, now time.Time) {
 			n.whyWrong = ""
 		}
 		if r.Domain != n.Domain {
-			n.site = catalog.CanonicalDomain(r.Domain)
+			n.site = storage.CanonicalDomain(r.Domain)
 		}
 		if gap > hubPatience { // the leader stalled, so that much of the silence may be its own
 			n.excused = now.Add(-max(min(now.Sub(n.heard), now.Sub(n.excused))-gap, 0))
@@ -158,14 +159,14 @@ func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint
 
 // probeEvery holds the leader to about 300 probes of hosts a second.
 func (l *liveness) probeEvery(n *vitals) time.Duration {
-	if n.Role == catalog.Host {
+	if n.Role == storage.Host {
 		return max(4*tick, time.Duration(len(l.nodes))*3*time.Millisecond)
 	}
 	return 2 * tick
 }
 
 // strike notes a bad piece, and returns how many its node has had lately.
-func (l *liveness) strike(at catalog.Location, now time.Time) int {
+func (l *liveness) strike(at storage.Location, now time.Time) int {
 	n := l.nodes[at.Node]
 	if n == nil {
 		return 0
@@ -194,10 +195,10 @@ func (l *liveness) changes(now time.Time) (booted map[catalog.NodeID]uint64, los
 		silent := !n.up() && !l.unseen(n) && now.Sub(l.synced) <= hubPatience && min(now.Sub(n.heard), now.Sub(n.excused)) > delay
 		switch {
 		case silent || shunned:
-			if !n.Lost && !(l.cutOff && n.Role == catalog.Host) {
+			if !n.Lost && !(l.cutOff && n.Role == storage.Host) {
 				lost = append(lost, id)
 			}
-		case n.failures == 0 && n.health.Boot != 0 && n.healthIn == n.Life && (n.health.Boot != n.Boot || n.Lost || l.disk(n) != n.Disk):
+		case n.failures == 0 && n.health.Boot != 0 && n.healthIn == n.Starts && (n.health.Boot != n.BootID || n.Lost || l.disk(n) != n.Disk):
 			booted[id] = n.health.Boot
 		}
 	}
@@ -220,7 +221,7 @@ func (l *liveness) awaited(n *vitals, now time.Time) bool {
 	case n.Verified || n.Lost || n.whyWrong != "":
 		return false
 	case !n.up():
-		return n.Role == catalog.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
+		return n.Role == storage.Host && now.Sub(l.cutOffAt) < min(l.delay(n), time.Minute)
 	}
 	return n.unlistable.IsZero() || now.Sub(n.unlistable) < n.patience()
 }
@@ -230,7 +231,7 @@ func (l *liveness) awaited(n *vitals, now time.Time) bool {
 func (l *liveness) doubts(now time.Time) map[catalog.NodeID]time.Time {
 	since := map[catalog.NodeID]time.Time{}
 	for id, n := range l.nodes {
-		if l.cutOff && n.Role == catalog.Host && !n.Lost && n.Boot != 0 && l.overdue(n, now) && !n.doubted.Equal(n.heard) {
+		if l.cutOff && n.Role == storage.Host && !n.Lost && n.BootID != 0 && l.overdue(n, now) && !n.doubted.Equal(n.heard) {
 			since[id] = n.heard
 		}
 	}
@@ -242,11 +243,11 @@ func (l *liveness) overdue(n *vitals, now time.Time) bool {
 }
 
 // look judges every node, and returns the picture.
-func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time) *picture {
+func (l *liveness) look(records []storage.Node, meta catalog.Meta, now time.Time) *picture {
 	l.sync(records, now)
 	hosts, silent, well, settled := 0, 0, 0, true
 	for _, n := range l.nodes {
-		if n.Role == catalog.Host && !n.Lost && n.Boot != 0 {
+		if n.Role == storage.Host && !n.Lost && n.BootID != 0 {
 			hosts++
 			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
@@ -264,7 +265,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
 	for _, r := range records {
 		n := l.nodes[r.ID]
-		if l.cutOff && n.Role == catalog.Host {
+		if l.cutOff && n.Role == storage.Host {
 			n.excused = now
 		}
 		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
@@ -275,7 +276,7 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 		}
 		// While the hub is cut off, stagers may still reach hosts that the leader cannot. A sick host is used only if too
 		// few are well.
-		m.Up = !r.Lost && !st.wrongFolder && r.Boot != 0 && (st.up || l.cutOff && r.Role == catalog.Host) && !(st.sick && well >= catalog.Shards)
+		m.Up = !r.Lost && !st.wrongFolder && r.BootID != 0 && (st.up || l.cutOff && r.Role == storage.Host) && !(st.sick && well >= storage.Shards)
 		st.target = m.Up && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
 		p.add(st, m)
 	}
@@ -285,5 +286,5 @@ func (l *liveness) look(records []catalog.Node, meta catalog.Meta, now time.Time
 }
 
 func (l *liveness) sick(n *vitals, now time.Time) bool {
-	return n.Role == catalog.Host && n.strikes >= sickAt && now.Sub(n.badAt) < 2*l.delay(n)
+	return n.Role == storage.Host && n.strikes >= sickAt && now.Sub(n.badAt) < 2*l.delay(n)
 }

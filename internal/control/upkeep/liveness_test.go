@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -15,11 +16,11 @@ import (
 // watch is a liveness with a catalog that takes its changes, and a clock.
 type watch struct {
 	*liveness
-	records []catalog.Node
+	records []storage.Node
 	cap     int
 	now     time.Time
 	silent  map[catalog.NodeID]bool
-	noted   map[catalog.NodeID]catalog.Silence
+	noted   map[catalog.NodeID]storage.Silence
 	notes   int
 }
 
@@ -27,9 +28,9 @@ type watch struct {
 func newWatch(hosts, domains int) *watch {
 	w := &watch{liveness: newLiveness(Settings{HostLostAfter: time.Minute}.withDefaults()), now: epoch, cap: 8, silent: map[catalog.NodeID]bool{}}
 	for i := range hosts + 5 {
-		n := catalog.Node{ID: catalog.NodeID(i + 1), Role: catalog.Host, Boot: 1, Life: 1, Verified: true}
+		n := storage.Node{ID: catalog.NodeID(i + 1), Role: storage.Host, BootID: 1, Starts: 1, Verified: true}
 		if i >= hosts {
-			n.Role = catalog.Stager
+			n.Role = storage.Stager
 		} else if domains > 0 {
 			n.Domain = fmt.Sprint(i % domains)
 		}
@@ -58,7 +59,7 @@ func (w *watch) pass(seconds int) (lost []catalog.NodeID) {
 			if w.silent[r.ID] {
 				err = errors.New("refused")
 			}
-			w.observe(r.ID, rpc.Health{Boot: 1, Capacity: 1 << 30}, err, r.Life, w.now, w.now)
+			w.observe(r.ID, rpc.Health{Boot: 1, Capacity: 1 << 30}, err, r.Starts, w.now, w.now)
 		}
 		w.picture()
 		if hosts, due := w.silences(w.noted, w.now); due {
@@ -67,7 +68,7 @@ func (w *watch) pass(seconds int) (lost []catalog.NodeID) {
 		booted, gone := w.changes(w.now)
 		for id := range booted {
 			w.records[id-1].Lost = false
-			w.records[id-1].Life++
+			w.records[id-1].Starts++
 		}
 		for _, id := range gone {
 			w.records[id-1].Lost = true
@@ -108,7 +109,7 @@ func TestSilenceAddsUpOverLeadersButNotWhileThereIsNone(t *testing.T) {
 
 func TestInheritedSilenceWaitsForTheFirstProbes(t *testing.T) {
 	w := newWatch(40, 0)
-	w.noted = map[catalog.NodeID]catalog.Silence{1: {Total: time.Hour, Counted: time.Hour}}
+	w.noted = map[catalog.NodeID]storage.Silence{1: {Total: time.Hour, Counted: time.Hour}}
 	w.elect(0)
 	w.observe(1, rpc.Health{}, errors.New("refused"), 1, w.now, w.now)
 	w.picture()
@@ -193,7 +194,7 @@ func TestHostThatIsAlwaysNewIsLost(t *testing.T) {
 	w := newWatch(40, 0)
 	for range 70 {
 		if w.pass(1); !w.records[8].Lost {
-			w.records[8].Life, w.records[8].Verified = w.records[8].Life+1, false
+			w.records[8].Starts, w.records[8].Verified = w.records[8].Starts+1, false
 		}
 	}
 	if lost := w.pass(1); !slices.Equal(lost, []catalog.NodeID{9}) {
@@ -221,7 +222,7 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 		w := newWatch(hosts, 0)
 		w.pass(1)
 		for range sickAt {
-			w.strike(catalog.Location{Node: 2, Gen: 1}, w.now)
+			w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
 		}
 		if p := w.picture(); p.hosts != want || p.node(2).state() != leaderapi.Sick {
 			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.hosts, hosts, p.node(2).state())

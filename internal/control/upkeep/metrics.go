@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
@@ -50,7 +50,7 @@ func (l *leader) publishMetrics() error {
 			nodes[[2]string{string(n.Role), string(state)}] += 0
 		}
 		nodes[[2]string{string(n.Role), string(n.State)}]++
-		if n.Role == catalog.Host && n.State != leaderapi.Lost {
+		if n.Role == storage.Host && n.State != leaderapi.Lost {
 			used, capacity = used+n.Used, capacity+n.Capacity
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -26,7 +27,7 @@ const (
 )
 
 // orphans holds the pieces that inventories have found and that lost commands
-// wrote: see catalog.Gap. Nothing here is needed for safety, since the catalog
+// wrote: see storage.Gap. Nothing here is needed for safety, since the catalog
 // never condemns an orphan by itself.
 type orphans struct {
 	adopting chan struct{} // held during a round
@@ -41,8 +42,8 @@ type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
 	life       uint32                      // the node's Life at that inventory
 	overflowed bool                        // since then, an orphan was dropped because waiting was full
-	waiting    map[catalog.Location]bool   // orphans that have yet to be adopted or found spare
-	damaged    map[catalog.Location]uint32 // the life in which each was read
+	waiting    map[storage.Location]bool   // orphans that have yet to be adopted or found spare
+	damaged    map[storage.Location]uint32 // the life in which each was read
 }
 
 func newOrphans() *orphans {
@@ -52,31 +53,31 @@ func newOrphans() *orphans {
 // on returns the search of a node, and starts one if need be. The caller holds o.mu.
 func (o *orphans) on(id catalog.NodeID) *search {
 	if o.nodes[id] == nil {
-		o.nodes[id] = &search{waiting: map[catalog.Location]bool{}, damaged: map[catalog.Location]uint32{}}
+		o.nodes[id] = &search{waiting: map[storage.Location]bool{}, damaged: map[storage.Location]uint32{}}
 	}
 	return o.nodes[id]
 }
 
 // whole reports whether all of g's shards are within reach, and have been seen since the last gap. The caller
 // holds o.mu.
-func (o *orphans) whole(v *catalog.View, p *picture, g *catalog.Generation) bool {
-	return health(g, func(piece catalog.Piece) bool {
-		return p.reaches(piece) && v.Node(piece.Node).Counts(piece) && (o.on(piece.Node).compared || v.Searched(piece.Node))
-	}).Shards == catalog.Shards
+func (o *orphans) whole(v *catalog.View, p *picture, g *storage.Generation) bool {
+	return health(g, func(piece storage.Piece) bool {
+		return p.reaches(piece) && storage.NodeByID(v, piece.Node).Counts(piece) && (o.on(piece.Node).compared || storage.IsSearched(v, piece.Node))
+	}).Shards == storage.Shards
 }
 
 // noteOrphan is given a piece that a node holds and that is not condemned. It remembers the piece if it is an
 // orphan that could be of use.
-func (l *leader) noteOrphan(v *catalog.View, at catalog.Location) {
-	if !v.Orphan(at) {
+func (l *leader) noteOrphan(v *catalog.View, at storage.Location) {
+	if !storage.IsOrphan(v, at) {
 		return
 	}
 	o := l.orphans
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	g, _ := v.Generation(at.Gen)
+	g, _ := storage.GenerationByID(v, at.Gen)
 	switch n := o.on(at.Node); {
-	case n.waiting[at] || at.Index != catalog.CopyIndex && o.whole(v, l.picture.Load(), &g):
+	case n.waiting[at] || at.Index != storage.CopyIndex && o.whole(v, l.picture.Load(), &g):
 	case len(n.waiting) < orphansPerNode:
 		n.waiting[at] = true
 	default:
@@ -100,12 +101,12 @@ func paced(step func() error) func() error {
 // searchForOrphans gives each node of a role an inventory after a gap, whenever
 // it first answers. The catalog is told once none of the node's orphans waits
 // any more, so a new leader goes on where this one stops.
-func (l *leader) searchForOrphans(role catalog.Role) error {
-	var due, fresh []catalog.Node
-	var done catalog.NodesSearched
+func (l *leader) searchForOrphans(role storage.Role) error {
+	var due, fresh []storage.Node
+	var done storage.NodesSearched
 	if err := l.read(func(v *catalog.View) {
-		if done.Gap = v.LastGap().To; done.Gap != 0 {
-			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n catalog.Node) bool { return v.Searched(n.ID) })
+		if done.Gap = storage.LastGap(v).To; done.Gap != 0 {
+			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n storage.Node) bool { return storage.IsSearched(v, n.ID) })
 		}
 	}); err != nil {
 		return err
@@ -114,7 +115,7 @@ func (l *leader) searchForOrphans(role catalog.Role) error {
 	o.mu.Lock()
 	for _, node := range due {
 		switch n := o.on(node.ID); {
-		case !n.compared || n.life != node.Life || n.overflowed && len(n.waiting) < orphansPerNode/2:
+		case !n.compared || n.life != node.Starts || n.overflowed && len(n.waiting) < orphansPerNode/2:
 			fresh, n.overflowed = append(fresh, node), false
 		case len(n.waiting) == 0:
 			done.IDs = append(done.IDs, node.ID)
@@ -125,7 +126,7 @@ func (l *leader) searchForOrphans(role catalog.Role) error {
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
-		n.compared, n.life = err == nil && found.failed[node.ID] == nil, node.Life
+		n.compared, n.life = err == nil && found.failed[node.ID] == nil, node.Starts
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {
@@ -143,20 +144,20 @@ func (l *leader) adoptOrphans(ctx context.Context) error {
 		return err
 	}
 	defer func() { <-o.adopting }()
-	var waiting []catalog.Location
+	var waiting []storage.Location
 	o.mu.Lock()
 	for _, n := range o.nodes {
 		waiting = slices.AppendSeq(waiting, maps.Keys(n.waiting))
 	}
 	o.mu.Unlock()
-	slices.SortFunc(waiting, func(a, b catalog.Location) int { return cmp.Compare(a.Gen, b.Gen) })
+	slices.SortFunc(waiting, func(a, b storage.Location) int { return cmp.Compare(a.Gen, b.Gen) })
 	total, failures := 0, map[catalog.NodeID]int{}
 	for batch := range slices.Chunk(waiting, stepPieces) {
 		cmd, wanted, err := l.sortOrphans(batch)
 		if err != nil {
 			return err
 		}
-		if cmd.Found = l.goodOrphans(ctx, wanted, cmd.Lives, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
+		if cmd.Found = l.goodOrphans(ctx, wanted, cmd.NodeStarts, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
 			continue
 		}
 		adopted, err := remote.Do(ctx, l.Cluster, cmd)
@@ -173,24 +174,24 @@ func (l *leader) adoptOrphans(ctx context.Context) error {
 
 // sortOrphans forgets the orphans that are settled. It returns a command that names the spare ones, and the
 // orphans that could be adopted once they have been read, with their generations.
-func (l *leader) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces, wanted map[catalog.Location]catalog.Generation, err error) {
-	cmd.Lives, wanted = map[catalog.NodeID]uint32{}, map[catalog.Location]catalog.Generation{}
+func (l *leader) sortOrphans(batch []storage.Location) (cmd storage.AdoptPieces, wanted map[storage.Location]storage.Generation, err error) {
+	cmd.NodeStarts, wanted = map[catalog.NodeID]uint32{}, map[storage.Location]storage.Generation{}
 	err = l.read(func(v *catalog.View) {
 		p, o := l.picture.Load(), l.orphans
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		for _, at := range batch {
-			g, _ := v.Generation(at.Gen)
-			n, node, whole := o.on(at.Node), v.Node(at.Node), o.whole(v, p, &g)
+			g, _ := storage.GenerationByID(v, at.Gen)
+			n, node, whole := o.on(at.Node), storage.NodeByID(v, at.Node), o.whole(v, p, &g)
 			life, damaged := n.damaged[at]
 			switch {
-			case !v.Orphan(at) || node.ID == 0 || whole && at.Index != catalog.CopyIndex:
+			case !storage.IsOrphan(v, at) || node.ID == 0 || whole && at.Index != storage.CopyIndex:
 				delete(n.waiting, at)
 				delete(n.damaged, at)
 			case whole:
 				cmd.Spare = append(cmd.Spare, at)
-			case p.node(at.Node).up && v.WantsOrphan(at) && (!damaged || life != node.Life):
-				wanted[at], cmd.Lives[at.Node] = g, node.Life
+			case p.node(at.Node).up && storage.WantsOrphan(v, at) && (!damaged || life != node.Starts):
+				wanted[at], cmd.NodeStarts[at.Node] = g, node.Starts
 			}
 		}
 	})
@@ -198,7 +199,7 @@ func (l *leader) sortOrphans(batch []catalog.Location) (cmd catalog.AdoptPieces,
 }
 
 // goodOrphans reads the pieces. It counts failures by node, so that one bad host holds up no others.
-func (l *leader) goodOrphans(ctx context.Context, pieces map[catalog.Location]catalog.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []catalog.Location) {
+func (l *leader) goodOrphans(ctx context.Context, pieces map[storage.Location]storage.Generation, lives map[catalog.NodeID]uint32, failures map[catalog.NodeID]int) (good []storage.Location) {
 	p, o := l.picture.Load(), l.orphans
 	hosts := l.shardReader(p)
 	var reads errgroup.Group
@@ -231,8 +232,8 @@ func (l *leader) goodOrphans(ctx context.Context, pieces map[catalog.Location]ca
 }
 
 // checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
-func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalog.Generation, at catalog.Location) error {
-	if at.Index != catalog.CopyIndex {
+func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g storage.Generation, at storage.Location) error {
+	if at.Index != storage.CopyIndex {
 		_, err := hosts.Check(ctx, withOnly(g, at), int(at.Index))
 		return err
 	}
@@ -250,12 +251,12 @@ func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g catalo
 
 // orphanWarnings tells the operator that bundles which look lost may yet be found.
 func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
-	gap, left := v.LastGap(), 0
+	gap, left := storage.LastGap(v), 0
 	if gap.To == 0 || c.lost == 0 {
 		return nil
 	}
 	for _, n := range p.nodes {
-		if n.ID != 0 && n.Role != catalog.Gateway && !v.Searched(n.ID) {
+		if n.ID != 0 && n.Role != storage.Gateway && !storage.IsSearched(v, n.ID) {
 			left++
 		}
 	}

@@ -5,12 +5,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
 // standing is a node's record and the leader's judgement of it.
 type standing struct {
-	catalog.Node
+	storage.Node
 	up     bool
 	sick   bool
 	gone   bool // it is lost, or would be if the hub were not cut off
@@ -25,7 +26,7 @@ func (n *standing) state() leaderapi.NodeState {
 	switch {
 	case n.Lost:
 		return leaderapi.Lost
-	case !n.up || n.Boot == 0:
+	case !n.up || n.BootID == 0:
 		return leaderapi.Down
 	case n.wrongFolder:
 		return leaderapi.WrongFolder
@@ -56,16 +57,16 @@ type picture struct {
 func (p *picture) add(n standing, m remote.Member) {
 	p.nodes[n.ID], p.members = n, append(p.members, m)
 	switch {
-	case n.target && n.Role == catalog.Host:
+	case n.target && n.Role == storage.Host:
 		p.hosts++
 		p.targets[n.Domain]++
-	case n.target && n.Role == catalog.Stager:
+	case n.target && n.Role == storage.Stager:
 		p.stagers = append(p.stagers, n.ID)
 	}
 }
 
 // newcomer stands for a node that joined after the picture was taken.
-var newcomer = standing{Node: catalog.Node{ID: ^catalog.NodeID(0), Verified: true}, up: true}
+var newcomer = standing{Node: storage.Node{ID: ^catalog.NodeID(0), Verified: true}, up: true}
 
 func (p *picture) node(id catalog.NodeID) *standing {
 	if int(id) >= len(p.nodes) {
@@ -75,25 +76,25 @@ func (p *picture) node(id catalog.NodeID) *standing {
 }
 
 // holds reports whether a piece needs no replacing: it counts, or its node's inventory is about to decide that.
-func (p *picture) holds(piece catalog.Piece) bool {
+func (p *picture) holds(piece storage.Piece) bool {
 	n := p.node(piece.Node)
 	return n.Counts(piece) || n.awaited && !piece.Missing
 }
 
 // remains is holds, but false for a node that is gone. It decides what the operator is told.
-func (p *picture) remains(piece catalog.Piece) bool {
+func (p *picture) remains(piece storage.Piece) bool {
 	return p.holds(piece) && !p.node(piece.Node).gone
 }
 
 // reaches reports whether a piece counts and could be read now.
-func (p *picture) reaches(piece catalog.Piece) bool {
+func (p *picture) reaches(piece storage.Piece) bool {
 	n := p.node(piece.Node)
 	return n.up && n.Proves(piece)
 }
 
 // health counts the pieces that pass a test.
-func health(g *catalog.Generation, test func(catalog.Piece) bool) catalog.Health {
-	count := func(pieces catalog.Pieces) (n int) {
+func health(g *storage.Generation, test func(storage.Piece) bool) storage.Health {
+	count := func(pieces storage.Pieces) (n int) {
 		for _, piece := range pieces {
 			if test(piece) {
 				n++
@@ -101,15 +102,15 @@ func health(g *catalog.Generation, test func(catalog.Piece) bool) catalog.Health
 		}
 		return n
 	}
-	return catalog.Health{Copies: count(g.Copies), Shards: count(g.Shards)}
+	return storage.Health{Copies: count(g.Copies), Shards: count(g.Shards)}
 }
 
 // proves reports whether the catalog would free staged copies on the strength of a piece.
-func (p *picture) proves(piece catalog.Piece) bool { return p.node(piece.Node).Proves(piece) }
+func (p *picture) proves(piece storage.Piece) bool { return p.node(piece.Node).Proves(piece) }
 
 // keeps reports whether one of g's shards can stay as it is. While g takes up
 // staging, which uploads wait for, any shard that would not free it is replaced.
-func (p *picture) keeps(g *catalog.Generation, shard catalog.Piece) bool {
+func (p *picture) keeps(g *storage.Generation, shard storage.Piece) bool {
 	if len(g.Copies) > 0 {
 		return p.proves(shard)
 	}
@@ -117,9 +118,9 @@ func (p *picture) keeps(g *catalog.Generation, shard catalog.Piece) bool {
 }
 
 // reachable lists the nodes of a role that an inventory can ask.
-func (p *picture) reachable(role catalog.Role) (nodes []catalog.Node) {
+func (p *picture) reachable(role storage.Role) (nodes []storage.Node) {
 	for _, n := range p.nodes {
-		if n.Role == role && n.up && !n.Lost && n.Boot != 0 {
+		if n.Role == role && n.up && !n.Lost && n.BootID != 0 {
 			nodes = append(nodes, n.Node)
 		}
 	}
@@ -128,7 +129,7 @@ func (p *picture) reachable(role catalog.Role) (nodes []catalog.Node) {
 
 // calm reports whether every node that has started, and is not lost, is up.
 func (p *picture) calm() bool {
-	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.Boot != 0 && !n.Lost && !n.up })
+	return !slices.ContainsFunc(p.nodes, func(n standing) bool { return n.BootID != 0 && !n.Lost && !n.up })
 }
 
 func (p *picture) names(ids map[catalog.NodeID]bool) []string {
@@ -145,7 +146,7 @@ func (p *picture) names(ids map[catalog.NodeID]bool) []string {
 // picture.hosts can be higher: while most hosts are silent, they all stay targets.
 func (p *picture) answeringTargets() (hosts int) {
 	for _, n := range p.nodes {
-		if n.Role == catalog.Host && n.target && n.up {
+		if n.Role == storage.Host && n.target && n.up {
 			hosts++
 		}
 	}

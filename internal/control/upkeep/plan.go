@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
 // room is how many more of g's shards the targets could take, one to a host and within the domain cap.
-func (p *picture) room(g *catalog.Generation) (room int) {
+func (p *picture) room(g *storage.Generation) (room int) {
 	taken, held := map[string]int{}, map[string]int{}
 	for _, piece := range g.Shards {
 		n := p.node(piece.Node)
@@ -30,7 +31,7 @@ func (p *picture) room(g *catalog.Generation) (room int) {
 }
 
 // plan returns the job of one kind that g needs, if it needs one that could succeed now.
-func (p *picture) plan(g *catalog.Generation, kind leaderapi.Kind) (job leaderapi.Job, ok bool) {
+func (p *picture) plan(g *storage.Generation, kind leaderapi.Kind) (job leaderapi.Job, ok bool) {
 	job = leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
 	held, near := health(g, p.holds), health(g, p.reaches)
 	staged := len(g.Copies) > 0
@@ -40,9 +41,9 @@ func (p *picture) plan(g *catalog.Generation, kind leaderapi.Kind) (job leaderap
 		ok = staged && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
 			return !slices.Contains(p.holders(g), id)
 		})
-	case kind == leaderapi.Place && staged && health(g, p.proves).Shards == catalog.Shards:
+	case kind == leaderapi.Place && staged && health(g, p.proves).Shards == storage.Shards:
 		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
-		ok = near.Shards == catalog.Shards
+		ok = near.Shards == storage.Shards
 	case kind == leaderapi.Place && staged, kind == leaderapi.Repair && !staged && !p.cutOff:
 		if near.Readable() {
 			job.Write, job.Move = p.shortfall(g)
@@ -64,11 +65,11 @@ func (p *picture) plan(g *catalog.Generation, kind leaderapi.Kind) (job leaderap
 
 // crowded lists shards beyond their domain's cap. They come about because the
 // cap loosens while a domain is lost, and tightens when one returns or is added.
-func (p *picture) crowded(g *catalog.Generation) (excess [catalog.Shards]bool, any bool) {
+func (p *picture) crowded(g *storage.Generation) (excess [storage.Shards]bool, any bool) {
 	if len(p.targets) < 2 {
 		return excess, false
 	}
-	var domains [catalog.Shards]string
+	var domains [storage.Shards]string
 	for i, piece := range g.Shards {
 		if n := p.node(piece.Node); n.Domain != "" && p.reaches(piece) && !n.Draining {
 			domains[i] = n.Domain
@@ -86,9 +87,9 @@ func (p *picture) crowded(g *catalog.Generation) (excess [catalog.Shards]bool, a
 }
 
 // shortfall lists the shards to write and to move, as far as there are hosts for them.
-func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
+func (p *picture) shortfall(g *storage.Generation) (write, move []uint8) {
 	excess, _ := p.crowded(g)
-	for i := range uint8(catalog.Shards) {
+	for i := range uint8(storage.Shards) {
 		if len(g.Shards) == 0 {
 			write = append(write, i)
 			continue
@@ -113,7 +114,7 @@ func (p *picture) shortfall(g *catalog.Generation) (write, move []uint8) {
 
 // rescues lists the shards that can be copied off draining hosts although their bundle
 // cannot be rebuilt now. Any of them may be needed once other hosts return.
-func (p *picture) rescues(g *catalog.Generation) (move []uint8) {
+func (p *picture) rescues(g *storage.Generation) (move []uint8) {
 	for i, piece := range g.Shards {
 		if p.reaches(piece) && p.node(piece.Node).Draining {
 			move = append(move, uint8(i))
@@ -132,7 +133,7 @@ func (p *picture) suits(stager catalog.NodeID, kind leaderapi.Kind) bool {
 }
 
 // holders lists the stagers that hold a copy of g.
-func (p *picture) holders(g *catalog.Generation) (ids []catalog.NodeID) {
+func (p *picture) holders(g *storage.Generation) (ids []catalog.NodeID) {
 	for _, piece := range g.Copies {
 		if p.holds(piece) {
 			ids = append(ids, piece.Node)
@@ -145,7 +146,7 @@ func (p *picture) holders(g *catalog.Generation) (ids []catalog.NodeID) {
 func (p *picture) task(job leaderapi.Job) *task {
 	g := &job.Generation
 	t := &task{Ticket: job.Ticket, holders: p.holders(g)}
-	shard := g.Ref.Len() / catalog.ShardsNeeded
+	shard := g.Ref.Len() / storage.ShardsNeeded
 	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
 	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
 		t.Memory = g.Ref.Len()
@@ -159,7 +160,7 @@ func (p *picture) task(job leaderapi.Job) *task {
 	case leaderapi.Copy, leaderapi.Place:
 		t.rank = near.Copies - 1
 	case leaderapi.Repair:
-		t.rank = near.Shards - catalog.ShardsNeeded
+		t.rank = near.Shards - storage.ShardsNeeded
 	}
 	return t
 }

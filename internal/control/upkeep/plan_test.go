@@ -8,37 +8,38 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 )
 
 // placedOn returns a generation with shard i on host first+i.
-func placedOn(gen uint64, first catalog.NodeID) *catalog.Generation {
-	g := &catalog.Generation{Ref: bundle.Ref{Gen: gen, BodyLen: 1 << 20}, Placed: true}
-	for i := range catalog.NodeID(catalog.Shards) {
-		g.Shards = append(g.Shards, catalog.Piece{Node: first + i, Attempt: 1, Life: 1})
+func placedOn(gen uint64, first catalog.NodeID) *storage.Generation {
+	g := &storage.Generation{Ref: bundle.Ref{Gen: gen, BodyLen: 1 << 20}, Placed: true}
+	for i := range catalog.NodeID(storage.Shards) {
+		g.Shards = append(g.Shards, storage.Piece{Node: first + i, Attempt: 1, NodeStarts: 1})
 	}
 	return g
 }
 
-func stagedOn(stagers ...catalog.NodeID) *catalog.Generation {
-	g := &catalog.Generation{Ref: bundle.Ref{Gen: 1, BodyLen: 1 << 20}}
+func stagedOn(stagers ...catalog.NodeID) *storage.Generation {
+	g := &storage.Generation{Ref: bundle.Ref{Gen: 1, BodyLen: 1 << 20}}
 	for _, id := range stagers {
-		g.Copies = append(g.Copies, catalog.Piece{Node: id, Attempt: 1, Life: 1})
+		g.Copies = append(g.Copies, storage.Piece{Node: id, Attempt: 1, NodeStarts: 1})
 	}
 	return g
 }
 
 func TestPlans(t *testing.T) {
-	lose := func(from, to catalog.NodeID) func(*watch, *catalog.Generation) {
-		return func(w *watch, _ *catalog.Generation) { w.silence(from, to, true); w.pass(65) }
+	lose := func(from, to catalog.NodeID) func(*watch, *storage.Generation) {
+		return func(w *watch, _ *storage.Generation) { w.silence(from, to, true); w.pass(65) }
 	}
 	type want struct{ write, move, check int }
 	for name, c := range map[string]struct {
 		domains int
-		g       *catalog.Generation
-		event   func(*watch, *catalog.Generation)
+		g       *storage.Generation
+		event   func(*watch, *storage.Generation)
 		jobs    map[leaderapi.Kind]want
 	}{
 		"whole":                {g: placedOn(1, 1)},
@@ -51,29 +52,29 @@ func TestPlans(t *testing.T) {
 		"few spare hosts":      {g: placedOn(1, 1), event: lose(1, 20), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 10}}},
 		"no spare host":        {g: placedOn(1, 1), event: lose(30, 40)},
 		"beyond repair":        {g: placedOn(1, 1), event: lose(1, 21)},
-		"host only down": {g: placedOn(1, 1), event: func(w *watch, _ *catalog.Generation) {
+		"host only down": {g: placedOn(1, 1), event: func(w *watch, _ *storage.Generation) {
 			w.silent[1] = true
 			w.pass(30)
 		}},
-		"host restarted": {g: placedOn(1, 1), event: func(w *watch, _ *catalog.Generation) { w.records[0].Life, w.records[0].Verified = 2, false }},
+		"host restarted": {g: placedOn(1, 1), event: func(w *watch, _ *storage.Generation) { w.records[0].Starts, w.records[0].Verified = 2, false }},
 		"draining": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {move: 1}},
-			event: func(w *watch, _ *catalog.Generation) { w.records[4].Draining = true }},
-		"draining and dead": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 1}}, event: func(w *watch, _ *catalog.Generation) {
+			event: func(w *watch, _ *storage.Generation) { w.records[4].Draining = true }},
+		"draining and dead": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 1}}, event: func(w *watch, _ *storage.Generation) {
 			w.records[4].Draining, w.silent[5] = true, true
 			w.pass(5)
 		}},
-		"written off": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Recheck: {check: 21}}, event: func(_ *watch, g *catalog.Generation) {
+		"written off": {g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Recheck: {check: 21}}, event: func(_ *watch, g *storage.Generation) {
 			for i := range 21 {
 				g.Shards[i].Missing = true
 			}
 		}},
-		"all domains full": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 2}}, event: func(w *watch, _ *catalog.Generation) {
+		"all domains full": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {write: 2}}, event: func(w *watch, _ *storage.Generation) {
 			for id := catalog.NodeID(1); id <= 40; id += 4 {
 				w.silent[id] = true
 			}
 			w.pass(65)
 		}},
-		"crowded domain": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {move: 2}}, event: func(_ *watch, g *catalog.Generation) {
+		"crowded domain": {domains: 4, g: placedOn(1, 1), jobs: map[leaderapi.Kind]want{leaderapi.Repair: {move: 2}}, event: func(_ *watch, g *storage.Generation) {
 			g.Shards[2].Node, g.Shards[3].Node = 33, 37
 		}},
 	} {

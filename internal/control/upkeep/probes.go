@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -18,15 +19,15 @@ import (
 func (l *leader) refresh() error {
 	l.refreshing.Lock()
 	defer l.refreshing.Unlock()
-	var records []catalog.Node
+	var records []storage.Node
 	var meta catalog.Meta
-	var noted map[catalog.NodeID]catalog.Silence
+	var noted map[catalog.NodeID]storage.Silence
 	first := l.picture.Load() == nil
 	if err := l.View(func(v *catalog.View) (err error) {
 		if meta = *v.Meta(); first {
-			noted = v.Silences()
+			noted = storage.Silences(v)
 		}
-		records, err = catalog.ListNodes{}.Run(v)
+		records, err = storage.ListNodes{}.Run(v)
 		return err
 	}); err != nil {
 		return err
@@ -74,13 +75,13 @@ func (l *leader) startProbes() error {
 }
 
 // probe asks one node for its health, and notes the outcome unless ctx ends first.
-func (l *leader) probe(ctx context.Context, n catalog.Node, patience time.Duration) {
+func (l *leader) probe(ctx context.Context, n storage.Node, patience time.Duration) {
 	began := time.Now()
 	h, err := keepAsking(ctx, patience, func(ctx context.Context) (rpc.Health, error) { return l.probeWithKeys(ctx, n) })
 	if ctx.Err() == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.live.observe(n.ID, h, err, n.Life, began, time.Now())
+		l.live.observe(n.ID, h, err, n.Starts, began, time.Now())
 	}
 }
 
@@ -141,7 +142,7 @@ func (l *leader) recordNodes() error {
 		return nil
 	}
 	if len(doubted) > 0 {
-		if _, err := remote.Do(l.ctx, l.Cluster, catalog.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
+		if _, err := remote.Do(l.ctx, l.Cluster, storage.NodesDoubted{IDs: slices.Collect(maps.Keys(doubted))}); err != nil {
 			return err
 		}
 		for id, heard := range doubted {
@@ -154,7 +155,7 @@ func (l *leader) recordNodes() error {
 		}
 	}
 	if len(lost) > 0 {
-		if _, err := remote.Do(l.ctx, l.Cluster, catalog.NodesLost{IDs: lost}); err != nil {
+		if _, err := remote.Do(l.ctx, l.Cluster, storage.NodesLost{IDs: lost}); err != nil {
 			return err
 		}
 		for _, id := range lost {
@@ -165,11 +166,11 @@ func (l *leader) recordNodes() error {
 }
 
 // bootsCommand adds the disks to the incarnations that probes found.
-func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesBooted {
-	c := catalog.NodesBooted{Boots: booted}
+func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) storage.NodesBooted {
+	c := storage.NodesBooted{BootIDs: booted}
 	for id := range booted {
 		n := l.nodes[id]
-		if n.Boot == 0 && n.health.Disk == 0 && n.health.Used > 0 {
+		if n.BootID == 0 && n.health.Disk == 0 && n.health.Used > 0 {
 			// The catalog assumes that a node holds nothing at its first start, and verifies it without an inventory. This
 			// node does hold something. So a different Boot is recorded first, and the real one then counts as a restart.
 			booted[id] = n.health.Boot%2 + 1
@@ -184,13 +185,13 @@ func (l *liveness) bootsCommand(booted map[catalog.NodeID]uint64) catalog.NodesB
 }
 
 func (l *leader) noteSilences() error {
-	var noted map[catalog.NodeID]catalog.Silence
-	err := l.read(func(v *catalog.View) { noted = v.Silences() })
+	var noted map[catalog.NodeID]storage.Silence
+	err := l.read(func(v *catalog.View) { noted = storage.Silences(v) })
 	l.mu.Lock()
 	hosts, due := l.live.silences(noted, time.Now())
 	l.mu.Unlock()
 	if err == nil && due {
-		_, err = remote.Do(l.ctx, l.Cluster, catalog.NoteSilences{Hosts: hosts})
+		_, err = remote.Do(l.ctx, l.Cluster, storage.NoteSilences{Hosts: hosts})
 	}
 	return err
 }
@@ -198,7 +199,7 @@ func (l *leader) noteSilences() error {
 // moved reports whether the picture has an old address for the node. A roster with that address would make the
 // node think that another process has its name.
 func (l *leader) moved(id catalog.NodeID) (moved bool) {
-	_ = l.read(func(v *catalog.View) { moved = v.Node(id).URL != l.picture.Load().node(id).URL }) // the next picture is right anyway
+	_ = l.read(func(v *catalog.View) { moved = storage.NodeByID(v, id).URL != l.picture.Load().node(id).URL }) // the next picture is right anyway
 	return moved
 }
 
@@ -216,7 +217,7 @@ func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Ros
 		if load != n.load {
 			l.busyAt = time.Now()
 		}
-		if n.Role == catalog.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
+		if n.Role == storage.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
 			n.excused = time.Now()
 		}
 		n.reports, n.load = beat.Reports, load

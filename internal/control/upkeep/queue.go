@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 )
@@ -18,7 +19,7 @@ const (
 	pollLapse = pollHold + 1500*time.Millisecond
 	// A repair with this few losses to spare does not yield to pushes and pulls. Half the
 	// margin is gone, so whatever took it could take the rest.
-	urgentRank = (catalog.Shards - catalog.ShardsNeeded) / 2
+	urgentRank = (storage.Shards - storage.ShardsNeeded) / 2
 )
 
 // kinds is the number of kinds of job.
@@ -41,7 +42,7 @@ type task struct {
 	holders []catalog.NodeID // stagers with a copy
 
 	// These three are set only for a check of given pieces. Other jobs are planned afresh when they are handed out.
-	check  []catalog.Location
+	check  []storage.Location
 	depth  depth
 	report func(leaderapi.Result)
 

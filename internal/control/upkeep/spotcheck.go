@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
@@ -20,11 +21,11 @@ type recentWrites struct {
 }
 
 type write struct {
-	shard catalog.Location
+	shard storage.Location
 	at    time.Time
 }
 
-func (r *recentWrites) add(shards []catalog.Location, now time.Time) {
+func (r *recentWrites) add(shards []storage.Location, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.hosts == nil {
@@ -37,10 +38,10 @@ func (r *recentWrites) add(shards []catalog.Location, now time.Time) {
 }
 
 // takeOlder removes and returns, by generation, at most one shard of each host that was written before the given time.
-func (r *recentWrites) takeOlder(than time.Time) map[uint64][]catalog.Location {
+func (r *recentWrites) takeOlder(than time.Time) map[uint64][]storage.Location {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	due := map[uint64][]catalog.Location{}
+	due := map[uint64][]storage.Location{}
 	for host, writes := range r.hosts {
 		if first := writes[0]; first.at.Before(than) {
 			due[first.shard.Gen] = append(due[first.shard.Gen], first.shard)
@@ -58,7 +59,7 @@ func (l *leader) spotCheck(now time.Time) error {
 	p, due := l.picture.Load(), l.queue.writes.takeOlder(now.Add(-l.HostLostAfter/12))
 	err := l.read(func(v *catalog.View) {
 		for gen, shards := range due {
-			g, _ := v.Generation(gen)
+			g, _ := storage.GenerationByID(v, gen)
 			t := p.task(leaderapi.Job{Ticket: leaderapi.Ticket{Kind: leaderapi.Audit, Gen: gen}, Generation: g})
 			t.check, t.depth, t.rank = shards, lastBlock, forSickHost
 			tasks = append(tasks, t)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
@@ -33,12 +35,12 @@ func (l *leader) lookAround(ctx context.Context, wait time.Duration) error {
 	if err := l.confirm(ctx); err != nil {
 		return err
 	}
-	if err := l.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == catalog.Stager && n.up() }); err != nil {
+	if err := l.probeNow(ctx, wait, func(n *vitals) bool { return !n.probed || n.Role == storage.Stager && n.up() }); err != nil {
 		return err
 	}
 	// A dead host refuses at once, and a slow one must not hold up every answer.
 	small := len(l.picture.Load().members) <= smallFleet
-	if err := l.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == catalog.Host }); err != nil {
+	if err := l.probeNow(ctx, wait/3, func(n *vitals) bool { return small && n.Role == storage.Host }); err != nil {
 		return err
 	}
 	return l.recordNodes()
@@ -56,14 +58,14 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
 			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
-		out.LastCleanup = v.LastCleanup()
-		if b := v.Backups(); len(b.Kept) > 0 {
+		out.LastCleanup = files.LastCleanup(v)
+		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
 		n := 0
 		out.Warnings = append(out.Warnings, orphanWarnings(v, p, c)...)
-		for gen, since := range v.Staged(0) {
-			if v.Superseded(gen) {
+		for gen, since := range storage.StagedSince(v, 0) {
+			if storage.IsSuperseded(v, gen) {
 				continue
 			}
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
@@ -75,7 +77,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		return out, err
 	}
 	copy(out.ShardsLeft[:], c.short[:])
-	out.ShardsLeft[catalog.Shards] = out.Bundles.Placed - out.Bundles.Degraded
+	out.ShardsLeft[storage.Shards] = out.Bundles.Placed - out.Bundles.Degraded
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
 
 	l.mu.Lock()
@@ -98,9 +100,9 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		then := c.by.node(st.ID).state()
 		if node.State == leaderapi.Unknown || (then == leaderapi.Up || then == leaderapi.Sick) && node.State != leaderapi.Up && node.State != leaderapi.Sick {
 			switch st.Role {
-			case catalog.Host:
+			case storage.Host:
 				out.Pending.Hosts++
-			case catalog.Stager:
+			case storage.Stager:
 				out.Pending.Stagers++
 			}
 		}
@@ -112,7 +114,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		} else if st.Draining {
 			node.PiecesLeft = -1
 		}
-		if st.Role == catalog.Stager && !st.Lost {
+		if st.Role == storage.Stager && !st.Lost {
 			out.Staging.Used += node.Used
 			out.Staging.Capacity += node.Capacity
 		}
@@ -130,14 +132,14 @@ func warnings(p *picture, c *census) (all []string) {
 		}
 	}
 	warn(c.lost > 0, "%d bundles cannot be rebuilt unless lost nodes return. `granary fsck` names the files.", c.lost)
-	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, catalog.Copies)
+	warn(c.exposed > 0, "%d staged bundles have fewer than %d copies within reach.", c.exposed, storage.Copies)
 	warn(p.cutOff, "More than two thirds of the hosts are silent, so the hub may be cut off. Repair waits, and no host is declared lost. "+
 		"If they are gone for good, `granary remove --force` each and upload their files again.")
 	hosts := p.answeringTargets()
-	warn(hosts < catalog.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, catalog.Shards)
-	warn(len(p.stagers) < catalog.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), catalog.Copies)
+	warn(hosts < storage.Shards, "Only %d hosts can take shards. Bundles stay in staging until there are %d.", hosts, storage.Shards)
+	warn(len(p.stagers) < storage.Copies, "Only %d stagers can take copies. Uploads wait until there are %d.", len(p.stagers), storage.Copies)
 	warn(len(c.vital) > 0, "Some bundles have fewer than %d shards outside one failure domain, and would be lost with it: %q. Add hosts in other domains.",
-		catalog.ShardsNeeded, slices.Sorted(maps.Keys(c.vital)))
+		storage.ShardsNeeded, slices.Sorted(maps.Keys(c.vital)))
 	warn(c.stuck > 0, "%d bundles wait for repair because every usable host or failure domain has its share of them. Add hosts.", c.stuck)
 	return all
 }
@@ -149,13 +151,13 @@ func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.Bu
 	p, out := l.picture.Load(), make([]leaderapi.BundleInfo, len(hashes))
 	return out, l.read(func(v *catalog.View) {
 		for i, hash := range hashes {
-			g, _ := v.Generation(v.Bundle(hash).Ref.Gen)
+			g, _ := storage.GenerationByID(v, storage.BundleByHash(v, hash).Ref.Gen)
 			b := leaderapi.BundleInfo{Hash: hash.String(), State: "placed", Generation: g.Ref.Gen, Size: int64(g.Ref.BodyLen),
 				Stagers: []string{}, Hosts: []string{}, Reach: new(leaderapi.Reach(health(&g, p.reaches)))}
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):
-				case at.Index == catalog.CopyIndex:
+				case at.Index == storage.CopyIndex:
 					b.Stagers = append(b.Stagers, name)
 				default:
 					b.Hosts = append(b.Hosts, name)
@@ -166,7 +168,7 @@ func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.Bu
 				b.State = "lost"
 			case len(g.Copies) > 0:
 				b.State = "staged"
-			case health(&g, p.reaches).Shards < catalog.Shards:
+			case health(&g, p.reaches).Shards < storage.Shards:
 				b.State = "degraded"
 			}
 			out[i] = b

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
@@ -29,7 +30,7 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 	noisy := r.control.Serve(t, "node-4", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "\xff\xfe", http.StatusBadGateway)
 	}))
-	host := must.Get(remote.Do(r.ctx, r.Cluster, catalog.AddNodes{Nodes: []catalog.Node{{Name: noisy.Name, Role: catalog.Host, URL: noisy.URL}}}))[0]
+	host := must.Get(remote.Do(r.ctx, r.Cluster, storage.AddNodes{Nodes: []storage.Node{{Name: noisy.Name, Role: storage.Host, URL: noisy.URL}}}))[0]
 	r.probe(r.ctx, host, time.Minute)
 
 	k := &Keeper{}
@@ -62,9 +63,9 @@ func TestNewLeaderNeitherSkipsNorRepeatsCleanup(t *testing.T) {
 		s := newLeader(r.ctx, cfg)
 		must.Do(s.refresh())
 		must.Do(s.cleanIfDue())
-		return must.Get(s.meta()).Pass
+		return must.Get(s.meta()).CleanupPass
 	}
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.Sweep{})) // its leader died part-way
+	must.Get(remote.Do(r.ctx, r.Cluster, files.Sweep{})) // its leader died part-way
 	if n := passesAfterElection(time.Hour); n != 2 {
 		t.Fatalf("%d passes began, so the unfinished one was not made up for", n)
 	}

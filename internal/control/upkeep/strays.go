@@ -5,18 +5,19 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 )
 
 // ampleShards is how many shards must be within reach for an unlisted piece of the same bundle to be worth nothing.
-const ampleShards = 2 * catalog.ShardsNeeded
+const ampleShards = 2 * storage.ShardsNeeded
 
 // sortStrays takes pieces that the catalog does not list on a node, and returns those that may be offered to
 // deleteCondemned. It holds back, and counts, any that could be the last means of rebuilding a bundle.
 //
 // Being condemned is not enough. The catalog lists pieces by node, and a folder can be moved or copied to another
 // node.
-func (l *leader) sortStrays(ctx context.Context, n catalog.Node, unlisted []piece.Info) (sweep []catalog.Location, spared int, err error) {
+func (l *leader) sortStrays(ctx context.Context, n storage.Node, unlisted []piece.Info) (sweep []storage.Location, spared int, err error) {
 	if len(unlisted) == 0 {
 		return nil, 0, nil
 	}
@@ -26,13 +27,13 @@ func (l *leader) sortStrays(ctx context.Context, n catalog.Node, unlisted []piec
 		for _, have := range unlisted {
 			seen, g := identify(v, n.ID, have)
 			switch at, near := seen.at, health(&g, p.reaches); {
-			case !v.Condemned(at):
+			case !storage.IsCondemned(v, at):
 				sweep = append(sweep, at) // for deleteCondemned to turn down
-			case !seen.stored && at.Attempt <= v.Node(n.ID).Unexplained:
+			case !seen.stored && at.Attempt <= storage.NodeByID(v, n.ID).Unexplained:
 				spared++
 			case !seen.fits:
 				sweep = append(sweep, at)
-			case near.Copies < catalog.Copies && near.Shards < ampleShards:
+			case near.Copies < storage.Copies && near.Shards < ampleShards:
 				spared++
 			case len(seen.twins) > 0:
 				doubtful = append(doubtful, seen)
@@ -84,7 +85,7 @@ func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.No
 
 // deleteCondemned deletes those of the pieces that the catalog has condemned, and notes any orphans among the
 // others. Nothing else in this package deletes from a node.
-func (l *leader) deleteCondemned(ctx context.Context, n catalog.Node, pieces []catalog.Location) (deleted int, _ error) {
+func (l *leader) deleteCondemned(ctx context.Context, n storage.Node, pieces []storage.Location) (deleted int, _ error) {
 	if l.picture.Load().node(n.ID).wrongFolder {
 		return 0, nil
 	}
@@ -92,7 +93,7 @@ func (l *leader) deleteCondemned(ctx context.Context, n catalog.Node, pieces []c
 		var names []piece.Name
 		err := l.read(func(v *catalog.View) {
 			for _, at := range batch {
-				if v.Condemned(at) {
+				if storage.IsCondemned(v, at) {
 					names = append(names, piece.NameAt(at))
 				} else {
 					l.noteOrphan(v, at)

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/must"
 )
@@ -14,7 +15,7 @@ import (
 func (r *rig) lives() map[catalog.NodeID]uint32 {
 	lives := map[catalog.NodeID]uint32{}
 	for _, n := range r.picture.Load().nodes {
-		lives[n.ID] = n.Life
+		lives[n.ID] = n.Starts
 	}
 	return lives
 }
@@ -24,8 +25,8 @@ func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
 	shard := r.place(inOrder)
 	must.Do(r.recordFindings(r.ctx, leaderapi.Result{Wrong: shard}, r.lives()))
 	must.Do(r.recordFindings(r.ctx, leaderapi.Result{Good: shard}, r.lives()))
-	must.Get(remote.Do(r.ctx, r.Cluster, catalog.RestorePieces{Pieces: shard, Lives: r.lives()}))
-	must.Get(r.inventory(r.ctx, catalog.Host, []catalog.Node{r.restart(shard[0].Node)}))
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.RestorePieces{Pieces: shard, NodeStarts: r.lives()}))
+	must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{r.restart(shard[0].Node)}))
 	if !slices.Equal(r.missing(), shard) || r.live.nodes[shard[0].Node].strikes > 0 {
 		t.Fatalf("%v are missing, or the host is blamed", r.missing())
 	}
@@ -38,7 +39,7 @@ func TestWrongShardCountsAgainOnlyAfterAComparison(t *testing.T) {
 // The host answers probes and lists every shard, so only reading shows anything.
 func TestHostThatDropsShardsLaterIsFoundOut(t *testing.T) {
 	r := newRig(t, 30, 1)
-	var shards []catalog.Location
+	var shards []storage.Location
 	for range 10 {
 		shards = append(shards, r.place(inOrder)...)
 		must.Do(r.recordFindings(r.ctx, leaderapi.Result{Written: shards[len(shards)-1:]}, nil))
@@ -46,7 +47,7 @@ func TestHostThatDropsShardsLaterIsFoundOut(t *testing.T) {
 	if must.Do(r.spotCheck(time.Now())); len(r.queue.waiting[leaderapi.Audit]) > 0 {
 		t.Fatal("a shard was checked before its host could have dropped it")
 	}
-	read := r.check(t, func(at catalog.Location) bool { return slices.Contains(shards[4:], at) })
+	read := r.check(t, func(at storage.Location) bool { return slices.Contains(shards[4:], at) })
 	for deadline := time.Now().Add(time.Minute); len(r.missing()) < 6 && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		must.Do(r.spotCheck(time.Now().Add(r.HostLostAfter)))
 		must.Do(r.auditSuspects())

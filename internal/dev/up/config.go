@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep"
 	"granary/internal/linux"
 	"granary/internal/node"
@@ -47,8 +47,8 @@ func (o *Options) Validate() error {
 	for _, n := range []struct {
 		flag             string
 		got, least, most int
-	}{{"controls", o.Controls, 1, 9}, {"stagers", o.Stagers, catalog.Copies, 256}, {"gateways", o.Gateways, 1, 256},
-		{"hosts", o.Hosts, catalog.Shards, 5000}, {"domains", o.Domains, 1, 5000}} {
+	}{{"controls", o.Controls, 1, 9}, {"stagers", o.Stagers, storage.Copies, 256}, {"gateways", o.Gateways, 1, 256},
+		{"hosts", o.Hosts, storage.Shards, 5000}, {"domains", o.Domains, 1, 5000}} {
 		if n.got != 0 && (n.got < n.least || n.got > n.most) {
 			return fmt.Errorf("--%s must be from %d to %d", n.flag, n.least, n.most)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
@@ -163,14 +164,14 @@ func upgraded(ctx context.Context, client *remote.Client, waited time.Duration) 
 }
 
 func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error {
-	known, err := remote.Read(ctx, client, catalog.ListNodes{})
+	known, err := remote.Read(ctx, client, storage.ListNodes{})
 	if err != nil {
 		return err
 	}
-	var add catalog.AddNodes
+	var add storage.AddNodes
 	for _, m := range s.layout.role("host") {
-		if !slices.ContainsFunc(known, func(n catalog.Node) bool { return n.Name == m.Name }) {
-			add.Nodes = append(add.Nodes, catalog.Node{Name: m.Name, Role: catalog.Host, URL: m.peer().URL, Domain: m.Domain})
+		if !slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == m.Name }) {
+			add.Nodes = append(add.Nodes, storage.Node{Name: m.Name, Role: storage.Host, URL: m.peer().URL, Domain: m.Domain})
 		}
 	}
 	_, err = remote.Do(ctx, client, add)

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
 )
@@ -23,9 +23,9 @@ const (
 
 // Account is a user, a service account or an organisation.
 type Account struct {
-	Name     string              `json:"name"`
-	Kind     catalog.AccountKind `json:"kind"`
-	Operator bool                `json:"operator"`
+	Name     string               `json:"name"`
+	Kind     accounts.AccountKind `json:"kind"`
+	Operator bool                 `json:"operator"`
 }
 
 // Membership is a user's role in an organisation: read, write, admin or none.
@@ -35,7 +35,7 @@ type Membership struct {
 	Role string `json:"role"`
 }
 
-var roles = map[string]catalog.Access{"none": catalog.NoAccess, "read": catalog.Read, "write": catalog.Write, "admin": catalog.Admin}
+var roles = map[string]accounts.Access{"none": accounts.NoAccess, "read": accounts.Read, "write": accounts.Write, "admin": accounts.Admin}
 
 // NewToken asks for a token.
 type NewToken struct {
@@ -56,13 +56,13 @@ type Token struct {
 	Secret   string    `json:"secret,omitempty"`
 }
 
-func describeToken(user string, t catalog.Token, secret string) Token {
+func describeToken(user string, t accounts.Token, secret string) Token {
 	return Token{t.ID, user, t.Name, t.ReadOnly, t.Created, t.Expires, secret}
 }
 
 func (s *Server) registerAccounts() {
 	AddAccountRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Account) (Account, error) {
-		_, err := remote.Do(r.Context(), s.cluster, catalog.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
+		_, err := remote.Do(r.Context(), s.cluster, accounts.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
 		return in, err
 	})
 	ListAccountsRoute.handle(s, observer, s.listAccounts)
@@ -71,17 +71,17 @@ func (s *Server) registerAccounts() {
 		if !ok {
 			return struct{}{}, api.Invalid("the role must be read, write, admin or none")
 		}
-		return remote.Do(r.Context(), s.cluster, catalog.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
 	ListMembersRoute.handle(s, anyone, s.listMembers)
 	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 		secret := api.NewToken()
-		t, err := remote.Do(r.Context(), s.cluster, catalog.CreateToken{By: c.ID, User: in.User,
-			Hash: catalog.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
+		t, err := remote.Do(r.Context(), s.cluster, accounts.CreateToken{By: c.ID, User: in.User,
+			Hash: accounts.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
 		return describeToken(in.User, t, secret), err
 	})
 	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
-		tokens, err := remote.Read(r.Context(), s.cluster, catalog.ListTokens{By: c.ID, User: user})
+		tokens, err := remote.Read(r.Context(), s.cluster, accounts.ListTokens{By: c.ID, User: user})
 		out := []Token{}
 		for _, t := range tokens {
 			out = append(out, describeToken(user, t, ""))
@@ -89,30 +89,30 @@ func (s *Server) registerAccounts() {
 		return out, err
 	})
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
-		return remote.Do(r.Context(), s.cluster, catalog.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
+		return remote.Do(r.Context(), s.cluster, accounts.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
 	})
 }
 
 func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []Account, _ error) {
-	for q := (catalog.ListAccounts{}); ; {
+	for q := (accounts.ListAccounts{}); ; {
 		page, err := remote.Read(r.Context(), s.cluster, q)
 		for _, a := range page {
 			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator}), a.Name
 		}
-		if len(page) < catalog.MaxAccountPage {
+		if len(page) < accounts.MaxAccountPage {
 			return out, err
 		}
 	}
 }
 
 func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
-	org, err := remote.Read(r.Context(), s.cluster, catalog.GetAccount{Name: name})
+	org, err := remote.Read(r.Context(), s.cluster, accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
 		return nil, err
-	case org.Kind != catalog.Organisation:
+	case org.Kind != accounts.Organisation:
 		return nil, api.Invalid("%s is not an organisation", org.Name)
-	case !c.Operator && c.AccessIn(org.ID) == catalog.NoAccess:
+	case !c.Operator && c.AccessIn(org.ID) == accounts.NoAccess:
 		return nil, api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
 	}
 	out := []Membership{}

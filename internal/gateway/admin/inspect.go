@@ -7,7 +7,10 @@ import (
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -18,10 +21,10 @@ const InspectRoute Route[Inspection, File] = "inspect"
 
 // Inspection names a file.
 type Inspection struct {
-	Type     catalog.RepoType `json:"type"`
-	Repo     string           `json:"repo"`
-	Revision string           `json:"revision"`
-	Path     string           `json:"path"`
+	Type     repos.RepoType `json:"type"`
+	Repo     string         `json:"repo"`
+	Revision string         `json:"revision"`
+	Path     string         `json:"path"`
 }
 
 // File says where a file's bytes lie. A tiny file has no bundles: it is in the catalog.
@@ -36,15 +39,15 @@ type File struct {
 
 func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, error) {
 	ctx := r.Context()
-	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 	if c.Operator {
-		repo, err = remote.Read(ctx, s.cluster, catalog.GetRepo{Type: in.Type, Name: in.Repo})
+		repo, err = remote.Read(ctx, s.cluster, repos.GetRepo{Type: in.Type, Name: in.Repo})
 	}
 	if err != nil {
 		return File{}, err
 	}
 	rev := cmp.Or(in.Revision, "main")
-	found, err := remote.Read(ctx, s.cluster, catalog.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
+	found, err := remote.Read(ctx, s.cluster, repos.GetPaths{Repo: repo.ID, Rev: rev, Paths: []string{in.Path}})
 	switch {
 	case err != nil:
 		return File{}, err
@@ -57,18 +60,18 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 }
 
 // Inspect locates a committed file. The caller checks access.
-func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e catalog.TreeEntry) (File, error) {
+func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e repos.TreeEntry) (File, error) {
 	out := File{SHA256: e.SHA256.String(), Size: e.Size, NewBytes: e.Size, Bundles: []leaderapi.BundleInfo{}}
 	if e.Xet == (xet.Hash{}) {
 		return out, nil
 	}
-	file, err := remote.Read(ctx, s.cluster, catalog.GetFile{Repo: repo, SHA256: e.SHA256})
+	file, err := remote.Read(ctx, s.cluster, files.GetFile{Repo: repo, SHA256: e.SHA256})
 	if err != nil {
 		return out, err
 	}
 	out.NewBytes = file.NewBytes
 	if s.cluster.Version() >= catalog.V2 {
-		first, err := remote.Read(ctx, s.cluster, catalog.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+		first, err := remote.Read(ctx, s.cluster, repos.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
 		if err != nil {
 			return out, err
 		}

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -46,7 +46,7 @@ func (s *Server) registerNodes() {
 }
 
 func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none struct{}, _ error) {
-	known, err := remote.Read(r.Context(), s.cluster, catalog.ListNodes{})
+	known, err := remote.Read(r.Context(), s.cluster, storage.ListNodes{})
 	if err != nil {
 		return none, err
 	}
@@ -55,11 +55,11 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 	// spelling.
 	domainOf, spelling := map[string]string{}, map[string]string{}
 	for _, n := range slices.Backward(known) {
-		domainOf[n.Name], spelling[catalog.CanonicalDomain(n.Domain)] = n.Domain, n.Domain
+		domainOf[n.Name], spelling[storage.CanonicalDomain(n.Domain)] = n.Domain, n.Domain
 	}
-	var add catalog.AddNodes
+	var add storage.AddNodes
 	for _, h := range hosts {
-		domain := catalog.CanonicalDomain(h.Domain)
+		domain := storage.CanonicalDomain(h.Domain)
 		switch {
 		case h.Domain != "" && (domain == "" || h.NoDomain):
 			return none, api.Invalid("give either a domain's name that is not blank, or --no-domain")
@@ -68,7 +68,7 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 		case !h.NoDomain:
 			domain = domainOf[h.Name]
 		}
-		add.Nodes = append(add.Nodes, catalog.Node{Name: h.Name, Role: catalog.Host, URL: h.URL, Domain: domain})
+		add.Nodes = append(add.Nodes, storage.Node{Name: h.Name, Role: storage.Host, URL: h.URL, Domain: domain})
 	}
 	_, err = remote.Do(r.Context(), s.cluster, add)
 	return none, err
@@ -87,14 +87,14 @@ func (s *Server) drain(r *http.Request, _ api.Caller, in Drain) (none struct{}, 
 			others++
 		}
 	}
-	need := map[catalog.Role]int{catalog.Host: catalog.Shards, catalog.Stager: catalog.Copies}[n.Role]
+	need := map[storage.Role]int{storage.Host: storage.Shards, storage.Stager: storage.Copies}[n.Role]
 	switch {
-	case n.Role == catalog.Gateway:
+	case n.Role == storage.Gateway:
 		return none, api.Invalid("a gateway holds only a cache: stop it, and it lets its clients finish")
 	case !in.Cancel && others < need:
 		return none, api.Errorf(http.StatusConflict, "that would leave %d %ss, and a bundle needs %d: add one first", others, n.Role, need)
 	}
-	_, err = remote.Do(r.Context(), s.cluster, catalog.DrainNode{Name: in.Name, Draining: !in.Cancel})
+	_, err = remote.Do(r.Context(), s.cluster, storage.DrainNode{Name: in.Name, Draining: !in.Cancel})
 	return none, err
 }
 
@@ -106,12 +106,12 @@ func (s *Server) remove(r *http.Request, _ api.Caller, in Removal) (none struct{
 	case in.Force:
 	case n.State == leaderapi.WrongFolder:
 		return none, api.Errorf(http.StatusConflict, "the folder of %s may hold another's data: put it back where it belongs, or empty it, first", n.Name)
-	case n.Role == catalog.Gateway && n.State != leaderapi.Down && n.State != leaderapi.Lost:
+	case n.Role == storage.Gateway && n.State != leaderapi.Down && n.State != leaderapi.Lost:
 		return none, api.Errorf(http.StatusConflict, "%s is running: stop it first", n.Name)
-	case n.Role != catalog.Gateway && (!n.Draining || n.PiecesLeft != 0):
+	case n.Role != storage.Gateway && (!n.Draining || n.PiecesLeft != 0):
 		return none, api.Errorf(http.StatusConflict, "%s may still hold data: run `granary drain %[1]s` first, which works on a dead node too", n.Name)
 	}
-	return remote.Do(r.Context(), s.cluster, catalog.RemoveNode{Name: in.Name})
+	return remote.Do(r.Context(), s.cluster, storage.RemoveNode{Name: in.Name})
 }
 
 func (s *Server) findNode(r *http.Request, name string) (n leaderapi.NodeStatus, all []leaderapi.NodeStatus, _ error) {

@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/cache"
@@ -104,7 +105,7 @@ func (st Status) FewestShards() int {
 			return shards
 		}
 	}
-	return catalog.Shards
+	return storage.Shards
 }
 
 // Voters is how many control nodes take part in decisions.
@@ -137,21 +138,21 @@ func (st Status) Safety() (safe bool, why string) {
 	case st.Bundles.Lost > 0:
 		return false, fmt.Sprintf("LOST: %d of %d bundles cannot be rebuilt unless nodes return. `granary fsck` names the files.",
 			st.Bundles.Lost, st.Bundles.Total)
-	case fewest < catalog.ShardsNeeded:
+	case fewest < storage.ShardsNeeded:
 		return false, fmt.Sprintf("At risk: the weakest bundle has %d shards within reach and needs %d. Bring hosts back.",
-			fewest, catalog.ShardsNeeded)
+			fewest, storage.ShardsNeeded)
 	case st.Bundles.Exposed > 0:
-		return false, fmt.Sprintf("At risk: %d staged bundles have fewer than %d copies within reach.", st.Bundles.Exposed, catalog.Copies)
+		return false, fmt.Sprintf("At risk: %d staged bundles have fewer than %d copies within reach.", st.Bundles.Exposed, storage.Copies)
 	case st.Pending.Census:
 		return false, "Not known yet: the new leader is still counting the degraded and lost bundles."
-	case st.Pending.Stagers > 0 && st.Bundles.Staged > 0, fewest-st.Pending.Hosts < catalog.ShardsNeeded:
+	case st.Pending.Stagers > 0 && st.Bundles.Staged > 0, fewest-st.Pending.Hosts < storage.ShardsNeeded:
 		return false, fmt.Sprintf("Not known yet: %d hosts and %d stagers have not been heard from, and the counts still include them. Ask again shortly.",
 			st.Pending.Hosts, st.Pending.Stagers)
 	case st.Pending.Hosts > 0:
 		why = fmt.Sprintf("Safe, even without the hosts not heard from (%d): the weakest bundle can lose at least %d more.",
-			st.Pending.Hosts, fewest-st.Pending.Hosts-catalog.ShardsNeeded)
+			st.Pending.Hosts, fewest-st.Pending.Hosts-storage.ShardsNeeded)
 	case st.Bundles.Degraded > 0:
-		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-catalog.ShardsNeeded)
+		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-storage.ShardsNeeded)
 	case st.Bundles.Staged > 0:
 		why = "Safe: every bundle is on 30 hosts, or in staging on its way there."
 	default:
@@ -193,7 +194,7 @@ func (st Status) Note(n leaderapi.NodeStatus) string {
 			add("%.0f times slower than usual (%s/s, %.0f ms)", h.Slowness, humanize.Bytes(uint64(h.BytesPerSecond)), h.LatencySeconds*1000)
 		}
 	}
-	if n.Role != catalog.Gateway && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
+	if n.Role != storage.Gateway && n.Capacity > 0 && n.Used > n.Capacity/10*9 {
 		add("over 90%% full")
 	}
 	switch {

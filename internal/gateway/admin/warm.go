@@ -5,7 +5,10 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
@@ -23,9 +26,9 @@ const (
 
 // Revision names a commit.
 type Revision struct {
-	Type     catalog.RepoType `json:"type"`
-	Repo     string           `json:"repo"`
-	Revision string           `json:"revision"`
+	Type     repos.RepoType `json:"type"`
+	Repo     string         `json:"repo"`
+	Revision string         `json:"revision"`
 }
 
 // Release is a commit's distinct files that lie in bundles.
@@ -36,18 +39,18 @@ type Release struct {
 
 // Slice is bytes [From, To) of a file.
 type Slice struct {
-	Type   catalog.RepoType `json:"type"`
-	Repo   string           `json:"repo"`
-	SHA256 catalog.SHA256   `json:"sha256"`
-	From   int64            `json:"from"`
-	To     int64            `json:"to"`
+	Type   repos.RepoType `json:"type"`
+	Repo   string         `json:"repo"`
+	SHA256 catalog.SHA256 `json:"sha256"`
+	From   int64          `json:"from"`
+	To     int64          `json:"to"`
 }
 
 // ServeWarm adds the routes that load store's cache.
 func (s *Server) ServeWarm(store *ingest.Store) {
 	ReleaseRoute.handle(s, anyone, s.release)
 	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
-		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 		if err != nil {
 			return none, err
 		}
@@ -56,21 +59,21 @@ func (s *Server) ServeWarm(store *ingest.Store) {
 }
 
 func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Release, _ error) {
-	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, catalog.Read)
+	repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 	if err != nil {
 		return out, err
 	}
-	commit, err := remote.Fresh(r.Context(), s.cluster, catalog.Resolve{Repo: repo.ID, Rev: in.Revision})
+	commit, err := remote.Fresh(r.Context(), s.cluster, repos.Resolve{Repo: repo.ID, Rev: in.Revision})
 	if err != nil {
 		return out, err
 	}
 	const perEntry = 1 << 10 // in the set, in the answer, and as JSON
-	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*catalog.MaxTreePageNames)); err != nil {
+	if err := memory.Use(r.Context(), perEntry*commit.Count+min(4<<10*commit.Count, 4*repos.MaxTreePageNames)); err != nil {
 		return out, err
 	}
 	out.Commit = commit.ID.String()
 	seen := map[catalog.SHA256]bool{}
-	for page := (catalog.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
+	for page := (repos.ListTree{Repo: repo.ID, Root: commit.Root, Recursive: true}); ; {
 		list, err := remote.Forever(r.Context(), s.cluster, page)
 		for _, e := range list.Entries {
 			if e.Xet != (xet.Hash{}) && !seen[e.SHA256] {
@@ -87,7 +90,7 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 // warm loads the terms that start within the slice, each into the cache of the gateway that owns
 // it.
 func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slice) error {
-	file, err := remote.Stable(ctx, store.Cluster, catalog.GetFile{Repo: repo, SHA256: in.SHA256})
+	file, err := remote.Stable(ctx, store.Cluster, files.GetFile{Repo: repo, SHA256: in.SHA256})
 	if err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slic
 	if err != nil {
 		return err
 	}
-	var terms []catalog.Term
+	var terms []files.Term
 	var at int64
 	for _, t := range l.Terms {
 		if in.From <= at && at < in.To {

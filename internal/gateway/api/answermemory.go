@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/memory"
 )
 
@@ -29,11 +29,11 @@ const objectMemory = 1 << 10
 // left to their callers, which know how many entries a revision has.
 func expectAnswer(ctx context.Context, query any) error {
 	switch q := query.(type) {
-	case catalog.ListRefs, catalog.History, catalog.GetDiscussion, catalog.Diff:
+	case repos.ListRefs, repos.History, repos.GetDiscussion, repos.Diff:
 		return memory.Expect(ctx, 32<<20)
-	case catalog.ListLargeFiles, catalog.ListDiscussions:
+	case repos.ListLargeFiles, repos.ListDiscussions:
 		return memory.Expect(ctx, 4<<20)
-	case catalog.LastCommits:
+	case repos.LastCommits:
 		return memory.Expect(ctx, 3<<10*int64(len(q.Seqs)))
 	}
 	return nil
@@ -43,32 +43,32 @@ func expectAnswer(ctx context.Context, query any) error {
 // a route makes of it.
 func answerMemory(answer any) (n int64) {
 	switch a := answer.(type) {
-	case []catalog.Ref:
+	case []repos.Ref:
 		for _, ref := range a {
 			n += objectMemory + 2*TextMemory(ref.Name)
 		}
-	case []catalog.Commit:
+	case []repos.Commit:
 		for _, c := range a {
 			n += 2*objectMemory + 2*TextMemory(c.Summary, c.Description) + TextMemory(c.Card.Tags...)/4
 		}
-	case map[uint64]catalog.Commit:
+	case map[uint64]repos.Commit:
 		for _, c := range a {
 			n += objectMemory + int64(len(c.Summary))
 		}
-	case catalog.Thread:
+	case repos.Thread:
 		for _, e := range a.Events {
 			n += 4*objectMemory + 4*TextMemory(e.Text, e.Was) // a comment is sent twice, both raw and as HTML
 		}
 		n += answerMemory(a.Changes) + TextMemory(a.Conflicts...)
-	case []catalog.Difference:
+	case []repos.Difference:
 		for _, d := range a {
 			n += objectMemory/2 + 2*int64(len(d.Path)+len(d.Old.Name)+len(d.New.Name))
 		}
-	case catalog.LargeFiles:
+	case repos.LargeFiles:
 		for _, f := range a.Files {
 			n += 2*objectMemory + TextMemory(f.Path, f.Ref)
 		}
-	case catalog.Discussions:
+	case repos.Discussions:
 		for _, d := range a.Page {
 			n += 2*objectMemory + TextMemory(d.Title)
 		}

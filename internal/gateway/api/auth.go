@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a
@@ -20,9 +22,9 @@ type Auth struct {
 }
 
 // Caller is who sent a request. Its ID is zero if there was no token.
-type Caller struct{ catalog.Bearer }
+type Caller struct{ accounts.Bearer }
 
-// NewToken returns a fresh secret. Store only catalog.HashToken of it.
+// NewToken returns a fresh secret. Store only accounts.HashToken of it.
 func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
 
 // The stock client recognises a bad token by this exact message.
@@ -61,10 +63,10 @@ func tokenOf(r *http.Request) (token string, wellFormed bool) {
 	return token, token != "" && strings.EqualFold(scheme, "Bearer")
 }
 
-// checkToken turns the answer to catalog.Identify into a refusal if the token is unknown or expired.
-func checkToken(bearer catalog.Bearer, err error) (catalog.Bearer, error) {
+// checkToken turns the answer to accounts.Identify into a refusal if the token is unknown or expired.
+func checkToken(bearer accounts.Bearer, err error) (accounts.Bearer, error) {
 	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
-		return catalog.Bearer{}, errBadToken
+		return accounts.Bearer{}, errBadToken
 	}
 	return bearer, err
 }
@@ -84,7 +86,7 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 	var c Caller
 	r, err := confirm(r, a.Cluster, func(ctx context.Context) (err error) {
 		if token != "" {
-			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, catalog.Identify{Hash: catalog.HashToken(token)}))
+			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, accounts.Identify{Hash: accounts.HashToken(token)}))
 		}
 		if c.ID != 0 {
 			admit(ctx, c.ID)
@@ -156,32 +158,32 @@ func (a *Auth) MayBrowse(c Caller) error {
 // errHidden answers a caller with no token, whether or not the repository exists. Over plain HTTP
 // the stock client recognises the 401 only by this code.
 var errHidden = &Error{
-	Status: http.StatusUnauthorized, Code: string(catalog.RepoNotFound),
+	Status: http.StatusUnauthorized, Code: string(repos.RepoNotFound),
 	Message: "Repository not found, or it needs a token: set HF_TOKEN or run `hf auth login`",
 }
 
 // Repo finds a repository to which the caller has the needed access. Any access above Read also
 // needs a token that is not read-only. r must come from Authenticate.
-func (a *Auth) Repo(r *http.Request, c Caller, t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
+func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
 	if a.MayBrowse(c) != nil {
-		return catalog.Repo{}, errHidden
+		return repos.Repo{}, errHidden
 	}
 	ctx, cancel := Hold(r)
 	defer cancel()
-	repo, err := remote.Fresh(ctx, a.Cluster, catalog.GetRepo{Type: t, Name: name})
+	repo, err := remote.Fresh(ctx, a.Cluster, repos.GetRepo{Type: t, Name: name})
 	if err == nil {
-		err = c.Require(repo, catalog.Read)
+		err = repos.Require(c.Bearer.Identity, repo, accounts.Read)
 	}
-	if c.ID == 0 && catalog.CodeOf(err) == catalog.RepoNotFound {
+	if c.ID == 0 && catalog.CodeOf(err) == repos.RepoNotFound {
 		err = errHidden
 	}
-	if err == nil && need > catalog.Read {
+	if err == nil && need > accounts.Read {
 		if err = c.MayChange(); err == nil {
-			err = c.Require(repo, need)
+			err = repos.Require(c.Bearer.Identity, repo, need)
 		}
 	}
 	if err != nil {
-		return catalog.Repo{}, err
+		return repos.Repo{}, err
 	}
 	return repo, nil
 }

@@ -14,6 +14,8 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 )
 
 // Error is a refusal as the client sees it.
@@ -45,16 +47,16 @@ func Invalid(format string, args ...any) *Error {
 
 // statuses maps the catalog's codes. Any other is a 400.
 var statuses = map[catalog.Code]int{
-	catalog.NotFound:         http.StatusNotFound,
-	catalog.RepoNotFound:     http.StatusNotFound,
-	catalog.RevisionNotFound: http.StatusNotFound,
-	catalog.EntryNotFound:    http.StatusNotFound,
-	catalog.StaleParent:      http.StatusPreconditionFailed,
-	catalog.Exists:           http.StatusConflict,
-	catalog.Forbidden:        http.StatusForbidden,
-	catalog.Expired:          http.StatusServiceUnavailable,
-	catalog.Upgrading:        http.StatusServiceUnavailable,
-	catalog.NotDurable:       http.StatusServiceUnavailable,
+	catalog.NotFound:       http.StatusNotFound,
+	repos.RepoNotFound:     http.StatusNotFound,
+	repos.RevisionNotFound: http.StatusNotFound,
+	repos.EntryNotFound:    http.StatusNotFound,
+	repos.StaleParent:      http.StatusPreconditionFailed,
+	catalog.Exists:         http.StatusConflict,
+	catalog.Forbidden:      http.StatusForbidden,
+	catalog.Expired:        http.StatusServiceUnavailable,
+	catalog.Upgrading:      http.StatusServiceUnavailable,
+	storage.NotDurable:     http.StatusServiceUnavailable,
 }
 
 // Explain turns any error into what the client should be told.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/clock"
 )
 
@@ -62,7 +62,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 		lookup.askAgain(w, r)
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(e):
-		reworded.Code = string(catalog.RevisionNotFound)
+		reworded.Code = string(repos.RevisionNotFound)
 	default:
 		return e
 	}
@@ -79,7 +79,7 @@ func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken {
 		return l.Downloading || !l.MarksDownloads && l.revision != ""
 	}
-	return e.Code == string(catalog.RepoNotFound) && l.MayBeDownloading() && commitID.MatchString(l.revision)
+	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && commitID.MatchString(l.revision)
 }
 
 // Releases before 1.0 follow a HEAD's redirects until Python's stack is full,

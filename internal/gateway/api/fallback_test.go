@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/fair"
 )
 
@@ -105,16 +106,16 @@ func TestOnlyRefusalsThatADownloadWouldHideAreReworded(t *testing.T) {
 		caller  []string
 		code    catalog.Code
 	}{
-		{errBadToken, byBranch, newDownload, catalog.RevisionNotFound},
-		{errBadToken, "GET /api/models/a/b", newDownload, catalog.RevisionNotFound},
-		{errBadToken, byBranch, oldClient, catalog.RevisionNotFound},
+		{errBadToken, byBranch, newDownload, repos.RevisionNotFound},
+		{errBadToken, "GET /api/models/a/b", newDownload, repos.RevisionNotFound},
+		{errBadToken, byBranch, oldClient, repos.RevisionNotFound},
 		{errBadToken, "GET /api/models/a/b", oldClient, ""},
 		{errBadToken, byBranch, newClient, ""},
 		{errBadToken, byBranch, curl, ""},
-		{catalog.ErrNoRepo, byCommit, newDownload, catalog.RevisionNotFound},
-		{catalog.ErrNoRepo, byCommit, oldClient, catalog.RevisionNotFound},
-		{catalog.ErrNoRepo, byCommit, newClient, catalog.RepoNotFound},
-		{catalog.ErrNoRepo, byBranch, newDownload, catalog.RepoNotFound},
+		{repos.ErrNoRepo, byCommit, newDownload, repos.RevisionNotFound},
+		{repos.ErrNoRepo, byCommit, oldClient, repos.RevisionNotFound},
+		{repos.ErrNoRepo, byCommit, newClient, repos.RepoNotFound},
+		{repos.ErrNoRepo, byBranch, newDownload, repos.RepoNotFound},
 	} {
 		got := serveOnce(refusing(c.err), c.request, c.caller...)
 		if got.StatusCode != Explain(c.err).Status || got.Header.Get("X-Error-Code") != string(c.code) {

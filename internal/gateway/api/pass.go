@@ -5,7 +5,9 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/upload"
 )
 
@@ -15,15 +17,15 @@ type Pass struct {
 	_     struct{} `cbor:",toarray"`
 	User  catalog.UserID
 	Repo  catalog.RepoID
-	Token catalog.TokenHash // zero if the caller had none
+	Token accounts.TokenHash // zero if the caller had none
 }
 
 // NewPass makes a pass for a request that Authenticate and Repo have admitted.
-func NewPass(r *http.Request, c Caller, repo catalog.Repo) Pass {
+func NewPass(r *http.Request, c Caller, repo repos.Repo) Pass {
 	p := Pass{User: c.ID, Repo: repo.ID}
 	if c.ID != 0 {
 		token, _ := tokenOf(r)
-		p.Token = catalog.HashToken(token)
+		p.Token = accounts.HashToken(token)
 	}
 	return p
 }
@@ -38,18 +40,18 @@ func (p Pass) Check(r *http.Request, c *remote.Client) (*http.Request, error) {
 // Holds is Check for a context that has been confirmed already.
 func (p Pass) Holds(ctx context.Context, c *remote.Client) error {
 	if p.User != 0 {
-		if _, err := checkToken(remote.Granted(ctx, c, catalog.Identify{Hash: p.Token})); err != nil {
+		if _, err := checkToken(remote.Granted(ctx, c, accounts.Identify{Hash: p.Token})); err != nil {
 			return err
 		}
 	}
 	admit(ctx, p.User)
-	query := catalog.GetAccess{User: p.User, Repo: p.Repo}
+	query := repos.GetAccess{User: p.User, Repo: p.Repo}
 	access, err := remote.Granted(ctx, c, query)
-	if err == nil && access < catalog.Read {
+	if err == nil && access < accounts.Read {
 		access, err = remote.Fresh(ctx, c, query) // the role may have been given since
 	}
-	if err == nil && access < catalog.Read {
-		return catalog.ErrNoRepo
+	if err == nil && access < accounts.Read {
+		return repos.ErrNoRepo
 	}
 	return err
 }

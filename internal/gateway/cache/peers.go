@@ -12,15 +12,15 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/rpc"
 )
 
 type membership interface {
-	Self() catalog.Node
+	Self() storage.Node
 	Roster() *remote.Roster
 }
 
@@ -61,7 +61,7 @@ type gateway struct {
 	seed uint64
 }
 
-func gatewayOf(n catalog.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
+func gatewayOf(n storage.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
 
 func (g gateway) score(s share) uint64 {
 	var b [24]byte
@@ -81,7 +81,7 @@ func (p *peers) current() *view {
 		return v
 	}
 	v := &view{roster: roster, self: gatewayOf(p.members.Self())}
-	for _, m := range roster.WithRole(catalog.Gateway) {
+	for _, m := range roster.WithRole(storage.Gateway) {
 		if m.Up && !m.Draining && m.Name != v.self.Name {
 			v.others = append(v.others, gatewayOf(m.Node))
 		}

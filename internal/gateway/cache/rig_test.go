@@ -15,6 +15,7 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -42,14 +43,14 @@ type rig struct {
 type node struct {
 	*Cache
 	rig    *rig
-	self   catalog.Node
+	self   storage.Node
 	dir    string
 	server *httptest.Server
 	fault  atomic.Pointer[func(http.ResponseWriter, *http.Request) http.ResponseWriter]
 	halt   func()
 }
 
-func (n *node) Self() catalog.Node     { return n.self }
+func (n *node) Self() storage.Node     { return n.self }
 func (n *node) Roster() *remote.Roster { return n.rig.roster.Load() }
 
 func newRig(t *testing.T) *rig {
@@ -136,7 +137,7 @@ func (r *rig) joinAt(dir string, size int64) *node {
 		}
 		mux.ServeHTTP(w, req)
 	}))
-	n.self = catalog.Node{ID: catalog.NodeID(len(members) + 1), Name: fmt.Sprint("gateway-", len(members)), Role: catalog.Gateway, URL: n.server.URL}
+	n.self = storage.Node{ID: catalog.NodeID(len(members) + 1), Name: fmt.Sprint("gateway-", len(members)), Role: storage.Gateway, URL: n.server.URL}
 	client := rpc.NewClient(rpc.Secret{}, n.self.Name)
 	n.Cache = must.Get(newCache(Config{Dir: dir, Size: size, Origin: r}, client, n))
 	n.peers.silence = r.silence

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -71,7 +72,7 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
 }
 
-func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []catalog.Located, _ error) {
+func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []files.Located, _ error) {
 	f, err := d.FindChunk(ctx, to, chunk)
 	if err == nil {
 		if likely = append(likely, f); f.Repo != to.Repo {
@@ -84,7 +85,7 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 		return likely, nil
 	}
 	head, err := d.Head(ctx, to)
-	if slices.ContainsFunc(head, func(h catalog.Located) bool { return h.SHA256 == f.SHA256 }) {
+	if slices.ContainsFunc(head, func(h files.Located) bool { return h.SHA256 == f.SHA256 }) {
 		return head, nil
 	}
 	if catalog.CodeOf(err) != "" {
@@ -124,7 +125,7 @@ func listable(l fileread.Layout) (_ fileread.Layout, chunks int64) {
 		chunks, ends[t.Bundle] = chunks+more, max(ends[t.Bundle], t.End)
 	}
 	terms := slices.Clone(l.Terms[:n])
-	slices.SortFunc(terms, func(a, b catalog.Term) int {
+	slices.SortFunc(terms, func(a, b files.Term) int {
 		return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Start, b.Start))
 	})
 	return fileread.Layout{Refs: l.Refs, Terms: terms}, chunks
@@ -154,7 +155,7 @@ func (d *Finder) listings(ctx context.Context, l fileread.Layout) (encoded [][]b
 }
 
 // LoadTables caches the chunk tables that a dedup answer about the files would need.
-func (d *Finder) LoadTables(ctx context.Context, files []catalog.Located) error {
+func (d *Finder) LoadTables(ctx context.Context, files []files.Located) error {
 	defer memory.Restart(ctx)
 	all, err := d.files.Joined(ctx, files)
 	if err != nil {

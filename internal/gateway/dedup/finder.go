@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
@@ -43,22 +45,22 @@ func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Secret) *Fin
 // FindChunk returns a file that holds the chunk and that the user can read. Most queries miss, so
 // a miss is answered without waiting for a confirmation. A hit is confirmed, since it rests on the
 // user's access.
-func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash) (catalog.Located, error) {
-	q := catalog.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
+func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash) (files.Located, error) {
+	q := repos.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
 	if _, err := remote.Peek(ctx, d.cluster, q); err != nil {
-		return catalog.Located{}, err
+		return files.Located{}, err
 	}
 	return remote.Read(ctx, d.cluster, q)
 }
 
 // RecordMemory is what a file's record takes, as the catalog sends it and decoded.
-func RecordMemory(f catalog.Located) int64 {
+func RecordMemory(f files.Located) int64 {
 	return int64(512 + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
 }
 
 // EachFound runs a FindFiles query in as many parts as the catalog needs, and visits each part's
 // answer in order. The request has memory reserved for a part while visit runs.
-func (d *Finder) EachFound(ctx context.Context, q catalog.FindFiles, visit func([]catalog.Located) error) error {
+func (d *Finder) EachFound(ctx context.Context, q repos.FindFiles, visit func([]files.Located) error) error {
 	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // these follow from MaxFileBundles and QueryBudget
 	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
 		if err := memory.Expect(ctx, min(int64(len(sums))*mostPerFile, mostPerAnswer)); err != nil {
@@ -74,8 +76,8 @@ func (d *Finder) EachFound(ctx context.Context, q catalog.FindFiles, visit func(
 }
 
 // FindAll is EachFound for a caller that keeps the whole answer.
-func (d *Finder) FindAll(ctx context.Context, q catalog.FindFiles) (all []catalog.Located, _ error) {
-	err := d.EachFound(ctx, q, func(found []catalog.Located) error {
+func (d *Finder) FindAll(ctx context.Context, q repos.FindFiles) (all []files.Located, _ error) {
+	err := d.EachFound(ctx, q, func(found []files.Located) error {
 		var size int64
 		for _, f := range found {
 			size += RecordMemory(f)

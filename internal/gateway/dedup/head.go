@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/upload"
 )
 
@@ -23,7 +26,7 @@ const (
 
 // Head returns the large files of the target's revision that the user can
 // build on, newest first. Callers share the result and must not modify it.
-func (d *Finder) Head(ctx context.Context, to upload.Target) ([]catalog.Located, error) {
+func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, error) {
 	shared := d.heads.DoChan(fmt.Sprint(to), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), headWithin)
 		defer cancel()
@@ -31,7 +34,7 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]catalog.Located,
 	})
 	select {
 	case r := <-shared:
-		return r.Val.([]catalog.Located), r.Err
+		return r.Val.([]files.Located), r.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -39,19 +42,19 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]catalog.Located,
 
 // recentHead holds the files that a head had, so that an upload of many commits looks each up once.
 type recentHead struct {
-	files map[catalog.SHA256]catalog.Located
+	files map[catalog.SHA256]files.Located
 	data  uint64 // the catalog's Versions.Data
 	since time.Time
 }
 
-func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []catalog.Located, err error) {
+func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []files.Located, err error) {
 	if ctx, err = d.cluster.Confirm(ctx); err != nil {
 		return nil, err
 	}
-	if access, err := remote.Fresh(ctx, d.cluster, catalog.GetAccess{User: to.User, Repo: to.Repo}); access < catalog.Read {
+	if access, err := remote.Fresh(ctx, d.cluster, repos.GetAccess{User: to.User, Repo: to.Repo}); access < accounts.Read {
 		return nil, err
 	}
-	sums, err := remote.Fresh(ctx, d.cluster, catalog.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
+	sums, err := remote.Fresh(ctx, d.cluster, repos.HeadFiles{Repo: to.Repo, Rev: to.Rev, Limit: maxHeadFiles})
 	if err != nil {
 		return nil, err
 	}
@@ -60,12 +63,12 @@ func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []catalog
 	if recent.data != versions.Data || time.Since(recent.since) > headFor {
 		recent = recentHead{data: versions.Data, since: time.Now()}
 	}
-	files, size := make(map[catalog.SHA256]catalog.Located, len(sums)), int64(0)
+	files, size := make(map[catalog.SHA256]files.Located, len(sums)), int64(0)
 	for ; len(sums) > 0 && size < maxHeadBytes; sums = sums[min(len(sums), SumsPerQuery):] {
 		batch := sums[:min(len(sums), SumsPerQuery)]
 		missing := slices.DeleteFunc(slices.Clone(batch), func(sum catalog.SHA256) bool { return recent.files[sum].Repo != 0 })
 		if len(missing) > 0 {
-			found, err := d.FindAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
+			found, err := d.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: missing})
 			if err != nil {
 				return nil, err
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
@@ -101,13 +102,13 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 // predecessors guesses which of the head's files an upload replaces. For each size it picks the
 // newest file that has it. If bytes are left over, as when a checkpoint is split differently, it
 // picks the newest of the other files.
-func predecessors(head []catalog.Located, sizes []int64) (picked []catalog.Located) {
+func predecessors(head []files.Located, sizes []int64) (picked []files.Located) {
 	wanted, left := map[int64]int{}, int64(0)
 	for _, size := range sizes {
 		wanted[size]++
 		left += min(size, upload.MaxFileSize)
 	}
-	var others []catalog.Located
+	var others []files.Located
 	for _, f := range head {
 		if wanted[f.Size]--; wanted[f.Size] >= 0 {
 			picked, left = append(picked, f), left-f.Size

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
 	. "granary/internal/gateway/ingest/ingesttest"
@@ -128,7 +128,7 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	if n := readBack(other, c.to, f); n < 23*mib || n > 26*mib {
 		t.Errorf("after a guess that was right for 10 MiB, %d bytes were hashed", n)
 	}
-	if got := Get(home, catalog.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
+	if got := Get(home, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
 		t.Error("the recorded SHA-256 is not that of the bytes")
 	}
 }

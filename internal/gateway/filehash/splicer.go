@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/fileread"
 )
@@ -25,7 +25,7 @@ type splicer struct {
 	lost  bool // the upload is not such an edit: no more can be guessed
 
 	offsets []int64          // of each old chunk, and of the end
-	places  []catalog.Term   // of each old chunk
+	places  []files.Term     // of each old chunk
 	leads   map[uint64]int32 // the old chunk with each lead, or 0 for none, several, or a header that other files share
 
 	at       int64    // the guess's length
@@ -51,10 +51,10 @@ func newSplicer(oldRefs []bundle.Ref) *splicer {
 }
 
 // addOld adds a term of the old version. Call it for each term, in order, before addNew.
-func (s *splicer) addOld(t catalog.Term, table bundle.Table) {
+func (s *splicer) addOld(t files.Term, table bundle.Table) {
 	for c := t.Start; c < t.End; c++ {
 		index, lead, size := len(s.places), table.Lead(int(c)), fileread.ChunkSize(table, int(c))
-		s.places = append(s.places, catalog.Term{Bundle: t.Bundle, Start: c, End: c + 1, Size: uint32(size)})
+		s.places = append(s.places, files.Term{Bundle: t.Bundle, Start: c, End: c + 1, Size: uint32(size)})
 		s.offsets = append(s.offsets, s.offsets[index]+int64(size))
 		if _, taken := s.leads[lead]; taken {
 			index = 0
@@ -132,7 +132,7 @@ func (s *splicer) appendNew(p newRun) {
 	if n := len(s.guess.Refs); s.guess.Refs[n-1] != p.ref {
 		s.guess.Refs = append(s.guess.Refs, p.ref)
 	}
-	s.append(catalog.Term{Bundle: uint32(len(s.guess.Refs) - 1), Start: uint32(p.start), End: uint32(p.end), Size: uint32(p.Size())})
+	s.append(files.Term{Bundle: uint32(len(s.guess.Refs) - 1), Start: uint32(p.start), End: uint32(p.end), Size: uint32(p.Size())})
 }
 
 // keepOld appends the old chunks from the end of the guess, which is on a boundary, up to offset.
@@ -142,7 +142,7 @@ func (s *splicer) keepOld(offset int64) {
 	}
 }
 
-func (s *splicer) append(t catalog.Term) {
+func (s *splicer) append(t files.Term) {
 	s.at += int64(t.Size)
 	if n := len(s.guess.Terms) - 1; n >= 0 && s.guess.Terms[n].Bundle == t.Bundle && s.guess.Terms[n].End == t.Start {
 		s.guess.Terms[n].End = t.End

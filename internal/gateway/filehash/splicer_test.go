@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
@@ -63,14 +63,14 @@ func (w *world) edit(old []model, longest int) (version, sent []model) {
 
 // Several files are edited at once, with runs that are shorter and longer than a bundle.
 func TestSplicerGuessesEditsInPlace(t *testing.T) {
-	const files, perBundle, rounds = 3, 40, 100
+	const fileList, perBundle, rounds = 3, 40, 100
 	var guessed, possible int
 	for seed := range uint64(rounds) {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), zeros: make([]byte, xet.MaxChunkLen)}
-		var splicers [files]*splicer
-		var versions [files][]model
-		var queues [files][][]model
-		for f := range files {
+		var splicers [fileList]*splicer
+		var versions [fileList][]model
+		var queues [fileList][][]model
+		for f := range fileList {
 			old := make([]model, 1000)
 			for i := range old {
 				old[i] = w.chunk(xet.MinChunkLen + w.IntN(100_000))
@@ -78,12 +78,12 @@ func TestSplicerGuessesEditsInPlace(t *testing.T) {
 			old[0].lead = 7 // the same header
 			ref, table := w.store(old)
 			splicers[f] = newSplicer([]bundle.Ref{ref})
-			splicers[f].addOld(catalog.Term{End: uint32(len(old))}, table)
+			splicers[f].addOld(files.Term{End: uint32(len(old))}, table)
 			version, sent := w.edit(old, []int{3, 30, 90}[seed%3])
 			versions[f], queues[f] = version, slices.Collect(slices.Chunk(sent, perBundle))
 		}
 		for slices.ContainsFunc(queues[:], func(q [][]model) bool { return len(q) > 0 }) {
-			if f := w.IntN(files); len(queues[f]) > 0 {
+			if f := w.IntN(fileList); len(queues[f]) > 0 {
 				ref, table := w.store(queues[f][0])
 				queues[f] = queues[f][1:]
 				for _, s := range splicers {

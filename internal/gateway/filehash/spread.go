@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -22,15 +24,15 @@ import (
 // Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash
 // fixes its bytes, so one that was hashed before, by anyone, is not read again. The others go to
 // the home of their previous version, which has most of their bytes.
-func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Located) error {
+func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Located) error {
 	const hashesPerQuery = 4096
-	var unknown []*catalog.Located
-	for batch := range slices.Chunk(files, hashesPerQuery) {
+	var unknown []*files.Located
+	for batch := range slices.Chunk(fileList, hashesPerQuery) {
 		hashes := make([]xet.Hash, len(batch))
 		for i, d := range batch {
 			hashes[i] = d.Hash
 		}
-		sums, err := remote.Read(ctx, s.Cluster, catalog.KnownFiles{Hashes: hashes})
+		sums, err := remote.Read(ctx, s.Cluster, files.KnownFiles{Hashes: hashes})
 		if err != nil {
 			return err
 		}
@@ -41,7 +43,7 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Loc
 		}
 	}
 	// The longest files start first, since one file cannot be shared between cores.
-	slices.SortStableFunc(unknown, func(a, b *catalog.Located) int { return cmp.Compare(b.Size, a.Size) })
+	slices.SortStableFunc(unknown, func(a, b *files.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
 	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
 		d := unknown[i]
@@ -60,13 +62,13 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, files []*catalog.Loc
 // assign gives each large file a home, and returns a request for every file and the number of
 // gateways. New files stay on this gateway, where they arrived, until they would fill half of its
 // cores or cache.
-func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*catalog.Located) (_ []sumRequest, gateways int) {
+func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways int) {
 	var earlier *overlaps
 	if len(files) > 0 && files[0].Size >= largeFile {
 		earlier = s.overlaps(ctx, to)
 	}
 	self, turns := s.Cluster.Self().ID, []catalog.NodeID{}
-	for _, m := range s.Cluster.Roster().WithRole(catalog.Gateway) {
+	for _, m := range s.Cluster.Roster().WithRole(storage.Gateway) {
 		if m.Up && m.ID != self {
 			turns = append(turns, m.ID)
 		}
@@ -154,7 +156,7 @@ func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
 }
 
 // closest finds the file that shares the most chunks with d, and the newest if several do.
-func (o *overlaps) closest(d *catalog.Located) (_ fileVersion, home catalog.NodeID) {
+func (o *overlaps) closest(d *files.Located) (_ fileVersion, home catalog.NodeID) {
 	shared, best := map[int]int{}, -1
 	for _, t := range d.Terms {
 		for _, h := range o.byBundle[d.Refs[t.Bundle].Gen] {

@@ -3,14 +3,14 @@ package fileread
 import (
 	"sort"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 )
 
 // Layout describes a run of bytes as terms. Each term's Bundle is an index into Refs.
 type Layout struct {
 	Refs  []bundle.Ref
-	Terms []catalog.Term
+	Terms []files.Term
 }
 
 func (l Layout) Size() (n int64) {
@@ -47,7 +47,7 @@ func (c Cover) overhangs(i int) bool {
 
 // Trim returns term i without the chunks that lie wholly outside the range, and how many of its
 // bytes still come before the range. table must be that of the term's bundle.
-func (c Cover) Trim(i int, table bundle.Table) (t catalog.Term, skip int) {
+func (c Cover) Trim(i int, table bundle.Table) (t files.Term, skip int) {
 	t = c.Terms[i]
 	if i == len(c.Terms)-1 {
 		t.End = chunkAt(table, table.DecodedOffset(int(t.End))-c.after-1) + 1

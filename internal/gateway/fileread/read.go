@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
@@ -44,12 +45,12 @@ type Reader struct {
 	cache     *cache.Cache
 	cacheSize int64
 	readers   atomic.Int64 // reads under way
-	termLists *lru.Cache[termListID, []catalog.Term]
+	termLists *lru.Cache[termListID, []files.Term]
 }
 
 // New returns a Reader. The cache's size sets how far it reads ahead.
 func New(c *cache.Cache, cacheSize int64) *Reader {
-	return &Reader{cache: c, cacheSize: cacheSize, termLists: must.Get(lru.New[termListID, []catalog.Term](32))}
+	return &Reader{cache: c, cacheSize: cacheSize, termLists: must.Get(lru.New[termListID, []files.Term](32))}
 }
 
 // Drop forgets the term lists, and empties the cache.
@@ -59,7 +60,7 @@ func (r *Reader) Drop() {
 }
 
 // Read writes length bytes of the file, from offset, to w. Every byte has been checked before it is written.
-func (r *Reader) Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error {
+func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset, length int64) error {
 	if offset < 0 || length < 0 || length > f.Size-offset {
 		return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf("bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)}
 	}
@@ -184,7 +185,7 @@ func (r *Reader) decode(ctx context.Context, l Layout, block []byte, swap func(f
 // reader calls consumed after each term.
 func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
 	budget := min(r.cacheSize/8/r.readers.Load(), maxReadAhead) + 1
-	room, passed := semaphore.NewWeighted(budget), make(chan catalog.Term, termsAhead)
+	room, passed := semaphore.NewWeighted(budget), make(chan files.Term, termsAhead)
 	go func() {
 		defer close(passed)
 		for i, t := range l.Terms {

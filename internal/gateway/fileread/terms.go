@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/memory"
 )
@@ -19,25 +20,25 @@ const termListVersion = 1
 // termListID names a stored term list by its content.
 type termListID struct {
 	file  catalog.SHA256
-	first catalog.Term
+	first files.Term
 	last  [32]byte
 }
 
 // EncodeTerms returns the bytes under which a long term list is stored.
-func EncodeTerms(terms []catalog.Term) []byte {
+func EncodeTerms(terms []files.Term) []byte {
 	return append([]byte{termListVersion}, catalog.Marshal(terms)...)
 }
 
 // Layout returns the file's terms, reading the list from its bundles if it is not in the catalog.
 // Callers share the terms and must not modify them.
-func (r *Reader) Layout(ctx context.Context, f catalog.Located) (l Layout, err error) {
+func (r *Reader) Layout(ctx context.Context, f files.Located) (l Layout, err error) {
 	if l = (Layout{f.Refs, f.Terms}); f.Indirect {
 		l.Terms, err = r.storedTerms(ctx, f)
 	}
 	return l, err
 }
 
-func (r *Reader) storedTerms(ctx context.Context, f catalog.Located) ([]catalog.Term, error) {
+func (r *Reader) storedTerms(ctx context.Context, f files.Located) ([]files.Term, error) {
 	id := termListID{f.SHA256, f.Terms[0], f.Bundles[f.Terms[len(f.Terms)-1].Bundle]}
 	if terms, ok := r.termLists.Get(id); ok {
 		return terms, nil
@@ -50,7 +51,7 @@ func (r *Reader) storedTerms(ctx context.Context, f catalog.Located) ([]catalog.
 	if version, _ := raw.ReadByte(); version != termListVersion {
 		return nil, fmt.Errorf("the term list of file %s has version %d, which this release cannot read", f.SHA256, version)
 	}
-	var terms []catalog.Term
+	var terms []files.Term
 	if err := catalog.Unmarshal(raw.Bytes(), &terms); err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table
 }
 
 // Joined returns the layout of the files one after another, with each bundle listed once.
-func (r *Reader) Joined(ctx context.Context, files []catalog.Located) (all Layout, _ error) {
+func (r *Reader) Joined(ctx context.Context, files []files.Located) (all Layout, _ error) {
 	if err := memory.Begin(ctx, joinedMemory(files)); err != nil {
 		return Layout{}, err
 	}
@@ -117,7 +118,7 @@ func (r *Reader) Joined(ctx context.Context, files []catalog.Located) (all Layou
 }
 
 // joinedMemory is what the files' terms take once they are joined, and sorted in a copy.
-func joinedMemory(files []catalog.Located) (n int64) {
+func joinedMemory(files []files.Located) (n int64) {
 	const perTerm, perBundle, leastEncodedTerm = 64, 160, 8
 	for _, f := range files {
 		terms := int64(len(f.Terms))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 )
 
@@ -15,7 +16,7 @@ func accountJSON(id catalog.UserID, name, kind string) object {
 	return object{"type": kind, "id": objectID(id), "_id": objectID(id), "name": name, "user": name, "fullname": name, "avatarUrl": "", "isPro": false}
 }
 
-func orgsJSON(orgs []catalog.Membership) []object {
+func orgsJSON(orgs []accounts.Membership) []object {
 	out := []object{}
 	for _, m := range orgs {
 		org := accountJSON(m.ID, m.Name, "org")
@@ -38,8 +39,8 @@ func (c *call) whoami() error {
 	return c.reply(out)
 }
 
-func (c *call) profile() (catalog.Profile, error) {
-	return api.Fresh(c.Lookup, catalog.GetAccount{Name: c.Request.PathValue("account")})
+func (c *call) profile() (accounts.Profile, error) {
+	return api.Fresh(c.Lookup, accounts.GetAccount{Name: c.Request.PathValue("account")})
 }
 
 func (c *call) overview() error {
@@ -47,7 +48,7 @@ func (c *call) overview() error {
 	if err != nil {
 		return err
 	}
-	if p.Kind == catalog.Organisation {
+	if p.Kind == accounts.Organisation {
 		out := accountJSON(p.ID, p.Name, "org")
 		out["numUsers"] = len(p.Members)
 		return c.reply(out)

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
+	"granary/internal/format/gitobj"
 )
 
 func TestRawServesWhatGitHolds(t *testing.T) {
@@ -17,10 +17,10 @@ func TestRawServesWhatGitHolds(t *testing.T) {
 	r.commit(file("a b/100%.html", []byte(text)), file("empty", nil))
 	r.put("main", "w.bin", r.upload("weights"))
 	for path, want := range map[string]string{
-		"a%20b/100%25.html": text, "empty": "", "w.bin": string(catalog.Pointer(sha256.Sum256([]byte("weights")), 7)),
+		"a%20b/100%25.html": text, "empty": "", "w.bin": string(gitobj.Pointer(sha256.Sum256([]byte("weights")), 7)),
 	} {
 		a := r.want(200, "ann", "GET /ann/model/raw/main/"+path, "")
-		if a.body != want || a.Header.Get("ETag") != fmt.Sprintf("%q", catalog.BlobOid([]byte(want))) || a.Header.Get("Content-Type") != plainText {
+		if a.body != want || a.Header.Get("ETag") != fmt.Sprintf("%q", gitobj.BlobOid([]byte(want))) || a.Header.Get("Content-Type") != plainText {
 			t.Errorf("%s came as %.100q with %v", path, a.body, a.Header)
 		}
 		if !strings.Contains(a.Request.URL.Path, r.head()) {

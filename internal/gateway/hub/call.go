@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/upload"
 )
@@ -17,16 +19,16 @@ type call struct {
 	api.Lookup
 	w      http.ResponseWriter
 	caller api.Caller
-	kind   catalog.RepoType
-	repo   catalog.Repo // set by inRepo
-	asText bool         // set by raw
+	kind   repos.RepoType
+	repo   repos.Repo // set by inRepo
+	asText bool       // set by raw
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 	return &call{Server: s, Lookup: api.Lookup{Request: r, Cluster: s.Auth.Cluster}, w: w}
 }
 
-func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler {
+func (s *Server) route(t repos.RepoType, serve func(*call) error) api.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.Auth.Authenticate(r)
 		if err != nil {
@@ -44,7 +46,7 @@ func (s *Server) route(t catalog.RepoType, serve func(*call) error) api.Handler 
 }
 
 // inRepo finds the repository that the URL names, and checks the caller's access to it.
-func inRepo(need catalog.Access, serve func(*call) error) func(*call) error {
+func inRepo(need accounts.Access, serve func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
 		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
 		if c.repo, err = c.Auth.Repo(c.Request, c.caller, c.kind, name, need); err != nil {
@@ -97,8 +99,8 @@ func (c *call) target() upload.Target {
 }
 
 // revision is the commit that the URL names.
-func (c *call) revision() (catalog.Commit, error) {
-	return api.Fresh(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+func (c *call) revision() (repos.Commit, error) {
+	return api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
 // linkNext sets the link to the next page, which is path with the request's parameters and this

@@ -11,7 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 )
 
 const (
@@ -43,7 +43,7 @@ func SplitCard(readme string) (metadata, markdown string) {
 }
 
 var errCardSize = fmt.Errorf("the metadata is larger than %d bytes, has more than %d keys and list items, or is nested more than %d deep",
-	catalog.MaxCardData, maxCardMarks, maxCardDepth)
+	repos.MaxCardData, maxCardMarks, maxCardDepth)
 
 // cardMarks counts the marks, which are the characters that can start a YAML value. No mark starts
 // more than three values.
@@ -59,14 +59,14 @@ func cardMarks(metadata string) (n int) {
 // The memory that parsing a card's metadata takes.
 const (
 	perMark, perByte = 900, 24
-	ifAliases        = perByte * catalog.MaxCardData
+	ifAliases        = perByte * repos.MaxCardData
 	mostCardMemory   = perMark*maxCardMarks + ifAliases
 )
 
 // cardMemory is the most that parsing the metadata takes.
 func cardMemory(metadata string) int64 {
 	marks := cardMarks(metadata)
-	if len(metadata) > catalog.MaxCardData || marks > maxCardMarks {
+	if len(metadata) > repos.MaxCardData || marks > maxCardMarks {
 		return 0 // it is refused unparsed
 	}
 	if strings.Contains(metadata, "*") && strings.Contains(metadata, "&") {
@@ -76,16 +76,16 @@ func cardMemory(metadata string) int64 {
 }
 
 // parseCard returns what listings filter on, and all the metadata as JSON. Reserve cardMemory first.
-func parseCard(text string, t catalog.RepoType) (card catalog.Card, data []byte, _ error) {
+func parseCard(text string, t repos.RepoType) (card repos.Card, data []byte, _ error) {
 	marks := cardMarks(text)
-	if len(text) > catalog.MaxCardData || marks > maxCardMarks {
+	if len(text) > repos.MaxCardData || marks > maxCardMarks {
 		return card, nil, errCardSize
 	}
 	var doc yaml.Node
 	if err := yaml.Unmarshal([]byte(text), &doc); err != nil || len(doc.Content) == 0 {
 		return card, nil, err
 	}
-	budget := cardBudget{catalog.MaxCardData, 3*marks + aliasedValues}
+	budget := cardBudget{repos.MaxCardData, 3*marks + aliasedValues}
 	value, err := plain(doc.Content[0], 0, &budget)
 	if err != nil || value == nil {
 		return card, nil, err
@@ -102,7 +102,7 @@ func parseCard(text string, t catalog.RepoType) (card catalog.Card, data []byte,
 	if fields["tags"] != nil {
 		fields["tags"] = labels(fields["tags"])
 	}
-	if data, err = json.Marshal(fields); err == nil && len(data) > catalog.MaxCardData {
+	if data, err = json.Marshal(fields); err == nil && len(data) > repos.MaxCardData {
 		return card, nil, errCardSize
 	}
 	return summarise(fields, t), data, err
@@ -171,18 +171,18 @@ func labels(value any) []string {
 }
 
 // tagFields lists the fields that become tags, each with its prefix, as on the public Hub.
-var tagFields = map[catalog.RepoType][][2]string{
-	catalog.Model: {
+var tagFields = map[repos.RepoType][][2]string{
+	repos.Model: {
 		{"library_name", ""}, {"pipeline_tag", ""}, {"license", "license:"}, {"base_model", "base_model:"},
 		{"tags", ""}, {"datasets", "dataset:"}, {"language", ""},
 	},
-	catalog.Dataset: {
+	repos.Dataset: {
 		{"license", "license:"}, {"task_categories", "task_categories:"}, {"task_ids", "task_ids:"},
 		{"size_categories", "size_categories:"}, {"tags", ""}, {"multilinguality", "multilinguality:"}, {"language", "language:"},
 	},
 }
 
-func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
+func summarise(fields object, t repos.RepoType) (card repos.Card) {
 	for _, field := range tagFields[t] {
 		for _, label := range labels(fields[field[0]]) {
 			if tag := field[1] + label; len(card.Tags) < maxCardTags && len(tag) <= maxTagLen && !slices.Contains(card.Tags, tag) {
@@ -203,5 +203,5 @@ func summarise(fields object, t catalog.RepoType) (card catalog.Card) {
 // to parse is cut to one byte over the limit, so that it is still refused.
 func metadataOf(readme string) string {
 	metadata, _ := SplitCard(readme)
-	return strings.Clone(metadata[:min(len(metadata), catalog.MaxCardData+1)])
+	return strings.Clone(metadata[:min(len(metadata), repos.MaxCardData+1)])
 }

@@ -5,6 +5,9 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
@@ -18,12 +21,12 @@ func (c *call) commit() error {
 	if err := memory.Expect(c.Request.Context(), commitMemory(c.Request.ContentLength)); err != nil {
 		return err
 	}
-	body := c.newCommitBody(catalog.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
 	made, err := withFiles(c, body.cmd, body.sums())
-	if catalog.CodeOf(err) == catalog.FileMissing {
+	if catalog.CodeOf(err) == files.FileMissing {
 		return api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil {
 		return err
@@ -37,15 +40,15 @@ func (c *call) commit() error {
 }
 
 // newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
-func (c *call) newCommitBody(cmd catalog.MakeCommit) *commitBody {
+func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
 	ctx := c.Request.Context()
-	return &commitBody{ctx: ctx, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]catalog.FileInfo, error) {
+	return &commitBody{ctx: ctx, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
 		return c.Files.PutBytes(ctx, c.target(), contents...)
 	}}
 }
 
 // inBundles reports whether files of this kind are stored in bundles, and not in the catalog.
-func inBundles(kind catalog.EntryKind) bool { return kind == catalog.Stored || kind == catalog.Large }
+func inBundles(kind repos.EntryKind) bool { return kind == repos.Stored || kind == repos.Large }
 
 // sums lists the commit's files that are stored in bundles.
 func (b *commitBody) sums() (sums []catalog.SHA256) {
@@ -67,9 +70,9 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 		switch code := catalog.CodeOf(err); {
 		case try == commitTries:
 			return out, err
-		case code == catalog.NotDurable:
+		case code == storage.NotDurable:
 			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), sums)
-		case code == catalog.FileMissing && !searched:
+		case code == files.FileMissing && !searched:
 			searched = true
 			_, cure = c.Files.Find(c.Request.Context(), c.target(), sums)
 		default:

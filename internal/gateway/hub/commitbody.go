@@ -14,7 +14,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
@@ -37,8 +39,8 @@ func commitMemory(length int64) int64 {
 	if length < 0 {
 		length = maxCommitBody
 	}
-	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(catalog.MaxChanges, maxCommitPaths+catalog.MaxInlineSum))
-	if length > catalog.MaxInline {
+	most := 2*min(length, maxCommitLine) + min(length, storeEvery+maxRegular) + min(changesPerByte*length, changesMemory(repos.MaxChanges, maxCommitPaths+repos.MaxInlineSum))
+	if length > repos.MaxInline {
 		most += ingest.PutMemory(min(length, storeEvery+maxRegular))
 	}
 	return most
@@ -54,9 +56,9 @@ func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*byte
 // the command; the others go to store as they arrive, so memory stays bounded.
 type commitBody struct {
 	ctx   context.Context // has the request's memory account; may be nil
-	cmd   catalog.MakeCommit
-	kind  catalog.RepoType
-	store func(contents [][]byte) ([]catalog.FileInfo, error)
+	cmd   repos.MakeCommit
+	kind  repos.RepoType
+	store func(contents [][]byte) ([]files.FileInfo, error)
 
 	inline, paths int      // bytes so far
 	metadata      string   // of the last README
@@ -101,8 +103,8 @@ func (b *commitBody) read(body io.Reader) error {
 			}
 		case !parentPattern.MatchString(v.ParentCommit):
 			return api.Invalid("parentCommit must be 5 to 40 hexadecimal digits")
-		case len(v.Summary)+len(v.Description) > catalog.MaxMessage:
-			return api.Invalid("a commit's message can have at most %d bytes", catalog.MaxMessage)
+		case len(v.Summary)+len(v.Description) > repos.MaxMessage:
+			return api.Invalid("a commit's message can have at most %d bytes", repos.MaxMessage)
 		default:
 			headed, b.cmd.Summary, b.cmd.Description, b.cmd.Parent = true, v.Summary, v.Description, v.ParentCommit
 		}
@@ -138,11 +140,11 @@ func (b *commitBody) finish() error {
 var errRegularSize = api.Errorf(http.StatusRequestEntityTooLarge, "a file inside a commit can have at most %d bytes: upload it by Xet or LFS", maxRegular)
 
 func (b *commitBody) change(line commitLine) (err error) {
-	if len(b.cmd.Changes) == catalog.MaxChanges {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", catalog.MaxChanges)
+	if len(b.cmd.Changes) == repos.MaxChanges {
+		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit can change at most %d paths: use `hf upload-large-folder`", repos.MaxChanges)
 	}
 	v := line.Value
-	c, path := catalog.Change{Path: v.Path}, v.Path
+	c, path := repos.Change{Path: v.Path}, v.Path
 	if b.paths += len(path); b.paths > maxCommitPaths {
 		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit's paths can have at most %d bytes together: split it", maxCommitPaths)
 	}
@@ -156,12 +158,12 @@ func (b *commitBody) change(line commitLine) (err error) {
 		if v.Algo != "" && v.Algo != "sha256" {
 			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
 		}
-		if c.Kind, c.Size = catalog.Large, -1; v.Size != nil {
+		if c.Kind, c.Size = repos.Large, -1; v.Size != nil {
 			if c.Size = *v.Size; c.Size < 0 {
 				return api.Invalid("%.1024q has a negative size", path)
 			}
 		}
-		if c.SHA256, err = api.ParseSHA256(v.Oid); path == catalog.CardPath {
+		if c.SHA256, err = api.ParseSHA256(v.Oid); path == repos.CardPath {
 			b.metadata = ""
 		}
 	case "file":
@@ -173,7 +175,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 		return api.Invalid("a commit has no line of kind %.40q", line.Key)
 	}
 	if err == nil {
-		err = catalog.CheckPath(path)
+		err = repos.CheckPath(path)
 	}
 	if b.cmd.Changes = append(b.cmd.Changes, c); err == nil && (b.waitingBytes >= storeEvery || len(b.waiting) >= storeEveryFiles) {
 		err = b.flush()
@@ -181,7 +183,7 @@ func (b *commitBody) change(line commitLine) (err error) {
 	return err
 }
 
-func (b *commitBody) regular(c *catalog.Change, text, encoding string) (err error) {
+func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error) {
 	var content []byte
 	switch encoding {
 	case "base64":
@@ -196,15 +198,15 @@ func (b *commitBody) regular(c *catalog.Change, text, encoding string) (err erro
 	if len(content) > maxRegular {
 		return errRegularSize
 	}
-	if c.Path == catalog.CardPath {
+	if c.Path == repos.CardPath {
 		b.metadata = metadataOf(string(content))
 	}
-	if len(content) <= catalog.MaxInline && b.inline+len(content) <= catalog.MaxInlineSum {
+	if len(content) <= repos.MaxInline && b.inline+len(content) <= repos.MaxInlineSum {
 		b.inline += len(content)
-		c.Kind, c.Content = catalog.Inline, content
+		c.Kind, c.Content = repos.Inline, content
 		return nil
 	}
-	c.Kind, c.Oid = catalog.Stored, catalog.BlobOid(content)
+	c.Kind, c.Oid = repos.Stored, gitobj.BlobOid(content)
 	b.waiting, b.waitingFor = append(b.waiting, content), append(b.waitingFor, len(b.cmd.Changes))
 	b.waitingBytes += len(content)
 	return nil

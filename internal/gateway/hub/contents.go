@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -22,15 +24,15 @@ func (c *call) contents() Contents { return Contents{c.Lookup, c.Reader, c.repo.
 type content func(w io.Writer, offset, length int64) error
 
 // open returns a way to read a file. It refuses a file whose bytes have been purged.
-func (c Contents) open(e catalog.TreeEntry) (content, error) {
-	if e.Kind == catalog.Inline {
-		blob, err := api.Forever(c.Lookup, catalog.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
+func (c Contents) open(e repos.TreeEntry) (content, error) {
+	if e.Kind == repos.Inline {
+		blob, err := api.Forever(c.Lookup, repos.GetBlob{Repo: c.Repo, SHA256: e.SHA256})
 		return func(w io.Writer, offset, length int64) error {
 			_, err := w.Write(blob[offset : offset+length])
 			return err
 		}, err
 	}
-	file, err := api.Stable(c.Lookup, catalog.GetFile{Repo: c.Repo, SHA256: e.SHA256})
+	file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.Repo, SHA256: e.SHA256})
 	if catalog.CodeOf(err) == catalog.NotFound {
 		// Clients would remember EntryNotFound, although the file can be committed again.
 		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
@@ -41,7 +43,7 @@ func (c Contents) open(e catalog.TreeEntry) (content, error) {
 }
 
 // Start returns the start of a file, up to limit bytes.
-func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
+func (c Contents) Start(e repos.TreeEntry, limit int64) (string, error) {
 	var b strings.Builder
 	send, err := c.open(e)
 	if err == nil {
@@ -51,12 +53,12 @@ func (c Contents) Start(e catalog.TreeEntry, limit int64) (string, error) {
 }
 
 // Stat finds a path in a revision.
-func (c Contents) Stat(at catalog.Commit, path string) (catalog.TreeEntry, error) {
-	return api.Forever(c.Lookup, catalog.Stat{Repo: c.Repo, Root: at.Root, Path: path})
+func (c Contents) Stat(at repos.Commit, path string) (repos.TreeEntry, error) {
+	return api.Forever(c.Lookup, repos.Stat{Repo: c.Repo, Root: at.Root, Path: path})
 }
 
 // Named is Start for a path. It returns the empty string if the revision has no such file.
-func (c Contents) Named(at catalog.Commit, path string, limit int64) (string, error) {
+func (c Contents) Named(at repos.Commit, path string, limit int64) (string, error) {
 	e, err := c.Stat(at, path)
 	if err != nil || !e.IsFile() {
 		return "", err

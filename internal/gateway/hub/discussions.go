@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -16,28 +17,28 @@ func (c *call) num() int {
 	return n
 }
 
-func (c *call) discussionJSON(d catalog.Discussion) object {
+func (c *call) discussionJSON(d repos.Discussion) object {
 	return object{
 		"num": d.Num, "title": d.Title, "status": d.Status, "isPullRequest": d.Target != "", "author": object{"name": d.Author},
 		"createdAt": api.Time(d.Created), "repo": object{"name": c.repo.Name, "type": c.repo.Type},
 	}
 }
 
-func eventJSON(e catalog.Event) object {
+func eventJSON(e repos.Event) object {
 	author := object{"name": e.Author}
 	out := object{"id": objectID(e.Num), "type": e.Type, "author": author, "createdAt": api.Time(e.Created)}
 	switch e.Type {
-	case catalog.Commented:
+	case repos.Commented:
 		latest := object{"raw": e.Text, "html": html.EscapeString(e.Text), "author": author, "updatedAt": api.Time(e.Created)}
 		if !e.Edited.IsZero() {
 			latest["updatedAt"] = api.Time(e.Edited)
 		}
 		out["data"] = object{"edited": !e.Edited.IsZero(), "hidden": e.Hidden, "latest": latest, "history": []object{latest}}
-	case catalog.StatusChanged:
+	case repos.StatusChanged:
 		out["data"] = object{"status": e.Text}
-	case catalog.Retitled:
+	case repos.Retitled:
 		out["data"] = object{"from": e.Was, "to": e.Text}
-	case catalog.Pushed:
+	case repos.Pushed:
 		out["data"] = object{"subject": e.Text, "oid": e.Commit.String()}
 	}
 	return out
@@ -46,12 +47,12 @@ func eventJSON(e catalog.Event) object {
 func (c *call) discussions() error {
 	query := c.Request.URL.Query()
 	page, _ := strconv.ParseUint(query.Get("p"), 10, 20)
-	q := catalog.ListDiscussions{
-		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * catalog.DiscussionPage,
+	q := repos.ListDiscussions{
+		Repo: c.repo.ID, Author: query.Get("author"), Start: int(page) * repos.DiscussionPage,
 		Pulls: query.Get("type") == "pull_request", NoPulls: query.Get("type") == "discussion",
 	}
 	if status := query.Get("status"); status != "all" {
-		q.Status = catalog.DiscussionStatus(status)
+		q.Status = repos.DiscussionStatus(status)
 	}
 	found, err := api.Fresh(c.Lookup, q)
 	if err != nil {
@@ -65,7 +66,7 @@ func (c *call) discussions() error {
 }
 
 func (c *call) discussion() error {
-	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	t, err := api.Fresh(c.Lookup, repos.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (c *call) discussion() error {
 	out["events"] = events
 	if d := t.Discussion; d.Target != "" {
 		changes := object{"base": d.Target}
-		if d.Status == catalog.Merged {
+		if d.Status == repos.Merged {
 			changes["mergeCommitId"] = d.Merge.String()
 		}
 		out["changes"], out["filesWithConflicts"] = changes, append([]string{}, t.Conflicts...)
@@ -95,24 +96,24 @@ type openDiscussionRequest struct {
 }
 
 func (c *call) openDiscussion(req openDiscussionRequest) error {
-	d, err := api.Do(c.Lookup, catalog.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
+	d, err := api.Do(c.Lookup, repos.OpenDiscussion{User: c.caller.ID, Repo: c.repo.ID, Title: req.Title, Text: req.Description, Pull: req.PullRequest})
 	if err != nil {
 		return err
 	}
 	return c.reply(object{"num": d.Num, "pullRequest": req.PullRequest, "url": fmt.Sprint(c.url(c.repo.Path()), "/discussions/", d.Num)})
 }
 
-func (c *call) comment() error   { return c.discuss(catalog.Commented, "newMessage") }
-func (c *call) retitle() error   { return c.discuss(catalog.Retitled, "newTitle") }
-func (c *call) setStatus() error { return c.discuss(catalog.StatusChanged, "newStatus") }
+func (c *call) comment() error   { return c.discuss(repos.Commented, "newMessage") }
+func (c *call) retitle() error   { return c.discuss(repos.Retitled, "newTitle") }
+func (c *call) setStatus() error { return c.discuss(repos.StatusChanged, "newStatus") }
 
-func (c *call) discuss(t catalog.EventType, field string) error {
+func (c *call) discuss(t repos.EventType, field string) error {
 	var req struct{ Comment, Title, Status string }
 	if err := c.body(&req); err != nil {
 		return err
 	}
-	cmd := catalog.Discuss{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Type: t, Value: req.Status, Comment: req.Comment}
-	if t == catalog.Retitled {
+	cmd := repos.Discuss{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Type: t, Value: req.Status, Comment: req.Comment}
+	if t == repos.Retitled {
 		cmd.Value = req.Title
 	}
 	e, err := api.Do(c.Lookup, cmd)
@@ -124,7 +125,7 @@ func (c *call) discuss(t catalog.EventType, field string) error {
 
 func (c *call) editComment(req struct{ Content string }) error {
 	num, _ := strconv.ParseInt(c.Request.PathValue("event"), 16, 32)
-	e, err := api.Do(c.Lookup, catalog.EditComment{
+	e, err := api.Do(c.Lookup, repos.EditComment{
 		User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Event: int(num), Text: req.Content, Hide: strings.HasSuffix(c.Request.URL.Path, "/hide"),
 	})
 	if err != nil {
@@ -134,7 +135,7 @@ func (c *call) editComment(req struct{ Content string }) error {
 }
 
 func (c *call) merge(req struct{ Comment string }) error {
-	t, err := api.Fresh(c.Lookup, catalog.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	t, err := api.Fresh(c.Lookup, repos.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
 	if err != nil {
 		return err
 	}
@@ -144,7 +145,7 @@ func (c *call) merge(req struct{ Comment string }) error {
 			sums = append(sums, d.New.SHA256)
 		}
 	}
-	id, err := withFiles(c, catalog.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
+	id, err := withFiles(c, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -23,22 +24,22 @@ func (c *call) duplicate(req duplicateRequest) error {
 	if err != nil {
 		return err
 	}
-	id, err := api.Do(c.Lookup, catalog.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
+	id, err := api.Do(c.Lookup, repos.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
 	if err == nil {
-		var repo catalog.Repo
+		var repo repos.Repo
 		if repo, err = c.finishCopy(id); err == nil {
 			return c.created(repo, nil)
 		}
 		c.abandonCopy(id)
 	}
-	return c.created(catalog.Repo{Type: c.kind, Name: req.Repository}, err)
+	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, err)
 }
 
 // finishCopy runs a copy's steps, and stages again the files that they find weak.
-func (c *call) finishCopy(id catalog.RepoID) (catalog.Repo, error) {
+func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 	var lastWeak catalog.SHA256
 	for tries := 0; ; {
-		step, err := api.Do(c.Lookup, catalog.ContinueDuplicate{User: c.caller.ID, Repo: id})
+		step, err := api.Do(c.Lookup, repos.ContinueDuplicate{User: c.caller.ID, Repo: id})
 		if err != nil || step.Done {
 			return step.Repo, err
 		}
@@ -63,5 +64,5 @@ func (c *call) abandonCopy(id catalog.RepoID) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Request.Context()), 10*time.Second)
 	defer cancel()
-	_, _ = remote.Do(ctx, c.Cluster, catalog.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
+	_, _ = remote.Do(ctx, c.Cluster, repos.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 )
@@ -19,9 +21,9 @@ func (cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA256)
 func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	r := newRig(t)
 	r.commit(file("lost.txt", make([]byte, 5000)))
-	var lost catalog.MarkPieces
+	var lost storage.MarkPieces
 	r.Control.View(func(v *catalog.View) {
-		for g := range v.Generations(0) {
+		for g := range storage.Generations(v, 0) {
 			for at := range g.Pieces() {
 				lost.Missing = append(lost.Missing, at)
 			}
@@ -32,7 +34,7 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	r.hub.Files = cannotStage{r.Store}
 	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
 
-	for ingesttest.Do(r.Rig, catalog.Release{}) {
+	for ingesttest.Do(r.Rig, repos.Release{}) {
 	}
 	if held := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
 		t.Errorf("%d bytes are committed, and the source has 11,000", held)

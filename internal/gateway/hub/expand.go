@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -57,7 +58,7 @@ func (c *call) checkExpand() error {
 func (c *call) wantsConfig() bool { return c.flag("config") || c.expanded("config") }
 
 // expand fills in the fields that the caller asked for. One that the revision lacks stays empty.
-func (c *call) expand(out *expansions, repo catalog.RepoID, at catalog.Commit) (err error) {
+func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (err error) {
 	if err := c.checkExpand(); err != nil {
 		return err
 	}
@@ -69,7 +70,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at catalog.Commit) (
 		out.Providers = []string{}
 	}
 	if c.expanded("mainSize") {
-		main, err := api.Fresh(c.Lookup, catalog.Resolve{Repo: repo})
+		main, err := api.Fresh(c.Lookup, repos.Resolve{Repo: repo})
 		if err != nil {
 			return err
 		}
@@ -77,7 +78,7 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at catalog.Commit) (
 	}
 	if at.Card.Data != (catalog.SHA256{}) && slices.ContainsFunc(cardFields, c.expanded) {
 		var card map[string]json.RawMessage
-		data, err := api.Forever(c.Lookup, catalog.GetBlob{Repo: repo, SHA256: at.Card.Data})
+		data, err := api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data})
 		if err = cmp.Or(err, json.Unmarshal(data, &card)); err != nil {
 			return err
 		}

@@ -9,21 +9,23 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
 // RefsUnder returns the refs whose names have the prefix, with that taken off.
-func RefsUnder(refs []catalog.Ref, prefix string) (out []catalog.Ref) {
+func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
 	for _, ref := range refs {
 		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-			out = append(out, catalog.Ref{Name: name, Commit: ref.Commit})
+			out = append(out, repos.Ref{Name: name, Commit: ref.Commit})
 		}
 	}
 	return out
 }
 
 func (c *call) refs() error {
-	refs, err := api.Fresh(c.Lookup, catalog.ListRefs{Repo: c.repo.ID})
+	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
 	if err != nil {
 		return err
 	}
@@ -34,9 +36,9 @@ func (c *call) refs() error {
 		}
 		return out
 	}
-	out := object{"branches": under(catalog.BranchPrefix), "tags": under(catalog.TagPrefix), "converts": []object{}}
+	out := object{"branches": under(repos.BranchPrefix), "tags": under(repos.TagPrefix), "converts": []object{}}
 	if c.flag("include_prs") {
-		out["pullRequests"] = under(catalog.PullPrefix)
+		out["pullRequests"] = under(repos.PullPrefix)
 	}
 	return c.reply(out)
 }
@@ -48,17 +50,17 @@ type createBranchRequest struct {
 
 func (c *call) createBranch(req createBranchRequest) error {
 	if req.EmptyBranch || req.Overwrite {
-		return finish(c, catalog.SetBranch{
+		return finish(c, repos.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
 		})
 	}
-	return finish(c, catalog.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
+	return finish(c, repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})
 }
 
 func (c *call) createTag(req struct{ Tag, Message string }) error {
 	repo := c.repo
 	err := untilCurrent(func() (err error) {
-		cmd := catalog.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
+		cmd := repos.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
 		if repo.Purges > 0 && c.Cluster.Version() >= catalog.V2 {
 			cmd.Purges = repo.Purges
 			cmd.From, err = c.wholeRevision()
@@ -66,10 +68,10 @@ func (c *call) createTag(req struct{ Tag, Message string }) error {
 		if err == nil {
 			_, err = api.Do(c.Lookup, cmd)
 		}
-		if catalog.CodeOf(err) != catalog.StaleCheck {
+		if catalog.CodeOf(err) != repos.StaleCheck {
 			return err
 		}
-		now, failure := api.Read(c.Lookup, catalog.GetRepo{Type: repo.Type, Name: repo.Name})
+		now, failure := api.Read(c.Lookup, repos.GetRepo{Type: repo.Type, Name: repo.Name})
 		if failure == nil && now.ID == repo.ID {
 			repo = now
 		}
@@ -84,11 +86,11 @@ func (c *call) createTag(req struct{ Tag, Message string }) error {
 // wholeRevision returns the id of the commit that the URL names. It refuses a commit that has a
 // purged file.
 func (c *call) wholeRevision() (string, error) {
-	at, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: c.rev()})
+	at, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 	if err != nil {
 		return "", err
 	}
-	return at.ID.String(), c.walkPages([]catalog.PageID{at.Root}, true, func(_ catalog.PageID, purged catalog.PageContents) error {
+	return at.ID.String(), c.walkPages([]repos.PageID{at.Root}, true, func(_ repos.PageID, purged repos.PageContents) error {
 		if len(purged.Files) == 0 {
 			return nil
 		}
@@ -99,11 +101,11 @@ func (c *call) wholeRevision() (string, error) {
 }
 
 func (c *call) deleteBranch() error {
-	return finish(c, catalog.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
+	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev()})
 }
 
 func (c *call) deleteTag() error {
-	return finish(c, catalog.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
+	return finish(c, repos.DeleteRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: c.rev()})
 }
 
 // commits lists a revision's history. The link to the next page names the next commit as its
@@ -113,7 +115,7 @@ func (c *call) commits() error {
 	if err != nil {
 		return err
 	}
-	page, err := api.Forever(c.Lookup, catalog.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(catalog.MaxCommitPage)})
+	page, err := api.Forever(c.Lookup, repos.History{Repo: c.repo.ID, From: at.ID, Limit: c.limit(repos.MaxCommitPage)})
 	if err != nil {
 		return err
 	}
@@ -129,17 +131,17 @@ func (c *call) commits() error {
 			out[i]["formatted"] = object{"title": html.EscapeString(commit.Summary), "message": html.EscapeString(commit.Description)}
 		}
 	}
-	if next := page[len(page)-1].Parent; next != (catalog.Oid{}) {
+	if next := page[len(page)-1].Parent; next != (gitobj.Oid{}) {
 		c.linkNext(c.repo.APIPath()+"/commits/"+next.String(), "")
 	}
 	return c.reply(out)
 }
 
 func (c *call) squash(req struct{ Message string }) error {
-	id, err := api.Do(c.Lookup, catalog.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
-	var freed catalog.Freed
-	for step := (catalog.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
-		step, err = api.Do(c.Lookup, catalog.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
+	id, err := api.Do(c.Lookup, repos.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
+	var freed repos.Freed
+	for step := (repos.Reclaimed{More: true}); err == nil && step.More; freed.Add(step.Freed) {
+		step, err = api.Do(c.Lookup, repos.Reclaim{User: c.caller.ID, Repo: c.repo.ID})
 	}
 	if err != nil {
 		return err

@@ -9,13 +9,14 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
 
 // A ref holds a file if its newest commit has it. Older commits do not count, since a purge is
 // meant to take files out of history. An open pull request holds only the files that it adds,
-// because merging it does not need the others, and any reader can open one. catalog.PurgeChecked
+// because merging it does not need the others, and any reader can open one. repos.PurgeChecked
 // confirms that what is read here is still true.
 
 // holders lists the refs that hold one large file.
@@ -36,17 +37,17 @@ type holderReport struct {
 }
 
 // A headReader is api.Read, or api.Fresh if the state at the request's arrival is new enough.
-type headReader func(api.Lookup, catalog.Query[catalog.Heads]) (catalog.Heads, error)
+type headReader func(api.Lookup, catalog.Query[repos.Heads]) (repos.Heads, error)
 
 // findHolders finds the refs that hold each file. It reads each page of a tree once, however many
 // refs share it.
-func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderReport, error) {
+func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderReport, error) {
 	heads, step, err := c.heads(read)
 	if err != nil {
 		return holderReport{}, err
 	}
 	out := holderReport{step, make([]holders, len(files)), map[string]bool{}}
-	var roots []catalog.PageID
+	var roots []repos.PageID
 	for _, head := range heads {
 		roots, out.refs[head.Ref] = append(roots, head.Root, head.Base), true
 	}
@@ -64,7 +65,7 @@ func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderRe
 			if len(h.refs) < maxHoldersNamed {
 				h.refs = append(h.refs, head.Ref)
 			}
-			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, catalog.BranchPrefix) {
+			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, repos.BranchPrefix) {
 				h.protector = cmp.Or(h.protector, head.Ref)
 			}
 		}
@@ -74,17 +75,17 @@ func (c *call) findHolders(read headReader, files []catalog.LargeFile) (holderRe
 
 // heads lists tags, then branches, then open pull requests. It also returns the catalog's step
 // when the listing began.
-func (c *call) heads(read headReader) (all []catalog.Head, step uint64, _ error) {
-	for q, more := (catalog.ListHeads{Repo: c.repo.ID}), true; more; {
+func (c *call) heads(read headReader) (all []repos.Head, step uint64, _ error) {
+	for q, more := (repos.ListHeads{Repo: c.repo.ID}), true; more; {
 		page, err := read(c.Lookup, q)
 		if err != nil {
 			return nil, 0, err
 		}
-		all, step = append(all, page.Heads...), cmp.Or(step, page.Step)
+		all, step = append(all, page.Heads...), cmp.Or(step, page.LastCommand)
 		q.From, more = page.Next, page.Next != ""
 	}
 	// By name, the tags come last.
-	if i := slices.IndexFunc(all, func(h catalog.Head) bool { return strings.HasPrefix(h.Ref, catalog.TagPrefix) }); i >= 0 {
+	if i := slices.IndexFunc(all, func(h repos.Head) bool { return strings.HasPrefix(h.Ref, repos.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}
 	return all, step, nil
@@ -92,16 +93,16 @@ func (c *call) heads(read headReader) (all []catalog.Head, step uint64, _ error)
 
 // filesBelow returns a function that says which of the files the tree under one of the roots has.
 // Bit i stands for files[i].
-func (c *call) filesBelow(roots []catalog.PageID, files []catalog.LargeFile) (func(catalog.PageID) *big.Int, error) {
+func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(repos.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int
-		children []catalog.PageID // those that are not yet counted in files
+		children []repos.PageID // those that are not yet counted in files
 	}
-	bits, pages := map[catalog.SHA256]int{}, map[catalog.PageID]*page{}
+	bits, pages := map[catalog.SHA256]int{}, map[repos.PageID]*page{}
 	for i, f := range files {
 		bits[f.SHA256] = i
 	}
-	err := c.walkPages(roots, false, func(id catalog.PageID, contents catalog.PageContents) error {
+	err := c.walkPages(roots, false, func(id repos.PageID, contents repos.PageContents) error {
 		p := &page{children: contents.Pages}
 		for _, sum := range contents.Files {
 			if bit, wanted := bits[sum]; wanted {
@@ -111,8 +112,8 @@ func (c *call) filesBelow(roots []catalog.PageID, files []catalog.LargeFile) (fu
 		pages[id] = p
 		return nil
 	})
-	var below func(catalog.PageID) *big.Int
-	below = func(id catalog.PageID) *big.Int {
+	var below func(repos.PageID) *big.Int
+	below = func(id repos.PageID) *big.Int {
 		p := pages[id]
 		for _, child := range p.children {
 			p.files.Or(&p.files, below(child))
@@ -124,14 +125,14 @@ func (c *call) filesBelow(roots []catalog.PageID, files []catalog.LargeFile) (fu
 }
 
 // walkPages visits every page of some trees once.
-func (c *call) walkPages(roots []catalog.PageID, onlyPurged bool, visit func(catalog.PageID, catalog.PageContents) error) error {
-	read := api.Forever[[]catalog.PageContents]
+func (c *call) walkPages(roots []repos.PageID, onlyPurged bool, visit func(repos.PageID, repos.PageContents) error) error {
+	read := api.Forever[[]repos.PageContents]
 	if onlyPurged {
 		read = api.Read
 	}
-	var queue []catalog.PageID
-	seen := map[catalog.PageID]bool{}
-	add := func(ids []catalog.PageID) {
+	var queue []repos.PageID
+	seen := map[repos.PageID]bool{}
+	add := func(ids []repos.PageID) {
 		for _, id := range ids {
 			if !seen[id] {
 				queue, seen[id] = append(queue, id), true
@@ -146,11 +147,11 @@ func (c *call) walkPages(roots []catalog.PageID, onlyPurged bool, visit func(cat
 			return err
 		}
 		charged += more
-		batch := queue[:min(len(queue), catalog.MaxPageBatch)]
+		batch := queue[:min(len(queue), repos.MaxPageBatch)]
 		queue = queue[len(batch):]
-		found, err := read(c.Lookup, catalog.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
-		if catalog.CodeOf(err) == catalog.RevisionNotFound {
-			return &catalog.Error{Code: catalog.StaleCheck, Message: "a revision was removed while it was being read"}
+		found, err := read(c.Lookup, repos.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
+		if catalog.CodeOf(err) == repos.RevisionNotFound {
+			return &catalog.Error{Code: repos.StaleCheck, Message: "a revision was removed while it was being read"}
 		} else if err != nil {
 			return err
 		}
@@ -168,7 +169,7 @@ func (c *call) walkPages(roots []catalog.PageID, onlyPurged bool, visit func(cat
 func untilCurrent(checkAndDo func() error) error {
 	const tries = 10
 	for try := 1; ; try++ {
-		if err := checkAndDo(); catalog.CodeOf(err) != catalog.StaleCheck {
+		if err := checkAndDo(); catalog.CodeOf(err) != repos.StaleCheck {
 			return err
 		} else if try == tries {
 			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
@@ -177,15 +178,15 @@ func untilCurrent(checkAndDo func() error) error {
 }
 
 // refusePurge says what protects a file, and what the user can do about it.
-func refusePurge(f catalog.LargeFile, protector string) error {
+func refusePurge(f repos.LargeFile, protector string) error {
 	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
-	if tag, ok := strings.CutPrefix(protector, catalog.TagPrefix); ok {
+	if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
-	} else if branch, ok := strings.CutPrefix(protector, catalog.BranchPrefix); ok {
+	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", shortRef(f.Ref), branch)
 	}
 	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)
 }
 
 // shortRef gives a branch by its name alone, and other refs in full.
-func shortRef(ref string) string { return strings.TrimPrefix(ref, catalog.BranchPrefix) }
+func shortRef(ref string) string { return strings.TrimPrefix(ref, repos.BranchPrefix) }

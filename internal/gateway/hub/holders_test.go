@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -70,7 +71,7 @@ func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
 			}
 			r.want(200, "ann", purgeRequest, deletions(true, older, newest, older))
 			r.want(404, "ann", "GET /ann/model/resolve/main/deep/w.bin", "")
-			r.want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, catalog.TagPrefix)+"/deep/w.bin", "")
+			r.want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, repos.TagPrefix)+"/deep/w.bin", "")
 			r.want(200, "ann", steps.release, "")
 			r.want(200, "ann", purgeRequest, deletions(true, held))
 		})
@@ -103,12 +104,12 @@ func TestWeightsThatABranchGoesBackToAreItsNewest(t *testing.T) {
 		r.put("main", "w.bin", sum)
 	}
 	r.put("main", "worst.bin", bad) // a copy is not new
-	files := ingesttest.Get(r.Rig, catalog.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good, bad}})
+	files := ingesttest.Get(r.Rig, repos.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good, bad}})
 	if !files[0].Pushed.After(files[1].Pushed) {
 		t.Errorf("the present weights date from %v, and those before them from %v", files[0].Pushed, files[1].Pushed)
 	}
 	r.put("main", "w.bin", good)
-	if again := ingesttest.Get(r.Rig, catalog.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good}}); !again[0].Pushed.Equal(files[0].Pushed) {
+	if again := ingesttest.Get(r.Rig, repos.GetLargeFiles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{good}}); !again[0].Pushed.Equal(files[0].Pushed) {
 		t.Error("sending an unchanged file again changed its date")
 	}
 }
@@ -151,10 +152,10 @@ func TestATagIsFoundAmongManyRefsAndPages(t *testing.T) {
 	r := newRig(t)
 	sum := r.upload("weights")
 	for i := range 1100 { // more than one answer lists
-		ingesttest.Do(r.Rig, catalog.CreateRef{User: r.ann.User, Repo: r.ann.Repo, Name: fmt.Sprint("run-", i)})
+		ingesttest.Do(r.Rig, repos.CreateRef{User: r.ann.User, Repo: r.ann.Repo, Name: fmt.Sprint("run-", i)})
 	}
 	var lines []string
-	for i := range 3 * catalog.MaxPageBatch {
+	for i := range 3 * repos.MaxPageBatch {
 		lines = append(lines, file(fmt.Sprintf("logs/%d/log.txt", i), fmt.Append(nil, i)))
 	}
 	r.commit(lines...)

@@ -12,6 +12,9 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/lfs"
@@ -21,15 +24,15 @@ import (
 
 // Files is what the hub needs of an ingest.Store.
 type Files interface {
-	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]catalog.FileInfo, error)
-	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]catalog.FileInfo, error)
-	Copy(ctx context.Context, to upload.Target, from ...catalog.Located) error
+	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error)
+	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
+	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
 	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
 }
 
 // Reader is what the hub needs of a fileread.Reader.
 type Reader interface {
-	Read(ctx context.Context, w io.Writer, f catalog.Located, offset, length int64) error
+	Read(ctx context.Context, w io.Writer, f files.Located, offset, length int64) error
 }
 
 // Config is what a gateway gives its Server.
@@ -77,18 +80,18 @@ func New(cfg Config) *Server {
 	s.fixed.Handle("POST /api/credentials/revoke", api.Handler(s.revokeMany))
 	s.fixed.Handle("/api/", api.Handler(unsupported))
 	s.fixed.Handle("/", api.Handler(s.notAPI))
-	s.routeRepos(catalog.Model, s.models, "")
-	s.routeRepos(catalog.Dataset, s.datasets, "/datasets")
+	s.routeRepos(repos.Model, s.models, "")
+	s.routeRepos(repos.Dataset, s.datasets, "/datasets")
 	return s
 }
 
-func (s *Server) routeRepos(t catalog.RepoType, pages *http.ServeMux, prefix string) {
+func (s *Server) routeRepos(t repos.RepoType, pages *http.ServeMux, prefix string) {
 	type route struct {
 		method, path string
-		need         catalog.Access
+		need         accounts.Access
 		serve        func(*call) error
 	}
-	const read, write, admin = catalog.Read, catalog.Write, catalog.Admin
+	const read, write, admin = accounts.Read, accounts.Write, accounts.Admin
 	list := "/api/" + string(t) + "s"
 	s.fixed.Handle("GET "+list, s.route(t, (*call).search))
 	s.fixed.Handle(list+"/{owner}", s.route(t, inRepo(read, (*call).unsupported)))

@@ -14,7 +14,12 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -25,8 +30,8 @@ import (
 func TestRefusals(t *testing.T) {
 	r := newRig(t)
 	r.User("bob")
-	ingesttest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("reader"), ReadOnly: true})
-	ingesttest.Do(r.Rig, catalog.CreateToken{By: r.ann.User, User: "ann", Hash: catalog.HashToken("expired"), Lifetime: 1})
+	ingesttest.Do(r.Rig, accounts.CreateToken{By: r.ann.User, User: "ann", Hash: accounts.HashToken("reader"), ReadOnly: true})
+	ingesttest.Do(r.Rig, accounts.CreateToken{By: r.ann.User, User: "ann", Hash: accounts.HashToken("expired"), Lifetime: 1})
 	for _, c := range []struct {
 		token, request string
 		status         int
@@ -141,7 +146,7 @@ func TestBadCommitsChangeNothing(t *testing.T) {
 		good + line("lfsFile", object{"path": "w", "oid": sum, "size": 999}):           400,
 		good + line("lfsFile", object{"path": "w", "oid": secret}):                     400,
 		good + file("huge", make([]byte, maxRegular+1<<20)):                            413,
-		good + strings.Repeat(file("f", nil), catalog.MaxChanges):                      413,
+		good + strings.Repeat(file("f", nil), repos.MaxChanges):                        413,
 	} {
 		r.want(status, "ann", "POST "+model+"/commit/main", body)
 	}
@@ -177,14 +182,14 @@ func TestCommitWaitsForDurableBundles(t *testing.T) {
 	content := ingesttest.Noise(1, 100_000)
 	f := r.Push(r.ann, content)
 	var holder catalog.NodeID
-	r.Control.View(func(v *catalog.View) { g, _ := v.Generation(f.Refs[0].Gen); holder = g.Copies[0].Node })
-	ingesttest.Do(r.Rig, catalog.NodesLost{IDs: []catalog.NodeID{holder}})
+	r.Control.View(func(v *catalog.View) { g, _ := storage.GenerationByID(v, f.Refs[0].Gen); holder = g.Copies[0].Node })
+	ingesttest.Do(r.Rig, storage.NodesLost{IDs: []catalog.NodeID{holder}})
 	add := line("lfsFile", object{"path": "copy", "oid": f.SHA256.String()})
 	r.hub.Files = incurable{r.Store}
 	r.want(503, "ann", "POST "+model+"/commit/main", header+add)
 	r.hub.Files = r.Store
 	r.commit(add)
-	if weak := ingesttest.Get(r.Rig, catalog.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
+	if weak := ingesttest.Get(r.Rig, files.WeakBundles{Repo: r.ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}}); len(weak) > 0 {
 		t.Error("the commit rests on a weak bundle")
 	}
 }
@@ -195,7 +200,7 @@ func TestRangesOfEveryKindOfFile(t *testing.T) {
 	r.Push(r.ann, contents["file-0"])
 	r.commit(file("tiny", contents["tiny"]), file("regular", contents["regular"]), file("empty", nil))
 	for name, content := range contents {
-		get, n, tag := "GET /ann/model/resolve/main/"+name, len(content), catalog.BlobOid(content).String()
+		get, n, tag := "GET /ann/model/resolve/main/"+name, len(content), gitobj.BlobOid(content).String()
 		if name == "file-0" {
 			tag = fmt.Sprintf("%x", sha256.Sum256(content))
 		}
@@ -226,7 +231,7 @@ type failing struct {
 	after int
 }
 
-func (f failing) Read(_ context.Context, w io.Writer, _ catalog.Located, _, _ int64) error {
+func (f failing) Read(_ context.Context, w io.Writer, _ files.Located, _, _ int64) error {
 	if f.after > 0 {
 		w.Write(make([]byte, f.after))
 	}
@@ -302,7 +307,7 @@ func TestDeviceLogin(t *testing.T) {
 			return got
 		}
 		poll(400, "error", "authorization_pending")
-		ingesttest.Do(r.Rig, catalog.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
+		ingesttest.Do(r.Rig, accounts.ApproveDevice{User: r.ann.User, Code: strings.ToLower(codes["user_code"].(string)), ReadOnly: true, Deny: deny})
 		if deny {
 			poll(400, "error", "access_denied")
 			continue

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
@@ -45,7 +47,7 @@ type siblingJSON struct {
 	LFS    object `json:"lfs,omitempty"`
 }
 
-func describe(repo catalog.Repo, at catalog.Commit) repoJSON {
+func describe(repo repos.Repo, at repos.Commit) repoJSON {
 	author, _, _ := strings.Cut(repo.Name, "/")
 	out := repoJSON{
 		ObjectID: objectID(repo.ID), ID: repo.Name,
@@ -53,16 +55,16 @@ func describe(repo catalog.Repo, at catalog.Commit) repoJSON {
 		Tags: append([]string{}, at.Card.Tags...), Pipeline: at.Card.Pipeline, Library: at.Card.Library,
 		fullJSON: &fullJSON{Author: author, SHA: at.ID.String(), UsedStorage: repo.Bytes, XetEnabled: true},
 	}
-	if repo.Type == catalog.Model {
+	if repo.Type == repos.Model {
 		out.ModelID = repo.Name
 	}
 	return out
 }
 
 // detail adds the parts of a description that cost further reads.
-func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, card, files bool) (err error) {
+func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card, files bool) (err error) {
 	if card && at.Card.Data != (catalog.SHA256{}) {
-		if out.CardData, err = api.Forever(c.Lookup, catalog.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
+		if out.CardData, err = api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
 			return err
 		}
 	}
@@ -81,8 +83,8 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, car
 			if blobs {
 				s.BlobID, s.Size = e.Oid.String(), &e.Size
 			}
-			if blobs && e.Kind == catalog.Large {
-				s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(catalog.Pointer(e.SHA256, e.Size))}
+			if blobs && e.Kind == repos.Large {
+				s.LFS = object{"sha256": e.SHA256.String(), "size": e.Size, "pointerSize": len(gitobj.Pointer(e.SHA256, e.Size))}
 			}
 			siblings = append(siblings, s)
 		}
@@ -92,14 +94,14 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at catalog.Commit, car
 }
 
 // allFiles fetches a revision's whole tree, in the pages that a recursive listing will ask for.
-func (c *call) allFiles(repo catalog.RepoID, at catalog.Commit) (iter.Seq[*catalog.TreeEntry], error) {
+func (c *call) allFiles(repo catalog.RepoID, at repos.Commit) (iter.Seq[*repos.TreeEntry], error) {
 	held, err := reserveWholeTree(c.Request.Context(), at, c.flag("blobs"))
 	if err != nil {
 		return nil, err
 	}
 	defer held.done()
-	var pages []catalog.TreeEntries
-	for q, more := (catalog.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: catalog.MaxTreePage}), true; more; {
+	var pages []repos.TreeEntries
+	for q, more := (repos.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: repos.MaxTreePage}), true; more; {
 		list, err := api.Forever(c.Lookup, q)
 		if err == nil {
 			err = held.add(list.Entries)
@@ -109,7 +111,7 @@ func (c *call) allFiles(repo catalog.RepoID, at catalog.Commit) (iter.Seq[*catal
 		}
 		pages, q.After, more = append(pages, list.Entries), list.Next, list.Next != ""
 	}
-	return func(yield func(*catalog.TreeEntry) bool) {
+	return func(yield func(*repos.TreeEntry) bool) {
 		for _, page := range pages {
 			for i := range page {
 				if page[i].IsFile() && !yield(&page[i]) {

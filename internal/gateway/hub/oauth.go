@@ -5,19 +5,20 @@ import (
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 )
 
-// DevicePage is where a signed-in person approves a login, with catalog.ApproveDevice.
+// DevicePage is where a signed-in person approves a login, with accounts.ApproveDevice.
 // Its user_code parameter holds the code.
 const DevicePage = "/login/device"
 
 func startDeviceLogin(w http.ResponseWriter, r *http.Request) error {
 	secret := rand.Text()
-	code, page := catalog.UserCode(secret), api.BaseURL(r)+DevicePage
+	code, page := accounts.UserCode(secret), api.BaseURL(r)+DevicePage
 	w.Header().Set("Cache-Control", "no-store")
 	return api.JSON(w, http.StatusOK, object{
-		"device_code": secret, "user_code": code, "interval": 1, "expires_in": int(catalog.DeviceWindow.Seconds()),
+		"device_code": secret, "user_code": code, "interval": 1, "expires_in": int(accounts.DeviceWindow.Seconds()),
 		"verification_uri": page, "verification_uri_complete": page + "?user_code=" + code,
 	})
 }
@@ -31,13 +32,13 @@ func (s *Server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error
 	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
 		return api.Invalid("unsupported_grant_type")
 	}
-	c, code, token := s.newCall(w, r), catalog.UserCode(r.PostFormValue("device_code")), api.NewToken()
-	if answered, err := api.Fresh(c.Lookup, catalog.DeviceAnswered{Code: code}); err != nil {
+	c, code, token := s.newCall(w, r), accounts.UserCode(r.PostFormValue("device_code")), api.NewToken()
+	if answered, err := api.Fresh(c.Lookup, accounts.DeviceAnswered{Code: code}); err != nil {
 		return err
 	} else if !answered {
 		return api.Invalid("authorization_pending")
 	}
-	if granted, err := api.Do(c.Lookup, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(token)}); err != nil {
+	if granted, err := api.Do(c.Lookup, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token)}); err != nil {
 		return err
 	} else if !granted {
 		return api.Invalid("access_denied")
@@ -65,9 +66,9 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...strin
 	if len(secrets) > most {
 		return api.Invalid("revoke at most %d tokens at a time", most)
 	}
-	c, hashes := s.newCall(w, r), make([]catalog.TokenHash, len(secrets))
+	c, hashes := s.newCall(w, r), make([]accounts.TokenHash, len(secrets))
 	for i, secret := range secrets {
-		hashes[i] = catalog.HashToken(secret)
+		hashes[i] = accounts.HashToken(secret)
 	}
 	known, err := c.knownTokens(hashes)
 	if err != nil {
@@ -75,17 +76,17 @@ func (s *Server) revoke(w http.ResponseWriter, r *http.Request, secrets ...strin
 	} else if len(known) == 0 {
 		return c.ok()
 	}
-	return finish(c, catalog.RevokeSecrets{Hashes: known})
+	return finish(c, accounts.RevokeSecrets{Hashes: known})
 }
 
 // knownTokens keeps the hashes of tokens that exist. During an upgrade the leader may lack the
 // query for that, and is then asked about each.
-func (c *call) knownTokens(hashes []catalog.TokenHash) (known []catalog.TokenHash, err error) {
-	if known, err = api.Read(c.Lookup, catalog.KnownTokens{Hashes: hashes}); catalog.CodeOf(err) != catalog.Upgrading {
+func (c *call) knownTokens(hashes []accounts.TokenHash) (known []accounts.TokenHash, err error) {
+	if known, err = api.Read(c.Lookup, accounts.KnownTokens{Hashes: hashes}); catalog.CodeOf(err) != catalog.Upgrading {
 		return known, err
 	}
 	for _, hash := range hashes {
-		if _, err := api.Read(c.Lookup, catalog.Identify{Hash: hash}); err == nil {
+		if _, err := api.Read(c.Lookup, accounts.Identify{Hash: hash}); err == nil {
 			known = append(known, hash)
 		} else if catalog.CodeOf(err) != catalog.NotFound {
 			return nil, err

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/must"
 )
 
@@ -75,13 +77,13 @@ func TestCards(t *testing.T) {
 		card, bom + card, "\n" + card, strings.ReplaceAll(card, "\n", "\r\n"), strings.ReplaceAll(card, "\n", "\r"),
 		strings.ReplaceAll(card, "---", "--- "), strings.TrimSuffix(card, "\n# Title\n"),
 	} {
-		got, data, err := parseCard(metadataOf(readme), catalog.Model)
+		got, data, err := parseCard(metadataOf(readme), repos.Model)
 		if err != nil || string(data) != want || !slices.Equal(got.Tags, []string{"license:mit", "日本語", "7", "no"}) {
 			t.Errorf("%q gave %v %s %v", readme, got, data, err)
 		}
 	}
 	for _, readme := range []string{"", "# Title\n---\na: [\n---\n", "---\n---\n", "---\n# nothing\n---\n", "---\nno end"} {
-		if _, data, err := parseCard(metadataOf(readme), catalog.Model); data != nil || err != nil {
+		if _, data, err := parseCard(metadataOf(readme), repos.Model); data != nil || err != nil {
 			t.Errorf("%q gave %s %v", readme, data, err)
 		}
 	}
@@ -90,7 +92,7 @@ func TestCards(t *testing.T) {
 		bomb += fmt.Sprintf("a%d: &a%[1]d [*a%d, *a%[2]d]\n", i+1, i)
 	}
 	for _, metadata := range []string{"a: [\n", "- a list\n", bomb, "a: &a [*a]\n", "a: " + strings.Repeat("[", 100) + strings.Repeat("]", 100) + "\n"} {
-		if _, _, err := parseCard(metadata, catalog.Model); err == nil {
+		if _, _, err := parseCard(metadata, repos.Model); err == nil {
 			t.Errorf("%.40q was accepted", metadata)
 		}
 	}
@@ -99,8 +101,8 @@ func TestCards(t *testing.T) {
 func FuzzCard(f *testing.F) {
 	f.Add("---\nbase: &b {tags: x}\n<<: *b\nlibrary_name: [a, {b: c}]\n---\ntext")
 	f.Fuzz(func(t *testing.T, readme string) {
-		card, data, err := parseCard(metadataOf(readme), catalog.Model)
-		if len(card.Tags) > maxCardTags || len(data) > catalog.MaxCardData || data != nil && (err != nil || !json.Valid(data) || data[0] != '{') {
+		card, data, err := parseCard(metadataOf(readme), repos.Model)
+		if len(card.Tags) > maxCardTags || len(data) > repos.MaxCardData || data != nil && (err != nil || !json.Valid(data) || data[0] != '{') {
 			t.Errorf("got %v %s %v", card, data, err)
 		}
 	})
@@ -110,9 +112,9 @@ func FuzzCommitBody(f *testing.F) {
 	f.Add(header + file("a", []byte("x")) + file("README.md", make([]byte, 5000)) + line("deletedFolder", object{"path": "b/"}) +
 		line("lfsFile", object{"path": "c", "oid": strings.Repeat("ab", 32), "size": 1}))
 	f.Fuzz(func(t *testing.T, text string) {
-		body := commitBody{store: func(contents [][]byte) (out []catalog.FileInfo, _ error) {
+		body := commitBody{store: func(contents [][]byte) (out []files.FileInfo, _ error) {
 			for _, content := range contents {
-				out = append(out, catalog.FileInfo{SHA256: sha256.Sum256(content)})
+				out = append(out, files.FileInfo{SHA256: sha256.Sum256(content)})
 			}
 			return out, nil
 		}}
@@ -120,8 +122,8 @@ func FuzzCommitBody(f *testing.F) {
 			return
 		}
 		for _, c := range body.cmd.Changes {
-			if catalog.CheckPath(strings.TrimSuffix(c.Path, "/")) != nil || len(c.Content) > catalog.MaxInline ||
-				c.Kind == catalog.Stored && c.SHA256 == (catalog.SHA256{}) {
+			if repos.CheckPath(strings.TrimSuffix(c.Path, "/")) != nil || len(c.Content) > repos.MaxInline ||
+				c.Kind == repos.Stored && c.SHA256 == (catalog.SHA256{}) {
 				t.Errorf("accepted %+v", c)
 			}
 		}

@@ -7,7 +7,8 @@ import (
 
 	"github.com/aymanbagabas/go-udiff"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
@@ -22,20 +23,20 @@ const (
 )
 
 // Patch shows changes as git would, with large files as their pointers.
-func (c Contents) Patch(changes []catalog.Difference) (string, error) {
+func (c Contents) Patch(changes []repos.Difference) (string, error) {
 	var out strings.Builder
 	ctx, room := c.Request.Context(), int64(maxPatchText)
 	for i, d := range changes {
 		names, texts, shown := [2]string{"a/" + d.Path, "b/" + d.Path}, [2]string{}, i < maxPatchFiles
 		start := out.Len()
 		fmt.Fprintf(&out, "diff --git %s %s\n", names[0], names[1])
-		for side, e := range []catalog.TreeEntry{d.Old, d.New} {
+		for side, e := range []repos.TreeEntry{d.Old, d.New} {
 			switch {
-			case e.Kind == catalog.NoEntry:
+			case e.Kind == repos.NoEntry:
 				names[side] = "/dev/null"
 				fmt.Fprintf(&out, "%s file mode 100644\n", []string{"new", "deleted"}[side])
-			case e.Kind == catalog.Large:
-				texts[side] = string(catalog.Pointer(e.SHA256, e.Size))
+			case e.Kind == repos.Large:
+				texts[side] = string(gitobj.Pointer(e.SHA256, e.Size))
 			case shown && e.Size <= min(maxPatchFile, room):
 				room -= e.Size
 				text, err := c.Start(e, e.Size)

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -46,14 +47,14 @@ const (
 )
 
 // pin completes the answer to the stock client's HEAD.
-func (c *call) pin(client api.StockClient, h http.Header, at catalog.Commit, e catalog.TreeEntry) {
-	if e.Kind != catalog.Large || !c.offerXet(client, e) {
+func (c *call) pin(client api.StockClient, h http.Header, at repos.Commit, e repos.TreeEntry) {
+	if e.Kind != repos.Large || !c.offerXet(client, e) {
 		c.pinByLocation(h, at)
 	}
 }
 
 // pinByLocation makes a download fetch the file from this commit, without Xet.
-func (c *call) pinByLocation(h http.Header, at catalog.Commit) {
+func (c *call) pinByLocation(h http.Header, at repos.Commit) {
 	h.Del("X-Xet-Hash")
 	h.Del("Link")
 	parts, rev := c.pathParts()
@@ -64,14 +65,14 @@ func (c *call) pinByLocation(h http.Header, at catalog.Commit) {
 // pathParts splits the escaped path of a file's URL, and says which part is the revision.
 func (c *call) pathParts() (parts []string, rev int) {
 	rev = 4 // in /OWNER/NAME/resolve/REV/PATH
-	if c.kind == catalog.Dataset {
+	if c.kind == repos.Dataset {
 		rev++
 	}
 	return strings.Split(c.Request.URL.EscapedPath(), "/"), rev
 }
 
 // offerXet reports whether Xet headers are safe, and sets the cookie that makes them so.
-func (c *call) offerXet(client api.StockClient, e catalog.TreeEntry) bool {
+func (c *call) offerXet(client api.StockClient, e repos.TreeEntry) bool {
 	switch {
 	case e.Size > maxPlainDownload || !client.MayBeDownloading():
 		return true
@@ -95,7 +96,7 @@ func (c *call) offerXet(client api.StockClient, e catalog.TreeEntry) bool {
 }
 
 // checkSameVersion refuses the stock client's GET if it may have begun with another version of the file.
-func (c *call) checkSameVersion(client api.StockClient, e catalog.TreeEntry) error {
+func (c *call) checkSameVersion(client api.StockClient, e repos.TreeEntry) error {
 	if !client.Downloading {
 		return c.checkRead(e)
 	}
@@ -109,7 +110,7 @@ func (c *call) checkSameVersion(client api.StockClient, e catalog.TreeEntry) err
 }
 
 // checkRead is checkSameVersion for a read that had no HEAD.
-func (c *call) checkRead(e catalog.TreeEntry) error {
+func (c *call) checkRead(e repos.TreeEntry) error {
 	this, others := c.versionCookies(readPrefix, e)
 	switch part := c.Request.Header.Get("Range"); {
 	case part == safetensorsProbe:
@@ -133,7 +134,7 @@ func (c *call) checkRead(e catalog.TreeEntry) error {
 
 // forgetReadsOf lets a client read the versions that it is being shown in a
 // listing, which HfFileSystem needs before it can open a file that has changed.
-func (c *call) forgetReadsOf(listed []catalog.TreeEntry) {
+func (c *call) forgetReadsOf(listed []repos.TreeEntry) {
 	if len(c.cookiesStarting(readPrefix)) == 0 {
 		return
 	}
@@ -168,7 +169,7 @@ func (c *call) isXetUser() bool { return c.hasCookie(xetUserCookie) }
 
 // versionCookies returns the cookie's name for this version of the URL's file,
 // and the names that the request has for other versions of it.
-func (c *call) versionCookies(prefix string, e catalog.TreeEntry) (this string, others []string) {
+func (c *call) versionCookies(prefix string, e repos.TreeEntry) (this string, others []string) {
 	file := c.fileKey(prefix, c.Request.PathValue("path")) + "."
 	this = file + versionKey(e)
 	for _, cookie := range c.cookiesStarting(file) {
@@ -186,7 +187,7 @@ func (c *call) fileKey(prefix, path string) string {
 	return fmt.Sprintf("%s%x", prefix, sum[:6])
 }
 
-func versionKey(e catalog.TreeEntry) string { return etag(e)[:16] }
+func versionKey(e repos.TreeEntry) string { return etag(e)[:16] }
 
 func (c *call) cookiesStarting(prefix string) []*http.Cookie {
 	return slices.DeleteFunc(c.Request.Cookies(), func(k *http.Cookie) bool { return !strings.HasPrefix(k.Name, prefix) })

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -55,7 +55,7 @@ func (p process) isOfferedXet(request string, kind []string) bool {
 }
 
 // setLarge commits one large file under each of the names.
-func (r *rig) setLarge(seed byte, names ...string) catalog.Located {
+func (r *rig) setLarge(seed byte, names ...string) files.Located {
 	f := r.Push(r.ann, ingesttest.Noise(seed, 200_000))
 	var lines []string
 	for _, name := range names {

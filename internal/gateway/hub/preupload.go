@@ -10,18 +10,21 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
-func (c *call) mayCommit() (catalog.Commit, error) {
-	return api.Fresh(c.Lookup, catalog.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+func (c *call) mayCommit() (repos.Commit, error) {
+	return api.Fresh(c.Lookup, repos.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
 }
 
 // writeToken gives a Xet write token. It looks at the revision only if it must, since for a new
 // pull request that may be the word None.
 func (c *call) writeToken() error {
-	if c.caller.AccessTo(c.repo) < catalog.Write && !c.flag("create_pr") {
+	if repos.AccessOf(c.caller.Bearer.Identity, c.repo) < accounts.Write && !c.flag("create_pr") {
 		if _, err := c.mayCommit(); err != nil {
 			return err
 		}
@@ -41,7 +44,7 @@ var largeTypes = strings.Fields(`.7z .arrow .bin .bz2 .ckpt .gguf .gz .h5 .jobli
 
 func uploadMode(name string, size int64, sample []byte) string {
 	switch {
-	case size == 0 || size <= maxRegular && (name == catalog.CardPath || name == gitignorePath):
+	case size == 0 || size <= maxRegular && (name == repos.CardPath || name == gitignorePath):
 	case size > maxText || bytes.IndexByte(sample, 0) >= 0 || slices.Contains(largeTypes, strings.ToLower(path.Ext(name))):
 		return "lfs"
 	}
@@ -63,7 +66,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	paths := make([]string, len(req.Files))
 	for i, f := range req.Files {
-		if err := catalog.CheckPath(f.Path); err != nil {
+		if err := repos.CheckPath(f.Path); err != nil {
 			return err
 		}
 		paths[i] = f.Path
@@ -82,7 +85,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	if err != nil {
 		return err
 	}
-	existing, err := api.Read(c.Lookup, catalog.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
+	existing, err := api.Read(c.Lookup, repos.GetPaths{Repo: c.repo.ID, Rev: c.rev(), Paths: paths})
 	if err != nil {
 		return err
 	}
@@ -116,7 +119,7 @@ func (c *call) preupload(req preuploadRequest) error {
 
 // lostAmong finds the files whose bytes are lost. A client must send those even if it has not
 // changed them, which restores them.
-func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, error) {
+func (c *call) lostAmong(existing []repos.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
 		if e := info.Entry; inBundles(e.Kind) {
@@ -128,7 +131,7 @@ func (c *call) lostAmong(existing []catalog.PathInfo) (map[catalog.SHA256]bool, 
 	}
 	lost := map[catalog.SHA256]bool{}
 	return lost, remote.InHalves(sums, func(some []catalog.SHA256) error {
-		found, err := api.Read(c.Lookup, catalog.LostFiles{Repo: c.repo.ID, SHA256s: some})
+		found, err := api.Read(c.Lookup, files.LostFiles{Repo: c.repo.ID, SHA256s: some})
 		maps.Copy(lost, found)
 		return err
 	})

@@ -9,12 +9,15 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
 
 func (c *call) largeFiles() (err error) {
-	q := catalog.ListLargeFiles{Repo: c.repo.ID}
+	q := repos.ListLargeFiles{Repo: c.repo.ID}
 	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
 		if q.From, err = api.ParseSHA256(cursor); err != nil {
 			return err
@@ -26,7 +29,7 @@ func (c *call) largeFiles() (err error) {
 	}
 	var found holderReport
 	if c.Cluster.Version() >= catalog.V2 {
-		read := api.Fresh[catalog.Heads]
+		read := api.Fresh[repos.Heads]
 		if err := untilCurrent(func() (err error) {
 			found, err = c.findHolders(read, page.Files)
 			read = api.Read // if a revision has gone since the request arrived
@@ -38,7 +41,7 @@ func (c *call) largeFiles() (err error) {
 	out := make([]object, len(page.Files))
 	for i, f := range page.Files {
 		out[i] = object{
-			"fileOid": f.SHA256.String(), "oid": catalog.BlobOid(catalog.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
+			"fileOid": f.SHA256.String(), "oid": gitobj.BlobOid(gitobj.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
 			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": shortRef(f.Ref),
 		}
 		if found.holders == nil {
@@ -65,7 +68,7 @@ type purging struct {
 	*call
 	left    []catalog.SHA256
 	rewrite bool
-	freed   catalog.Freed
+	freed   repos.Freed
 }
 
 type deletionsRequest struct {
@@ -79,8 +82,8 @@ type deletionsRequest struct {
 // rewriting history it adds a commit to each branch that has the files, so the newest commit of
 // every branch can still be downloaded.
 func (c *call) purge(req deletionsRequest) error {
-	if len(req.Deletions.SHA) > catalog.MaxLargeFiles {
-		return api.Invalid("delete at most %d files at a time", catalog.MaxLargeFiles)
+	if len(req.Deletions.SHA) > repos.MaxLargeFiles {
+		return api.Invalid("delete at most %d files at a time", repos.MaxLargeFiles)
 	}
 	p := purging{call: c, rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
 	seen := map[catalog.SHA256]bool{}
@@ -117,10 +120,10 @@ func (p *purging) try() error {
 		}
 	}
 	for len(p.left) > 0 {
-		purge := catalog.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
-		var cmd catalog.Command[catalog.Purged] = purge
+		purge := repos.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
+		var cmd catalog.Command[repos.Purged] = purge
 		if checked != 0 {
-			cmd = catalog.PurgeChecked{Purge: purge, Checked: checked}
+			cmd = repos.PurgeChecked{Purge: purge, Checked: checked}
 		}
 		step, err := api.Do(p.Lookup, cmd)
 		if err != nil {
@@ -135,7 +138,7 @@ func (p *purging) try() error {
 // check refuses protected files and forgets those that are gone already. It
 // returns the branches that have the others, and the step that it checked.
 func (p *purging) check() (branches []string, step uint64, _ error) {
-	files, err := api.Read(p.Lookup, catalog.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
+	files, err := api.Read(p.Lookup, repos.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -156,9 +159,9 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 
 // everyBranch stands in for check until the cluster is at version 2.
 func (p *purging) everyBranch() (branches []string, _ uint64, _ error) {
-	refs, err := api.Fresh(p.Lookup, catalog.ListRefs{Repo: p.repo.ID})
+	refs, err := api.Fresh(p.Lookup, repos.ListRefs{Repo: p.repo.ID})
 	for _, ref := range refs {
-		if strings.HasPrefix(ref.Name, catalog.BranchPrefix) {
+		if strings.HasPrefix(ref.Name, repos.BranchPrefix) {
 			branches = append(branches, ref.Name)
 		}
 	}
@@ -172,7 +175,7 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 		doomed[sum] = true
 	}
 	for try := 1; ; try++ {
-		head, err := api.Read(c.Lookup, catalog.Resolve{Repo: c.repo.ID, Rev: branch})
+		head, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: branch})
 		if err != nil {
 			return err
 		}
@@ -180,22 +183,22 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 		if err != nil {
 			return err
 		}
-		var changes []catalog.Change
+		var changes []repos.Change
 		for e := range all {
-			if doomed[e.SHA256] && e.Kind != catalog.Inline {
-				changes = append(changes, catalog.Change{Path: e.Name})
+			if doomed[e.SHA256] && e.Kind != repos.Inline {
+				changes = append(changes, repos.Change{Path: e.Name})
 			}
 		}
-		made := catalog.Committed{ID: head.ID}
-		for batch := range slices.Chunk(changes, catalog.MaxChanges) {
+		made := repos.Committed{ID: head.ID}
+		for batch := range slices.Chunk(changes, repos.MaxChanges) {
 			if err == nil {
-				made, err = api.Do(c.Lookup, catalog.MakeCommit{
+				made, err = api.Do(c.Lookup, repos.MakeCommit{
 					User: c.caller.ID, Repo: c.repo.ID, Rev: branch, Parent: made.ID.String(),
 					Summary: "Permanently delete large files", Changes: batch,
 				})
 			}
 		}
-		if catalog.CodeOf(err) != catalog.StaleParent || try == commitTries {
+		if catalog.CodeOf(err) != repos.StaleParent || try == commitTries {
 			return err
 		}
 	}
@@ -203,7 +206,7 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock
 // client prints.
-func (c *call) reportFreed(freed catalog.Freed, out object) error {
+func (c *call) reportFreed(freed repos.Freed, out object) error {
 	out["freedFiles"], out["freedBytes"], out["freedStoredBytes"] = freed.Files, freed.Bytes, freed.StoredBytes
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
@@ -212,13 +215,13 @@ func (c *call) reportFreed(freed catalog.Freed, out object) error {
 
 // rehashed gives purged files that have come back the Xet hash that they have now.
 // It also returns the changes as text, which is empty if there are none.
-func (c *call) rehashed(entries ...catalog.TreeEntry) (_ []catalog.TreeEntry, changes string, _ error) {
+func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
 	if c.repo.Purges == 0 {
 		return entries, "", nil
 	}
-	q := catalog.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
+	q := files.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
 	for _, e := range entries {
-		if e.Kind == catalog.Large {
+		if e.Kind == repos.Large {
 			q.Listed[e.Xet] = e.SHA256
 		}
 	}

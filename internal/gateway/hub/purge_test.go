@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -32,7 +32,7 @@ func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
 	r.want(200, "ann", "POST "+model+"/lfs-files/batch", `{"deletions":{"sha":["`+f.SHA256.String()+`"]}}`)
 
 	f.Hash[0]++ // as another chunker would have it
-	ingesttest.Do(r.Rig, catalog.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []catalog.File{f.File}})
+	ingesttest.Do(r.Rig, files.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []files.File{f.File}})
 	must.Do(r.Commit(r.ann, f.SHA256))
 	check()
 }

@@ -5,7 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
@@ -24,14 +25,14 @@ func (c *call) raw() error {
 		http.Redirect(c.w, c.Request, to, http.StatusTemporaryRedirect)
 		return nil
 	}
-	if e.Kind != catalog.Large {
+	if e.Kind != repos.Large {
 		c.asText = true
 		c.Request.SetPathValue("rev", at.ID.String())
 		return c.resolve()
 	}
 	h.Set("ETag", `"`+e.Oid.String()+`"`)
 	h.Set("Content-Type", plainText)
-	http.ServeContent(c.w, c.Request, "", time.Time{}, bytes.NewReader(catalog.Pointer(e.SHA256, e.Size)))
+	http.ServeContent(c.w, c.Request, "", time.Time{}, bytes.NewReader(gitobj.Pointer(e.SHA256, e.Size)))
 	return nil
 }
 

@@ -7,15 +7,18 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 )
 
-func repoType(s string) (catalog.RepoType, error) {
-	switch t := catalog.RepoType(cmp.Or(s, "model")); t {
-	case catalog.Model, catalog.Dataset:
+func repoType(s string) (repos.RepoType, error) {
+	switch t := repos.RepoType(cmp.Or(s, "model")); t {
+	case repos.Model, repos.Dataset:
 		return t, nil
 	case "space", "kernel", "bucket":
 		return "", notImplemented(features[s+"s"])
@@ -51,7 +54,7 @@ type repoRequest struct {
 }
 
 // named reads a request that names a repository in its body.
-func (c *call) named() (req repoRequest, t catalog.RepoType, name string, err error) {
+func (c *call) named() (req repoRequest, t repos.RepoType, name string, err error) {
 	if err = cmp.Or(c.caller.MayChange(), c.body(&req)); err != nil {
 		return req, "", "", err
 	}
@@ -63,7 +66,7 @@ func (c *call) named() (req repoRequest, t catalog.RepoType, name string, err er
 }
 
 // created answers with the repository's URL, which the client needs even from a conflict.
-func (c *call) created(repo catalog.Repo, err error) error {
+func (c *call) created(repo repos.Repo, err error) error {
 	if catalog.CodeOf(err) == catalog.Exists {
 		e := api.Explain(err)
 		e.Fields = object{"url": c.url(repo.Path())}
@@ -97,12 +100,12 @@ func (c *call) createRepo() error {
 	}
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
-	if repo, err := c.exactly(t, name, catalog.Write); err == nil {
+	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
-	repo, err := api.Do(c.Lookup, catalog.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
+	repo, err := api.Do(c.Lookup, repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
 	if err != nil {
-		repo = catalog.Repo{Type: t, Name: name}
+		repo = repos.Repo{Type: t, Name: name}
 	} else if first != nil {
 		err = c.commitFirst(repo, first)
 	}
@@ -111,10 +114,10 @@ func (c *call) createRepo() error {
 
 // exactly finds a repository by its current name only. A caller who deletes or moves a former name
 // does not mean the repository that it now leads to.
-func (c *call) exactly(t catalog.RepoType, name string, need catalog.Access) (catalog.Repo, error) {
+func (c *call) exactly(t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
 	repo, err := c.Auth.Repo(c.Request, c.caller, t, name, need)
 	if err == nil && !strings.EqualFold(repo.Name, name) {
-		err = catalog.ErrNoRepo
+		err = repos.ErrNoRepo
 	}
 	return repo, err
 }
@@ -124,11 +127,11 @@ func (c *call) deleteRepo() error {
 	if err != nil {
 		return err
 	}
-	repo, err := c.exactly(t, name, catalog.Admin)
+	repo, err := c.exactly(t, name, accounts.Admin)
 	if err != nil {
 		return err
 	}
-	return finish(c, catalog.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
+	return finish(c, repos.DeleteRepo{User: c.caller.ID, Repo: repo.ID})
 }
 
 func (c *call) moveRepo() error {
@@ -140,11 +143,11 @@ func (c *call) moveRepo() error {
 	if err != nil {
 		return err
 	}
-	repo, err := c.exactly(t, req.FromRepo, catalog.Admin)
+	repo, err := c.exactly(t, req.FromRepo, accounts.Admin)
 	if err != nil {
 		return err
 	}
-	return finish(c, catalog.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
+	return finish(c, repos.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
 func (c *call) settings(body json.RawMessage) error {
@@ -170,7 +173,7 @@ func (c *call) settings(body json.RawMessage) error {
 		return err
 	}
 	if req.visibility != (visibility{}) {
-		if _, err := api.Do(c.Lookup, catalog.SetPrivate{User: c.caller.ID, Repo: c.repo.ID, Private: private}); err != nil {
+		if _, err := api.Do(c.Lookup, repos.SetPrivate{User: c.caller.ID, Repo: c.repo.ID, Private: private}); err != nil {
 			return err
 		}
 	}
@@ -189,20 +192,20 @@ func (c *call) copyFiles(req copyFilesRequest) error {
 		return err
 	}
 	// A reader may copy files in too, for a pull request.
-	to, err := c.Auth.Repo(c.Request, c.caller, t, req.Target.Name, catalog.Read)
+	to, err := c.Auth.Repo(c.Request, c.caller, t, req.Target.Name, accounts.Read)
 	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
 		return err
 	}
-	if len(req.Files) > catalog.MaxLargeFiles {
-		return api.Invalid("copy at most %d files at a time", catalog.MaxLargeFiles)
+	if len(req.Files) > repos.MaxLargeFiles {
+		return api.Invalid("copy at most %d files at a time", repos.MaxLargeFiles)
 	}
-	found, failed := []catalog.Located{}, []object{}
+	found, failed := []files.Located{}, []object{}
 	for _, f := range req.Files {
 		sum, err := api.ParseSHA256(f.SHA256)
 		if err != nil {
 			return err
 		}
-		file, err := api.Stable(c.Lookup, catalog.GetFile{Repo: c.repo.ID, SHA256: sum})
+		file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
 		if catalog.CodeOf(err) == catalog.NotFound {
 			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
 		} else if err != nil {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -21,15 +22,15 @@ func (c *call) readToken() error {
 }
 
 // etag names a file in the client's cache.
-func etag(e catalog.TreeEntry) string {
-	if e.Kind == catalog.Large {
+func etag(e repos.TreeEntry) string {
+	if e.Kind == repos.Large {
 		return e.SHA256.String()
 	}
 	return e.Oid.String()
 }
 
 // entry finds the commit and the path that the URL names, and puts the commit's id in the answer.
-func (c *call) entry() (at catalog.Commit, e catalog.TreeEntry, err error) {
+func (c *call) entry() (at repos.Commit, e repos.TreeEntry, err error) {
 	if at, err = c.revision(); err != nil {
 		return at, e, err
 	}
@@ -46,7 +47,7 @@ func (c *call) resolve() error {
 	}
 	name := c.Request.PathValue("path")
 	if !e.IsFile() {
-		return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
+		return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
@@ -120,7 +121,7 @@ var imageTypes = map[string]string{
 // IsImage reports whether a file is served as an image.
 func IsImage(name string) bool { return imageTypes[strings.ToLower(path.Ext(name))] != "" }
 
-func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
+func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
 	h := http.Header{}
 	h.Set("ETag", `"`+etag(e)+`"`)
 	h.Set("Accept-Ranges", "bytes")
@@ -130,7 +131,7 @@ func (c *call) fileHeader(at catalog.Commit, e catalog.TreeEntry) http.Header {
 	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))
-	if e.Kind == catalog.Large {
+	if e.Kind == repos.Large {
 		h.Set("X-Linked-Etag", h.Get("ETag"))
 		h.Set("X-Linked-Size", strconv.FormatInt(e.Size, 10))
 		h.Set("X-Xet-Hash", e.Xet.String())

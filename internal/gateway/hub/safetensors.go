@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/parallel"
 )
@@ -40,7 +40,7 @@ type weightsHeader struct {
 }
 
 // safetensors counts a revision's parameters. It returns nil if the revision has no checkpoint.
-func (d *digests) safetensors(c Contents, at catalog.Commit) (json.RawMessage, error) {
+func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, error) {
 	key := fmt.Sprintf("checkpoint %d %x", c.Repo, at.Root)
 	if kept, ok := d.kept.lookUp(key); ok {
 		return kept, nil
@@ -83,12 +83,12 @@ func (d *digests) safetensors(c Contents, at catalog.Commit) (json.RawMessage, e
 	return body, err
 }
 
-func (d *digests) weightFiles(c Contents, at catalog.Commit) ([]catalog.TreeEntry, error) {
+func (d *digests) weightFiles(c Contents, at repos.Commit) ([]repos.TreeEntry, error) {
 	for _, name := range checkpointNames {
 		if e, err := c.Stat(at, name); err != nil {
 			return nil, err
 		} else if e.IsFile() {
-			return []catalog.TreeEntry{e}, nil
+			return []repos.TreeEntry{e}, nil
 		}
 		index, err := c.Stat(at, name+".index.json")
 		if err != nil {
@@ -100,8 +100,8 @@ func (d *digests) weightFiles(c Contents, at catalog.Commit) ([]catalog.TreeEntr
 		if err != nil {
 			return nil, err
 		}
-		found, err := api.Fresh(c.Lookup, catalog.GetPaths{Repo: c.Repo, Rev: at.ID.String(), Paths: paths})
-		files := make([]catalog.TreeEntry, len(found))
+		found, err := api.Fresh(c.Lookup, repos.GetPaths{Repo: c.Repo, Rev: at.ID.String(), Paths: paths})
+		files := make([]repos.TreeEntry, len(found))
 		for i, info := range found {
 			if files[i] = info.Entry; !info.Entry.IsFile() {
 				return nil, malformed(index.Name, fmt.Sprintf("it names %q, which this revision lacks", paths[i]))
@@ -127,7 +127,7 @@ func parseIndex(text []byte) ([]string, error) {
 			if paths[path] = true; len(paths) > maxWeightFiles {
 				return fmt.Errorf("it names more than %d files", maxWeightFiles)
 			}
-			return catalog.CheckPath(path)
+			return repos.CheckPath(path)
 		})
 	})
 	if err != nil {
@@ -139,7 +139,7 @@ func parseIndex(text []byte) ([]string, error) {
 }
 
 // findHeader reads the number that starts a safetensors file, which is the length of the JSON after it.
-func findHeader(e catalog.TreeEntry, read content) (offset, length int64, _ error) {
+func findHeader(e repos.TreeEntry, read content) (offset, length int64, _ error) {
 	const prefix = 8
 	if e.Size < prefix {
 		return 0, 0, nil

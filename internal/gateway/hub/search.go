@@ -8,13 +8,15 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
 // Filter chooses repositories. The zero value matches all.
 type Filter struct {
-	Type   catalog.RepoType
+	Type   repos.RepoType
 	Author string
 	Words  string   // each must be in the name
 	Tags   []string // each must be in the card's tags
@@ -23,7 +25,7 @@ type Filter struct {
 
 // Search returns the matching repositories that the caller can read, oldest
 // first. They are shared with other callers and must not be modified.
-func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out []*catalog.Repo, _ error) {
+func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out []*repos.Repo, _ error) {
 	if err := auth.MayBrowse(caller); err != nil {
 		return nil, err
 	}
@@ -33,24 +35,24 @@ func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out [
 	}
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	for q := (catalog.ListRepos{}); ; {
+	for q := (repos.ListRepos{}); ; {
 		page, err := remote.Fresh(ctx, auth.Cluster, q)
 		if err != nil {
 			return nil, err
 		}
 		for i := range page {
-			if repo := &page[i]; f.matches(repo, words) && caller.AccessTo(*repo) >= catalog.Read {
+			if repo := &page[i]; f.matches(repo, words) && repos.AccessOf(caller.Bearer.Identity, *repo) >= accounts.Read {
 				out = append(out, repo)
 			}
 		}
-		if len(page) < catalog.MaxRepoPage {
+		if len(page) < repos.MaxRepoPage {
 			return out, nil
 		}
 		q.After = page[len(page)-1].ID
 	}
 }
 
-func (f Filter) matches(repo *catalog.Repo, words []string) bool {
+func (f Filter) matches(repo *repos.Repo, words []string) bool {
 	owner, _, _ := strings.Cut(repo.Name, "/")
 	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, owner) {
 		return false
@@ -70,7 +72,7 @@ var sortOrders = []string{"", "createdAt", "lastModified", "id", "downloads", "l
 
 // repoPage orders what a search found, newest first unless it is asked otherwise, and cuts out the requested
 // page. The cursor is a position in that order, so changes meanwhile shift nothing.
-func (c *call) repoPage(found []*catalog.Repo, limit int) ([]*catalog.Repo, error) {
+func (c *call) repoPage(found []*repos.Repo, limit int) ([]*repos.Repo, error) {
 	query := c.Request.URL.Query()
 	sign, by := int64(-1), query.Get("sort")
 	if !slices.Contains(sortOrders, by) {
@@ -83,7 +85,7 @@ func (c *call) repoPage(found []*catalog.Repo, limit int) ([]*catalog.Repo, erro
 		name         string
 		modified, id int64
 	}
-	position := func(r *catalog.Repo) place {
+	position := func(r *repos.Repo) place {
 		switch by {
 		case "lastModified":
 			return place{modified: sign * r.Modified.UnixNano(), id: sign * int64(r.ID)}
@@ -101,9 +103,9 @@ func (c *call) repoPage(found []*catalog.Repo, limit int) ([]*catalog.Repo, erro
 			return nil, api.Invalid("malformed cursor")
 		}
 		_, last.name, _ = strings.Cut(cursor, " ")
-		found = slices.DeleteFunc(found, func(r *catalog.Repo) bool { return compare(position(r), last) <= 0 })
+		found = slices.DeleteFunc(found, func(r *repos.Repo) bool { return compare(position(r), last) <= 0 })
 	}
-	slices.SortFunc(found, func(a, b *catalog.Repo) int { return compare(position(a), position(b)) })
+	slices.SortFunc(found, func(a, b *repos.Repo) int { return compare(position(a), position(b)) })
 	if len(found) > limit {
 		found = found[:limit]
 		last := position(found[limit-1])
@@ -130,7 +132,7 @@ func (c *call) search() error {
 	}
 	f := Filter{Type: c.kind, Author: query.Get("author"), Words: strings.Join(query["search"], " "), Tags: query["filter"], Task: query.Get("pipeline_tag")}
 	files, card, limit := c.flag("full") || c.expanded("siblings"), c.flag("cardData") || c.expanded("cardData"), searchPage
-	card = card || c.flag("full") && c.kind == catalog.Dataset
+	card = card || c.flag("full") && c.kind == repos.Dataset
 	if c.wantsConfig() || c.expanded("safetensors") {
 		limit /= 50
 	} else if files || card || slices.ContainsFunc(cardFields, c.expanded) || c.expanded("mainSize") {
@@ -145,13 +147,13 @@ func (c *call) search() error {
 	}
 	out := make([]repoJSON, len(found))
 	for i, repo := range found {
-		head := catalog.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
+		head := repos.Commit{ID: repo.Head, Time: repo.Modified, Card: repo.Card}
 		if files || c.wantsConfig() || c.expanded("safetensors") {
-			head, err = api.Fresh(c.Lookup, catalog.Resolve{Repo: repo.ID})
+			head, err = api.Fresh(c.Lookup, repos.Resolve{Repo: repo.ID})
 		}
 		if out[i] = describe(*repo, head); err == nil {
 			// For a huge repository a listing gives no files at all, rather than only some.
-			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= catalog.MaxTreePage)
+			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= repos.MaxTreePage)
 		}
 		if err == nil {
 			err = c.expand(&out[i].expansions, repo.ID, head)
@@ -174,7 +176,7 @@ func (c *call) search() error {
 // storage lists the repositories of the caller, or of an organisation, with the space they use.
 func (c *call) storage() error {
 	f := Filter{Author: cmp.Or(c.Request.PathValue("account"), c.caller.Name)}
-	if _, err := api.Fresh(c.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
+	if _, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: f.Author}); err != nil {
 		return err
 	}
 	found, err := Search(c.Request, c.Auth, c.caller, f)

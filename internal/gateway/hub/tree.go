@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 )
 
@@ -34,20 +36,20 @@ type lfsJSON struct {
 }
 
 // LastCommits finds the commit that last changed each of a revision's entries, by its Seq.
-func LastCommits(l api.Lookup, repo catalog.RepoID, at catalog.Commit, entries []catalog.TreeEntry) (map[uint64]catalog.Commit, error) {
+func LastCommits(l api.Lookup, repo catalog.RepoID, at repos.Commit, entries []repos.TreeEntry) (map[uint64]repos.Commit, error) {
 	seqs := make([]uint64, len(entries))
 	for i := range entries {
 		seqs[i] = entries[i].Seq
 	}
 	slices.Sort(seqs)
-	return api.Forever(l, catalog.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
+	return api.Forever(l, repos.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }
 
 // entries answers with some of a revision's entries, and if expand is set, with the commit that
 // last changed each. The answer is cached, so which must differ for every other selection of the
 // revision's entries.
-func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEntry, expand bool) (err error) {
-	var commits map[uint64]catalog.Commit
+func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry, expand bool) (err error) {
+	var commits map[uint64]repos.Commit
 	if expand {
 		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
 			return err
@@ -69,7 +71,7 @@ func (c *call) entries(at catalog.Commit, which string, entries []catalog.TreeEn
 	return c.replyParts(body)
 }
 
-func entriesJSON(entries []catalog.TreeEntry, commits map[uint64]catalog.Commit) []entryJSON {
+func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit) []entryJSON {
 	last := make(map[uint64]*lastJSON, len(commits))
 	for seq, commit := range commits {
 		last[seq] = &lastJSON{commit.ID.String(), commit.Summary, api.Time(commit.Time)}
@@ -78,10 +80,10 @@ func entriesJSON(entries []catalog.TreeEntry, commits map[uint64]catalog.Commit)
 	for i, e := range entries {
 		out[i] = entryJSON{Type: "file", Oid: e.Oid.String(), Size: e.Size, Path: e.Name, LastCommit: last[e.Seq]}
 		switch e.Kind {
-		case catalog.Folder:
+		case repos.Folder:
 			out[i].Type, out[i].Size = "directory", 0
-		case catalog.Large:
-			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(catalog.Pointer(e.SHA256, e.Size))}
+		case repos.Large:
+			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(gitobj.Pointer(e.SHA256, e.Size))}
 			out[i].XetHash = e.Xet.String()
 		}
 	}
@@ -93,9 +95,9 @@ func (c *call) tree() error {
 	if err != nil {
 		return err
 	}
-	q := catalog.ListTree{
+	q := repos.ListTree{
 		Repo: c.repo.ID, Root: at.Root, Path: strings.Trim(c.Request.PathValue("path"), "/"),
-		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(catalog.MaxTreePage),
+		Recursive: c.flag("recursive"), After: c.Request.URL.Query().Get("cursor"), Limit: c.limit(repos.MaxTreePage),
 	}
 	if err := expectPage(c.Request.Context(), at, q.Limit); err != nil {
 		return err
@@ -131,13 +133,13 @@ func (c *call) pathsInfo() error {
 	if err != nil {
 		return err
 	}
-	infos, err := api.Fresh(c.Lookup, catalog.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
+	infos, err := api.Fresh(c.Lookup, repos.GetPaths{Repo: c.repo.ID, Rev: at.ID.String(), Paths: req.Paths})
 	if err != nil {
 		return err
 	}
-	var found []catalog.TreeEntry
+	var found []repos.TreeEntry
 	for _, info := range infos {
-		if info.Entry.Kind != catalog.NoEntry {
+		if info.Entry.Kind != repos.NoEntry {
 			found = append(found, info.Entry)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strings"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -47,7 +47,7 @@ func (s *Server) notAPI(w http.ResponseWriter, r *http.Request) error {
 	parts := strings.Split(strings.TrimPrefix(r.URL.Path, "/datasets"), "/")
 	switch {
 	case len(parts) > 4 && (parts[2] == "resolve" || parts[2] == "raw") && !strings.Contains(r.Header.Get("Accept"), "text/html"):
-		return catalog.ErrNoRepo
+		return repos.ErrNoRepo
 	case len(parts) > 2 && (parts[1] == "spaces" || parts[1] == "kernels"):
 		return notImplemented(features[parts[1]])
 	case s.Fallback == nil:

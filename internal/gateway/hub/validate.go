@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"unicode/utf8"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
@@ -29,7 +29,7 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	if errors.Is(err, memory.ErrBusy) {
 		return err
 	} else if err != nil {
-		e := api.Invalid("invalid metadata in %s: %.500v", catalog.CardPath, err)
+		e := api.Invalid("invalid metadata in %s: %.500v", repos.CardPath, err)
 		e.Fields = object{"errors": []object{{"message": e.Message}}, "warnings": []object{}}
 		return e
 	}
@@ -38,7 +38,7 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 
 // readCard reads a request to validate a README. Its body may be as large as the
 // README, and decodes to nothing but strings.
-func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ catalog.RepoType, _ error) {
+func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ repos.RepoType, _ error) {
 	const most, small = 2 * maxRegular, 16 << 10
 	size := r.ContentLength
 	if size > most {
@@ -62,5 +62,5 @@ func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ catalo
 	}
 	var req struct{ Content, RepoType string }
 	err := json.Unmarshal(body.Bytes(), &req)
-	return metadataOf(req.Content), catalog.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
+	return metadataOf(req.Content), repos.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -48,7 +50,7 @@ func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, 
 }
 
 // restage gives bundles three staged copies again, so that a commit may rest on them.
-func (s *Store) restage(ctx context.Context, to upload.Target, short []catalog.Bundle) error {
+func (s *Store) restage(ctx context.Context, to upload.Target, short []storage.Bundle) error {
 	const atOnce = 8
 	return parallel.For(ctx, len(short), atOnce, func(ctx context.Context, i int) error {
 		ref := short[i].Ref
@@ -66,11 +68,11 @@ func (s *Store) restage(ctx context.Context, to upload.Target, short []catalog.B
 }
 
 // MakeDurable stages again those bundles of the repository's files that are
-// short of copies. Call it when a commit is refused with catalog.NotDurable, then retry.
+// short of copies. Call it when a commit is refused with storage.NotDurable, then retry.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]catalog.Bundle] {
-			return catalog.WeakBundles{Repo: to.Repo, SHA256s: some}
+		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
+			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
 		})
 		if err == nil {
 			err = s.restage(ctx, to, short)
@@ -82,7 +84,7 @@ func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalo
 	return nil
 }
 
-func weak(bundles map[xet.Hash]catalog.Bundle) (short []catalog.Bundle) {
+func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {
 	for _, b := range bundles {
 		if !b.Health.Durable() {
 			short = append(short, b)
@@ -91,7 +93,7 @@ func weak(bundles map[xet.Hash]catalog.Bundle) (short []catalog.Bundle) {
 	return short
 }
 
-func unplaced(bundles map[xet.Hash]catalog.Bundle) (hashes []xet.Hash) {
+func unplaced(bundles map[xet.Hash]storage.Bundle) (hashes []xet.Hash) {
 	for hash, b := range bundles {
 		if !b.Placed {
 			hashes = append(hashes, hash)
@@ -111,8 +113,8 @@ func (s *Store) awaitPlacement(ctx context.Context, hashes []xet.Hash) <-chan st
 		defer cancel()
 		for len(hashes) > 0 && ctx.Err() == nil {
 			batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
-			found, err := remote.Read(ctx, s.Cluster, catalog.GetBundles{Hashes: batch})
-			if err == nil && !slices.ContainsFunc(found, func(b catalog.Bundle) bool { return !b.Placed }) {
+			found, err := remote.Read(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
+			if err == nil && !slices.ContainsFunc(found, func(b storage.Bundle) bool { return !b.Placed }) {
 				hashes = hashes[len(batch):]
 				continue
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -60,7 +61,7 @@ func (x *index) makeRoom() {
 }
 
 // learn adds the file's chunks in bytes [from, to), as far as there is room.
-func (x *index) learn(ctx context.Context, f catalog.Located, from, to int64) error {
+func (x *index) learn(ctx context.Context, f files.Located, from, to int64) error {
 	l, err := x.store.Reader.Layout(ctx, f)
 	if err != nil {
 		return err

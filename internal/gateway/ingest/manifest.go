@@ -12,7 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -41,7 +44,7 @@ func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
 
 // AddManifest checks a manifest's files against the stored bundles, computes
 // their SHA-256 and records them, ready for a commit. A refusal with the code
-// catalog.BundleMissing means that the client must forget the bundles it knows.
+// files.BundleMissing means that the client must forget the bundles it knows.
 func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xet.File) error {
 	since := time.Now()
 	stageDone := func(stage string) {
@@ -89,13 +92,13 @@ func changed(claim, got catalog.SHA256) error {
 
 // errForgotten refuses every term that does not prove its chunks. The sender must not learn
 // whether its bundle is gone, was never here or is someone else's.
-var errForgotten error = &catalog.Error{Code: catalog.BundleMissing,
+var errForgotten error = &catalog.Error{Code: files.BundleMissing,
 	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
 
 // lookUp finds every bundle that the manifest names. A bundle that is unknown or cannot be read
 // gets the zero value.
-func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]catalog.Bundle, error) {
-	bundles := map[xet.Hash]catalog.Bundle{}
+func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]storage.Bundle, error) {
+	bundles := map[xet.Hash]storage.Bundle{}
 	var hashes []xet.Hash
 	var total int64
 	for _, f := range manifest {
@@ -107,7 +110,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 				if err := memory.Use(ctx, memoryPerBundle); err != nil {
 					return nil, err
 				}
-				bundles[t.Bundle], hashes = catalog.Bundle{}, append(hashes, t.Bundle)
+				bundles[t.Bundle], hashes = storage.Bundle{}, append(hashes, t.Bundle)
 			}
 		}
 		if size > upload.MaxFileSize || total > maxManifestBytes {
@@ -115,7 +118,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 		}
 	}
 	for batch := range slices.Chunk(hashes, queryBatch) {
-		found, err := remote.Read(ctx, s.Cluster, catalog.GetBundles{Hashes: batch})
+		found, err := remote.Read(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +132,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]c
 }
 
 // checkManifest makes sure that the user holds every chunk of every file.
-func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]catalog.Bundle) ([]*catalog.Located, error) {
+func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]storage.Bundle) ([]*files.Located, error) {
 	var singles []xet.Hash
 	for hash, b := range bundles {
 		if b.Ref.TableLen == uint32(bundle.TableLen(1)) {
@@ -138,14 +141,14 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	}
 	for batch := range slices.Chunk(singles, queryBatch) {
 		allowed, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
-			return catalog.MayUseSingles{User: user, Hashes: some}
+			return repos.MayUseSingles{User: user, Hashes: some}
 		})
 		if err != nil {
 			return nil, err
 		}
 		for i, ok := range allowed {
 			if !ok {
-				bundles[batch[i]] = catalog.Bundle{}
+				bundles[batch[i]] = storage.Bundle{}
 			}
 		}
 	}
@@ -159,28 +162,28 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	}
 	defer memory.Trim(ctx)
 	defer memory.Done(ctx, size)
-	files, tables := make([]*catalog.Located, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
+	fileList, tables := make([]*files.Located, len(manifest)), semaphore.NewWeighted(fileread.MostTablesMemory)
 	err := parallel.For(ctx, len(manifest), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		files[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
+		fileList[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
 	// Other refusals wait until every term is proved. Otherwise the choice of refusal would reveal
 	// what is stored.
-	for i := 0; err == nil && i < len(files); i++ {
-		if d, claim := files[i], manifest[i].Hash; len(d.Bundles) > catalog.MaxFileBundles {
-			err = invalid("file %s is spread over more than %d bundles", claim, catalog.MaxFileBundles)
+	for i := 0; err == nil && i < len(fileList); i++ {
+		if d, claim := fileList[i], manifest[i].Hash; len(d.Bundles) > files.MaxFileBundles {
+			err = invalid("file %s is spread over more than %d bundles", claim, files.MaxFileBundles)
 		} else if d.Hash != claim {
 			err = invalid("the chunks of file %s have the hash %s", claim, d.Hash)
 		}
 	}
-	return files, err
+	return fileList, err
 }
 
 // checkFile checks a file's terms against the chunk tables, and computes its Xet hash. A missing
 // bundle stops it at the same term as a wrong proof would, after the same work.
-func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]catalog.Bundle, tables *semaphore.Weighted) (*catalog.Located, error) {
-	d := &catalog.Located{}
-	d.Terms = make([]catalog.Term, len(f.Terms))
+func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]storage.Bundle, tables *semaphore.Weighted) (*files.Located, error) {
+	d := &files.Located{}
+	d.Terms = make([]files.Term, len(f.Terms))
 	indexes := map[xet.Hash]uint32{}
 	for i, t := range f.Terms {
 		index, ok := indexes[t.Bundle]
@@ -189,13 +192,13 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 			indexes[t.Bundle] = index
 			d.Bundles, d.Refs = append(d.Bundles, t.Bundle), append(d.Refs, bundles[t.Bundle].Ref)
 		}
-		d.Terms[i] = catalog.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
+		d.Terms[i] = files.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
 		if d.Size += int64(t.Size); t.Listed {
 			d.NewBytes += int64(t.Size)
 		}
 	}
 	stored := fileread.Layout{Refs: d.Refs, Terms: d.Terms}
-	if i := slices.IndexFunc(d.Terms, func(t catalog.Term) bool { return d.Refs[t.Bundle].Gen == 0 }); i >= 0 {
+	if i := slices.IndexFunc(d.Terms, func(t files.Term) bool { return d.Refs[t.Bundle].Gen == 0 }); i >= 0 {
 		stored.Terms = d.Terms[:i]
 	}
 
@@ -234,8 +237,8 @@ type identifier struct {
 
 func (id *identifier) add(hash xet.Hash, size int) {
 	id.tree.Add(hash, size)
-	if len(id.samples) == 0 || hash.Sampled() && len(id.samples) < catalog.MaxSamples {
-		id.samples = append(id.samples, catalog.Sample(hash))
+	if len(id.samples) == 0 || hash.Sampled() && len(id.samples) < files.MaxSamples {
+		id.samples = append(id.samples, files.Sample(hash))
 	}
 }
 

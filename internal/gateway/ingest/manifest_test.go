@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
 	. "granary/internal/gateway/ingest/ingesttest"
@@ -72,10 +74,10 @@ func TestBadManifestsRecordNothing(t *testing.T) {
 			{func(f *xet.File) { f.SHA256[0]++ }, catalog.Invalid, "changed during upload"},
 			{func(f *xet.File) { f.Hash[0]++ }, catalog.Invalid, "have the hash"},
 			{func(f *xet.File) { f.Terms = f.Terms[:1] }, catalog.Invalid, "have the hash"},
-			{func(f *xet.File) { f.Terms[1].Verification[0]++ }, catalog.BundleMissing, "run the same command again"},
-			{func(f *xet.File) { f.Terms[1].Size++ }, catalog.BundleMissing, "run the same command again"},
-			{func(f *xet.File) { f.Terms[1].End = 11 }, catalog.BundleMissing, "run the same command again"},
-			{func(f *xet.File) { f.Terms[0].Bundle[0]++ }, catalog.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].Verification[0]++ }, files.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].Size++ }, files.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[1].End = 11 }, files.BundleMissing, "run the same command again"},
+			{func(f *xet.File) { f.Terms[0].Bundle[0]++ }, files.BundleMissing, "run the same command again"},
 			{func(f *xet.File) {
 				f.Terms[0].Size = 1 << 31
 				f.Terms = slices.Repeat(f.Terms, 513)
@@ -84,9 +86,9 @@ func TestBadManifestsRecordNothing(t *testing.T) {
 			f, _ := b.file(0, 3, 7, 10)
 			c.spoil(&f)
 			wantError(t, r.AddManifest(t.Context(), ann, []xet.File{other, f}), c.code, c.text)
-			wantError(t, r.Commit(ann, other.SHA256), catalog.FileMissing, "")
+			wantError(t, r.Commit(ann, other.SHA256), files.FileMissing, "")
 			if !known {
-				wantError(t, r.Commit(ann, f.SHA256), catalog.FileMissing, "")
+				wantError(t, r.Commit(ann, f.SHA256), files.FileMissing, "")
 			}
 		}
 		f, data := b.file(0, 3, 7, 10)
@@ -101,12 +103,12 @@ func TestAOneChunkBundleNeedsMoreThanItsHash(t *testing.T) {
 	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
 	f, _ := send(r, ann, 1, 1).file(0, 1)
 	CommitManifest(r, ann, f)
-	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}), catalog.BundleMissing, "")
+	wantError(t, r.AddManifest(t.Context(), bob, []xet.File{f}), files.BundleMissing, "")
 	send(r, bob, 1, 1)
 	CommitManifest(r, bob, f)
 
-	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}), catalog.BundleMissing, "")
-	Do(r, catalog.SetPrivate{User: ann.User, Repo: ann.Repo})
+	wantError(t, r.AddManifest(t.Context(), eve, []xet.File{f}), files.BundleMissing, "")
+	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
 	CommitManifest(r, eve, f)
 }
 
@@ -114,7 +116,7 @@ func TestLongTermListsLiveInBundles(t *testing.T) {
 	r := New(t)
 	ann := r.User("ann")
 	var bounds []int
-	for i := range 2 * catalog.MaxInlineTerms {
+	for i := range 2 * files.MaxInlineTerms {
 		bounds = append(bounds, i*7%99, i*7%99+1)
 	}
 	f, data := send(r, ann, 1, 100).file(bounds...)
@@ -166,7 +168,7 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 	CommitManifest(r, ann, secret)
 	public, _ := b.file(6, 8, 2, 4, 3, 5)
 	CommitManifest(r, bob, public)
-	Do(r, catalog.SetPrivate{User: bob.User, Repo: bob.Repo})
+	Do(r, repos.SetPrivate{User: bob.User, Repo: bob.Repo})
 
 	all, unknown := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, []byte("new")
 	for name, c := range map[string]struct{ got, want []int }{

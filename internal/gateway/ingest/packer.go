@@ -3,7 +3,7 @@ package ingest
 import (
 	"context"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/upload"
 	"granary/internal/pool"
@@ -37,19 +37,19 @@ func (s pendingTerm) continuedBy(at position) bool { return s.bundle == at.bundl
 
 // terms returns the finished terms, and bundles extended by those that they name. Every bundle
 // must have been finished.
-func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []catalog.Term) {
+func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []files.Term) {
 	indexes := map[xet.Hash]uint32{}
 	for i, hash := range bundles {
 		indexes[hash] = uint32(i)
 	}
-	terms := make([]catalog.Term, len(s))
+	terms := make([]files.Term, len(s))
 	for i, sp := range s {
 		index, ok := indexes[*sp.bundle]
 		if !ok {
 			index, bundles = uint32(len(bundles)), append(bundles, *sp.bundle)
 			indexes[*sp.bundle] = index
 		}
-		terms[i] = catalog.Term{Bundle: index, Start: sp.index, End: sp.end, Size: sp.size}
+		terms[i] = files.Term{Bundle: index, Start: sp.index, End: sp.end, Size: sp.size}
 	}
 	return bundles, terms
 }

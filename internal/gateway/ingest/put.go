@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
@@ -28,12 +30,12 @@ type Input struct {
 	// Offset is where the bytes lie in a larger file, if they are a part of one.
 	Offset int64
 
-	parts []catalog.Located // Body is these files, one after another
+	parts []files.Located // Body is these files, one after another
 }
 
 // Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
 // already read are reused, and the others are packed into bundles that the inputs share.
-func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]catalog.FileInfo, error) {
+func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]files.FileInfo, error) {
 	var total int64
 	for _, in := range inputs {
 		if total += in.Size; in.Size < 0 || in.Size > upload.MaxFileSize {
@@ -51,21 +53,21 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]c
 		// Left to itself the packer would take a whole bundle's buffer.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
 	}
-	files, runs := make([]*catalog.Located, len(inputs)), make([]pendingTerms, len(inputs))
+	fileList, runs := make([]*files.Located, len(inputs)), make([]pendingTerms, len(inputs))
 	for i, in := range inputs {
-		if files[i], runs[i], err = w.write(ctx, in); err != nil {
+		if fileList[i], runs[i], err = w.write(ctx, in); err != nil {
 			return nil, err
 		}
 	}
 	if err := w.packer.finish(ctx); err != nil {
 		return nil, err
 	}
-	infos := make([]catalog.FileInfo, len(files))
-	for i, d := range files {
+	infos := make([]files.FileInfo, len(fileList))
+	for i, d := range fileList {
 		d.Bundles, d.Terms = runs[i].terms(nil)
 		infos[i] = d.FileInfo
 	}
-	if err = s.record(ctx, to, files); catalog.CodeOf(err) == catalog.BundleMissing {
+	if err = s.record(ctx, to, fileList); catalog.CodeOf(err) == files.BundleMissing {
 		err = errors.New("cleanup took chunks that the upload meant to reuse") // a retry sends them, so this is no refusal
 	}
 	return infos, err
@@ -82,7 +84,7 @@ func PutMemory(total int64) int64 {
 }
 
 // PutBytes is Put for files that are in memory.
-func (s *Store) PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]catalog.FileInfo, error) {
+func (s *Store) PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error) {
 	inputs := make([]Input, len(contents))
 	for i, b := range contents {
 		inputs[i] = Input{Body: bytes.NewReader(b), Size: int64(len(b))}
@@ -103,11 +105,11 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
 		return err
 	}
-	found, err := s.Dedup.FindAll(ctx, catalog.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
+	found, err := s.Dedup.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(found, func(f catalog.Located) bool { return f.Repo == 0 }); i >= 0 {
+	if i := slices.IndexFunc(found, func(f files.Located) bool { return f.Repo == 0 }); i >= 0 {
 		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
 	}
 	whole, err := s.Reader.Joined(ctx, found)
@@ -156,8 +158,8 @@ type chunk struct {
 }
 
 // write stores one file's chunks. Reading and SHA-256 run a window ahead of the rest.
-func (w *writer) write(ctx context.Context, in Input) (*catalog.Located, pendingTerms, error) {
-	d, f := &catalog.Located{}, &fileWriter{writer: w, in: in}
+func (w *writer) write(ctx context.Context, in Input) (*files.Located, pendingTerms, error) {
+	d, f := &files.Located{}, &fileWriter{writer: w, in: in}
 	queue := make(chan []chunk, 1)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {

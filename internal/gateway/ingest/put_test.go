@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
@@ -72,7 +75,7 @@ func TestSmallFilesShareABundle(t *testing.T) {
 	}
 	must.Do(r.Commit(ann, sums...))
 	for i, sum := range sums {
-		if f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(ReadRange(r, f, 0, f.Size), contents[i]) {
+		if f := Get(r, files.GetFile{Repo: ann.Repo, SHA256: sum}); !bytes.Equal(ReadRange(r, f, 0, f.Size), contents[i]) {
 			t.Fatalf("file %d differs", i)
 		}
 	}
@@ -97,11 +100,11 @@ func TestPutReusesOnlyWhatTheUserCanRead(t *testing.T) {
 	if f := r.Push(bob, edit(len(data)-1, 1)); f.NewBytes != f.Size {
 		t.Error("chunks were taken from a private repository")
 	}
-	if must.Get(r.Find(t.Context(), bob, []catalog.SHA256{first.SHA256}))[0] != (catalog.FileInfo{}) {
+	if must.Get(r.Find(t.Context(), bob, []catalog.SHA256{first.SHA256}))[0] != (files.FileInfo{}) {
 		t.Error("a private file was found by its SHA-256")
 	}
 
-	Do(r, catalog.SetPrivate{User: ann.User, Repo: ann.Repo})
+	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
 	eve := r.User("eve")
 	if f := r.Push(eve, edit(len(data)/2, 1)); f.NewBytes > 3*xet.MaxChunkLen {
 		t.Errorf("an edit of a public file cost %d bytes", f.NewBytes)
@@ -118,7 +121,7 @@ func TestPutRefusesOtherBytesThanAnnounced(t *testing.T) {
 		_, err := r.Put(t.Context(), ann, in)
 		wantError(t, err, catalog.Invalid, "changed during upload")
 	}
-	wantError(t, r.Commit(ann, sha256.Sum256(data)), catalog.FileMissing, "")
+	wantError(t, r.Commit(ann, sha256.Sum256(data)), files.FileMissing, "")
 	if stored(r) != 0 {
 		t.Error("a refused file was stored")
 	}
@@ -137,12 +140,12 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	wantError(t, r.Join(t.Context(), ann, parts[:2], sum, size), catalog.Invalid, "changed during upload")
 	wantError(t, r.Join(t.Context(), ann, []catalog.SHA256{parts[1], parts[0], parts[2]}, sum, size), catalog.Invalid, "changed during upload")
 	// A cleanup pass retires the parts, but their grace period has only begun.
-	for step := (&catalog.Sweep{Grace: time.Hour}); step != nil; {
+	for step := (&files.Sweep{Grace: time.Hour}); step != nil; {
 		step = Do(r, *step).Next
 	}
 	must.Do(r.Join(t.Context(), ann, parts, sum, size))
 	must.Do(r.Commit(ann, sum))
-	f := Get(r, catalog.GetFile{Repo: ann.Repo, SHA256: sum})
+	f := Get(r, files.GetFile{Repo: ann.Repo, SHA256: sum})
 	if f.Hash != fileHash(data) || !bytes.Equal(ReadRange(r, f, 0, size), data) || stored(r) > size+1<<20 {
 		t.Fatalf("joined %+v in %d bytes", f.FileInfo, stored(r))
 	}
@@ -152,15 +155,15 @@ func TestMakeDurableLetsACommitThrough(t *testing.T) {
 	r := New(t)
 	ann := r.User("ann")
 	sum := must.Get(r.PutBytes(t.Context(), ann, Noise(1, 1<<20)))[0].SHA256
-	loseACopy(r, Get(r, catalog.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{sum}})[0])
-	wantError(t, r.Commit(ann, sum), catalog.NotDurable, "")
+	loseACopy(r, Get(r, repos.FindFiles{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{sum}})[0])
+	wantError(t, r.Commit(ann, sum), storage.NotDurable, "")
 	must.Do(r.MakeDurable(t.Context(), ann, []catalog.SHA256{sum}))
 	must.Do(r.Commit(ann, sum))
 }
 
-func loseACopy(r *Rig, f catalog.Located) {
-	g := Get(r, catalog.GetGenerations{Gens: []uint64{f.Refs[0].Gen}})[0]
-	Do(r, catalog.NodesLost{IDs: []catalog.NodeID{g.Copies[0].Node}})
+func loseACopy(r *Rig, f files.Located) {
+	g := Get(r, storage.GetGenerations{Gens: []uint64{f.Refs[0].Gen}})[0]
+	Do(r, storage.NodesLost{IDs: []catalog.NodeID{g.Copies[0].Node}})
 	must.Do(r.Cluster.Refresh(r.T.Context()))
 	r.Cache.Drop()
 }

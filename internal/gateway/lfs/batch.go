@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
@@ -107,7 +108,7 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 }
 
 // Batch answers R.git/info/lfs/objects/batch for a caller who may upload to the repository.
-func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo) error {
+func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo) error {
 	var req batchRequest
 	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
@@ -34,7 +36,7 @@ func newRig(t *testing.T) *rig {
 	mux.Handle("/batch", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
 		req.SetBasicAuth("", "ann")
 		req, caller, _ := auth.Authenticate(req)
-		return r.server.Batch(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, "ann/model", catalog.Write)))
+		return r.server.Batch(w, req, caller, must.Get(auth.Repo(req, caller, repos.Model, "ann/model", accounts.Write)))
 	}))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -82,7 +84,7 @@ func TestBasicUpload(t *testing.T) {
 		t.Errorf("a stored object with the wrong size: %+v", o)
 	}
 	must.Do(r.Commit(r.ann, sum))
-	ingesttest.Do(r.Rig, catalog.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
+	ingesttest.Do(r.Rig, repos.DeleteRepo{User: r.ann.User, Repo: r.ann.Repo})
 	r.send(http.MethodPut, href, data, http.StatusNotFound)
 }
 

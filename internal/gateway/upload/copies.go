@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/piece"
 )
@@ -36,7 +37,7 @@ const (
 var errNoRoom = errors.New("no room")
 
 // stage writes three copies of in under an open attempt. When there is no room it waits in line.
-func (w *Writer) stage(ctx context.Context, flow Flow, o catalog.Outcome, in *incoming) ([]catalog.Receipt, error) {
+func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *incoming) ([]storage.Receipt, error) {
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small {
 		put.Len += headroom
@@ -81,7 +82,7 @@ type race struct {
 
 	running  map[catalog.NodeID]bool
 	reserved map[catalog.NodeID]bool
-	receipts []catalog.Receipt
+	receipts []storage.Receipt
 }
 
 // event says that a stager has reserved room, or else that its copy has ended.
@@ -93,7 +94,7 @@ type event struct {
 }
 
 // race returns errNoRoom, or calls reserved and sends the copies.
-func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]catalog.Receipt, error) {
+func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
 	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(), send: make(chan struct{}),
 		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
 	r.events = make(chan event, 2*len(r.spares))
@@ -115,7 +116,7 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 func (r *race) reserve(ctx context.Context) error {
 	late, limit := time.NewTicker(reserveLate), time.After(reserveFor)
 	defer late.Stop()
-	for len(r.reserved) < catalog.Copies {
+	for len(r.reserved) < storage.Copies {
 		if !r.fill(ctx) {
 			return errNoRoom
 		}
@@ -123,7 +124,7 @@ func (r *race) reserve(ctx context.Context) error {
 		case e := <-r.events:
 			r.note(e)
 		case <-late.C:
-			for range catalog.Copies - len(r.reserved) {
+			for range storage.Copies - len(r.reserved) {
 				r.start(ctx)
 			}
 		case <-limit:
@@ -139,7 +140,7 @@ func (r *race) reserve(ctx context.Context) error {
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
 	var late, overdue, limit <-chan time.Time
-	for whole := r.in.whole; len(r.receipts) < catalog.Copies; {
+	for whole := r.in.whole; len(r.receipts) < storage.Copies; {
 		if !r.fill(ctx) {
 			return errSpoilt
 		}
@@ -152,11 +153,11 @@ func (r *race) finish(ctx context.Context) error {
 				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
 			}
 		case <-late:
-			for n := catalog.Copies - len(r.receipts); n > 0 && r.stagers.budget.Spend(); n-- {
+			for n := storage.Copies - len(r.receipts); n > 0 && r.stagers.budget.Spend(); n-- {
 				r.startSpare(ctx)
 			}
 		case <-overdue:
-			for range catalog.Copies - len(r.receipts) {
+			for range storage.Copies - len(r.receipts) {
 				r.startSpare(ctx)
 			}
 			overdue = time.After(time.Since(began))
@@ -190,7 +191,7 @@ func (r *race) note(e event) {
 	delete(r.running, e.node)
 	delete(r.reserved, e.node)
 	if e.err == nil {
-		r.receipts = append(r.receipts, catalog.Receipt{Node: e.node, Boot: e.boot, Index: catalog.CopyIndex})
+		r.receipts = append(r.receipts, storage.Receipt{Node: e.node, BootID: e.boot, Index: storage.CopyIndex})
 	} else if !errors.Is(e.err, piece.ErrFull) {
 		r.stagers.shun(e.node)
 	}
@@ -198,7 +199,7 @@ func (r *race) note(e event) {
 
 // fill starts copies until three are running or done, and reports whether it could.
 func (r *race) fill(ctx context.Context) bool {
-	for len(r.running)+len(r.receipts) < catalog.Copies {
+	for len(r.running)+len(r.receipts) < storage.Copies {
 		if !r.start(ctx) {
 			return false
 		}

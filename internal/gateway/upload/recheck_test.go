@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 )
 
@@ -15,8 +16,8 @@ func TestBodyThatChangesAfterItsCheckIsNotRecorded(t *testing.T) {
 	body[100] ^= 1
 	_, err := r.record(t.Context(), Upload{Hash: hash, Len: int64(len(body))}, src)
 	r.control.View(func(v *catalog.View) {
-		if !errors.Is(err, bundle.ErrCorrupt) || v.Bundle(hash).Ref.Gen != 0 {
-			t.Errorf("three corrupt copies gave %v, and %+v", err, v.Bundle(hash).Health)
+		if !errors.Is(err, bundle.ErrCorrupt) || storage.BundleByHash(v, hash).Ref.Gen != 0 {
+			t.Errorf("three corrupt copies gave %v, and %+v", err, storage.BundleByHash(v, hash).Health)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/hedge"
 )
 
@@ -32,7 +33,7 @@ func newStagers(c *remote.Client) *stagers {
 
 // ranked lists the stagers that may take a copy, best first.
 func (s *stagers) ranked() []remote.Member {
-	all := slices.DeleteFunc(s.cluster.Roster().WithRole(catalog.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
+	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	s.mu.Lock()
 	defer s.mu.Unlock()

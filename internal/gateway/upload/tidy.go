@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 )
 
@@ -13,22 +13,22 @@ import (
 const tidyFor = 30 * time.Second
 
 // abandon closes an attempt and deletes its copies, except any that the catalog has recorded.
-func (w *Writer) abandon(o catalog.Outcome) {
+func (w *Writer) abandon(o storage.Outcome) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
 	defer cancel()
-	if _, err := remote.Do(ctx, w.cluster, catalog.CloseAttempts{IDs: []uint64{o.Attempt}}); err != nil {
+	if _, err := remote.Do(ctx, w.cluster, storage.CloseAttempts{IDs: []uint64{o.Attempt}}); err != nil {
 		return
 	}
-	var copies []catalog.Location
-	for _, m := range w.cluster.Roster().WithRole(catalog.Stager) {
+	var copies []storage.Location
+	for _, m := range w.cluster.Roster().WithRole(storage.Stager) {
 		copies = append(copies, piece.CopyName(o.Gen, o.Attempt).On(m.ID))
 	}
-	if condemned, err := remote.Read(ctx, w.cluster, catalog.FilterCondemned{Pieces: copies}); err == nil {
+	if condemned, err := remote.Read(ctx, w.cluster, storage.FilterCondemned{Pieces: copies}); err == nil {
 		w.delete(condemned)
 	}
 }
 
-func (w *Writer) delete(condemned []catalog.Location) {
+func (w *Writer) delete(condemned []storage.Location) {
 	for _, at := range condemned {
 		if m, ok := w.cluster.Roster().Member(at.Node); ok {
 			go func() {

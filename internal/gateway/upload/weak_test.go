@@ -3,8 +3,8 @@ package upload
 import (
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/must"
 )
@@ -23,13 +23,13 @@ func TestUploadOfAWeakBundleMakesItDurable(t *testing.T) {
 			r := newRig(t, 0)
 			first := must.Get(r.put(Flow{}, body, hash))
 			lost := r.copies(first, body)[0].node.ID
-			must.Get(remote.Do(t.Context(), r.cluster, catalog.MarkPieces{Missing: []catalog.Location{{Node: lost, Gen: first.Gen, Attempt: first.Gen, Index: catalog.CopyIndex}}}))
+			must.Get(remote.Do(t.Context(), r.cluster, storage.MarkPieces{Missing: []storage.Location{{Node: lost, Gen: first.Gen, Attempt: first.Gen, Index: storage.CopyIndex}}}))
 			second := must.Get(r.put(Flow{}, again, hash))
 			r.copies(second, again)
 			if (second == first) != (len(again) == len(body)) {
 				t.Errorf("generation %d became %d", first.Gen, second.Gen)
 			}
-			if found := must.Get(remote.Read(t.Context(), r.cluster, catalog.GetGenerations{Gens: []uint64{first.Gen}})); found[0].Ref != first {
+			if found := must.Get(remote.Read(t.Context(), r.cluster, storage.GetGenerations{Gens: []uint64{first.Gen}})); found[0].Ref != first {
 				t.Error("a download under way has lost its generation")
 			}
 		})

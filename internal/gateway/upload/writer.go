@@ -20,6 +20,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
@@ -40,7 +41,7 @@ const (
 
 var (
 	// ErrFull is the retryable refusal that follows MaxWait.
-	ErrFull = fmt.Errorf("staging has had no room on %d stagers for %v; nothing was lost, try again later", catalog.Copies, MaxWait)
+	ErrFull = fmt.Errorf("staging has had no room on %d stagers for %v; nothing was lost, try again later", storage.Copies, MaxWait)
 	// ErrResend means that the body was read and dropped for lack of memory, and that there is some now.
 	ErrResend = errors.New("the gateway was short of memory; send the bundle again")
 )
@@ -166,11 +167,11 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 // new one whenever a stager's restart or a long wait has spoilt the last.
 func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref, error) {
 	for try := 0; ; try++ {
-		open, err := remote.Do(ctx, w.cluster, catalog.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
+		open, err := remote.Do(ctx, w.cluster, storage.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
 		if err != nil {
 			return bundle.Ref{}, err
 		}
-		o := catalog.Outcome{Attempt: open.Gen, Gen: open.Gen}
+		o := storage.Outcome{Attempt: open.Gen, Gen: open.Gen}
 		if open.Stored {
 			err = in.await(ctx)
 		} else if open.Weak != nil && in.matches(ctx, *open.Weak) {
@@ -184,9 +185,9 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
 		}
 		if err == nil {
-			cmd := catalog.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
+			cmd := storage.RecordUpload{Ref: in.table.Ref(o.Gen, u.Hash), Single: in.table.Chunks() == 1, User: u.User, Receipts: o.Receipts}
 			_, _ = rand.Read(cmd.Key[:]) // it never fails
-			var done catalog.Uploaded
+			var done storage.Uploaded
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
 				return done.Ref, nil
@@ -222,14 +223,14 @@ func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table b
 // addCopies stages in, which must be the generation's bytes, until the generation is durable.
 func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, in *incoming) error {
 	for try := 0; ; try++ {
-		opened, err := remote.Do(ctx, w.cluster, catalog.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
+		opened, err := remote.Do(ctx, w.cluster, storage.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
 		if err != nil || len(opened) == 0 {
 			return err // a generation that is gone is for the commit to report
 		}
-		o := catalog.Outcome{Attempt: opened[0].Attempt, Gen: gen}
+		o := storage.Outcome{Attempt: opened[0].Attempt, Gen: gen}
 		if o.Receipts, err = w.stage(ctx, flow, o, in); err == nil {
-			var done []catalog.Recorded
-			if done, err = remote.Do(ctx, w.cluster, catalog.RecordPieces{Outcomes: []catalog.Outcome{o}}); err == nil {
+			var done []storage.Recorded
+			if done, err = remote.Do(ctx, w.cluster, storage.RecordPieces{Outcomes: []storage.Outcome{o}}); err == nil {
 				go w.delete(done[0].Condemned)
 				if done[0].Health.Durable() {
 					return nil
@@ -262,7 +263,7 @@ var errSpoilt = errors.New("too few stagers took the bundle")
 
 // pause waits before the next try, or returns the error if no try can cure it.
 func pause(ctx context.Context, try int, err error) error {
-	if code := catalog.CodeOf(err); !errors.Is(err, errSpoilt) && code != catalog.NotDurable && code != catalog.AttemptClosed {
+	if code := catalog.CodeOf(err); !errors.Is(err, errSpoilt) && code != storage.NotDurable && code != storage.AttemptClosed {
 		return err
 	}
 	return clock.Sleep(ctx, min(time.Duration(try)*100*time.Millisecond, 2*time.Second))

@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -26,7 +27,7 @@ import (
 
 type stager struct {
 	*piece.Store
-	node  catalog.Node
+	node  storage.Node
 	fault atomic.Pointer[func(*http.Request)]
 }
 
@@ -50,11 +51,11 @@ func newRig(t *testing.T, capacity int64) *rig {
 			(*s.fault.Load())(req)
 			mux.ServeHTTP(w, req)
 		}))
-		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: must.Get(s.Health()).Boot}
-		s.node = must.Get(remote.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))[0]
+		node := storage.Node{Name: peer.Name, URL: peer.URL, Role: storage.Stager, BootID: must.Get(s.Health()).Boot}
+		s.node = must.Get(remote.Do(t.Context(), c, storage.AddNodes{Nodes: []storage.Node{node}}))[0]
 		r.all = append(r.all, s)
 	}
-	must.Do(c.Join(t.Context(), catalog.Node{Name: "gateway-0", Role: catalog.Gateway, URL: "http://gateway", Boot: 1}))
+	must.Do(c.Join(t.Context(), storage.Node{Name: "gateway-0", Role: storage.Gateway, URL: "http://gateway", BootID: 1}))
 	r.Writer = New(c, 0)
 	return r
 }
@@ -80,7 +81,7 @@ func (r *rig) put(flow Flow, body []byte, hash xet.Hash) (bundle.Ref, error) {
 func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
 	r.Helper()
 	r.control.View(func(v *catalog.View) {
-		g, _ := v.Generation(ref.Gen)
+		g, _ := storage.GenerationByID(v, ref.Gen)
 		for _, p := range g.Copies {
 			s := r.all[p.Node-1]
 			f := must.Get(s.Open(piece.Name{Gen: ref.Gen, Attempt: p.Attempt, Index: piece.Copy}))
@@ -89,12 +90,12 @@ func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
 			if _, err := bundle.ParseTable(ref, stored[ref.BodyLen:]); err != nil || !bytes.Equal(stored[:ref.BodyLen], body) {
 				r.Errorf("the copy on %s differs: %v", s.node.Name, err)
 			}
-			if v.Node(p.Node).Counts(p) {
+			if storage.NodeByID(v, p.Node).Counts(p) {
 				holders = append(holders, s)
 			}
 		}
 	})
-	if len(holders) < catalog.Copies {
+	if len(holders) < storage.Copies {
 		r.Errorf("%d copies count", len(holders))
 	}
 	return holders
@@ -192,7 +193,7 @@ func TestRestageReplacesLostCopies(t *testing.T) {
 	ref := must.Get(r.Put(t.Context(), Upload{Hash: hash, Len: int64(len(body)), Body: bytes.NewReader(body),
 		Checked: func(_ bundle.Ref, t bundle.Table, _ []byte) { tables <- t }}))
 	table := <-tables
-	must.Get(remote.Do(t.Context(), r.cluster, catalog.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
+	must.Get(remote.Do(t.Context(), r.cluster, storage.NodesLost{IDs: []catalog.NodeID{r.copies(ref, body)[0].node.ID}}))
 	must.Do(r.cluster.Refresh(t.Context()))
 
 	if err := r.Restage(t.Context(), Flow{}, ref, table, func(b []byte) error { clear(b); return nil }); !errors.Is(err, bundle.ErrCorrupt) {

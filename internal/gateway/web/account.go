@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 )
 
@@ -70,7 +71,7 @@ func (p *webPage) tokens() error {
 	data := fields{"Tokens": list, "Now": time.Now()}
 	if cookie, err := p.Request.Cookie(newTokenCookie); err == nil {
 		// The token may have been revoked since, or may belong to whoever was signed in before.
-		made, err := api.Read(p.Lookup, catalog.Identify{Hash: catalog.HashToken(cookie.Value)})
+		made, err := api.Read(p.Lookup, accounts.Identify{Hash: accounts.HashToken(cookie.Value)})
 		if err != nil && catalog.CodeOf(err) != catalog.NotFound {
 			return err
 		} else if made.ID == p.Caller.ID {
@@ -81,8 +82,8 @@ func (p *webPage) tokens() error {
 	return p.show("tokens", "Access tokens", data)
 }
 
-func (p *webPage) ownTokens() ([]catalog.Token, error) {
-	return api.Read(p.Lookup, catalog.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
+func (p *webPage) ownTokens() ([]accounts.Token, error) {
+	return api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 }
 
 func (p *webPage) createToken() error {
@@ -91,8 +92,8 @@ func (p *webPage) createToken() error {
 		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
 	}
 	secret := api.NewToken()
-	if _, err := api.Do(p.Lookup, catalog.CreateToken{
-		By: p.Caller.ID, User: p.Caller.Name, Hash: catalog.HashToken(secret), Name: p.Request.PostFormValue("name"),
+	if _, err := api.Do(p.Lookup, accounts.CreateToken{
+		By: p.Caller.ID, User: p.Caller.Name, Hash: accounts.HashToken(secret), Name: p.Request.PostFormValue("name"),
 		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: p.Caller.Lifetime(time.Duration(days) * 24 * time.Hour),
 	}); err != nil {
 		return err
@@ -103,7 +104,7 @@ func (p *webPage) createToken() error {
 
 func (p *webPage) revokeToken() error {
 	id, _ := strconv.ParseUint(p.Request.PostFormValue("id"), 10, 64)
-	if _, err := api.Do(p.Lookup, catalog.RevokeToken{By: p.Caller.ID, User: p.Caller.Name, ID: id}); err != nil {
+	if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: p.Caller.ID, User: p.Caller.Name, ID: id}); err != nil {
 		return err
 	}
 	return p.redirect(tokensPage)

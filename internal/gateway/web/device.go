@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 )
@@ -34,11 +34,11 @@ func (p *webPage) deviceCode() (string, error) {
 }
 
 // deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
-func (p *webPage) deviceToken(code string) (catalog.Token, error) {
+func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 	list, err := p.ownTokens()
-	i := slices.IndexFunc(list, func(t catalog.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
+	i := slices.IndexFunc(list, func(t accounts.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
 	if i < 0 {
-		return catalog.Token{}, err
+		return accounts.Token{}, err
 	}
 	return list[i], nil
 }
@@ -54,7 +54,7 @@ func (p *webPage) answerDevice() error {
 		p.write(http.StatusConflict, "device", "Sign in a device", fields{"Code": code, "Result": "used", "Token": token})
 		return nil
 	}
-	if _, err := api.Do(p.Lookup, catalog.ApproveDevice{
+	if _, err := api.Do(p.Lookup, accounts.ApproveDevice{
 		User: p.Caller.ID, Code: code, Lifetime: p.Caller.Lifetime(0),
 		ReadOnly: p.Request.PostFormValue("access") != "write", Deny: p.Request.PostFormValue("answer") != "approve",
 	}); err != nil {
@@ -69,7 +69,7 @@ func (p *webPage) deviceResult() error {
 		return err
 	}
 	// In this order, an answer that is collected between the two reads is not missed.
-	waiting, err := api.Read(p.Lookup, catalog.DeviceAnswered{Code: code})
+	waiting, err := api.Read(p.Lookup, accounts.DeviceAnswered{Code: code})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 )
@@ -39,11 +40,11 @@ func (p *webPage) tree() error {
 			return err
 		case e.IsFile():
 			return p.file(e)
-		case e.Kind == catalog.NoEntry:
-			return &catalog.Error{Code: catalog.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path())}
+		case e.Kind == repos.NoEntry:
+			return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path())}
 		}
 	}
-	list, err := api.Forever(p.Lookup, catalog.ListTree{
+	list, err := api.Forever(p.Lookup, repos.ListTree{
 		Repo: p.Repo.ID, Root: p.At.Root, Path: p.path(), After: p.Request.FormValue("after"), Limit: folderPage,
 	})
 	if err != nil {
@@ -58,19 +59,19 @@ func (p *webPage) tree() error {
 		return err
 	}
 	entries := slices.Clone(list.Entries)
-	slices.SortStableFunc(entries, func(a, b catalog.TreeEntry) int {
-		return cmp.Compare(b.Kind/catalog.Folder, a.Kind/catalog.Folder) // folders first
+	slices.SortStableFunc(entries, func(a, b repos.TreeEntry) int {
+		return cmp.Compare(b.Kind/repos.Folder, a.Kind/repos.Folder) // folders first
 	})
 	return p.show("folder", cmp.Or(p.path(), "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next, "Purged": purged})
 }
 
 // purged names the entries whose bytes were permanently deleted.
-func (p *webPage) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
+func (p *webPage) purged(entries []repos.TreeEntry) (map[string]bool, error) {
 	out := map[string]bool{}
 	if p.Repo.Purges == 0 {
 		return out, nil
 	}
-	q := catalog.GetPaths{Repo: p.Repo.ID, Rev: p.At.ID.String()}
+	q := repos.GetPaths{Repo: p.Repo.ID, Rev: p.At.ID.String()}
 	for _, e := range entries {
 		q.Paths = append(q.Paths, e.Name)
 	}
@@ -81,8 +82,8 @@ func (p *webPage) purged(entries []catalog.TreeEntry) (map[string]bool, error) {
 	return out, err
 }
 
-func (p *webPage) file(e catalog.TreeEntry) error {
-	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []catalog.TreeEntry{e})
+func (p *webPage) file(e repos.TreeEntry) error {
+	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []repos.TreeEntry{e})
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (p *webPage) file(e catalog.TreeEntry) error {
 	}
 	lines, readable := describeStorage(stored.Bundles)
 	data["Shared"], data["CopyOf"], data["Storage"] = stored.Size-stored.NewBytes, stored.CopyOf, lines
-	if e.Kind != catalog.Large && readable {
+	if e.Kind != repos.Large && readable {
 		text, err := p.contents().Start(e, maxPreview)
 		if err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"granary/internal/catalog"
+	"granary/internal/format/gitobj"
 )
 
 var helpers = template.FuncMap{
@@ -20,7 +20,7 @@ var helpers = template.FuncMap{
 	"ago":      humanize.Time,
 	"exact":    func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	"seconds":  func(s float64) time.Duration { return time.Duration(s) * time.Second },
-	"short":    func(id catalog.Oid) string { return id.String()[:7] },
+	"short":    func(id gitobj.Oid) string { return id.String()[:7] },
 	"base":     path.Base,
 	"percent":  percent,
 	"minus":    func(a, b int64) int64 { return a - b },

@@ -7,7 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/memory"
@@ -20,14 +22,14 @@ const (
 )
 
 // inRepo finds the repository and revision that the URL names.
-func inRepo(t catalog.RepoType, show func(*webPage) error) func(*webPage) error {
+func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 	return func(p *webPage) (err error) {
 		r := p.Request
-		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), catalog.Read); err != nil {
+		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read); err != nil {
 			return err
 		}
 		rev := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main")
-		if p.At, err = api.Fresh(p.Lookup, catalog.Resolve{Repo: p.Repo.ID, Rev: rev}); err != nil {
+		if p.At, err = api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: rev}); err != nil {
 			p.Rev = "main"
 			return err
 		}
@@ -67,7 +69,7 @@ func (p *webPage) Name() string  { return p.Repo.Name[len(p.Owner())+1:] }
 // Download is the command that fetches this revision, or one file of it.
 func (p *webPage) Download(file string) string {
 	words := []string{"HF_ENDPOINT=" + shellWord(p.Endpoint()), "hf download"}
-	if p.Repo.Type == catalog.Dataset {
+	if p.Repo.Type == repos.Dataset {
 		words = append(words, "--repo-type dataset")
 	}
 	if p.Rev != "main" {
@@ -84,7 +86,7 @@ func (p *webPage) Download(file string) string {
 
 func (p *webPage) card() error {
 	p.Tab = "card"
-	readme, err := p.contents().Named(p.At, catalog.CardPath, catalog.MaxCardData+maxMarkdown)
+	readme, err := p.contents().Named(p.At, repos.CardPath, repos.MaxCardData+maxMarkdown)
 	if err != nil {
 		return err
 	}
@@ -97,21 +99,21 @@ func (p *webPage) card() error {
 
 func (p *webPage) refs() error {
 	p.Tab = "refs"
-	refs, err := api.Fresh(p.Lookup, catalog.ListRefs{Repo: p.Repo.ID})
+	refs, err := api.Fresh(p.Lookup, repos.ListRefs{Repo: p.Repo.ID})
 	if err != nil {
 		return err
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": hub.RefsUnder(refs, catalog.BranchPrefix), "Tags": hub.RefsUnder(refs, catalog.TagPrefix)})
+	return p.show("refs", "Branches and tags", fields{"Branches": hub.RefsUnder(refs, repos.BranchPrefix), "Tags": hub.RefsUnder(refs, repos.TagPrefix)})
 }
 
 func (p *webPage) history() error {
 	p.Tab = "history"
-	commits, err := api.Forever(p.Lookup, catalog.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
+	commits, err := api.Forever(p.Lookup, repos.History{Repo: p.Repo.ID, From: p.At.ID, Limit: 50})
 	if err != nil {
 		return err
 	}
 	data := fields{"Commits": commits}
-	if next := commits[len(commits)-1].Parent; next != (catalog.Oid{}) {
+	if next := commits[len(commits)-1].Parent; next != (gitobj.Oid{}) {
 		data["Older"] = next.String()
 	}
 	return p.show("history", "History", data)
@@ -119,18 +121,18 @@ func (p *webPage) history() error {
 
 const maxChangesShown = 500
 
-func (p *webPage) changes(data fields, changes []catalog.Difference) (err error) {
+func (p *webPage) changes(data fields, changes []repos.Difference) (err error) {
 	shown := changes[:min(len(changes), maxChangesShown)]
 	data["Changes"], data["MoreChanges"] = shown, len(changes) > len(shown)
-	data["Patch"], err = p.contents().Patch(slices.DeleteFunc(slices.Clone(shown), func(d catalog.Difference) bool {
-		return d.Old.Kind == catalog.Large || d.New.Kind == catalog.Large
+	data["Patch"], err = p.contents().Patch(slices.DeleteFunc(slices.Clone(shown), func(d repos.Difference) bool {
+		return d.Old.Kind == repos.Large || d.New.Kind == repos.Large
 	}))
 	return err
 }
 
 func (p *webPage) commit() error {
 	p.Tab = "history"
-	changes, err := api.Forever(p.Lookup, catalog.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
+	changes, err := api.Forever(p.Lookup, repos.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
 	data := fields{}
 	if err = cmp.Or(err, p.changes(data, changes)); err != nil {
 		return err
@@ -140,7 +142,7 @@ func (p *webPage) commit() error {
 
 func (p *webPage) discussions() error {
 	p.Tab = "discussions"
-	found, err := api.Fresh(p.Lookup, catalog.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
+	found, err := api.Fresh(p.Lookup, repos.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
 	if err != nil {
 		return err
 	}
@@ -150,11 +152,11 @@ func (p *webPage) discussions() error {
 func (p *webPage) discussion() error {
 	p.Tab = "discussions"
 	num, _ := strconv.Atoi(p.Request.PathValue("num"))
-	t, err := api.Fresh(p.Lookup, catalog.GetDiscussion{Repo: p.Repo.ID, Num: num})
+	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: num})
 	from, to := min(p.from(), len(t.Events)), min(p.from()+searchPage, len(t.Events))
 	data := fields{
 		"D": t.Discussion, "Events": t.Events[from:to], "Older": older(to, len(t.Events)), "Conflicts": t.Conflicts,
-		"Ref": catalog.PullRef(num), "Target": strings.TrimPrefix(t.Discussion.Target, catalog.BranchPrefix),
+		"Ref": repos.PullRef(num), "Target": strings.TrimPrefix(t.Discussion.Target, repos.BranchPrefix),
 	}
 	if err = cmp.Or(err, p.changes(data, t.Changes)); err != nil {
 		return err

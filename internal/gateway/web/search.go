@@ -5,7 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 )
@@ -32,9 +33,9 @@ func (p *webPage) search() error {
 	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
 	case "":
 	case "models":
-		f.Type, title = catalog.Model, "Models"
+		f.Type, title = repos.Model, "Models"
 	case "datasets":
-		f.Type, title = catalog.Dataset, "Datasets"
+		f.Type, title = repos.Dataset, "Datasets"
 	default:
 		f.Author, title = p.Tab, p.Tab
 	}
@@ -43,11 +44,11 @@ func (p *webPage) search() error {
 		return err
 	}
 	if len(found) == 0 && f.Author != "" {
-		if _, err := api.Fresh(p.Lookup, catalog.GetAccount{Name: f.Author}); err != nil {
+		if _, err := api.Fresh(p.Lookup, accounts.GetAccount{Name: f.Author}); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(found, func(a, b *catalog.Repo) int { return cmp.Or(b.Modified.Compare(a.Modified), cmp.Compare(b.ID, a.ID)) })
+	slices.SortFunc(found, func(a, b *repos.Repo) int { return cmp.Or(b.Modified.Compare(a.Modified), cmp.Compare(b.ID, a.ID)) })
 	from, to := min(p.from(), len(found)), min(p.from()+searchPage, len(found))
 	return p.show("search", title, fields{"Filter": f, "Total": int64(len(found)), "Repos": found[from:to], "Older": older(to, len(found))})
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -66,8 +66,8 @@ func (p *webPage) status() error {
 			}
 			sick = append(sick, view)
 		}
-		group := map[catalog.Role]string{catalog.Gateway: "Gateways", catalog.Stager: "Stagers", catalog.Host: "Hosts"}[n.Role]
-		if n.Role == catalog.Host && n.Domain != "" {
+		group := map[storage.Role]string{storage.Gateway: "Gateways", storage.Stager: "Stagers", storage.Host: "Hosts"}[n.Role]
+		if n.Role == storage.Host && n.Domain != "" {
 			group += " in " + n.Domain
 		}
 		byGroup[group] = append(byGroup[group], view)

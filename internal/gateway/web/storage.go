@@ -3,7 +3,7 @@ package web
 import (
 	"fmt"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 )
 
@@ -32,11 +32,11 @@ func conditionOf(b leaderapi.BundleInfo) int {
 		return uncounted
 	case b.Reach == nil:
 		return staged
-	case !catalog.Health(*b.Reach).Readable():
+	case !storage.Health(*b.Reach).Readable():
 		return unreadable
 	case b.State == "degraded":
 		return degraded
-	case !catalog.Health(*b.Reach).Durable():
+	case !storage.Health(*b.Reach).Durable():
 		return exposed
 	}
 	return staged
@@ -45,7 +45,7 @@ func conditionOf(b leaderapi.BundleInfo) int {
 // describeStorage says how a file's bundles are, the worst first, and whether all can be read now.
 func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, readable bool) {
 	var counts [conditions]int
-	fewest := catalog.Shards // of a degraded bundle
+	fewest := storage.Shards // of a degraded bundle
 	for _, b := range bundles {
 		condition := conditionOf(b)
 		if counts[condition]++; condition == degraded {
@@ -55,13 +55,13 @@ func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, reada
 	for condition, line := range [conditions]storageLine{
 		lost: {"lost", "bad", "which cannot be rebuilt unless hosts return"},
 		unreadable: {"unreadable", "bad", fmt.Sprintf("which cannot be read until nodes return: no staged copy and fewer than %d shards are within reach",
-			catalog.ShardsNeeded)},
-		exposed: {"exposed", "bad", fmt.Sprintf("in staging with fewer than %d copies within reach", catalog.Copies)},
+			storage.ShardsNeeded)},
+		exposed: {"exposed", "bad", fmt.Sprintf("in staging with fewer than %d copies within reach", storage.Copies)},
 		degraded: {"degraded", "warn", fmt.Sprintf("of which the weakest has %d of its %d shards within reach, and can lose %d more",
-			fewest, catalog.Shards, fewest-catalog.ShardsNeeded)},
+			fewest, storage.Shards, fewest-storage.ShardsNeeded)},
 		uncounted: {"degraded", "warn", "short of one or more shards"},
 		staged:    {"staged", "", "in staging on their way to the hosts"},
-		placed:    {"placed", "good", fmt.Sprintf("each on %d hosts", catalog.Shards)},
+		placed:    {"placed", "good", fmt.Sprintf("each on %d hosts", storage.Shards)},
 	} {
 		if counts[condition] > 0 {
 			line.Text = fmt.Sprintf("%d of %d bundles, %s", counts[condition], len(bundles), line.Text)

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/ingest/ingesttest"
 )
@@ -56,7 +58,7 @@ func TestTheDevicePageReportsWhatHappened(t *testing.T) {
 		return b.visit(status, "ann", "/login/device", "user_code="+code+"&answer="+answer)
 	}
 	collect := func(code string) bool {
-		return ingesttest.Do(b.Rig, catalog.ClaimDevice{Code: code, Hash: catalog.HashToken(code)})
+		return ingesttest.Do(b.Rig, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(code)})
 	}
 	answer(400, "short", "approve")
 	approved := answer(303, "aaaabbbbcccc", "approve")
@@ -80,11 +82,11 @@ func TestEveryTabKeepsTheRevision(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	for _, card := range []string{"The release", "Work in progress"} {
-		ingesttest.Do(b.Rig, catalog.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []catalog.Change{
-			{Path: "README.md", Kind: catalog.Inline, Content: []byte(card)},
+		ingesttest.Do(b.Rig, repos.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: "card", Changes: []repos.Change{
+			{Path: "README.md", Kind: repos.Inline, Content: []byte(card)},
 		}})
 		if card == "The release" {
-			ingesttest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
+			ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "v/1+a"})
 		}
 	}
 	w := b.visit(200, "ann", "/ann/model/tree/v%2F1+a", "")
@@ -100,7 +102,7 @@ func TestAFolderMarksPurgedFiles(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
 	f := b.Push(ann, []byte("weights"))
-	ingesttest.Do(b.Rig, catalog.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
+	ingesttest.Do(b.Rig, repos.Purge{User: ann.User, Repo: ann.Repo, SHA256s: []catalog.SHA256{f.SHA256}})
 	b.says(b.visit(200, "ann", "/ann/model/tree/main", ""), ">deleted<")
 }
 

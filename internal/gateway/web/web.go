@@ -13,8 +13,8 @@ import (
 	"path"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
@@ -78,8 +78,8 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 		"/discussions":          (*webPage).discussions,
 		"/discussions/{num}":    (*webPage).discussion,
 	} {
-		models.Handle("GET /{owner}/{name}"+pattern, s.route(inRepo(catalog.Model, show)))
-		fixed.Handle("GET /datasets/{owner}/{name}"+pattern, s.route(inRepo(catalog.Dataset, show)))
+		models.Handle("GET /{owner}/{name}"+pattern, s.route(inRepo(repos.Model, show)))
+		fixed.Handle("GET /datasets/{owner}/{name}"+pattern, s.route(inRepo(repos.Dataset, show)))
 	}
 	fixed.Handle("/", models)
 	models.Handle("/", s.route(func(*webPage) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
@@ -94,9 +94,9 @@ type webPage struct {
 	Caller api.Caller
 
 	Title, Tab string
-	Repo       catalog.Repo   // set by inRepo
-	Rev        string         // the same
-	At         catalog.Commit // the same
+	Repo       repos.Repo   // set by inRepo
+	Rev        string       // the same
+	At         repos.Commit // the same
 	Data       any
 }
 
@@ -140,7 +140,7 @@ func (p *webPage) fail(err error) {
 		if p.Request.Method == http.MethodGet {
 			next = p.Request.URL.RequestURI()
 		}
-		p.Repo = catalog.Repo{}
+		p.Repo = repos.Repo{}
 		p.write(e.Status, "login", "Sign in", fields{"Next": next})
 		return
 	}

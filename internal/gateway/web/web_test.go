@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -55,15 +56,15 @@ func TestPagesKeepTextAsTextAndSecretsSecret(t *testing.T) {
 	ann := b.User("ann")
 	b.User("bob")
 	name := strings.ReplaceAll(markup, "/", "")
-	commit := catalog.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: markup, Description: markup, Card: catalog.Card{Tags: []string{markup}}, Changes: []catalog.Change{
-		{Path: "README.md", Kind: catalog.Inline, Content: []byte("# Card\n" + markup)},
-		{Path: name + "/" + name, Kind: catalog.Inline, Content: []byte(markup)},
+	commit := repos.MakeCommit{User: ann.User, Repo: ann.Repo, Summary: markup, Description: markup, Card: repos.Card{Tags: []string{markup}}, Changes: []repos.Change{
+		{Path: "README.md", Kind: repos.Inline, Content: []byte("# Card\n" + markup)},
+		{Path: name + "/" + name, Kind: repos.Inline, Content: []byte(markup)},
 	}}
 	commit.NewPull = true
 	ingesttest.Do(b.Rig, commit)
 	commit.NewPull = false
 	id := ingesttest.Do(b.Rig, commit).ID
-	ingesttest.Do(b.Rig, catalog.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
+	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "<script>"})
 	for _, path := range []string{
 		"", "/tree/main", "/tree/refs%2Fpr%2F1/", "/tree/main/" + url.PathEscape(name), "/commits/main", "/commit/" + id.String(),
 		"/refs", "/discussions", "/discussions/1",
@@ -103,9 +104,9 @@ func TestSessionsAndTokens(t *testing.T) {
 	b.visit(403, "ann", "/settings/tokens", "days=0", "Sec-Fetch-Site", "cross-site")
 	b.visit(403, "ann", "/login/device", "answer=approve", "Origin", "http://elsewhere.test")
 
-	create := func(by, form string) (string, catalog.Token) {
+	create := func(by, form string) (string, accounts.Token) {
 		secret := secretPattern.FindString(b.follow(by, b.visit(303, by, "/settings/tokens", form)).Body.String())
-		return secret, ingesttest.Get(b.Rig, catalog.Identify{Hash: catalog.HashToken(secret)}).Token
+		return secret, ingesttest.Get(b.Rig, accounts.Identify{Hash: accounts.HashToken(secret)}).Token
 	}
 	brief, _ := create("ann", "name=brief&access=write&days=1")
 	reader, token := create(brief, "name=reader&access=read&days=0")

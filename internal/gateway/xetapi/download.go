@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 )
@@ -76,7 +76,7 @@ var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew s
 // pass's, or returns failure if none has. They may be compressed differently there,
 // and so have another length than was asked for. The stock client decodes what it gets.
 func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p urlPass, ranges []byteRange, failure error) error {
-	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, catalog.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
+	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, files.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ import (
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -31,7 +34,7 @@ type pullRig struct {
 	server     *Server
 	url, token string
 	data       []byte
-	file       catalog.Located
+	file       files.Located
 }
 
 func newPullRig(t *testing.T) *pullRig { return newPullRigAt(t, catalog.Latest) }
@@ -54,7 +57,7 @@ func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
 }
 
 func (r *pullRig) tokenFor(name string, user catalog.UserID, repo catalog.RepoID) string {
-	return r.server.tokens.Sign(grant{Pass: api.Pass{User: user, Repo: repo, Token: catalog.HashToken(name)}, Expires: time.Now().UnixNano()})
+	return r.server.tokens.Sign(grant{Pass: api.Pass{User: user, Repo: repo, Token: accounts.HashToken(name)}, Expires: time.Now().UnixNano()})
 }
 
 type answer struct {
@@ -233,7 +236,7 @@ func FuzzParseRanges(f *testing.F) {
 // A released gateway's 403 came while the terms were the same, and they changed before the client asked again.
 func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 	r := newPullRig(t)
-	ingesttest.Do(r.Rig, catalog.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
+	ingesttest.Do(r.Rig, files.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
 	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
 		t.Fatalf("the same plan got status %d", got.status)
 	}
@@ -245,12 +248,12 @@ func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
 
 // purge leaves nothing for a push to build on.
 func (r *pullRig) purge() upload.Target {
-	to := upload.Target{User: ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
+	to := upload.Target{User: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}
 	var all []catalog.SHA256
-	for _, f := range ingesttest.Get(r.Rig, catalog.ListLargeFiles{Repo: to.Repo}).Files {
+	for _, f := range ingesttest.Get(r.Rig, repos.ListLargeFiles{Repo: to.Repo}).Files {
 		all = append(all, f.SHA256)
 	}
-	ingesttest.Do(r.Rig, catalog.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
+	ingesttest.Do(r.Rig, repos.Purge{User: to.User, Repo: to.Repo, SHA256s: all})
 	return to
 }
 
@@ -263,8 +266,8 @@ func (r *pullRig) pushAnew(to upload.Target) {
 
 func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 	r := newPullRig(t)
-	ann := ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID
-	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, catalog.CreateRepo{User: ann, Type: catalog.Model, Name: "ann/open"}).ID}
+	ann := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID
+	to := upload.Target{User: ann, Repo: ingesttest.Do(r.Rig, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/open"}).ID}
 	r.file, r.token = r.Push(to, r.data), r.tokenFor("", 0, to.Repo)
 	if got := r.reconstruct(2, ""); got.status != http.StatusUnauthorized {
 		t.Fatalf("a closed gateway answered %d", got.status)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
@@ -55,7 +55,7 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		}
 		ctx, cancel := api.Hold(r)
 		defer cancel()
-		file, err := remote.Stable(ctx, s.cluster, catalog.GetFile{Repo: g.Pass.Repo, Hash: hash})
+		file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: g.Pass.Repo, Hash: hash})
 		if err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ const (
 	expectedSoon = 256 << 20
 )
 
-func (s *Server) plan(ctx context.Context, holder api.Pass, file catalog.Located, want byteRange, base string) (*plan, error) {
+func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, want byteRange, base string) (*plan, error) {
 	l, err := s.files.Reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -68,12 +68,12 @@ func New(store *ingest.Store) *Server {
 // Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
 func (s *Server) Register(mux *http.ServeMux) {
 	const base = Prefix + "{era}"
-	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(catalog.Write, s.putBundle))
-	mux.Handle("POST "+base+"/v1/shards", s.needs(catalog.Write, s.putManifestV1))
-	mux.Handle("POST "+base+"/v2/shards", s.needs(catalog.Write, s.putManifestV2))
-	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(catalog.Read, s.dedup))
-	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction((*plan).firstVersion)))
-	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(catalog.Read, s.reconstruction(func(p *plan) any { return p })))
+	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.putBundle))
+	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
+	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))
+	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(accounts.Read, s.dedup))
+	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction((*plan).firstVersion)))
+	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(func(p *plan) any { return p })))
 	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
 	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
@@ -91,6 +92,6 @@ func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 			return err
 		}
 	}
-	_, err = remote.Granted(ctx, s.cluster, catalog.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
+	_, err = remote.Granted(ctx, s.cluster, files.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
 	return err
 }

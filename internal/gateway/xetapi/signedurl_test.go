@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -29,9 +31,9 @@ func (r *pullRig) resigned(url string, change func(*urlPass)) string {
 func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) {
 	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
 		r := newPullRigAt(t, version)
-		ann, bob := ingesttest.Get(r.Rig, catalog.GetAccount{Name: "ann"}).ID, r.User("bob").User
+		ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
 		private := func(private bool) {
-			ingesttest.Do(r.Rig, catalog.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
+			ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
 		}
 		annURL, bytes := r.firstRange()
 		private(false)
@@ -49,17 +51,17 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 		want("private", bobURL, http.StatusNotFound)
 		private(false)
 		want("public again", bobURL, http.StatusPartialContent)
-		ingesttest.Do(r.Rig, catalog.RevokeSecrets{Hashes: []catalog.TokenHash{catalog.HashToken("bob")}})
+		ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
 		want("revoked", bobURL, http.StatusUnauthorized)
 
-		ingesttest.Do(r.Rig, catalog.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+		ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
 		want("renamed", annURL, http.StatusPartialContent)
 		to := r.purge()
 		want("purged", annURL, http.StatusNotFound)
 		r.pushAnew(to)
 		want("pushed in other bundles", annURL, http.StatusPartialContent)
 		want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
-		ingesttest.Do(r.Rig, catalog.DeleteRepo{User: ann, Repo: r.file.Repo})
+		ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
 		want("deleted", annURL, http.StatusNotFound)
 	}
 }

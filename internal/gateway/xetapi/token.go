@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
 )
 
@@ -37,7 +40,7 @@ type grant struct {
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.
-func (s *Server) needs(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
+func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
 		r, err := g.Pass.Check(r, s.cluster)
 		if err != nil {
@@ -51,7 +54,7 @@ var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer se
 
 // signedFor admits requests whose token has the scope. serve must check the pass before it reveals
 // anything.
-func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
+func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 		if !ok || time.Since(time.Unix(0, g.Expires)) > tokenSlack {
@@ -60,7 +63,7 @@ func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter,
 		if g.Pass.User == 0 && !s.AnonymousRead {
 			return errNoLongerOpen
 		}
-		if scope > catalog.Read && !g.Write {
+		if scope > accounts.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
 		}
 		return serve(w, r, g)
@@ -68,7 +71,7 @@ func (s *Server) signedFor(scope catalog.Access, serve func(http.ResponseWriter,
 }
 
 // ReadToken answers xet-read-token for a caller who may read the repository.
-func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, _ string) error {
+func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, _ string) error {
 	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo)}, readTokenLife)
 	if err != nil {
 		return err
@@ -80,7 +83,7 @@ func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Ca
 // WriteToken answers xet-write-token for a caller who may upload to the
 // repository. While staging is full it holds the answer open: a refusal would
 // break the client's process, and a held client sends nothing and spends no retry.
-func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo catalog.Repo, rev string) error {
+func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, rev string) error {
 	g := writeGrant(r, caller, repo, rev)
 	t, err := s.issue(r, g, writeTokenLife)
 	if err != nil {
@@ -98,14 +101,14 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 }
 
 // WriteHeaders returns a write token as the headers that an LFS batch gives to clients that ask for Xet.
-func (s *Server) WriteHeaders(r *http.Request, caller api.Caller, repo catalog.Repo, rev string) (map[string]string, error) {
+func (s *Server) WriteHeaders(r *http.Request, caller api.Caller, repo repos.Repo, rev string) (map[string]string, error) {
 	t, err := s.issue(r, writeGrant(r, caller, repo, rev), writeTokenLife)
 	headers := map[string]string{}
 	t.setHeaders(func(name, value string) { headers[name] = value })
 	return headers, err
 }
 
-func writeGrant(r *http.Request, caller api.Caller, repo catalog.Repo, rev string) grant {
+func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string) grant {
 	if len(rev) > maxRevHint {
 		rev = ""
 	}
@@ -147,9 +150,9 @@ func (t *token) setHeaders(set func(name, value string)) {
 // empty cache.
 func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
 	if s.cluster.Version() < catalog.V2 {
-		return remote.Fresh(ctx, s.cluster, catalog.GetEpoch{})
+		return remote.Fresh(ctx, s.cluster, storage.GetEpoch{})
 	}
-	return remote.Fresh(ctx, s.cluster, catalog.GetUserEpoch{User: user})
+	return remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: user})
 }
 
 // newEpoch moves the user past the epoch of the casUrl that the request was sent to.
@@ -157,9 +160,9 @@ func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error)
 func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
 	era := r.PathValue("era")
 	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
-	var cmd catalog.Command[struct{}] = catalog.NewUserEpoch{User: user, Seen: seen}
+	var cmd catalog.Command[struct{}] = storage.NewUserEpoch{User: user, Seen: seen}
 	if s.cluster.Version() < catalog.V2 {
-		cmd = catalog.ForgetBundles{Epoch: seen}
+		cmd = storage.ForgetBundles{Epoch: seen}
 	}
 	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, cmd)
 	return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/clock"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -124,7 +125,7 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	defer cancel()
 	began := time.Now()
 	err := s.files.AddManifest(ctx, g.Pass.Target(g.Rev), manifest)
-	if catalog.CodeOf(err) != catalog.BundleMissing {
+	if catalog.CodeOf(err) != files.BundleMissing {
 		return err
 	}
 	// A bundle that is stored takes longer to refuse, since its table must be read.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -33,12 +35,12 @@ func newUploadRig(t *testing.T) *uploadRig {
 	r.server, r.ann = New(r.Store), r.User("ann")
 	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
 	r.server.Register(mux)
-	for scope, issue := range map[string]func(http.ResponseWriter, *http.Request, api.Caller, catalog.Repo, string) error{
+	for scope, issue := range map[string]func(http.ResponseWriter, *http.Request, api.Caller, repos.Repo, string) error{
 		"read": r.server.ReadToken, "write": r.server.WriteToken,
 	} {
 		mux.Handle("/"+scope+"/{repo...}", api.Handler(func(w http.ResponseWriter, req *http.Request) error {
 			req, caller, _ := auth.Authenticate(req)
-			return issue(w, req, caller, must.Get(auth.Repo(req, caller, catalog.Model, req.PathValue("repo"), catalog.Read)), "main")
+			return issue(w, req, caller, must.Get(auth.Repo(req, caller, repos.Model, req.PathValue("repo"), accounts.Read)), "main")
 		}))
 	}
 	server := httptest.NewServer(mux)
@@ -174,8 +176,8 @@ func TestTokensOpenOnlyWhatTheyShould(t *testing.T) {
 	r.post(r.token("read", "ann"), path, body, http.StatusForbidden, "write token")
 	r.post(good, path, body, http.StatusOK, "")
 
-	id := ingesttest.Get(r.Rig, catalog.Identify{Hash: catalog.HashToken("ann")}).Token.ID
-	ingesttest.Do(r.Rig, catalog.RevokeToken{By: r.ann.User, User: "ann", ID: id})
+	id := ingesttest.Get(r.Rig, accounts.Identify{Hash: accounts.HashToken("ann")}).Token.ID
+	ingesttest.Do(r.Rig, accounts.RevokeToken{By: r.ann.User, User: "ann", ID: id})
 	r.post(good, path, body, http.StatusUnauthorized, "Invalid credentials")
 	r.Push(r.ann, body)
 	for _, chunk := range []xet.Hash{xet.ChunkHash(body), {1}} {

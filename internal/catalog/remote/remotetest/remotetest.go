@@ -16,6 +16,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
 
@@ -55,8 +56,8 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 		return remote.Claim{Leading: true}, nil
 	})
 	remote.HeartbeatMethod.Handle(c.Mux, func(_ context.Context, beat remote.Heartbeat) (r remote.Roster, err error) {
-		var nodes []catalog.Node
-		c.View(func(v *catalog.View) { nodes, err = catalog.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
+		var nodes []storage.Node
+		c.View(func(v *catalog.View) { nodes, err = storage.ListNodes{}.Run(v); r.DomainCap = v.Meta().DomainCap })
 		for _, n := range nodes {
 			r.Members = append(r.Members, remote.Member{Node: n, Up: true, Capacity: 1 << 40})
 		}

@@ -13,8 +13,12 @@ import (
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/ingest"
@@ -56,12 +60,12 @@ func NewAt(t testing.TB, version catalog.Version) *Rig {
 		s, mux := must.Get(piece.Open(t.TempDir(), 0)), http.NewServeMux()
 		s.Register(mux)
 		peer := control.Serve(t, fmt.Sprint("stager-", i), mux)
-		node := catalog.Node{Name: peer.Name, URL: peer.URL, Role: catalog.Stager, Boot: must.Get(s.Health()).Boot}
-		must.Get(remote.Do(t.Context(), c, catalog.AddNodes{Nodes: []catalog.Node{node}}))
+		node := storage.Node{Name: peer.Name, URL: peer.URL, Role: storage.Stager, BootID: must.Get(s.Health()).Boot}
+		must.Get(remote.Do(t.Context(), c, storage.AddNodes{Nodes: []storage.Node{node}}))
 	}
 	r := (&Rig{T: t, Control: control}).Gateway("gateway-0")
-	Do(r, catalog.Found{Token: catalog.HashToken("admin")})
-	r.admin = Get(r, catalog.Identify{Hash: catalog.HashToken("admin")}).ID
+	Do(r, accounts.Found{Token: accounts.HashToken("admin")})
+	r.admin = Get(r, accounts.Identify{Hash: accounts.HashToken("admin")}).ID
 	return r
 }
 
@@ -77,7 +81,7 @@ func (r *Rig) Gateway(name string) *Rig {
 		}
 		mux.ServeHTTP(w, req)
 	}))
-	must.Do(c.Join(t.Context(), catalog.Node{Name: name, Role: catalog.Gateway, URL: peer.URL, Boot: 1}))
+	must.Do(c.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: peer.URL, BootID: 1}))
 	g.Store = ingest.New(ingest.Config{
 		Cluster: c, Staging: upload.New(c, 0), Secret: r.Control.Secret, CacheSize: cacheSize,
 		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))})),
@@ -93,27 +97,27 @@ func (r *Rig) Gateway(name string) *Rig {
 
 // User adds a user, whose token is their name, and their private repository NAME/model.
 func (r *Rig) User(name string) upload.Target {
-	user := Do(r, catalog.AddAccount{By: r.admin, Name: name, Kind: catalog.Person}).ID
-	Do(r, catalog.CreateToken{By: r.admin, User: name, Hash: catalog.HashToken(name)})
-	repo := Do(r, catalog.CreateRepo{User: user, Type: catalog.Model, Name: name + "/model", Private: true})
+	user := Do(r, accounts.AddAccount{By: r.admin, Name: name, Kind: accounts.Person}).ID
+	Do(r, accounts.CreateToken{By: r.admin, User: name, Hash: accounts.HashToken(name)})
+	repo := Do(r, repos.CreateRepo{User: user, Type: repos.Model, Name: name + "/model", Private: true})
 	return upload.Target{User: user, Repo: repo.ID}
 }
 
 // Commit puts recorded files on main, as file-0, file-1 and so on.
 func (r *Rig) Commit(to upload.Target, sums ...catalog.SHA256) error {
-	commit := catalog.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
+	commit := repos.MakeCommit{User: to.User, Repo: to.Repo, Rev: "main", Summary: "test"}
 	for i, sum := range sums {
-		commit.Changes = append(commit.Changes, catalog.Change{Path: fmt.Sprint("file-", i), Kind: catalog.Large, SHA256: sum, Size: -1})
+		commit.Changes = append(commit.Changes, repos.Change{Path: fmt.Sprint("file-", i), Kind: repos.Large, SHA256: sum, Size: -1})
 	}
 	_, err := remote.Do(r.T.Context(), r.Cluster, commit)
 	return err
 }
 
 // Push stores and commits one file.
-func (r *Rig) Push(to upload.Target, data []byte) catalog.Located {
+func (r *Rig) Push(to upload.Target, data []byte) files.Located {
 	sum := must.Get(r.PutBytes(r.T.Context(), to, data))[0].SHA256
 	must.Do(r.Commit(to, sum))
-	return Get(r, catalog.GetFile{Repo: to.Repo, SHA256: sum})
+	return Get(r, files.GetFile{Repo: to.Repo, SHA256: sum})
 }
 
 // Noise returns n bytes that depend only on seed.
@@ -124,14 +128,14 @@ func Noise(seed byte, n int) []byte {
 }
 
 // CommitManifest records and commits one file whose bundles have been sent.
-func CommitManifest(r *Rig, to upload.Target, f xet.File) catalog.Located {
+func CommitManifest(r *Rig, to upload.Target, f xet.File) files.Located {
 	must.Do(r.AddManifest(r.T.Context(), to, []xet.File{f}))
 	must.Do(r.Commit(to, f.SHA256))
-	return Get(r, catalog.GetFile{Repo: to.Repo, Hash: f.Hash})
+	return Get(r, files.GetFile{Repo: to.Repo, Hash: f.Hash})
 }
 
 // ReadRange returns bytes of a file.
-func ReadRange(r *Rig, f catalog.Located, offset, length int64) []byte {
+func ReadRange(r *Rig, f files.Located, offset, length int64) []byte {
 	var got bytes.Buffer
 	must.Do(r.Reader.Read(r.T.Context(), &got, f, offset, length))
 	return got.Bytes()

@@ -1,0 +1,234 @@
+// Package accounts is the part of the catalog that says who a caller is: users,
+// organisations and their members, access tokens, and device logins.
+//
+// The catalog keeps only a hash of each token. Accounts are never deleted, and
+// their ids are never reused.
+package accounts
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// AccountKind says what an account is. All kinds share one namespace.
+type AccountKind string
+
+// The kinds of account.
+const (
+	Person       AccountKind = "user"
+	Service      AccountKind = "service" // an automated job's account, which cannot issue tokens for itself
+	Organisation AccountKind = "org"     // owns repositories and has members, but no tokens
+)
+
+// Account is a user, a service account or an organisation.
+type Account struct {
+	ID       catalog.UserID
+	Name     string
+	Kind     AccountKind
+	Operator bool // an operator runs the hub and manages accounts, but gains no access to private repositories
+	Created  time.Time
+}
+
+// Membership is a role in an organisation, seen from either side.
+type Membership struct {
+	ID     catalog.UserID // the organisation's in a user's list, and the member's in an organisation's
+	Name   string
+	Access Access
+}
+
+var (
+	accountRows  = catalog.NewNamesTable[Account](0x40)        // id
+	accountNames = catalog.NewNamesTable[catalog.UserID](0x41) // name in lower case
+	memberships  = catalog.NewNamesTable[Access](0x42)         // user, organisation
+	members      = catalog.NewNamesTable[Access](0x43)         // organisation, user
+)
+
+func init() {
+	accountRows.GrantsAccess(nil)
+	memberships.GrantsAccess(nil)
+	catalog.RegisterCommand(catalog.V1, "Found", Found{})
+	catalog.RegisterCommand(catalog.V1, "AddAccount", AddAccount{})
+	catalog.RegisterCommand(catalog.V1, "SetMember", SetMember{})
+	catalog.RegisterQuery(catalog.V1, "GetAccount", GetAccount{})
+	catalog.RegisterQuery(catalog.V1, "ListAccounts", ListAccounts{})
+}
+
+var namePattern = regexp.MustCompile(`^\w([\w.-]{0,94}\w)?$`)
+
+// CheckName applies the stock client's rule for each half of a repository id.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) || strings.Contains(name, "--") || strings.Contains(name, "..") || strings.HasSuffix(strings.ToLower(name), ".git") {
+		return catalog.Refuse(catalog.Invalid, "%.100q is not a valid name: use 1 to 96 letters, digits, '_', '-' and '.', "+
+			"with no '-' or '.' at either end, no '--' or '..', and no '.git' at the end", name)
+	}
+	return nil
+}
+
+// reservedNames start the gateway's own URLs.
+var reservedNames = []string{
+	"api", "assets", "cas", "datasets", "healthz", "kernels", "lfs", "login", "logout", "metrics", "models", "new",
+	"oauth", "readyz", "search", "settings", "spaces", "static", "status", "v1", "v2", "xet",
+}
+
+// ByName finds an account by its name in any case, or refuses with NotFound.
+func ByName(v *catalog.View, name string) (Account, error) {
+	id, ok := accountNames.Get(v, catalog.Key(strings.ToLower(name)))
+	if !ok {
+		return Account{}, catalog.Refuse(catalog.NotFound, "there is no user or organisation named %.100q", name)
+	}
+	return ByID(v, id), nil
+}
+
+// ByID returns the zero Account if there is none with that id.
+func ByID(v *catalog.View, id catalog.UserID) Account {
+	a, _ := accountRows.Get(v, catalog.IDKey(id))
+	return a
+}
+
+func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (Account, error) {
+	lower := strings.ToLower(name)
+	if err := CheckName(name); err != nil {
+		return Account{}, err
+	}
+	if slices.Contains(reservedNames, lower) {
+		return Account{}, catalog.Refuse(catalog.Invalid, "the name %q is reserved", name)
+	}
+	if accountNames.Has(tx.View, catalog.Key(lower)) {
+		return Account{}, catalog.Refuse(catalog.Exists, "the name %q is taken", name)
+	}
+	a := Account{catalog.UserID(tx.NewID()), name, kind, operator, tx.Now}
+	accountRows.Put(tx, catalog.IDKey(a.ID), a)
+	accountNames.Put(tx, catalog.Key(lower), a.ID)
+	return a, nil
+}
+
+// Found founds the hub: it makes the operator `admin` with one token, if no account exists yet.
+type Found struct{ Token TokenHash }
+
+// Apply reports whether it made the operator.
+func (c Found) Apply(tx *catalog.Tx) (bool, error) {
+	if _, founded := accountRows.First(tx.View, nil); founded {
+		return false, nil
+	}
+	admin, err := addAccount(tx, "admin", Person, true)
+	if err != nil {
+		return false, err
+	}
+	_, err = addToken(tx, c.Token, Token{User: admin.ID, Name: "founding"})
+	return true, err
+}
+
+// AddAccount is an operator's command. By becomes a new organisation's first admin.
+type AddAccount struct {
+	By       catalog.UserID
+	Name     string
+	Kind     AccountKind
+	Operator bool
+}
+
+// Apply implements Command.
+func (c AddAccount) Apply(tx *catalog.Tx) (Account, error) {
+	if !IdentityOf(tx.View, c.By).Operator {
+		return Account{}, catalog.Refuse(catalog.Forbidden, "only an operator may add accounts")
+	}
+	if c.Kind != Person && c.Kind != Service && (c.Kind != Organisation || c.Operator) {
+		return Account{}, catalog.Refuse(catalog.Invalid, "cannot make an account of kind %.20q with these settings", c.Kind)
+	}
+	a, err := addAccount(tx, c.Name, c.Kind, c.Operator)
+	if err == nil && c.Kind == Organisation {
+		setRole(tx, a.ID, c.By, Admin)
+	}
+	return a, err
+}
+
+// maxMemberships bounds the work of identifying a caller.
+const maxMemberships = 1000
+
+// SetMember gives User a role in Org, or removes them with NoAccess. By must be
+// an operator or one of the organisation's admins.
+type SetMember struct {
+	By        catalog.UserID
+	Org, User string
+	Access    Access
+}
+
+// Apply implements Command.
+func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	org, err := ByName(tx.View, c.Org)
+	if err != nil {
+		return none, err
+	}
+	user, err := ByName(tx.View, c.User)
+	if err != nil {
+		return none, err
+	}
+	switch by := IdentityOf(tx.View, c.By); {
+	case !by.Operator && by.AccessIn(org.ID) != Admin:
+		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change its members", org.Name)
+	case org.Kind != Organisation:
+		return none, catalog.Refuse(catalog.Invalid, "%s is not an organisation", org.Name)
+	case user.Kind == Organisation:
+		return none, catalog.Refuse(catalog.Invalid, "%s is an organisation and cannot be a member of one", user.Name)
+	case c.Access > Admin:
+		return none, catalog.Refuse(catalog.Invalid, "unknown role")
+	}
+	setRole(tx, org.ID, user.ID, c.Access)
+	if len(IdentityOf(tx.View, user.ID).Orgs) > maxMemberships {
+		return none, catalog.Refuse(catalog.Invalid, "a user can be in at most %d organisations", maxMemberships)
+	}
+	return none, nil
+}
+
+func setRole(tx *catalog.Tx, org, user catalog.UserID, role Access) {
+	byUser, byOrg := catalog.IDKey(user).U64(uint64(org)), catalog.IDKey(org).U64(uint64(user))
+	if role == NoAccess {
+		memberships.Delete(tx, byUser)
+		members.Delete(tx, byOrg)
+		return
+	}
+	memberships.Put(tx, byUser, role)
+	members.Put(tx, byOrg, role)
+}
+
+func membershipsIn(v *catalog.View, t catalog.Table[Access], id catalog.UserID) (out []Membership) {
+	for k, role := range t.Scan(v, catalog.IDKey(id), nil) {
+		other, _ := accountRows.Get(v, k[8:])
+		out = append(out, Membership{other.ID, other.Name, role})
+	}
+	return out
+}
+
+// GetAccount looks a name up. It may be cached by Versions.Names.
+type GetAccount struct{ Name string }
+
+// Profile is an account with its organisations or its members.
+type Profile struct {
+	Account
+	Orgs, Members []Membership
+}
+
+// Run implements Query.
+func (q GetAccount) Run(v *catalog.View) (Profile, error) {
+	a, err := ByName(v, q.Name)
+	return Profile{a, membershipsIn(v, memberships, a.ID), membershipsIn(v, members, a.ID)}, err
+}
+
+// MaxAccountPage is the most that ListAccounts returns.
+const MaxAccountPage = 10_000
+
+// ListAccounts lists accounts by name, starting after the given one.
+type ListAccounts struct{ After string }
+
+// Run implements Query.
+func (q ListAccounts) Run(v *catalog.View) (out []Account, _ error) {
+	for _, id := range accountNames.Scan(v, nil, catalog.Key(strings.ToLower(q.After)+"\x00")) {
+		if out = append(out, ByID(v, id)); len(out) == MaxAccountPage {
+			break
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,149 @@
+package accounts
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base32"
+	"regexp"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// DeviceWindow is how long an approval waits for its device.
+const DeviceWindow = 15 * time.Minute
+
+// An approval lets the device that holds a secret collect one token. The code
+// that the user confirms is 60 bits of the secret's hash, so starting a login
+// stores nothing and a caller with no token cannot make the catalog grow.
+type approval struct {
+	User     catalog.UserID
+	ReadOnly bool
+	Denied   bool
+	Expires  time.Time
+	Lifetime time.Duration // how long the token lasts, counted from the approval
+}
+
+// Limits of the approvals that no device has claimed yet.
+const (
+	maxUserApprovals = 100  // of one user
+	maxApprovals     = 2000 // of all users together, before version 2
+)
+
+var (
+	approvals = catalog.NewNamesTable[approval](0x46) // user code
+	// userApprovals may still list codes that have been claimed, until their user answers another.
+	userApprovals = catalog.NewTable[struct{}](0x65).AddedIn(catalog.V2) // user, user code
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "ApproveDevice", ApproveDevice{})
+	catalog.RegisterCommand(catalog.V1, "ClaimDevice", ClaimDevice{})
+	catalog.RegisterQuery(catalog.V1, "DeviceAnswered", DeviceAnswered{})
+}
+
+// UserCode is what a person confirms for the device with this secret.
+func UserCode(secret string) string {
+	sum := sha256.Sum256([]byte("device " + secret))
+	s := base32.StdEncoding.EncodeToString(sum[:])
+	return s[:4] + "-" + s[4:8] + "-" + s[8:12]
+}
+
+var userCodePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?([A-Z2-7]{4})$`)
+
+// ApproveDevice lets a device sign in as User, or with Deny refuses it.
+type ApproveDevice struct {
+	User           catalog.UserID
+	Code           string // as typed
+	ReadOnly, Deny bool
+	Lifetime       time.Duration // zero for no end
+}
+
+// Apply implements Command.
+func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	parts := userCodePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(c.Code)))
+	if parts == nil {
+		return none, catalog.Refuse(catalog.Invalid, "a code looks like ABCD-EFGH-2345")
+	}
+	if _, err := tokenOwner(tx.View, c.User, IdentityOf(tx.View, c.User).Name); err != nil {
+		return none, err
+	}
+	code := catalog.Key(strings.Join(parts[1:], "-"))
+	if err := makeRoomForApproval(tx, c.User, code); err != nil {
+		return none, err
+	}
+	if a, ok := approvals.Get(tx.View, code); ok && a.User != c.User {
+		return none, catalog.Refuse(catalog.Exists, "someone else has answered this code")
+	}
+	approvals.Put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), c.Lifetime})
+	return none, nil
+}
+
+// makeRoomForApproval drops expired approvals, and counts the new one against its user's limit.
+func makeRoomForApproval(tx *catalog.Tx, user catalog.UserID, code catalog.Key) error {
+	if tx.Version() < catalog.V2 {
+		return makeRoomAmongAllApprovals(tx)
+	}
+	if a, ok := approvals.Get(tx.View, code); ok && tx.Now.After(a.Expires) {
+		approvals.Delete(tx, code)
+	}
+	live := 0
+	for k := range userApprovals.Scan(tx.View, catalog.IDKey(user), nil) {
+		switch a, _ := approvals.Get(tx.View, k[8:]); {
+		case a.User != user:
+			userApprovals.Delete(tx, k)
+		case tx.Now.After(a.Expires):
+			userApprovals.Delete(tx, k)
+			approvals.Delete(tx, k[8:])
+		case !bytes.Equal(k[8:], code):
+			live++
+		}
+	}
+	if live >= maxUserApprovals {
+		return catalog.Refuse(catalog.Invalid, "you have answered %d codes that no device has collected: each expires after %.0f minutes", live, DeviceWindow.Minutes())
+	}
+	userApprovals.Put(tx, catalog.IDKey(user).Bytes(code), struct{}{})
+	return nil
+}
+
+func makeRoomAmongAllApprovals(tx *catalog.Tx) error {
+	live := 0
+	for k, a := range approvals.Scan(tx.View, nil, nil) {
+		if tx.Now.After(a.Expires) {
+			approvals.Delete(tx, k)
+		} else if live++; live == maxApprovals {
+			return catalog.Refuse(catalog.Invalid, "too many logins are waiting: try again later")
+		}
+	}
+	return nil
+}
+
+// DeviceAnswered reports whether ClaimDevice has anything to claim. It may be cached by Versions.Names.
+type DeviceAnswered struct{ Code string }
+
+// Run implements Query.
+func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
+	return approvals.Has(v, catalog.Key(q.Code)), nil
+}
+
+// ClaimDevice exchanges an approval for a token, once. The caller has derived Code from the device's secret.
+type ClaimDevice struct {
+	Code string
+	Hash TokenHash
+}
+
+// Apply reports whether Hash is now a token.
+func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
+	a, ok := approvals.Get(tx.View, catalog.Key(c.Code))
+	approvals.Delete(tx, catalog.Key(c.Code))
+	if !ok || a.Denied || tx.Now.After(a.Expires) {
+		return false, nil
+	}
+	t := Token{User: a.User, Name: "login-" + c.Code[:4], ReadOnly: a.ReadOnly}
+	if a.Lifetime != 0 {
+		t.Expires = a.Expires.Add(a.Lifetime - DeviceWindow)
+	}
+	_, err := addToken(tx, c.Hash, t)
+	return true, err
+}

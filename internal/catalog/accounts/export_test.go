@@ -1,0 +1,3 @@
+package accounts
+
+const MaxApprovals, MaxUserApprovals = maxApprovals, maxUserApprovals

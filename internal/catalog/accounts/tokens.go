@@ -1,0 +1,192 @@
+package accounts
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// TokenHash is all that the hub keeps of a token's secret.
+type TokenHash [32]byte
+
+// HashToken hashes a token's secret. It needs no salt or stretching, because secrets are long and random.
+func HashToken(secret string) TokenHash { return sha256.Sum256([]byte(secret)) }
+
+// Token describes an access token.
+type Token struct {
+	ID       uint64
+	User     catalog.UserID
+	Name     string
+	ReadOnly bool
+	Created  time.Time
+	Expires  time.Time `cbor:",omitzero"` // zero for never
+}
+
+// ExpiredAt reports whether the token has run out by then.
+func (t Token) ExpiredAt(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
+
+const (
+	maxTokens    = 1000 // of one user
+	maxTokenName = 100
+)
+
+var (
+	tokens     = catalog.NewNamesTable[Token](0x44)     // hash
+	userTokens = catalog.NewNamesTable[TokenHash](0x45) // user, token id
+)
+
+func init() {
+	tokens.GrantsAccess(nil)
+	catalog.RegisterCommand(catalog.V1, "CreateToken", CreateToken{})
+	catalog.RegisterCommand(catalog.V1, "RevokeToken", RevokeToken{})
+	catalog.RegisterCommand(catalog.V1, "RevokeSecrets", RevokeSecrets{})
+	catalog.RegisterQuery(catalog.V1, "ListTokens", ListTokens{})
+	catalog.RegisterQuery(catalog.V1, "Identify", Identify{})
+	catalog.RegisterQuery(catalog.V2, "KnownTokens", KnownTokens{})
+}
+
+// addToken stores a new token, and drops the user's expired tokens.
+func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
+	if len(t.Name) > maxTokenName {
+		return t, catalog.Refuse(catalog.Invalid, "a token's name can have at most %d bytes", maxTokenName)
+	}
+	if tokens.Has(tx.View, hash[:]) {
+		return t, catalog.Refuse(catalog.Exists, "that token exists")
+	}
+	live := 0
+	for k, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
+		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) {
+			tokens.Delete(tx, h[:])
+			userTokens.Delete(tx, k)
+		} else if live++; live == maxTokens {
+			return t, catalog.Refuse(catalog.Invalid, "a user can have at most %d tokens: revoke some", maxTokens)
+		}
+	}
+	t.ID, t.Created = tx.NewID(), tx.Now
+	tokens.Put(tx, hash[:], t)
+	userTokens.Put(tx, catalog.IDKey(t.User).U64(t.ID), hash)
+	return t, nil
+}
+
+// tokenOwner finds the named account, if the user `by` may manage its tokens.
+// A person may manage their own, and an operator anyone's.
+func tokenOwner(v *catalog.View, by catalog.UserID, name string) (Account, error) {
+	caller := IdentityOf(v, by)
+	a, err := ByName(v, name)
+	switch {
+	case !caller.Operator && (err != nil || a.ID != by || a.Kind != Person):
+		return a, catalog.Refuse(catalog.Forbidden, "only an operator may manage the tokens of %.100s", name)
+	case a.Kind == Organisation:
+		return a, catalog.Refuse(catalog.Invalid, "%s is an organisation: add a service account to it, and give that a token", a.Name)
+	}
+	return a, err
+}
+
+// CreateToken gives User a token.
+type CreateToken struct {
+	By       catalog.UserID
+	User     string
+	Hash     TokenHash
+	Name     string
+	ReadOnly bool
+	Lifetime time.Duration // zero for no end
+}
+
+// Apply implements Command.
+func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) {
+	owner, err := tokenOwner(tx.View, c.By, c.User)
+	if err != nil {
+		return Token{}, err
+	}
+	t := Token{User: owner.ID, Name: c.Name, ReadOnly: c.ReadOnly}
+	if c.Lifetime < 0 {
+		return t, catalog.Refuse(catalog.Invalid, "a token's lifetime cannot be negative")
+	} else if c.Lifetime > 0 {
+		t.Expires = tx.Now.Add(c.Lifetime)
+	}
+	return addToken(tx, c.Hash, t)
+}
+
+// RevokeToken ends one of User's tokens.
+type RevokeToken struct {
+	By   catalog.UserID
+	User string
+	ID   uint64
+}
+
+// Apply implements Command.
+func (c RevokeToken) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	owner, err := tokenOwner(tx.View, c.By, c.User)
+	if err != nil {
+		return none, err
+	}
+	k := catalog.IDKey(owner.ID).U64(c.ID)
+	hash, ok := userTokens.Get(tx.View, k)
+	if !ok {
+		return none, catalog.Refuse(catalog.NotFound, "%s has no token with id %d", owner.Name, c.ID)
+	}
+	userTokens.Delete(tx, k)
+	tokens.Delete(tx, hash[:])
+	return none, nil
+}
+
+// ListTokens lists User's tokens, oldest first.
+type ListTokens struct {
+	By   catalog.UserID
+	User string
+}
+
+// Run implements Query.
+func (q ListTokens) Run(v *catalog.View) (out []Token, _ error) {
+	owner, err := tokenOwner(v, q.By, q.User)
+	if err != nil {
+		return nil, err
+	}
+	for _, hash := range userTokens.Scan(v, catalog.IDKey(owner.ID), nil) {
+		t, _ := tokens.Get(v, hash[:])
+		out = append(out, t)
+	}
+	return out, nil
+}
+
+// KnownTokens keeps the hashes that belong to tokens.
+type KnownTokens struct{ Hashes []TokenHash }
+
+// Run implements Query.
+func (q KnownTokens) Run(v *catalog.View) ([]TokenHash, error) {
+	return slices.DeleteFunc(slices.Clone(q.Hashes), func(h TokenHash) bool { return !tokens.Has(v, h[:]) }), nil
+}
+
+// Identify finds a token's holder. It may be cached by Versions.Names, so the caller checks expiry.
+type Identify struct{ Hash TokenHash }
+
+// Bearer is a token and its holder.
+type Bearer struct {
+	Identity
+	Token Token
+}
+
+// Run refuses with NotFound.
+func (q Identify) Run(v *catalog.View) (Bearer, error) {
+	t, ok := tokens.Get(v, q.Hash[:])
+	if !ok {
+		return Bearer{}, catalog.Refuse(catalog.NotFound, "unknown token")
+	}
+	return Bearer{IdentityOf(v, t.User), t}, nil
+}
+
+// RevokeSecrets ends tokens on behalf of anyone who holds them, such as the finder of a leak.
+type RevokeSecrets struct{ Hashes []TokenHash }
+
+// Apply implements Command.
+func (c RevokeSecrets) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, hash := range c.Hashes {
+		if t, ok := tokens.Get(tx.View, hash[:]); ok {
+			tokens.Delete(tx, hash[:])
+			userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
+		}
+	}
+	return struct{}{}, nil
+}

@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"granary/internal/must"
+)
+
+const StepWork = stepWork
+
+// WriteRows changes the state outside any command, and so with no budget.
+func WriteRows(db *pebble.DB, now time.Time, change func(*Tx)) {
+	b := db.NewIndexedBatch()
+	defer b.Close()
+	tx := newTx(b, now)
+	tx.Meta()
+	change(tx)
+	metas.Put(tx, nil, *tx.meta)
+	must.Do(b.Commit(pebble.NoSync))
+}
+
+// DryRun applies a command after prepare, returns what the command cost, and keeps no change.
+func DryRun(db *pebble.DB, now time.Time, cmd any, prepare func(*Tx)) (Work, error) {
+	b := db.NewIndexedBatch()
+	defer b.Close()
+	tx := newTx(b, now)
+	prepare(tx)
+	e := Entry{Request: NewRequest(cmd)}
+	op, args, _ := e.decode()
+	_, err := tx.run(e, func(tx *Tx) (any, error) { return op.apply(tx, args) })
+	return tx.WorkDone(), err
+}

@@ -1,0 +1,123 @@
+package files
+
+import (
+	"cmp"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "FinishCleanup", FinishCleanup{})
+	catalog.RegisterCommand(catalog.V1, "Sweep", Sweep{})
+}
+
+// Sweep is one bounded step of a cleanup pass. A pass runs repos.Release until
+// nothing is left, then starts with Sweep{Grace: g} and follows Swept.Next.
+// It retires what has no references, and deletes what an earlier pass retired
+// at least Grace ago. Last it drops the superseded generations that nothing needs.
+type Sweep struct {
+	Grace   time.Duration
+	Pass    uint64
+	Bundles bool // the pass is done with files, and is now at bundles
+	From    []byte
+	// Superseded means that the pass is done with bundles too.
+	Superseded bool `cbor:",omitzero" since:"2"`
+}
+
+// Swept is what one step did.
+type Swept struct {
+	Next                         *Sweep // nil when the pass is over
+	RetiredFiles, RetiredBundles int
+	DeletedFiles, DeletedBundles int
+	DeletedBytes                 int64              // as uploaded
+	Condemned                    []storage.Location // for the caller to delete
+	// BytesForBackups is the size, as uploaded, of the generations that stay because a backup needs them.
+	BytesForBackups int64 `cbor:",omitzero" since:"2"`
+}
+
+// Apply implements Command.
+func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
+	if c.Superseded {
+		if out.Condemned, out.BytesForBackups, c.From = storage.SweepSuperseded(tx, c.From, c.Grace); c.From != nil {
+			out.Next = &c
+		}
+		return out, nil
+	}
+	if c.Pass == 0 {
+		tx.Meta().CleanupPass++
+		c.Pass = tx.Meta().CleanupPass
+	}
+	marks, retired := idleFiles, &out.RetiredFiles
+	if c.Bundles {
+		marks, retired = storage.IdleBundles, &out.RetiredBundles
+	}
+	rows := 0
+	for k, mark := range marks.Scan(tx.View, nil, c.From) {
+		if rows++; rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
+			c.From, out.Next = k, &c
+			return out, nil
+		}
+		switch {
+		case !mark.IsRetired():
+			if mark = (storage.Idle{Pass: c.Pass, Retired: tx.Now}); tx.Version() >= catalog.V2 {
+				mark.LastID = tx.Meta().LastID
+			}
+			marks.Put(tx, k, mark)
+			*retired++
+		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace:
+			continue
+		case c.Bundles:
+			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(mark.LastID, tx.Meta().LastID))
+			out.DeletedBundles++
+			out.DeletedBytes += size
+			out.Condemned = append(out.Condemned, condemned...)
+		default:
+			deleteFile(tx, k)
+			out.DeletedFiles++
+		}
+		tx.DataChanged()
+		if c.Bundles && tx.Meta().DedupEpochPass != c.Pass {
+			tx.Meta().DedupEpochPass = c.Pass
+			storage.NewDedupEpoch(tx)
+		}
+	}
+	if !c.Bundles {
+		out.Next = &Sweep{Grace: c.Grace, Pass: c.Pass, Bundles: true}
+	} else if storage.AnySuperseded(tx.View) {
+		out.Next = &Sweep{Grace: c.Grace, Superseded: true}
+	}
+	return out, nil
+}
+
+func deleteFile(tx *catalog.Tx, k catalog.Key) {
+	repo, sum := splitFileKey(k)
+	row, _ := fileRows.Get(tx.View, k)
+	if row.Committed {
+		panic("catalog: committed file " + sum.String() + " is marked idle")
+	}
+	recipe, _ := recipes.Get(tx.View, k)
+	unindexFile(tx, repo, File{row.FileInfo, recipe})
+	fileRows.Delete(tx, k)
+	recipes.Delete(tx, k)
+	idleFiles.Delete(tx, k)
+}
+
+var lastCleanup = catalog.NewTable[time.Time](0x30)
+
+// FinishCleanup notes that a whole pass is done.
+type FinishCleanup struct{}
+
+// Apply implements Command.
+func (FinishCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
+	lastCleanup.Put(tx, nil, tx.Now)
+	return struct{}{}, nil
+}
+
+// LastCleanup is when the last whole pass ended, or zero.
+func LastCleanup(v *catalog.View) time.Time {
+	t, _ := lastCleanup.Get(v, nil)
+	return t
+}

@@ -1,0 +1,100 @@
+package files
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+)
+
+// FileMissing refuses a commit that names a file which was never uploaded, is
+// not the caller's to use, or has been cleaned up.
+const FileMissing catalog.Code = "FileMissing"
+
+// Committed finds a file that the repository has committed and not purged.
+func Committed(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
+	row, _ := fileRows.Get(v, Key(repo, sum))
+	return row.FileInfo, row.Committed
+}
+
+// IsCommitted reports whether Committed finds the file.
+func IsCommitted(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+	_, ok := Committed(v, repo, sum)
+	return ok
+}
+
+// Commit makes a file readable and takes references on its bundles. It refuses unless the file is
+// verified, the user's to use, and durable. The same command must go on to put it in a tree.
+func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256) (FileInfo, error) {
+	k := Key(repo, sum)
+	row, _ := fileRows.Get(tx.View, k)
+	if !row.Committed && !slices.Contains(row.Uploaders, user) {
+		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
+	}
+	recipe, _ := recipes.Get(tx.View, k)
+	if row.Committed {
+		recipe.Samples = nil // they are indexed already
+	}
+	prefetchRecipe(tx, repo, recipe)
+	storage.PrefetchGenerations(tx, recipe.Bundles)
+	for _, hash := range recipe.Bundles {
+		if g := storage.CurrentGeneration(tx.View, hash); g.Ref.Gen == 0 {
+			return FileInfo{}, catalog.Refuse(FileMissing, "part of file %s was cleaned up before its commit: upload it again", sum)
+		} else if !storage.HealthOf(tx.View, g).Durable() {
+			return FileInfo{}, catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
+		}
+	}
+	if !row.Committed {
+		row.Committed, row.Uploaders = true, nil
+		fileRows.Put(tx, k, row)
+		idleFiles.Delete(tx, k)
+		storage.RefBundles(tx, recipe.Bundles, +1)
+		for _, s := range recipe.Samples {
+			samples.Put(tx, sampleKey(s, repo), sum)
+		}
+		tx.Meta().LogicalBytes += row.Size
+		tx.NamesChanged()
+	}
+	return row.FileInfo, nil
+}
+
+// Purge makes a file unreadable and leaves it to cleanup, whatever still
+// names it. It returns the stored size of the bundles that nothing else uses.
+func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64) {
+	k := Key(repo, sum)
+	row, _ := fileRows.Get(tx.View, k)
+	if !row.Committed {
+		return 0
+	}
+	row.Committed = false
+	fileRows.Put(tx, k, row)
+	idleFiles.Put(tx, k, storage.Idle{})
+	recipe, _ := recipes.Get(tx.View, k)
+	storage.RefBundles(tx, recipe.Bundles, -1)
+	for _, hash := range recipe.Bundles {
+		if storage.IdleBundles.Has(tx.View, hash[:]) {
+			freed += int64(storage.CurrentGeneration(tx.View, hash).Ref.BodyLen)
+		}
+	}
+	tx.Meta().LogicalBytes -= row.Size
+	tx.NamesChanged()
+	tx.DataChanged()
+	return freed
+}
+
+// Copy commits, in the user's name, another repository's file. It returns
+// false if that repository has purged the file, which then stays purged.
+func Copy(tx *catalog.Tx, user catalog.UserID, from, to catalog.RepoID, sum catalog.SHA256) (bool, error) {
+	info, ok := Committed(tx.View, from, sum)
+	if !ok {
+		return false, nil
+	}
+	recipe, _ := recipes.Get(tx.View, Key(from, sum))
+	if !storage.AllBundles(tx.View, recipe.Bundles, storage.Health.Durable) {
+		return false, catalog.Refuse(storage.NotDurable, "file %s is short of copies", sum)
+	}
+	info.NewBytes = 0
+	recordFile(tx, to, user, File{info, recipe})
+	_, err := Commit(tx, user, to, sum)
+	return true, err
+}

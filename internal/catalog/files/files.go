@@ -1,0 +1,231 @@
+// Package files is the part of the catalog that says how each repository's files
+// are put together from bundles, and finds files and chunks for deduplication.
+//
+// An upload records a file. The record holds no reference until a commit names it,
+// which is allowed only while all its bundles are durable. Purging the file gives
+// the references up. Sweep then deletes what nothing references, in two passes.
+package files
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+)
+
+// Term is chunks [Start, End) of one of a file's bundles, Size bytes when decoded.
+type Term struct {
+	_                struct{} `cbor:",toarray"`
+	Bundle           uint32   // index into Recipe.Bundles
+	Start, End, Size uint32
+}
+
+// Limits of one file's record.
+const (
+	MaxFileBundles = 1 << 16
+	MaxInlineTerms = 1 << 12
+	MaxSamples     = 1 << 14
+)
+
+// FileInfo identifies a file whose SHA-256 the hub has computed.
+type FileInfo struct {
+	SHA256   catalog.SHA256
+	Hash     xet.Hash
+	Size     int64
+	NewBytes int64 // how many of its bytes its first upload had to send
+}
+
+// Recipe says how to put a file together.
+type Recipe struct {
+	Bundles []xet.Hash // every bundle that it needs, once each
+	Terms   []Term
+	// Indirect means that the list was too long for the catalog: Terms gives
+	// the bytes of the real list, whose bundles are in Bundles too.
+	Indirect bool
+	Samples  []uint64 // the Sample of each chunk that clients ask about
+	// Home is the gateway that hashed the file, and so has it cached for the next version.
+	Home catalog.NodeID
+}
+
+// File is a file's whole record.
+type File struct {
+	FileInfo
+	Recipe
+}
+
+// Sample shortens a chunk hash for the dedup index. A collision costs only a useless answer.
+func Sample(chunk xet.Hash) uint64 { return catalog.Key(chunk[:]).U64At(0) }
+
+// fileRow belongs to one repository. Only a committed file holds references on
+// its bundles and can be read; until then it is its uploaders' to commit.
+type fileRow struct {
+	FileInfo
+	Committed bool
+	Uploaders []catalog.UserID
+}
+
+const maxUploaders = 64
+
+var (
+	fileRows    = catalog.NewTable[fileRow](0x1c)        // repository, SHA-256
+	recipes     = catalog.NewTable[Recipe](0x1d)         // the same
+	idleFiles   = catalog.NewTable[storage.Idle](0x1f)   // the same, for files that are not committed
+	filesByHash = catalog.NewTable[catalog.SHA256](0x20) // file hash, repository
+	filesBySHA  = catalog.NewTable[struct{}](0x21)       // SHA-256, repository
+	samples     = catalog.NewTable[catalog.SHA256](0x22) // sample, repository: its newest file with that chunk
+	singleFiles = catalog.NewTable[struct{}](0x1b)       // hash of a one-chunk bundle, then a file that uses it
+)
+
+func init() {
+	fileRows.GrantsAccess(func(v *catalog.View, k catalog.Key, old fileRow) bool {
+
+		repo, sum := splitFileKey(k)
+		return old.Committed && !IsCommitted(v, repo, sum)
+
+	})
+	catalog.RegisterCommand(catalog.V1, "RecordFiles", RecordFiles{})
+}
+
+// Key is the key of a repository's row about the content with this SHA-256.
+func Key(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
+	return catalog.IDKey(repo).Bytes(sum[:])
+}
+
+func sampleKey(sample uint64, repo catalog.RepoID) catalog.Key {
+	return catalog.IDKey(sample).U64(uint64(repo))
+}
+
+func splitFileKey(k catalog.Key) (catalog.RepoID, catalog.SHA256) {
+	return catalog.RepoID(k.U64At(0)), catalog.SHA256(k[8:])
+}
+
+// RecordFiles adds files to a repository without committing them. The caller
+// has computed each SHA-256 from the bundles' bytes, or copied the record, and
+// has checked that User may use the chunks.
+type RecordFiles struct {
+	Repo  catalog.RepoID
+	User  catalog.UserID
+	Files []File
+}
+
+// BundleMissing refuses a file that names a bundle which is not there.
+const BundleMissing catalog.Code = "BundleMissing"
+
+// Apply implements Command.
+func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, f := range c.Files {
+		if len(f.Bundles) > MaxFileBundles || len(f.Terms) > MaxInlineTerms || len(f.Samples) > MaxSamples {
+			return struct{}{}, catalog.Refuse(catalog.Invalid, "file %s is made of too many parts", f.SHA256)
+		}
+		if IsCommitted(tx.View, c.Repo, f.SHA256) {
+			prefetchRecipe(tx, c.Repo, Recipe{Bundles: f.Bundles}) // its samples are indexed already
+		} else {
+			prefetchRecipe(tx, c.Repo, f.Recipe)
+		}
+		for _, hash := range f.Bundles {
+			if !storage.KeepBundle(tx, hash) {
+				return struct{}{}, catalog.Refuse(BundleMissing, "bundle %s is not stored", hash)
+			}
+		}
+		recordFile(tx, c.Repo, c.User, f)
+		healElsewhere(tx, c.Repo, f)
+	}
+	return struct{}{}, nil
+}
+
+// maxHealed bounds the other repositories that one upload looks at.
+const maxHealed = 16
+
+// healElsewhere offers a file's recipe to the other repositories that have committed it, in case they have lost it.
+func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
+	f.NewBytes = 0
+	for k := range atMost(maxHealed+1, filesByHash.Scan(tx.View, f.Hash[:], nil)) {
+		if repo := catalog.RepoID(k.U64At(32)); repo != except && IsCommitted(tx.View, repo, f.SHA256) && affordsHealing(tx, repo, f) {
+			recordFile(tx, repo, 0, f)
+		}
+	}
+}
+
+// affordsHealing keeps the other repositories from using up the budget of an upload.
+// One that is passed over is healed by a later upload of the file.
+func affordsHealing(tx *catalog.Tx, repo catalog.RepoID, f File) bool {
+	const perBundle, perSample = 12, 5 // of each recipe, with room to spare
+	if tx.Version() < catalog.V2 {
+		return true
+	}
+	if tx.WorkDone() > catalog.CommandBudget/2 {
+		return false
+	}
+	old, _ := recipes.Get(tx.View, Key(repo, f.SHA256))
+	most := perBundle*(len(old.Bundles)+len(f.Bundles)) + perSample*(len(old.Samples)+len(f.Samples))
+	return tx.WorkDone()+catalog.Work(most) <= catalog.CommandBudget/2
+}
+
+func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File) {
+	k := Key(repo, f.SHA256)
+	row, exists := fileRows.Get(tx.View, k)
+	old, _ := recipes.Get(tx.View, k)
+	if row.Committed {
+		// The first recipe stays, unless the new one can heal the file.
+		if f.Hash != row.Hash || slices.Equal(f.Bundles, old.Bundles) || storage.AllBundles(tx.View, old.Bundles, storage.Health.Readable) || !storage.AllBundles(tx.View, f.Bundles, storage.Health.Durable) {
+			return
+		}
+		storage.RefBundles(tx, f.Bundles, +1)
+		storage.RefBundles(tx, old.Bundles, -1)
+	} else {
+		idleFiles.Put(tx, k, storage.Idle{})
+		others := slices.DeleteFunc(row.Uploaders, func(u catalog.UserID) bool { return u == user })
+		row.Uploaders = append(others[max(len(others)+1-maxUploaders, 0):], user)
+	}
+	if exists {
+		f.NewBytes = max(f.NewBytes, row.NewBytes)
+		unindexFile(tx, repo, File{row.FileInfo, old})
+	}
+	row.FileInfo = f.FileInfo
+	fileRows.Put(tx, k, row)
+	recipes.Put(tx, k, f.Recipe)
+
+	filesByHash.Put(tx, catalog.Key(f.Hash[:]).U64(uint64(repo)), f.SHA256)
+	filesBySHA.Put(tx, catalog.Key(f.SHA256[:]).U64(uint64(repo)), struct{}{})
+	for _, s := range f.Samples {
+		sk := sampleKey(s, repo)
+		// An upload that may never be committed must not hide a committed file.
+		if sum, ok := samples.Get(tx.View, sk); !ok || !IsCommitted(tx.View, repo, sum) {
+			samples.Put(tx, sk, f.SHA256)
+		}
+	}
+	for _, hash := range f.Bundles {
+		if storage.IsSingle(tx.View, hash) {
+			singleFiles.Put(tx, catalog.Key(hash[:]).Bytes(k), struct{}{})
+		}
+	}
+}
+
+func unindexFile(tx *catalog.Tx, repo catalog.RepoID, f File) {
+	tx.DataChanged()
+	filesByHash.Delete(tx, catalog.Key(f.Hash[:]).U64(uint64(repo)))
+	filesBySHA.Delete(tx, catalog.Key(f.SHA256[:]).U64(uint64(repo)))
+	for _, s := range f.Samples {
+		sk := sampleKey(s, repo)
+		if sum, _ := samples.Get(tx.View, sk); sum == f.SHA256 {
+			samples.Delete(tx, sk)
+		}
+	}
+	for _, hash := range f.Bundles {
+		if sk := catalog.Key(hash[:]).Bytes(Key(repo, f.SHA256)); singleFiles.Has(tx.View, sk) {
+			singleFiles.Delete(tx, sk)
+		}
+	}
+}
+
+// prefetchRecipe reads ahead the rows of a file's bundles and samples. The caller
+// goes on to use them all, so it is stopped here if it cannot afford to.
+func prefetchRecipe(tx *catalog.Tx, repo catalog.RepoID, r Recipe) {
+	tx.Expect(len(r.Bundles) + len(r.Samples))
+	keys := storage.BundleRowKeys(r.Bundles)
+	for _, s := range r.Samples {
+		keys = append(keys, samples.RowKey(sampleKey(s, repo)))
+	}
+	tx.Prefetch(keys)
+}

@@ -1,0 +1,235 @@
+package repos
+
+import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/format/gitobj"
+)
+
+// Commit is a revision. History is linear: a merge makes one ordinary commit.
+type Commit struct {
+	ID, Tree, Parent     gitobj.Oid
+	Author               string
+	Time                 time.Time
+	Summary, Description string
+
+	Root        PageID
+	Size, Count int64  // the size of its files, and the number of its files and folders
+	Seq         uint64 // its number in the repository, by which entries name it
+	FirstSeq    uint64 // the Seq of its oldest ancestor
+	Depth       int    // how many commits its history has
+	Card        Card
+	Request     catalog.SHA256 // digest of the MakeCommit that made it
+}
+
+func (c Commit) gitID() gitobj.Oid {
+	return gitobj.CommitOid(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
+}
+
+// Card is the metadata at the top of a revision's README.md.
+type Card struct {
+	Data              catalog.SHA256 `cbor:",omitzero"` // names the blob that holds all the metadata as JSON
+	Tags              []string       `cbor:",omitempty"`
+	Pipeline, Library string         `cbor:",omitempty"`
+}
+
+// Limits of a commit's text.
+const (
+	MaxMessage  = 64 << 10
+	MaxCardData = 1 << 20
+	CardPath    = "README.md"
+	replayDepth = 1000
+)
+
+// StaleParent refuses a commit whose branch has moved past the parent it names.
+const StaleParent catalog.Code = "StaleParent"
+
+var (
+	commits    = catalog.NewNamesTable[Commit](0x4b) // repository, id
+	commitSeqs = catalog.NewTable[gitobj.Oid](0x4c)  // repository, Seq
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "MakeCommit", MakeCommit{})
+	catalog.RegisterCommand(catalog.V1, "Squash", Squash{})
+}
+
+func commitByID(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (Commit, bool) {
+	return commits.Get(v, catalog.IDKey(repo).Bytes(id[:]))
+}
+
+// MakeCommit applies Changes, in order, to a branch or an open pull request.
+//
+// Clients resend a commit whose answer they missed. It is recognised, and gets
+// its first result, only if that result is still the head or if it names its
+// Parent: without one, pushing A, B and A again is three commits.
+type MakeCommit struct {
+	User                 catalog.UserID
+	Repo                 catalog.RepoID
+	Rev                  string
+	NewPull              bool   // commit to a new pull request against Rev
+	Parent               string // if set, the head's id must start with it
+	Summary, Description string
+	Changes              []Change
+	Card                 Card   // used if Changes add CardPath
+	CardData             []byte // the card's metadata as JSON, used with Card
+}
+
+// Committed is the result of a commit.
+type Committed struct {
+	ID   gitobj.Oid
+	Pull int // the new pull request's number
+}
+
+// Apply implements Command.
+func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
+	repo, ref, err := commitTarget(tx.View, c.User, c.Repo, c.Rev, c.NewPull)
+	if err != nil {
+		return out, err
+	}
+	head, _ := commitByID(tx.View, repo.ID, ref.Commit)
+	if err := checkMessage(c.Summary, c.Description); err != nil {
+		return out, err
+	}
+	next := Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
+	if !c.NewPull && head.Request == next.Request {
+		return Committed{ID: head.ID}, nil
+	}
+	if !strings.HasPrefix(head.ID.String(), strings.ToLower(c.Parent)) {
+		if c.NewPull {
+			// A pull request may start from an earlier commit.
+			head, err = resolve(tx.View, repo.ID, c.Parent)
+		} else if earlier, ok := findReplayed(tx.View, repo.ID, head, next.Request); ok {
+			return Committed{ID: earlier}, nil
+		}
+		if !c.NewPull || err != nil {
+			return out, catalog.Refuse(StaleParent, "%s has moved on from %.40s: a commit has happened since", c.Rev, c.Parent)
+		}
+	}
+	if c.NewPull {
+		d, err := openDiscussion(tx, &repo, c.User, c.Summary, c.Description, ref.Name, head.ID)
+		if err != nil {
+			return out, err
+		}
+		out.Pull, ref.Name = d.Num, PullRef(d.Num)
+	}
+
+	next.Card = Card{Tags: c.Card.Tags, Pipeline: c.Card.Pipeline, Library: c.Card.Library}
+	if !slices.ContainsFunc(c.Changes, func(c Change) bool { return c.Path == CardPath }) {
+		next.Card, c.CardData = head.Card, nil
+	} else if len(c.CardData) > MaxCardData {
+		return out, catalog.Refuse(catalog.Invalid, "the metadata in %s is larger than %d bytes", CardPath, MaxCardData)
+	}
+	next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, c.Changes, c.CardData)
+	if out.ID = next.ID; err == nil && next.ID != head.ID {
+		err = notePullCommit(tx, repo.ID, ref.Name, next)
+	}
+	return out, err
+}
+
+// digest identifies the request, so that it is recognised if it is sent again. The digest changes
+// with each purge, after which the same request has work to do again.
+func (c MakeCommit) digest(repo Repo) catalog.SHA256 {
+	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
+}
+
+// findReplayed looks among c and its recent ancestors for the commit that a request has already made.
+func findReplayed(v *catalog.View, repo catalog.RepoID, c Commit, request catalog.SHA256) (gitobj.Oid, bool) {
+	for n, ok := 0, true; ok && n < replayDepth; n++ {
+		if c.Request == request {
+			return c.ID, true
+		}
+		c, ok = commitByID(v, repo, c.Parent)
+	}
+	return gitobj.Oid{}, false
+}
+
+// commitChanges makes next the child of head, moves the ref to it and stores the
+// repository's row. If the changes change nothing, it returns head instead.
+func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, changes []Change, cardData []byte) (Commit, error) {
+	before, f := tx.Meta().LogicalBytes, newForest(tx.View, repo.ID)
+	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref}).apply(head.Root, changes)
+	if err != nil {
+		return next, err
+	}
+	if repo.Bytes += tx.Meta().LogicalBytes - before; root.Page == head.Root {
+		putRepo(tx, *repo)
+		return head, nil
+	}
+	if f.find(root.Page, CardPath).Kind == NoEntry {
+		next.Card = Card{}
+	} else if len(cardData) > 0 {
+		next.Card.Data = sha256.Sum256(cardData)
+		putBlob(tx, repo.ID, next.Card.Data, cardData)
+	}
+	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
+	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
+	return addCommit(tx, repo, user, ref, next), nil
+}
+
+func checkMessage(summary, description string) error {
+	if text := summary + description; strings.TrimSpace(summary) == "" || len(text) > MaxMessage || strings.Contains(text, "\x00") {
+		return catalog.Refuse(catalog.Invalid, "a commit needs a summary, and its message can have at most %d bytes and no NUL", MaxMessage)
+	}
+	return nil
+}
+
+func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Commit) Commit {
+	repo.Commits++
+	c.Author, c.Time, c.Seq, c.Depth = accounts.ByID(tx.View, user).Name, tx.Now.Truncate(time.Second), repo.Commits, c.Depth+1
+	if c.Parent == (gitobj.Oid{}) {
+		c.FirstSeq = c.Seq
+	}
+	// Every commit gets an id of its own, even one that git would call the same as
+	// another: to git a large file is no different from the text of its pointer.
+	for c.ID = c.gitID(); commits.Has(tx.View, catalog.IDKey(repo.ID).Bytes(c.ID[:])); {
+		c.Time = c.Time.Add(time.Second)
+		c.ID = c.gitID()
+	}
+	for _, o := range c.held() {
+		hold(tx, repo.ID, o)
+	}
+	commits.Put(tx, catalog.IDKey(repo.ID).Bytes(c.ID[:]), c)
+	commitSeqs.Put(tx, catalog.IDKey(repo.ID).U64(c.Seq), c.ID)
+	setRef(tx, repo.ID, Ref{Name: ref, Commit: c.ID})
+	if repo.Modified = tx.Now; ref == MainRef {
+		repo.Head, repo.Card = c.ID, c.Card
+	}
+	putRepo(tx, *repo)
+	return c
+}
+
+// Squash replaces a branch's history with one commit, and drops the refs of
+// merged pull requests, which would keep it alive. Follow it with Reclaim.
+type Squash struct {
+	User    catalog.UserID
+	Repo    catalog.RepoID
+	Branch  string
+	Summary string
+}
+
+// Apply implements Command.
+func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	repo, ref, err := commitTarget(tx.View, c.User, c.Repo, c.Branch, false)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	if !strings.HasPrefix(ref.Name, BranchPrefix) {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "only a branch can be squashed")
+	}
+	for _, pull := range refs.Scan(tx.View, refKey(repo.ID, PullPrefix), nil) {
+		if d, _ := pullByRef(tx.View, repo.ID, pull.Name); d.Status == Merged && d.Target == ref.Name {
+			dropRef(tx, &repo, pull)
+		}
+	}
+	head, _ := commitByID(tx.View, repo.ID, ref.Commit)
+	next := addCommit(tx, &repo, c.User, ref.Name, Commit{
+		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary,
+	})
+	return next.ID, checkMessage(c.Summary, "")
+}

@@ -1,0 +1,164 @@
+package repos
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/format/gitobj"
+)
+
+// Difference is one file before and after. The side that lacks it has kind NoEntry.
+type Difference struct {
+	Path     string
+	Old, New TreeEntry
+}
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "Merge", Merge{})
+	catalog.RegisterQuery(catalog.V1, "Diff", Diff{})
+}
+
+// diff appends the files that differ between two folders, until there are more
+// than MaxChanges. It reads only the pages that the two do not share.
+func (f *forest) diff(out []Difference, prefix string, from, to PageID) []Difference {
+	before, after := f.leaves(nil, from), f.leaves(nil, to)
+	f.v.Charge(catalog.GlancePrice * (len(before) + len(after)))
+	old, now := f.entriesOnlyIn(before, after), f.entriesOnlyIn(after, before)
+	both := maps.Clone(old)
+	maps.Copy(both, now)
+	for _, name := range slices.Sorted(maps.Keys(both)) {
+		switch a, b := old[name], now[name]; {
+		case len(out) > MaxChanges:
+			return out
+		case a.Page == b.Page && sameFile(a, b):
+		case both[name].Kind == Folder:
+			out = f.diff(out, prefix+name, a.Page, b.Page)
+		default:
+			out = append(out, Difference{prefix + name, a, b})
+		}
+	}
+	return out
+}
+
+// sameFile compares contents. Git's id is not enough, since a large file shares it with the text of its pointer.
+func sameFile(a, b TreeEntry) bool { return a.Oid == b.Oid && a.SHA256 == b.SHA256 }
+
+func (f *forest) entriesOnlyIn(these, others []PageID) map[string]TreeEntry {
+	shared, out := map[PageID]bool{}, map[string]TreeEntry{}
+	for _, id := range others {
+		shared[id] = true
+	}
+	for _, id := range these {
+		if !shared[id] {
+			for _, e := range f.page(id).Entries {
+				f.v.Charge(2 * catalog.GlancePrice) // many folders can share one page, which is read only once
+				out[e.Name] = e
+			}
+		}
+	}
+	return out
+}
+
+// Diff lists what a commit changed, cut off after MaxChanges. It may be cached for ever.
+type Diff struct {
+	Repo   catalog.RepoID
+	Commit gitobj.Oid
+}
+
+// Run implements Query.
+func (q Diff) Run(v *catalog.View) ([]Difference, error) {
+	c, ok := commitByID(v, q.Repo, q.Commit)
+	if !ok || !repoRows.Has(v, catalog.IDKey(q.Repo)) {
+		return nil, noRevision(q.Commit.String())
+	}
+	parent, _ := commitByID(v, q.Repo, c.Parent)
+	return newForest(v, q.Repo).diff(nil, "", parent.Root, c.Root), nil
+}
+
+// file is stat for files only: a folder at the path counts as no entry.
+func (f *forest) file(root PageID, path string) TreeEntry {
+	if e := f.stat(root, path); e.IsFile() {
+		return e
+	}
+	return TreeEntry{}
+}
+
+// proposedChanges is what a pull request changes, and the paths among those that its
+// target has since changed in another way.
+func proposedChanges(v *catalog.View, repo catalog.RepoID, d Discussion) (changes []Difference, conflicts []string) {
+	head, err := Resolve{repo, PullRef(d.Num)}.Run(v)
+	if err != nil {
+		return nil, nil
+	}
+	base, _ := commitByID(v, repo, d.Base)
+	f := newForest(v, repo)
+	changes = f.diff(nil, "", base.Root, head.Root)
+	if target, err := resolve(v, repo, d.Target); err == nil && d.Status != Merged {
+		for _, c := range changes {
+			if now := f.file(target.Root, c.Path); !sameFile(now, c.Old) && !sameFile(now, c.New) {
+				conflicts = append(conflicts, c.Path)
+			}
+		}
+	}
+	return changes, conflicts
+}
+
+// Merge applies a pull request's changes to its target as one commit.
+type Merge struct {
+	User    catalog.UserID
+	Repo    catalog.RepoID
+	Num     int
+	Comment string
+}
+
+// Apply implements Command.
+func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	d, err := discussionByNum(tx.View, c.Repo, c.Num)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	if d.Target == "" || d.Status != Open {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "discussion %d is not an open pull request", c.Num)
+	}
+	repo, ref, err := commitTarget(tx.View, c.User, c.Repo, d.Target, false)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	diffs, conflicts := proposedChanges(tx.View, c.Repo, d)
+	if len(diffs) > MaxChanges {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", MaxChanges)
+	} else if len(conflicts) > 0 {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Exists, "cannot merge: the branch has also changed %.1000s", strings.Join(conflicts, ", "))
+	}
+	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
+	next := Commit{Summary: fmt.Sprintf("%s (#%d)", d.Title, d.Num), Description: "Proposed by " + d.Author + ".", Card: head.Card}
+	var deletions, additions []Change
+	f := newForest(tx.View, c.Repo)
+	for _, diff := range diffs {
+		if e := diff.New; e.Kind != NoEntry {
+			additions = append(additions, Change{Path: diff.Path, Kind: e.Kind, SHA256: e.SHA256, Oid: e.Oid, Size: e.Size})
+		} else if f.file(head.Root, diff.Path).Kind != NoEntry {
+			deletions = append(deletions, Change{Path: diff.Path})
+		}
+		if diff.Path == CardPath {
+			pull, _ := resolve(tx.View, c.Repo, PullRef(d.Num))
+			next.Card = pull.Card
+		}
+	}
+	if next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, append(deletions, additions...), nil); err != nil {
+		return gitobj.Oid{}, err
+	}
+	d.Status, d.Merge = Merged, next.ID
+	author := accounts.IdentityOf(tx.View, c.User).Name
+	if c.Comment != "" {
+		if _, err := addEvent(tx, c.Repo, &d, Event{Type: Commented, Author: author, Text: c.Comment}); err != nil {
+			return gitobj.Oid{}, err
+		}
+	}
+	_, err = addEvent(tx, c.Repo, &d, Event{Type: StatusChanged, Author: author, Text: string(Merged)})
+	return next.ID, err
+}

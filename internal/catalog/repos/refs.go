@@ -1,0 +1,296 @@
+package repos
+
+import (
+	"cmp"
+	"encoding/hex"
+	"regexp"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/format/gitobj"
+)
+
+// Ref is a branch, a tag or a pull request's head.
+type Ref struct {
+	Name    string // in full
+	Commit  gitobj.Oid
+	Message string `cbor:",omitempty"` // of a tag
+}
+
+// The names of refs.
+const (
+	BranchPrefix = "refs/heads/"
+	TagPrefix    = "refs/tags/"
+	PullPrefix   = "refs/pr/"
+	MainRef      = BranchPrefix + "main"
+)
+
+const maxRefs = 50_000 // in one repository
+
+// RevisionNotFound refuses a revision that names no commit.
+const RevisionNotFound catalog.Code = "RevisionNotFound"
+
+var refs = catalog.NewNamesTable[Ref](0x4a) // repository, name
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "CreateRef", CreateRef{})
+	catalog.RegisterCommand(catalog.V1, "DeleteRef", DeleteRef{})
+	catalog.RegisterCommand(catalog.V2, "SetBranch", SetBranch{})
+	catalog.RegisterQuery(catalog.V1, "ListRefs", ListRefs{})
+	catalog.RegisterQuery(catalog.V1, "Resolve", Resolve{})
+	catalog.RegisterQuery(catalog.V1, "MayCommit", MayCommit{})
+}
+
+func refKey(repo catalog.RepoID, name string) catalog.Key { return catalog.IDKey(repo).Str(name) }
+
+var errRevisionRemoved = catalog.Refuse(RevisionNotFound, "the revision has been removed")
+
+func noRevision(rev string) error {
+	return catalog.Refuse(RevisionNotFound, "there is no revision %.255q", rev)
+}
+
+func findRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
+	if rev == "" || rev == "HEAD" {
+		rev = MainRef
+	}
+	for _, prefix := range []string{BranchPrefix, TagPrefix, ""} {
+		if ref, ok := refs.Get(v, refKey(repo, prefix+rev)); ok {
+			return ref, true
+		}
+	}
+	return Ref{}, false
+}
+
+var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
+
+// resolve finds the commit named by a ref, or by a commit id that may be shortened.
+func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
+	if ref, ok := findRef(v, repo, rev); ok {
+		found, _ = commitByID(v, repo, ref.Commit)
+		return found, nil
+	}
+	if hexPattern.MatchString(rev) {
+		prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
+		for _, c := range commits.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
+			if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {
+				continue
+			}
+			if found.Seq != 0 {
+				return found, catalog.Refuse(RevisionNotFound, "more than one commit starts with %s", rev)
+			}
+			found = c
+		}
+	}
+	if found.Seq == 0 {
+		return found, noRevision(rev)
+	}
+	return found, nil
+}
+
+// commitTarget checks that the user may commit to rev, or open a pull request against it.
+func commitTarget(v *catalog.View, user catalog.UserID, id catalog.RepoID, rev string, newPull bool) (Repo, Ref, error) {
+	repo, err := openRepo(v, user, id, accounts.Read)
+	if err != nil {
+		return repo, Ref{}, err
+	}
+	ref, ok := findRef(v, id, rev)
+	switch {
+	case user == 0:
+		err = catalog.Refuse(catalog.Forbidden, "this needs a token")
+	case !ok:
+		err = catalog.Refuse(RevisionNotFound, "there is no branch %.255q", rev)
+	case strings.HasPrefix(ref.Name, BranchPrefix):
+		if !newPull && AccessOf(accounts.IdentityOf(v, user), repo) < accounts.Write {
+			err = catalog.Refuse(catalog.Forbidden, "you need write access to %s; without it, open a pull request with create_pr", repo.Name)
+		}
+	case newPull || !strings.HasPrefix(ref.Name, PullPrefix):
+		err = catalog.Refuse(catalog.Invalid, "%s is not a branch", ref.Name)
+	default:
+		d, _ := pullByRef(v, id, ref.Name)
+		if err = mayManage(v, user, repo, d.Author); err == nil && d.Status != Open {
+			err = catalog.Refuse(catalog.Invalid, "pull request %d is %s", d.Num, d.Status)
+		}
+	}
+	return repo, ref, err
+}
+
+func setRef(tx *catalog.Tx, repo catalog.RepoID, ref Ref) {
+	k := refKey(repo, ref.Name)
+	hold(tx, repo, commitObjectOf(ref.Commit))
+	if old, ok := refs.Get(tx.View, k); ok {
+		release(tx, repo, commitObjectOf(old.Commit))
+	}
+	refs.Put(tx, k, ref)
+}
+
+// addRef and dropRef leave it to the caller to store the repository's row.
+func addRef(tx *catalog.Tx, repo *Repo, ref Ref) error {
+	if repo.Refs++; repo.Refs > maxRefs {
+		return catalog.Refuse(catalog.Invalid, "a repository can have at most %d branches, tags and pull requests", maxRefs)
+	}
+	setRef(tx, repo.ID, ref)
+	return nil
+}
+
+func dropRef(tx *catalog.Tx, repo *Repo, ref Ref) {
+	repo.Refs--
+	refs.Delete(tx, refKey(repo.ID, ref.Name))
+	release(tx, repo.ID, commitObjectOf(ref.Commit))
+}
+
+// badRefName is git's rule, and also keeps out names that would read as another revision.
+var badRefName = regexp.MustCompile(`[\x00-\x20\x7f~^:?*\[\\\x{FFFD}]|\.\.|@\{|//|(^|/)\.|\.lock(/|$)|^[/-]|[/.]$|^refs/|^(|@|HEAD|[0-9a-fA-F]{40})$`)
+
+func refName(name string, tag bool) (own, twin string) {
+	if tag {
+		return TagPrefix + name, BranchPrefix + name
+	}
+	return BranchPrefix + name, TagPrefix + name
+}
+
+// CreateRef makes a branch or a tag at the revision From.
+type CreateRef struct {
+	User          catalog.UserID
+	Repo          catalog.RepoID
+	Tag           bool
+	Name          string
+	From, Message string
+	// Purges is Repo.Purges as it was when the caller found no purged file in a tag's revision.
+	Purges int `cbor:",omitzero" since:"2"`
+}
+
+// Apply implements Command.
+func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Write)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	from, err := resolve(tx.View, c.Repo, c.From)
+	switch own, twin := refName(c.Name, c.Tag); {
+	case len(c.Name) > maxPathPart || badRefName.MatchString(c.Name):
+		err = catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", c.Name)
+	case len(c.Message) > MaxMessage:
+		err = catalog.Refuse(catalog.Invalid, "a message can have at most %d bytes", MaxMessage)
+	case refs.Has(tx.View, refKey(c.Repo, own)):
+		err = catalog.Refuse(catalog.Exists, "%s already exists", own)
+	case refs.Has(tx.View, refKey(c.Repo, twin)):
+		err = catalog.Refuse(catalog.Invalid, "%s exists, and a branch and a tag cannot share a name", twin)
+	case err != nil:
+	case c.Tag && c.Purges != repo.Purges && tx.Version() >= catalog.V2:
+		err = errStaleCheck
+	default:
+		if tx.Version() >= catalog.V2 {
+			repo.RefsChanged = tx.Meta().LastCommand
+		}
+		err = addRef(tx, &repo, Ref{own, from.ID, c.Message})
+		putRepo(tx, repo)
+	}
+	return from.ID, err
+}
+
+// SetBranch is CreateRef for a branch that starts with no files and no history, or
+// that may exist already. With neither From nor Empty, one that exists stays as it is.
+type SetBranch struct {
+	User             catalog.UserID
+	Repo             catalog.RepoID
+	Name, From       string
+	Empty, Overwrite bool
+}
+
+// Apply returns the branch's head.
+func (c SetBranch) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	if c.Empty && c.From != "" {
+		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "an empty branch cannot have a starting point")
+	}
+	ref := BranchPrefix + c.Name
+	if !c.Overwrite || !refs.Has(tx.View, refKey(c.Repo, ref)) {
+		if id, err := (CreateRef{User: c.User, Repo: c.Repo, Name: c.Name, From: c.From}).Apply(tx); err != nil || !c.Empty {
+			return id, err
+		}
+	}
+	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Write)
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	if c.Empty {
+		return addCommit(tx, &repo, c.User, ref, emptyCommit()).ID, nil
+	}
+	head, err := resolve(tx.View, c.Repo, cmp.Or(c.From, ref))
+	if err != nil || c.From == "" {
+		return head.ID, err
+	}
+	setRef(tx, c.Repo, Ref{Name: ref, Commit: head.ID})
+	if repo.Modified, repo.RefsChanged = tx.Now, tx.Meta().LastCommand; ref == MainRef {
+		repo.Head, repo.Card = head.ID, head.Card
+	}
+	putRepo(tx, repo)
+	return head.ID, nil
+}
+
+// DeleteRef removes a branch or a tag. Commits that only it held go at the next cleanup pass.
+type DeleteRef struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+	Tag  bool
+	Name string
+}
+
+// Apply implements Command.
+func (c DeleteRef) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Write)
+	if err != nil {
+		return none, err
+	}
+	name, _ := refName(c.Name, c.Tag)
+	ref, ok := refs.Get(tx.View, refKey(c.Repo, name))
+	if !ok {
+		return none, noRevision(name)
+	} else if name == MainRef {
+		return none, catalog.Refuse(catalog.Forbidden, "the main branch cannot be deleted")
+	}
+	dropRef(tx, &repo, ref)
+	putRepo(tx, repo)
+	return none, nil
+}
+
+// ListRefs lists refs by name, without their messages. It may be cached by Versions.Names.
+type ListRefs struct{ Repo catalog.RepoID }
+
+// Run implements Query.
+func (q ListRefs) Run(v *catalog.View) (out []Ref, _ error) {
+	for _, ref := range refs.Scan(v, catalog.IDKey(q.Repo), nil) {
+		out = append(out, Ref{Name: ref.Name, Commit: ref.Commit})
+	}
+	return out, nil
+}
+
+// Resolve finds a revision's commit; "" is main. It may be cached by Versions.Names.
+type Resolve struct {
+	Repo catalog.RepoID
+	Rev  string
+}
+
+// Run implements Query.
+func (q Resolve) Run(v *catalog.View) (Commit, error) {
+	if !repoRows.Has(v, catalog.IDKey(q.Repo)) {
+		return Commit{}, ErrNoRepo
+	}
+	return resolve(v, q.Repo, q.Rev)
+}
+
+// MayCommit makes MakeCommit's checks of the caller and the branch, so that a
+// doomed upload fails before its bytes are sent. It may be cached by Versions.Names.
+type MayCommit struct {
+	User    catalog.UserID
+	Repo    catalog.RepoID
+	Rev     string
+	NewPull bool
+}
+
+// Run returns the branch's head.
+func (q MayCommit) Run(v *catalog.View) (Commit, error) {
+	_, ref, err := commitTarget(v, q.User, q.Repo, q.Rev, q.NewPull)
+	head, _ := commitByID(v, q.Repo, ref.Commit)
+	return head, err
+}

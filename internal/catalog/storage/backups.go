@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// Backup is a complete copy of the catalog on the hosts.
+type Backup struct {
+	ID    uint64    `json:"id"`
+	Time  time.Time `json:"time"`
+	Bytes int64     `json:"bytes"`
+	// LastID is Meta.LastID as it stands in the backup, which therefore names no later generation. Zero means unknown.
+	LastID uint64 `json:"-" cbor:"last_id,omitzero" since:"2"`
+	// Adopted means that the backup was taken by commands that have since been lost,
+	// so it may hold files that this catalog has never had.
+	Adopted bool `json:"-" cbor:"adopted,omitzero" since:"2"`
+}
+
+// Backups says which backups the hosts must keep. One that is older than Latest
+// and not in Kept never will be, so its pieces are condemned.
+type Backups struct {
+	Latest   uint64   // the last one begun, and the only one that can still finish
+	Kept     []Backup // oldest first
+	Restored bool     // the catalog has been restored, and no backup has finished since
+	// Abandoned means that Latest will never finish.
+	Abandoned bool `cbor:",omitzero" since:"2"`
+	// Unsearched is the end of a Gap in which backups may have been taken, until the hosts have been asked for them.
+	Unsearched uint64 `cbor:",omitzero" since:"2"`
+}
+
+func (b Backups) keeps(id uint64) bool {
+	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
+}
+
+// Condemned reports whether the pieces of a backup may be deleted.
+func (b Backups) Condemned(id uint64) bool {
+	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id)
+}
+
+// Unfinished reports whether Latest is still being written, as far as the catalog knows.
+func (b Backups) Unfinished() bool { return b.Latest != 0 && !b.Abandoned && !b.keeps(b.Latest) }
+
+// need reports whether a file of some backup may need a generation. No file of
+// this catalog has used the generation since Meta.LastID was lastUse.
+func (b Backups) need(gen, lastUse uint64) bool {
+	return b.Unsearched != 0 || b.Unfinished() && b.Latest <= lastUse || slices.ContainsFunc(b.Kept, func(k Backup) bool {
+		return (k.ID <= lastUse || k.Adopted) && (k.LastID == 0 || gen <= k.LastID)
+	})
+}
+
+var backups = catalog.NewTable[Backups](0x3f)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "BeginBackup", BeginBackup{})
+	catalog.RegisterCommand(catalog.V1, "FinishBackup", FinishBackup{})
+	catalog.RegisterCommand(catalog.V2, "AbandonBackup", AbandonBackup{})
+	catalog.RegisterCommand(catalog.V2, "AdoptBackups", AdoptBackups{})
+	catalog.RegisterQuery(catalog.V1, "GetBackups", GetBackups{})
+}
+
+// ReadBackups reads the list of backups.
+func ReadBackups(v *catalog.View) Backups {
+	b, _ := backups.Get(v, nil)
+	return b
+}
+
+// GetBackups is ReadBackups as a query.
+type GetBackups struct{}
+
+// Run implements Query.
+func (GetBackups) Run(v *catalog.View) (Backups, error) { return ReadBackups(v), nil }
+
+// BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one.
+type BeginBackup struct{ KeepFor time.Duration }
+
+// Apply refuses while the new number would condemn backups that have not been looked for.
+func (c BeginBackup) Apply(tx *catalog.Tx) (Backups, error) {
+	b := ReadBackups(tx.View)
+	if b.Unsearched != 0 {
+		return b, catalog.Refuse(AttemptClosed, "the hosts must first be asked which backups they have")
+	}
+	b.Latest, b.Abandoned = tx.NewID(), false
+	return putBackups(tx, b, c.KeepFor), nil
+}
+
+// FinishBackup records a backup that is whole on the hosts.
+type FinishBackup struct {
+	Backup  Backup
+	KeepFor time.Duration
+}
+
+// Apply refuses if another backup has begun since.
+func (c FinishBackup) Apply(tx *catalog.Tx) (Backups, error) {
+	b := ReadBackups(tx.View)
+	if c.Backup.ID != b.Latest {
+		return b, catalog.Refuse(AttemptClosed, "a later backup has begun")
+	}
+	if tx.Version() >= catalog.V2 && !b.Unfinished() {
+		return b, catalog.Refuse(AttemptClosed, "the backup has been given up or recorded already")
+	}
+	b.Kept, b.Restored = append(b.Kept, c.Backup), false
+	return putBackups(tx, b, c.KeepFor), nil
+}
+
+// AbandonBackup gives up a backup that has not finished, so that nothing is kept for its sake.
+type AbandonBackup struct{ ID uint64 }
+
+// Apply does nothing until the hosts have been searched, since lost commands may have finished the backup.
+func (c AbandonBackup) Apply(tx *catalog.Tx) (Backups, error) {
+	b := ReadBackups(tx.View)
+	if c.ID == b.Latest && b.Unfinished() && b.Unsearched == 0 {
+		b.Abandoned = true
+		backups.Put(tx, nil, b)
+	}
+	return b, nil
+}
+
+// AdoptBackups reports the backups that the hosts were found to have after a Gap.
+type AdoptBackups struct {
+	Gap   uint64 // Backups.Unsearched, from before the search
+	Found []Backup
+}
+
+// Apply keeps the backups that lost commands took, and forgets the ones that they deleted.
+func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
+	b := ReadBackups(tx.View)
+	if c.Gap == 0 || c.Gap != b.Unsearched {
+		return b, nil
+	}
+	found := Backups{Kept: slices.SortedFunc(slices.Values(c.Found), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
+	for _, k := range found.Kept {
+		if found.Latest = k.ID; !b.Condemned(k.ID) && !b.keeps(k.ID) && k.ID <= c.Gap {
+			k.Adopted = true
+			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
+		}
+	}
+	// Only hosts that have a later backup can show that an earlier one is gone.
+	b.Kept, b.Unsearched = slices.DeleteFunc(b.Kept, func(k Backup) bool { return found.Condemned(k.ID) }), 0
+	backups.Put(tx, nil, b)
+	return b, nil
+}
+
+// recentBackups is how many of the newest backups are kept however close together they are.
+const recentBackups = 3
+
+func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
+	if tx.Version() < catalog.V2 {
+		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
+	}
+	for len(b.Kept) > 1 && tx.Now.Sub(b.Kept[0].Time) >= keepFor {
+		b.Kept = b.Kept[1:]
+	}
+	b.Kept = thin(b.Kept, tx.Now, keepFor)
+	backups.Put(tx, nil, b)
+	return b
+}
+
+// thin drops a backup if its neighbours are no further apart than the newer of
+// them is old, nor than a seventh of keepFor. So backups lie further apart with
+// age, and the oldest is never far from keepFor.
+func thin(kept []Backup, now time.Time, keepFor time.Duration) []Backup {
+	for i := 1; i < len(kept)-recentBackups; {
+		older, newer := kept[i-1].Time, kept[i+1].Time
+		if newer.Sub(older) <= min(max(now.Sub(newer), time.Minute), keepFor/7) && !kept[i].Adopted {
+			kept = slices.Delete(kept, i, i+1)
+		} else {
+			i++
+		}
+	}
+	return kept
+}

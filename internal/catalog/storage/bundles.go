@@ -1,0 +1,150 @@
+// Package storage is the part of the catalog that says where bytes lie: nodes,
+// bundles, the pieces of each, and which backups the hosts keep.
+//
+// A bundle's hash stands for one Generation, which lists its staged copies and its
+// shards. Three rules keep them safe, and each is explained in one place:
+//
+//   - Node.Counts says which pieces add to a bundle's durability.
+//   - Attempt says when a piece may be deleted.
+//   - Gap says what changes when the catalog itself has lost commands.
+package storage
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+// bundleRow ties a hash to its current generation.
+type bundleRow struct {
+	Gen    uint64 `cbor:"1,keyasint"`
+	Refs   int64  `cbor:"2,keyasint"`           // committed files that use it
+	Single bool   `cbor:"3,keyasint,omitempty"` // it has one chunk
+}
+
+// NotDurable refuses a step that would rest on too few pieces. Staging the
+// bundles again cures it.
+const NotDurable catalog.Code = "NotDurable"
+
+var (
+	bundles     = catalog.NewTable[bundleRow](0x18) // hash
+	IdleBundles = catalog.NewTable[Idle](0x19)      // hash of a bundle with no references
+
+	// A one-chunk bundle's hash is its chunk's, so a manifest's verification
+	// hash proves nothing about it. This table says who has sent each.
+	singleUploaders = catalog.NewTable[struct{}](0x1a) // hash, user
+)
+
+func init() { catalog.RegisterQuery(catalog.V1, "GetBundles", GetBundles{}) }
+
+// CurrentGeneration is the generation that a hash stands for, or the zero Generation.
+func CurrentGeneration(v *catalog.View, hash xet.Hash) Generation {
+	b, _ := bundles.Get(v, hash[:])
+	g, _ := GenerationByID(v, b.Gen)
+	return g
+}
+
+// AllBundles reports whether the health of every bundle passes a test.
+func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
+	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(HealthOf(v, CurrentGeneration(v, h))) })
+}
+
+// IsReferenced reports whether a committed file uses the bundle.
+func IsReferenced(v *catalog.View, hash xet.Hash) bool {
+	b, _ := bundles.Get(v, hash[:])
+	return b.Refs > 0
+}
+
+// IsSingle reports whether the bundle has only one chunk.
+func IsSingle(v *catalog.View, hash xet.Hash) bool {
+	b, _ := bundles.Get(v, hash[:])
+	return b.Single
+}
+
+// UploadedSingle reports whether the user has sent this one-chunk bundle.
+func UploadedSingle(v *catalog.View, hash xet.Hash, user catalog.UserID) bool {
+	return singleUploaders.Has(v, catalog.Key(hash[:]).U64(uint64(user)))
+}
+
+// KeepBundle reports whether the bundle is stored, and takes it back from cleanup if it was retired.
+func KeepBundle(tx *catalog.Tx, hash xet.Hash) bool {
+	b, ok := bundles.Get(tx.View, hash[:])
+	if ok && b.Refs == 0 {
+		reviveBundle(tx, hash)
+	}
+	return ok
+}
+
+// reviveBundle gives an unreferenced bundle a whole grace period again.
+func reviveBundle(tx *catalog.Tx, hash xet.Hash) {
+	if row, ok := IdleBundles.Get(tx.View, hash[:]); ok && row.IsRetired() {
+		IdleBundles.Put(tx, hash[:], Idle{})
+		tx.DataChanged()
+	}
+}
+
+// RefBundles adds delta to the references of bundles that are known to exist.
+func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
+	for _, hash := range hashes {
+		b, ok := bundles.Get(tx.View, hash[:])
+		if !ok || b.Refs+delta < 0 {
+			panic("catalog: reference count of bundle " + hash.String() + " is broken")
+		}
+		if b.Refs == 0 {
+			reviveBundle(tx, hash)
+			IdleBundles.Delete(tx, hash[:])
+		}
+		if b.Refs += delta; b.Refs == 0 {
+			IdleBundles.Put(tx, hash[:], Idle{})
+		}
+		bundles.Put(tx, hash[:], b)
+	}
+}
+
+// Bundle is a hash's current generation. Ref.Gen is zero if there is none.
+type Bundle struct {
+	Ref     bundle.Ref
+	Retired bool // cleanup is about to delete it, so it must stay out of dedup answers
+	// Health and Placed change without advancing any version: ignore them in a cached answer.
+	Health Health
+	Placed bool
+}
+
+// BundleByHash looks a hash up.
+func BundleByHash(v *catalog.View, hash xet.Hash) Bundle {
+	g := CurrentGeneration(v, hash)
+	row, _ := IdleBundles.Get(v, hash[:])
+	return Bundle{g.Ref, row.IsRetired(), HealthOf(v, g), g.Placed}
+}
+
+// GetBundles looks hashes up.
+type GetBundles struct{ Hashes []xet.Hash }
+
+// Run answers in order.
+func (q GetBundles) Run(v *catalog.View) ([]Bundle, error) {
+	out := make([]Bundle, len(q.Hashes))
+	for i, hash := range q.Hashes {
+		out[i] = BundleByHash(v, hash)
+	}
+	return out, nil
+}
+
+// PrefetchGenerations reads ahead the bundles' current generations.
+func PrefetchGenerations(tx *catalog.Tx, hashes []xet.Hash) {
+	tx.Expect(2 * len(hashes))
+	keys := make([][]byte, len(hashes))
+	for i, hash := range hashes {
+		keys[i] = generations.RowKey(catalog.IDKey(bundles.Peek(tx, hash[:]).Gen))
+	}
+	tx.Prefetch(keys)
+}
+
+// BundleRowKeys names the bundles' rows for Tx.Prefetch.
+func BundleRowKeys(hashes []xet.Hash) (keys [][]byte) {
+	for _, hash := range hashes {
+		keys = append(keys, bundles.RowKey(hash[:]))
+	}
+	return keys
+}

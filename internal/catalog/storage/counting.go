@@ -1,0 +1,57 @@
+package storage
+
+import "granary/internal/catalog"
+
+// Counts reports whether a piece that the node holds adds to a bundle's durability.
+// It is the one definition: commits rest on the pieces that count, and repair
+// replaces those that do not.
+//
+// A restart is not a loss. If the node comes back on the same disk, what counted
+// before still counts, as it would if the node were absent.
+func (n Node) Counts(p Piece) bool {
+	return n.ID != 0 && !n.Lost && !p.Missing && (n.Verified || p.NodeStarts+n.Carried >= n.Starts)
+}
+
+// Proves reports whether a piece counts, and the node has shown that it
+// has it since it last started. The same disk may have been rolled back while the node
+// was down, so only such a piece justifies giving up another.
+func (n Node) Proves(p Piece) bool { return n.Counts(p) && (n.Verified || p.NodeStarts >= n.Starts) }
+
+func pieceProves(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Proves(p) }
+
+// ProvenHealth is HealthOf for a decision that frees or condemns something: see Node.Proves.
+func ProvenHealth(v *catalog.View, g Generation) (h Health) {
+	for at, p := range g.Pieces() {
+		switch {
+		case !pieceProves(v, *p):
+		case at.Index == CopyIndex:
+			h.Copies++
+		default:
+			h.Shards++
+		}
+	}
+	return h
+}
+
+// booted counts a start of the node, unless this boot id has been recorded already.
+// The disk is zero if the node's folder has no stamp, and before V2.
+func (n *Node) booted(boot, disk uint64) {
+	if boot == n.BootID && !n.Lost {
+		n.Disk = disk // a folder of the first release is stamped while its node runs
+		return
+	}
+	switch {
+	case disk == 0 || disk != n.Disk || n.Lost:
+		n.Carried = 0
+	case n.Verified:
+		n.Carried = n.Starts + 1
+	default:
+		n.Carried++
+	}
+	n.Verified = n.BootID == 0 // a node that never ran holds nothing to verify
+	n.BootID, n.Disk, n.Lost = boot, disk, false
+	n.Starts++
+}
+
+// doubt stops the node's pieces from counting until an inventory has found them.
+func (n *Node) doubt() { n.Starts, n.Carried, n.Verified = n.Starts+1, 0, false }

@@ -1,0 +1,275 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// Gap is a run of numbers that this catalog skipped, because commands that it
+// has lost may have issued them. Commands are lost by a restore, by accepting
+// the loss of most control nodes' disks, and by starting them from old disks.
+// Nothing shows the last of these, so every election among all members leaves a gap.
+//
+// Lost commands placed bundles and moved shards, and then deleted the pieces
+// that this catalog lists. So the rule of Attempt has one exception. A piece is
+// an orphan if its attempt is in a gap, or was open when one was left, and its
+// generation exists and does not list it. An orphan is not condemned, and
+// AdoptPieces can list it, once. From then on it is a piece like any other.
+type Gap struct {
+	From, To uint64 // both are in it
+	Era      uint64 // of the election that left it, or zero
+	Time     time.Time
+}
+
+var (
+	gaps          = catalog.NewTable[Gap](0x32).AddedIn(catalog.V2)      // To
+	lastGap       = catalog.NewTable[Gap](0x33).AddedIn(catalog.V2)      //
+	cutAttempts   = catalog.NewTable[struct{}](0x34).AddedIn(catalog.V2) // attempt that was open when a gap was left, and has had no result since
+	formerOrphans = catalog.NewTable[struct{}](0x35).AddedIn(catalog.V2) // generation, attempt, node, index
+	searchedNodes = catalog.NewTable[uint64](0x36).AddedIn(catalog.V2)   // node: the last gap for whose orphans it was searched
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "SkipIDs", SkipIDs{})
+	catalog.RegisterCommand(catalog.V1, "MarkRestored", MarkRestored{})
+	catalog.RegisterCommand(catalog.V1, "AdoptPieces", AdoptPieces{})
+	catalog.RegisterCommand(catalog.V2, "LeaveGap", LeaveGap{})
+	catalog.RegisterCommand(catalog.V2, "NodesSearched", NodesSearched{})
+}
+
+// A catalog issues shortGap numbers in some weeks, and longGap in some years.
+const shortGap, longGap = 1 << 28, 1 << 36
+
+// SkipIDs is what a cluster of version 1 has in place of LeaveGap.
+type SkipIDs struct{}
+
+// Apply implements Command.
+func (SkipIDs) Apply(tx *catalog.Tx) (struct{}, error) {
+	tx.Meta().LastID += shortGap
+	return struct{}{}, nil
+}
+
+// LeaveGap is each leader's first command after an election among all control nodes.
+type LeaveGap struct {
+	Era   uint64 // names that election
+	Lossy bool   // the operator has accepted that commands were lost
+}
+
+// Apply leaves one gap for each era.
+func (c LeaveGap) Apply(tx *catalog.Tx) (struct{}, error) {
+	switch {
+	case LastGap(tx.View).Era == c.Era:
+	case c.Lossy:
+		leaveGap(tx, c.Era, longGap)
+		distrust(tx)
+	default:
+		leaveGap(tx, c.Era, shortGap)
+	}
+	return struct{}{}, nil
+}
+
+// MarkRestored is the first step on a catalog restored from Backup, before any node serves it.
+type MarkRestored struct {
+	Backup Backup
+	Floor  uint64 // a number above any command that the lost catalog reached
+}
+
+// Apply also makes every gateway drop its cache.
+func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
+	if err := tx.Version().Allows(catalog.V2); err != nil {
+		return struct{}{}, err
+	}
+	b := ReadBackups(tx.View)
+	c.Backup.LastID = tx.Meta().LastID
+	b.Latest, b.Kept, b.Restored, b.Abandoned = c.Backup.ID, append(b.Kept, c.Backup), true, false
+	backups.Put(tx, nil, b)
+	tx.Meta().Versions = catalog.Versions{LastCommand: c.Floor, Names: c.Floor, Data: c.Floor}
+	leaveGap(tx, 0, longGap+c.Floor-min(c.Floor, tx.Meta().LastID))
+	distrust(tx)
+	return struct{}{}, nil
+}
+
+// leaveGap skips at least n numbers, and more the later it runs. The cluster may have been started
+// from this same state before, leaving no trace, and the gap must also cover what it issued then.
+func leaveGap(tx *catalog.Tx, era, n uint64) {
+	since := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	if last := LastGap(tx.View); last.To != 0 {
+		since = last.Time
+	}
+	n += uint64(max(tx.Now.Sub(since), 0)/time.Second) << 20
+	gap := Gap{tx.Meta().LastID + 1, tx.Meta().LastID + n, era, tx.Now}
+	tx.Meta().LastID = gap.To
+	gaps.Put(tx, catalog.IDKey(gap.To), gap)
+	lastGap.Put(tx, nil, gap)
+	for a := range Attempts(tx.View) {
+		cutAttempts.Put(tx, catalog.IDKey(a.ID), struct{}{})
+	}
+	b := ReadBackups(tx.View)
+	b.Unsearched = gap.To
+	backups.Put(tx, nil, b)
+}
+
+// distrust runs when commands are certain to have been lost. No piece counts until an inventory has
+// found it, no node's number is given out again, and clients forget their bundles.
+func distrust(tx *catalog.Tx) {
+	for _, n := range nodes.Scan(tx.View, nil, nil) {
+		changeNodes(tx, []catalog.NodeID{n.ID}, (*Node).doubt)
+	}
+	tx.Meta().LastNode += 1 << 14
+	tx.Meta().DedupEpoch = max(tx.Meta().DedupEpoch, tx.Meta().LastID)
+	NewDedupEpoch(tx)
+}
+
+// LastGap returns the newest gap, or the zero Gap.
+func LastGap(v *catalog.View) Gap {
+	gap, _ := lastGap.Get(v, nil)
+	return gap
+}
+
+// IssuedID picks one of the numbers that were really issued, passing over gaps.
+// A share of 0 gives the first, and 1 the last.
+func IssuedID(v *catalog.View, share float64) uint64 {
+	issued := v.Meta().LastID
+	for _, gap := range gaps.Scan(v, nil, nil) {
+		issued -= gap.To - gap.From + 1
+	}
+	id := uint64(share * float64(issued))
+	for _, gap := range gaps.Scan(v, nil, nil) {
+		if id >= gap.From {
+			id += gap.To - gap.From + 1
+		}
+	}
+	return id
+}
+
+// resultMayBeLost reports whether lost commands may have recorded the attempt's result.
+func resultMayBeLost(v *catalog.View, attempt uint64) bool {
+	if attempt > LastGap(v).To {
+		return false
+	}
+	for _, gap := range gaps.Scan(v, nil, catalog.IDKey(attempt)) {
+		return attempt >= gap.From || cutAttempts.Has(v, catalog.IDKey(attempt))
+	}
+	return false
+}
+
+// resultArrived notes the result of an open attempt. Its writer had no answer
+// from a lost command, so this catalog is the one that decides about its pieces.
+func resultArrived(tx *catalog.Tx, attempt uint64) {
+	if k := catalog.IDKey(attempt); cutAttempts.Has(tx.View, k) {
+		cutAttempts.Delete(tx, k)
+	}
+}
+
+func orphanKey(at Location) catalog.Key {
+	return catalog.IDKey(at.Gen).U64(at.Attempt).U64(uint64(at.Node)).Bytes([]byte{at.Index})
+}
+
+// IsOrphan reports whether a piece is an orphan, as Gap defines it.
+func IsOrphan(v *catalog.View, at Location) bool {
+	return resultMayBeLost(v, at.Attempt) && generations.Has(v, catalog.IDKey(at.Gen)) && !formerOrphans.Has(v, orphanKey(at))
+}
+
+// isSpared reports whether a piece that no generation lists must stay all the same:
+// it is an orphan, or its generation is known only to a backup that lost commands took.
+func isSpared(v *catalog.View, at Location) bool {
+	return IsOrphan(v, at) || resultMayBeLost(v, at.Gen) && !generations.Has(v, catalog.IDKey(at.Gen)) && ReadBackups(v).need(at.Gen, 0)
+}
+
+// WantsOrphan reports whether AdoptPieces would list the piece.
+func WantsOrphan(v *catalog.View, at Location) bool {
+	_, ok := withOrphan(v, at)
+	return ok
+}
+
+// withOrphan returns the piece's generation with the piece listed, unless that
+// would displace one that counts. The failure domain's cap does not apply: the
+// shard may be needed to rebuild the others, and repair moves it afterwards.
+func withOrphan(v *catalog.View, at Location) (g Generation, ok bool) {
+	g, _ = GenerationByID(v, at.Gen)
+	n := NodeByID(v, at.Node)
+	if !IsOrphan(v, at) || n.Lost {
+		return g, false
+	}
+	p := Piece{Node: n.ID, Attempt: at.Attempt, NodeStarts: n.Starts}
+	onNode := func(q Piece) bool { return q.Node == n.ID }
+	switch {
+	case n.Role == Stager && at.Index == CopyIndex:
+		if i := slices.IndexFunc(g.Copies, onNode); i >= 0 && pieceCounts(v, g.Copies[i]) {
+			return g, false
+		}
+		g.Copies = append(slices.DeleteFunc(g.Copies, onNode), p)
+	case n.Role == Host && at.Index < Shards:
+		if len(g.Shards) == 0 {
+			g.Shards = make(Pieces, Shards)
+		}
+		if pieceCounts(v, g.Shards[at.Index]) {
+			return g, false
+		}
+		if i := slices.IndexFunc(g.Shards, onNode); i >= 0 && i != int(at.Index) {
+			if !g.Shards[i].Missing {
+				return g, false
+			}
+			g.Shards[i] = Piece{} // the host lost that shard, and was later given this one
+		}
+		g.Shards[at.Index] = p
+	default:
+		return g, false
+	}
+	return g, true
+}
+
+// AdoptPieces lists orphans that have been read and found good.
+type AdoptPieces struct {
+	Found      []Location
+	NodeStarts map[catalog.NodeID]uint32 `cbor:"Lives,omitzero" since:"2"` // each node's Starts, from before the reads
+	// Spare names staged copies to condemn, which take room from uploads. That
+	// happens only if all 30 shards count. A spare shard stays with its generation.
+	Spare []Location `cbor:",omitzero" since:"2"`
+}
+
+// Apply returns how many pieces it listed. It closes their attempts, so that no piece enters twice.
+func (c AdoptPieces) Apply(tx *catalog.Tx) (adopted int, _ error) {
+	settle := func(at Location) {
+		attempts.Delete(tx, catalog.IDKey(at.Attempt))
+		formerOrphans.Put(tx, orphanKey(at), struct{}{})
+	}
+	for _, at := range c.Found {
+		starts, known := c.NodeStarts[at.Node]
+		if g, ok := withOrphan(tx.View, at); ok && known && starts == NodeByID(tx.View, at.Node).Starts {
+			old, _ := GenerationByID(tx.View, at.Gen)
+			changeGeneration(tx, old, g)
+			settle(at)
+			adopted++
+		}
+	}
+	for _, at := range c.Spare {
+		if g, _ := GenerationByID(tx.View, at.Gen); at.Index == CopyIndex && IsOrphan(tx.View, at) && HealthOf(tx.View, g).Shards == Shards {
+			settle(at)
+		}
+	}
+	return adopted, nil
+}
+
+// NodesSearched says that the nodes have had an inventory since the gap that
+// ends at Gap, and hold no orphan that is known to be of use.
+type NodesSearched struct {
+	Gap uint64
+	IDs []catalog.NodeID
+}
+
+// Apply implements Command.
+func (c NodesSearched) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, id := range c.IDs {
+		searchedNodes.Put(tx, catalog.IDKey(id), c.Gap)
+	}
+	return struct{}{}, nil
+}
+
+// IsSearched reports whether the node has been searched for the orphans of every gap.
+func IsSearched(v *catalog.View, id catalog.NodeID) bool {
+	gap, _ := searchedNodes.Get(v, catalog.IDKey(id))
+	return gap == LastGap(v).To
+}

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// supersession marks a generation that no hash stands for any more, because an
+// upload replaced it or cleanup deleted its bundle. A backup knows only that
+// generation's key, and a download under way knows only its number.
+//
+// So it stays a generation like any other, which is read, audited and repaired,
+// but is left out of the counters. Cleanup drops it once no backup needs it.
+// That follows from the order of commands: a backup needs it only if it was begun
+// by the time of LastUse, and numbers only rise.
+type supersession struct {
+	LastUse  uint64    // Meta.LastID when a file could last have used it
+	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
+}
+
+var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2) // generation
+
+// IsSuperseded reports whether a generation is kept only for backups and downloads under way.
+func IsSuperseded(v *catalog.View, gen uint64) bool { return superseded.Has(v, catalog.IDKey(gen)) }
+
+// replaceGeneration makes fresh the generation of its hash in place of old, which may be the zero Generation.
+// It returns the pieces that this condemns, which are none from version 2 on.
+func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Location) {
+	switch {
+	case old.Ref.Gen == 0:
+	case tx.Version() >= catalog.V2:
+		supersede(tx, old, supersession{tx.Meta().LastID, tx.Now})
+	default:
+		condemned = changeGeneration(tx, old, Generation{})
+	}
+	hash := fresh.Ref.Hash
+	b, _ := bundles.Get(tx.View, hash[:])
+	b.Gen = fresh.Ref.Gen
+	bundles.Put(tx, hash[:], b)
+	changeGeneration(tx, Generation{}, fresh)
+	return condemned
+}
+
+func supersede(tx *catalog.Tx, g Generation, s supersession) {
+	tally(tx, g, -1)
+	superseded.Put(tx, catalog.IDKey(g.Ref.Gen), s)
+	tx.DataChanged()
+}
+
+// dropGeneration deletes a generation for good, and returns its pieces.
+func dropGeneration(tx *catalog.Tx, g Generation) []Location {
+	k := catalog.IDKey(g.Ref.Gen)
+	condemned := changeGeneration(tx, g, Generation{})
+	if superseded.Has(tx.View, k) {
+		superseded.Delete(tx, k)
+	}
+	for orphan := range formerOrphans.Scan(tx.View, k, nil) {
+		formerOrphans.Delete(tx, orphan)
+	}
+	return condemned
+}
+
+// AnySuperseded reports whether sweepSuperseded has anything to look at.
+func AnySuperseded(v *catalog.View) bool {
+	_, found := superseded.First(v, nil)
+	return found
+}
+
+// SweepSuperseded is one step of the last part of a cleanup pass. It returns the pieces of the generations
+// that it dropped, the size of those that backups still need, and where to go on, which is nil at the end.
+func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (condemned []Location, forBackups int64, next catalog.Key) {
+	kept, rows, dropped := ReadBackups(tx.View), 0, 0
+	for k, s := range superseded.Scan(tx.View, nil, from) {
+		if rows++; rows > SweepRows || dropped == SweepDeletes || tx.Spent() {
+			return condemned, forBackups, k
+		}
+		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {
+		case kept.need(g.Ref.Gen, s.LastUse):
+			forBackups += int64(g.Ref.BodyLen)
+		case tx.Now.Sub(s.Replaced) >= grace:
+			condemned = append(condemned, dropGeneration(tx, g)...)
+			dropped++
+		}
+	}
+	return condemned, forBackups, nil
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V1, "OpenUpload", OpenUpload{})
+	catalog.RegisterCommand(catalog.V1, "RecordUpload", RecordUpload{})
+}
+
+// OpenUpload opens a generation, and its first attempt under the same number.
+type OpenUpload struct {
+	Hash  xet.Hash
+	Owner catalog.NodeID
+}
+
+// Upload is an open generation.
+type Upload struct {
+	Gen uint64
+	// Stored means that the bundle is durable already: the body needs checking but no staging.
+	Stored bool
+	// Weak is the bundle's generation if that can be read but is not durable. An
+	// upload of the very same bytes should add its copies to that one.
+	Weak *bundle.Ref `cbor:",omitzero" since:"2"`
+}
+
+// Apply implements Command.
+func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
+	id := tx.NewID()
+	openAttempt(tx, id, id, c.Owner)
+	g := CurrentGeneration(tx.View, c.Hash)
+	health := HealthOf(tx.View, g)
+	out := Upload{Gen: id, Stored: health.Durable()}
+	if tx.Version() >= catalog.V2 && health.Readable() && !out.Stored {
+		out.Weak = &g.Ref
+	}
+	return out, nil
+}
+
+// RecordUpload says that User sent the bundle, every chunk was checked, and it
+// is staged as the receipts say. The first generation recorded for a hash wins,
+// unless it is no longer durable. So the hash is durable after every upload.
+type RecordUpload struct {
+	Ref      bundle.Ref
+	Key      [32]byte
+	Single   bool
+	User     catalog.UserID
+	Receipts []Receipt
+}
+
+// Uploaded is the state of the hash after an upload.
+type Uploaded struct {
+	Ref       bundle.Ref // the generation that the hash now stands for
+	Condemned []Location // the pieces of the generation that lost, which the caller should delete
+}
+
+// Apply leaves the attempt open if it refuses with NotDurable.
+func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
+	hash, o := c.Ref.Hash, Outcome{c.Ref.Gen, c.Ref.Gen, c.Receipts}
+	if a, _ := attempts.Get(tx.View, catalog.IDKey(o.Attempt)); a.ID == 0 || a.Gen != a.ID {
+		return out, catalog.Refuse(AttemptClosed, "the upload of bundle %s took too long", hash)
+	}
+	attempts.Delete(tx, catalog.IDKey(o.Attempt))
+	resultArrived(tx, o.Attempt)
+
+	winner := CurrentGeneration(tx.View, hash)
+	if health := HealthOf(tx.View, winner); !health.Readable() || tx.Version() >= catalog.V2 && !health.Durable() {
+		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
+		if !HealthOf(tx.View, fresh).Durable() {
+			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)
+		}
+		b, exists := bundles.Get(tx.View, hash[:])
+		if !exists {
+			IdleBundles.Put(tx, hash[:], Idle{})
+		}
+		b.Single = c.Single
+		bundles.Put(tx, hash[:], b)
+		out.Condemned, winner = replaceGeneration(tx, winner, fresh), fresh
+	}
+	reviveBundle(tx, hash)
+	if c.Single {
+		singleUploaders.Put(tx, catalog.Key(hash[:]).U64(uint64(c.User)), struct{}{})
+	}
+	return Uploaded{winner.Ref, append(out.Condemned, unusedPieces(tx.View, o)...)}, nil
+}

@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// View is one consistent state. It is not safe for concurrent use.
+type View struct {
+	meter
+	reader pebble.Reader
+	meta   *Meta
+	memos  []any             // see Memo
+	rows   map[string][]byte // during a command, those read or written so far; nil if absent
+}
+
+// NewView reads from a snapshot or an indexed batch.
+func NewView(r pebble.Reader) *View { return &View{reader: r} }
+
+// Memo returns the view's one map of this type, in which a package may keep rows that it has decoded.
+func Memo[K comparable, V any](v *View) map[K]V {
+	for _, m := range v.memos {
+		if m, ok := m.(map[K]V); ok {
+			return m
+		}
+	}
+	m := map[K]V{}
+	v.memos = append(v.memos, m)
+	return m
+}
+
+func (v *View) read(k []byte) []byte {
+	value := v.load(k)
+	v.Charge(ReadPrice + len(k) + len(value))
+	return value
+}
+
+// load is read without the charge.
+func (v *View) load(k []byte) []byte {
+	if value, ok := v.rows[string(k)]; ok {
+		return value
+	}
+	value, closer, err := v.reader.Get(k)
+	if !errors.Is(err, pebble.ErrNotFound) {
+		check(err)
+		value = slices.Clone(value)
+		check(closer.Close())
+	}
+	if v.rows != nil {
+		v.rows[string(k)] = value
+	}
+	return value
+}
+
+// Tx is the state during one command, which sees its own writes.
+type Tx struct {
+	*View
+	// Now is the leader's clock. Safety never depends on it.
+	Now   time.Time
+	batch *pebble.Batch
+	undo  [][2][]byte // key and earlier value, nil if it had none
+}
+
+func newTx(b *pebble.Batch, now time.Time) *Tx {
+	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
+}
+
+func (tx *Tx) write(k, value []byte) {
+	old := tx.load(k)
+	tx.Charge(writePrice + len(k) + len(old) + len(value))
+	tx.undo = append(tx.undo, [2][]byte{k, old})
+	tx.set(k, value)
+}
+
+func (tx *Tx) set(k, value []byte) {
+	tx.rows[string(k)] = value
+	if value == nil {
+		check(tx.batch.Delete(k, nil))
+	} else {
+		check(tx.batch.Set(k, value, nil))
+	}
+}
+
+func (tx *Tx) rollBack() {
+	for _, u := range slices.Backward(tx.undo) {
+		tx.set(u[0], u[1])
+	}
+}

@@ -1,0 +1,57 @@
+// Package gitobj computes the ids that git would give to files, folders and commits.
+package gitobj
+
+import (
+	"crypto/sha1"
+	"encoding/hex"
+	"fmt"
+	"time"
+)
+
+// Oid is a git object id. Git's names are for clients only: pages and file
+// contents are stored under SHA-256, so a SHA-1 collision cannot swap them.
+type Oid [20]byte
+
+func (o Oid) String() string { return hex.EncodeToString(o[:]) }
+
+func hash(kind string, body []byte) Oid {
+	h := sha1.New()
+	fmt.Fprintf(h, "%s %d\x00", kind, len(body))
+	h.Write(body)
+	return Oid(h.Sum(nil))
+}
+
+// BlobOid is the id of a regular file with this content.
+func BlobOid(content []byte) Oid { return hash("blob", content) }
+
+// Pointer is what git holds in place of a large file.
+func Pointer(sum [32]byte, size int64) []byte {
+	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize %d\n", sum, size)
+}
+
+// AppendTreeEntry appends an entry as it stands in a tree object. A folder's name ends in a slash.
+func AppendTreeEntry(tree, name []byte, id Oid) []byte {
+	mode := "100644 "
+	if last := len(name) - 1; name[last] == '/' {
+		mode, name = "40000 ", name[:last]
+	}
+	tree = append(append(tree, mode...), name...)
+	return append(append(tree, 0), id[:]...)
+}
+
+// TreeOid is the id of a folder whose entries AppendTreeEntry has written in order.
+func TreeOid(tree []byte) Oid { return hash("tree", tree) }
+
+// CommitOid is the id of a commit with at most one parent. The author is a user's name.
+func CommitOid(tree, parent Oid, author string, made time.Time, summary, description string) Oid {
+	b := fmt.Appendf(nil, "tree %s\n", tree)
+	if parent != (Oid{}) {
+		b = fmt.Appendf(b, "parent %s\n", parent)
+	}
+	who := fmt.Sprintf("%s <%[1]s@users.granary.invalid> %d +0000", author, made.Unix())
+	b = fmt.Appendf(b, "author %s\ncommitter %[1]s\n\n%s\n", who, summary)
+	if description != "" {
+		b = fmt.Appendf(b, "\n%s\n", description)
+	}
+	return hash("commit", b)
+}
