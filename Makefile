@@ -36,6 +36,7 @@ $(GRANARY_VENVS)/%/bin/hf: | test/clients/%.txt
 # Each package under test/ starts whole clusters, so those take turns.
 test: clients
 	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
+	go test ./internal/catalog -run "LargestFile|LargeHonest"
 	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 

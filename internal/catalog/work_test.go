@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -169,80 +168,6 @@ func TestEntryOverItsAllowanceLeavesNoTraceAndRunsOnceLater(t *testing.T) {
 		if made, err := send(allowance); err != nil || made.Pull != 1 {
 			t.Fatalf("with %d: %+v, %v", allowance, made, err)
 		}
-	}
-}
-
-// Every step that handles a file whole must fit the largest, or cleanup would stop at it for good.
-func TestLargestFileFitsEveryStep(t *testing.T) {
-	t.Parallel()
-	r := catalogtest.New(t)
-	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, files.MaxFileBundles)
-	change := record(r, repo, "weights", hashes)
-	cost(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []repos.Change{change}})
-	r.Commit(repo, change)
-	catalogtest.Ask(r, files.GetFile{Repo: repo, SHA256: change.SHA256})
-	catalogtest.Ask(r, repos.FindFiles{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})
-	catalogtest.Ask(r, files.WeakBundles{Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})
-	copied := duplicate(r, repo, "admin/copy")
-
-	// The last bundle is lost, and the file is uploaded again in other bundles.
-	var lost storage.MarkPieces
-	g := storage.CurrentGeneration(r.View(), hashes[len(hashes)-1])
-	for at := range g.Pieces() {
-		lost.Missing = append(lost.Missing, at)
-	}
-	catalogtest.Do(r, lost)
-	heal := files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{bigFile("weights", storeBundles(r, files.MaxFileBundles))}}
-	if work := cost(r, heal); work > catalog.CommandBudget-4*catalog.StepWork {
-		t.Errorf("healing costs %d, which leaves no room for the rest of its batch", work)
-	}
-	catalogtest.Do(r, heal)
-	if len(catalogtest.Ask(r, files.LostFiles{Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})) != 0 {
-		t.Error("the file is still lost")
-	}
-
-	r.Commit(repo, repos.Change{Path: "weights"})
-	catalogtest.Do(r, repos.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
-	for catalogtest.Do(r, repos.Reclaim{User: r.Admin, Repo: repo}).More {
-	}
-	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: copied})
-	if cleanUp(r); r.View().Meta().Bundles != 0 || r.View().Meta().LogicalBytes != 0 {
-		t.Errorf("cleanup left %+v", r.View().Meta())
-	}
-}
-
-func TestLargeHonestCommitsFit(t *testing.T) {
-	t.Parallel()
-	r := catalogtest.New(t)
-	repo := r.NewRepo("admin/model")
-	checkpoints := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "ten of 140 GB"}
-	for i := range 10 {
-		checkpoints.Changes = append(checkpoints.Changes, record(r, repo, fmt.Sprint("checkpoint-", i), storeBundles(r, bundlesIn140GB)))
-	}
-	cost(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "one of 140 GB", Changes: checkpoints.Changes[:1]})
-	cost(r, checkpoints)
-	catalogtest.Do(r, checkpoints)
-
-	// As many paths and folders as one commit can have, each path a file in a bundle of its own.
-	pull, upload := repos.MakeCommit{User: r.Admin, Repo: repo, NewPull: true, Summary: "samples"}, files.RecordFiles{Repo: repo, User: r.Admin}
-	for i, hash := range storeBundles(r, repos.MaxChanges) {
-		path := fmt.Sprintf("sample-%d/%s/image.png", i, strings.Repeat("x", 40))
-		upload.Files = append(upload.Files, bigFile(path, []xet.Hash{hash}))
-		pull.Changes = append(pull.Changes, repos.Change{Path: path, Kind: repos.Large, SHA256: upload.Files[i].SHA256, Size: -1})
-	}
-	catalogtest.Do(r, upload)
-	cost(r, pull)
-	made := catalogtest.Do(r, pull)
-	if thread := catalogtest.Ask(r, repos.GetDiscussion{Repo: repo, Num: made.Pull}); len(thread.Changes) != repos.MaxChanges {
-		t.Errorf("the pull request lists %d changes", len(thread.Changes))
-	}
-	cost(r, repos.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
-	catalogtest.Do(r, repos.Merge{User: r.Admin, Repo: repo, Num: made.Pull})
-	for _, id := range []catalog.RepoID{duplicate(r, repo, "admin/copy"), repo} {
-		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: id})
-	}
-	if cleanUp(r); r.View().Meta().Bundles != 0 {
-		t.Errorf("cleanup left %+v", r.View().Meta())
 	}
 }
 
