@@ -45,8 +45,8 @@ var plantedBugs = []struct {
 		}
 		made, err := withFiles(c, body.cmd, body.sums())`}}},
 	{name: "a reference does not save a bundle that was retired", breaks: KeepsUsed, edits: []edit{
-		{"ok && row.retired() {", "ok && row.retired() && false {"},
-		{"\t\t\tidleBundles.delete(tx, hash[:])", "if row, _ := idleBundles.get(tx.View, hash[:]); !row.retired() { idleBundles.delete(tx, hash[:]) }"},
+		{"ok && row.IsRetired() {", "ok && row.IsRetired() && false {"},
+		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
 		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
