@@ -25,7 +25,7 @@ const (
 type vitals struct {
 	storage.Node
 	health    rpc.Health
-	healthIn  uint32 // the Life in which the probe that brought health began
+	healthIn  uint32 // the node's Starts when the probe that brought health began
 	probed    bool   // it has answered or failed at least once
 	probing   bool
 	probeAt   time.Time // when the next probe is due
@@ -45,7 +45,7 @@ type vitals struct {
 	owesList   bool      // it was away, and may have missed deletes
 	unlistable time.Time // when it began to answer probes while failing its inventory
 
-	listedIn  uint32 // the Life in which it last had an inventory of its own
+	listedIn  uint32 // its Starts when it last had an inventory of its own
 	whyWrong  string // why its folder does not match the catalog, in this life
 	spared    int    // unlisted pieces that its last inventory left alone
 	site      string // its failure domain's canonical name

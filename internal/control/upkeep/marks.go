@@ -13,7 +13,7 @@ import (
 	"granary/internal/piece"
 )
 
-// recordFindings puts what a job learnt about pieces into the catalog. lives holds each node's Life as of the
+// recordFindings puts what a job learnt about pieces into the catalog. lives holds each node's Starts as of the
 // start of the job.
 func (l *leader) recordFindings(ctx context.Context, r leaderapi.Result, lives map[catalog.NodeID]uint32) error {
 	l.queue.writes.add(r.Written, time.Now())

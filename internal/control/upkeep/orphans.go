@@ -40,7 +40,7 @@ type orphans struct {
 // search is the progress of this leader's search of one node for orphans.
 type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
-	life       uint32                      // the node's Life at that inventory
+	life       uint32                      // the node's Starts at that inventory
 	overflowed bool                        // since then, an orphan was dropped because waiting was full
 	waiting    map[storage.Location]bool   // orphans that have yet to be adopted or found spare
 	damaged    map[storage.Location]uint32 // the life in which each was read

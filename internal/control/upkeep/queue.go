@@ -51,7 +51,7 @@ type task struct {
 	failedOn  []catalog.NodeID // the last few stagers on which it failed
 	worker    *worker
 	sent      bool
-	lives     map[catalog.NodeID]uint32 // the Life of each node to be checked, when the task was sent
+	lives     map[catalog.NodeID]uint32 // the Starts of each node to be checked, when the task was sent
 }
 
 func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
