@@ -21,7 +21,8 @@ type trial struct {
 
 // Each storm is followed by the next trial of each list.
 var allTrials = [][]trial{
-	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}, {"leave no spare", (*run).leaveNoSpare}},
+	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}, {"leave no spare", (*run).leaveNoSpare},
+		{"seal with bad memory", (*run).sealWithBadMemory}},
 	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping}},
 }
 
@@ -90,6 +91,35 @@ func (r *run) leaveNoSpare(context.Context) error {
 	undo, err := r.nemesis.leaveNoSpare(r.nemesis.shuffled("host")[wantShards-1:])
 	time.Sleep(2 * toTakeEffect)
 	return errors.Join(err, undo())
+}
+
+// sealWithBadMemory has files placed while bits flip in every stager, and then reads them from the
+// hosts. A shard of wrong bytes looks whole on the disk, and the workload's own repositories are
+// deleted too soon to show the loss. So these files go where nothing is deleted.
+func (r *run) sealWithBadMemory(ctx context.Context) error {
+	u := r.nemesis.user
+	undo, err := r.nemesis.flipMemory(r.cluster.Names("stager"))
+	if err != nil {
+		return err
+	}
+	pushes := make([]Event, 24)
+	for i := range pushes {
+		r.await(ctx, "a push works", func(ctx context.Context) error {
+			pushes[i] = r.probe(ctx, i%len(u.Endpoints), checkpoint.New(u.rng.Uint64(), 60e3, 3))
+			return pushes[i].failure()
+		})
+	}
+	if err := undo(); err != nil {
+		return err
+	}
+	r.awaitShards(ctx)
+	r.watcher.dropCaches(ctx)
+	for _, e := range pushes {
+		r.await(ctx, "a file that was placed with bad memory reads back", func(ctx context.Context) error {
+			return u.History.pull(ctx, u.anyGateway(e.Repo), e.ref(), e.Commit, false, nil).failure()
+		})
+	}
+	return nil
 }
 
 // loseQuorum kills three control nodes for longer than a stock client waits for the answer to a HEAD.
