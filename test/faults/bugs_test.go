@@ -53,6 +53,21 @@ var plantedBugs = []struct {
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
+	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
+		{"moving := c.rev() != at.ID.String(); {", "moving := false; {"}}},
+	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
+		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
+	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
+		{"ctx := r.Context()\n\t\tnext.ServeHTTP(w, r.WithContext(remote.ForClient(", "ctx := context.WithoutCancel(r.Context())\nnext.ServeHTTP(w, r.WithContext(remote.ForClient("},
+		{"\"net/http\"\n\n\t\"granary/internal/catalog/remote\"\n\t\"granary/internal/gateway/bulksend\"\n)", "\"context\"\n\"net/http\"\n\"granary/internal/catalog/remote\"\n\"granary/internal/gateway/bulksend\"\n)"},
+		{"closed = n != 0", "closed = n < 0"}}},
+	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
+		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
+		{"case !exists || sizes[", "case true || sizes["}}},
+	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
+		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
+	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
+		{"case tx.Version() >= V2:\n\t\ttx.supersede(", "case false:\n\t\ttx.supersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
 }
