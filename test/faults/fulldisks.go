@@ -37,8 +37,11 @@ func (n *nemesis) fillDisk(nodes []string) (func() error, error) {
 		n.outages.begin(last)
 		return errors.Join(n.cluster.Kill(last...), n.cluster.Revive(last...))
 	}
-	tried := make(chan error, 1)
-	go func() { tried <- restart() }()
+	tried := make(chan struct{})
+	go func() {
+		_ = restart() // a refusal is allowed
+		close(tried)
+	}()
 	select {
 	case <-tried:
 		time.Sleep(toTakeEffect)
