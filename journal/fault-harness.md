@@ -23,7 +23,7 @@ that was seen ends at its first sighting. The price is that a 412 is not judged.
 
 **Planted bugs are build overlays,** so the product has no switch for them and the checkout is never edited.
 
-## Planted bugs
+## Planted bugs in the first version
 
 All with seed 1. The table is of one run each, on the harness as it was before squashes and long absences were added. The count is of faults until the run stopped, at the end of a storm of 12.
 
@@ -38,7 +38,7 @@ All with seed 1. The table is of one run each, on the harness as it was before s
 | 4 | A commit is applied in two steps | 12 |
 | 5 | A reference does not save a retired bundle | 0: cleanup alone shows it |
 
-So the two storms in `make test` are a smoke test. Two of these eight need more than its 24 faults.
+So the two storms that `make test` then had were a smoke test. Two of these eight needed more than their 24 faults.
 
 `make planted` was run again on the code of `94fe4a6`, and stopped after five and a half minutes. Six were caught, in 12 to
 36 faults, at least one for each promise. The unchecked cache files and the unconfirmed leader had not been caught by then.
@@ -78,10 +78,10 @@ and a restart counts again (`f18d2ed`).
 the lowest priority on a busy machine, and no soak had ever sent a snapshot. A small catalog now keeps a short log
 (`9140e7a`), and the last soak below sent at least 33.
 
-The review found wrong answers that hundreds of faults had not. The storms use one honest client, one user, one branch
-and no operator's commands, so they say nothing about the rest.
+The review found wrong answers that hundreds of faults had not. The storms used one honest client, one user, one branch
+and no operator's commands, so they said nothing about the rest.
 
-## Runs
+## Runs of the first version
 
 On a shared 32-core machine with a load average of 55 to 230, and all folders on tmpfs. Harness and product both
 changed between runs.
@@ -101,3 +101,34 @@ changed between runs.
 
 That is 2,052 faults in runs that passed, 876 of them after the fix to repair. One more run was given up because the
 harness's own one-second deadline could not be met at a load average of 366; it has none there now. [The independent check](independent-check.md) ran `make soak` whole.
+
+## The second version
+
+`7bc04b9` passed those runs, and a second review still found 19 groups of faults in it. Each addition answers one that the
+storms could not have met.
+
+| Added | Why |
+|---|---|
+| Three releases of the stock client, with and without Xet, judged by their disks | They keep a cache and check no hash, so they can exit 0 with old or mixed bytes where the Go client fails |
+| A branch that moves several times a second, behind a proxy that delays and breaks plain GETs | A download is mixed only if the branch moves between its requests. All versions have one size, so no length gives it away |
+| Three users, an organisation and guests | Access was never tried under faults |
+| Branches, tags, squashes and purges | A tag was never the only thing that kept a file |
+| Flips in memory, dropped writes, flapping, swapped folders, clones, full disks, hung-up commits | Disks, memory and operators never erred in these ways |
+| A backup, storms, a long cut, and a restore | Nothing checked that what a backup names is still there |
+
+**Rare faults come from a deck.** Drawn by weight, some would not come up in a short run. Each storm takes the next
+four of 16, so the four storms of `make test` have them all.
+
+**Faults that need exact timing are trials,** which run alone between storms. Inside a storm, other faults usually stop the
+commits or reads that would show the bug. The unconfirmed leader went from 108 faults to 17, and the unchecked cache from
+48 to 35.
+
+**Wrong shards need a file that stays.** A shard that was sealed from flipped bytes looks whole in a listing. The deep
+check finds it, but recovery waits until that check passes, and deleting the repository also makes it pass. So one trial
+places files under flips in a repository that is never deleted, and reads them back.
+
+**Three loosened tests are as strict as before.** The cut-off test forbids any lost node. A planted bug has 240 faults,
+not 480. The heavy cluster gets as many storms as the others; its clients delete once they keep 768 MiB, which holds its
+folders near 4 GB.
+
+@@RESULTS@@

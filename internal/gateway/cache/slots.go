@@ -35,10 +35,19 @@ type slots struct {
 const (
 	slotStride      = 2 << 20
 	slotsPerMapping = 256
+	// fileLen is more than any machine's memory, and costs none. It is set once, at the
+	// start, because growing a file can fail, and the cache could not go on after that.
+	fileLen = 1 << 47
 )
 
 func newSlots() (slots, error) {
 	fd, err := unix.MemfdCreate("granary-cache", unix.MFD_CLOEXEC)
+	if err != nil {
+		return slots{}, err
+	}
+	if err = unix.Ftruncate(fd, fileLen); err != nil {
+		err = errors.Join(fmt.Errorf("the cache needs `ulimit -f unlimited`: %w", err), unix.Close(fd))
+	}
 	return slots{fd: fd, scrapped: make(chan struct{}, 1)}, err
 }
 
@@ -70,9 +79,6 @@ func mustHaveMemory(err error) {
 
 func (s *slots) grow() error {
 	const length = slotsPerMapping * slotStride
-	if err := unix.Ftruncate(s.fd, s.size+length); err != nil {
-		return err
-	}
 	region, err := unix.Mmap(s.fd, s.size, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
