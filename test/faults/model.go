@@ -43,7 +43,11 @@ func (m model) commitEvent(to ref) Event {
 
 // pushModel commits a new model. It returns the Commit event, or the event at which it stopped.
 func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event {
-	m, commit := modelOf(u.newMarker()), hubclient.Commit{Branch: to.name, Summary: "Push", Once: true}
+	return u.pushGivenModel(ctx, c, to, modelOf(u.newMarker()))
+}
+
+func (u user) pushGivenModel(ctx context.Context, c *hubclient.Client, to ref, m model) Event {
+	commit := hubclient.Commit{Branch: to.name, Summary: "Push", Once: true}
 	e := u.History.record(c, to.event(Upload), func(*Event) (err error) {
 		commit.Add, err = c.Upload(ctx, to.repo, []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)})
 		return err

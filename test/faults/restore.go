@@ -20,6 +20,17 @@ func (r *run) backUpAndGoOn(ctx context.Context) error {
 	push := func() {
 		r.await(ctx, "a push works", func(ctx context.Context) error { return r.probe(ctx, 0, cp).failure() })
 	}
+	// Another user is not told that the hub has these weights, and so sends their bundle again.
+	u := r.nemesis.user
+	pushWeights := func(owner string, m model) {
+		repo := u.repo(owner, "weights")
+		r.await(ctx, "a push works", func(ctx context.Context) error {
+			u.History.create(ctx, u.client(0, repo), repo)
+			return u.pushGivenModel(ctx, u.client(0, repo), mainOf(repo), m).failure()
+		})
+	}
+	first := modelOf(u.newMarker())
+	pushWeights("alice", first)
 	push()
 	r.awaitShards(ctx)
 	r.backup.began = now()
@@ -41,6 +52,7 @@ func (r *run) backUpAndGoOn(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(longEnough)
+	pushWeights("bob", model{u.newMarker(), first.weights})
 	push()
 	err := r.cluster.Heal()
 	r.recover(ctx)
