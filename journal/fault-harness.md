@@ -131,4 +131,57 @@ places files under flips in a repository that is never deleted, and reads them b
 not 480. The heavy cluster gets as many storms as the others; its clients delete once they keep 768 MiB, which holds its
 folders near 4 GB.
 
-@@RESULTS@@
+### Planted bugs
+
+One run each, with seed 1. The first twelve were one whole `make planted` on `ab0e490`. The others were added after it,
+with the trial of bad memory, and run in small groups. A storm has 16 faults, and two trials follow it.
+
+| Promise | Bug | Faults |
+|---|---|---|
+| 1 | Staging is freed at 29 shards | 16 |
+| 1 | A commit rests on two copies | 16 |
+| 2 | A shard that fails its check is used | 124 |
+| 2 | Rebuilt bytes do not meet the chunk table | 52 |
+| 2 | Cache files are not checked | 35 |
+| 3 | A gateway reuses a confirmation for 20 ms | 0 |
+| 3 | A leader answers without confirming that it leads | 17 |
+| 4 | A commit is applied in two steps | 16 |
+| 5 | A reference does not save a retired bundle | 16 |
+| 5 | A purge takes a file that a tag holds | 16 |
+| Recovery | A host that keeps nothing is not blamed | 36 |
+| Access | Any user may read a private repository | 16 |
+| 1 | A host sweeps another host's folder | 70 |
+| 2 | A plain download follows its branch | 16 |
+| 3 | An outage lets the stock client use its old copy | 18 |
+| 3 | A commit goes on after its client has hung up | 88 |
+| Recovery | Bytes that flip before they are sealed are stored | 71 |
+| 5 | An upload condemns the generation that a backup names | **Not caught yet** |
+
+The last one first passed unseen. The likely cause is that the owner's second push sent no bundle, so another user now sends
+the file. The next run ended on the damaged index below, before it could show anything.
+
+### What it found
+
+**A gateway died when its writes were refused.** The cache keeps pages in a file that exists only in memory, and grew it on
+demand. A limit on file size applies to that too, and the cache panics if it cannot grow. The same limit kept the panic out of the log, so
+this cause was found by reading, and shown by a unit test. The file now gets its whole length at the start.
+
+**A damaged piece of a backup is never mended. This is not fixed.** A storm damaged one host's copy of the index, the hub
+reported itself whole, and a restore that named only that host failed and asked for more hosts. Mending goes by the hosts' listings, and neither
+audits nor `fsck --deep` read a backup's pieces. So damage to its shards would also add up unseen.
+
+### Runs
+
+On the same machine, with a load average of up to 134.
+
+| Product | Run | Faults | Result |
+|---|---|---|---|
+| `ab0e490` | The storms of `make test`, seeds 1 and 2 | 88 | Passed |
+| `ab0e490` | Soak 5002 with domains, 5003, and 5005 heavy | 450 each | Passed, in 24 minutes. The fullest stager held 127 of 128 MiB |
+| `ab0e490` | Soak 5004: eight restores, seeds 5004 to 5039 | 384 | Passed |
+| `ab0e490` | Its ninth, 5044 | 16 | **A gateway ended by itself** |
+| `ab0e490` | Seed 1, with the trial of bad memory | 72 | Passed |
+| With the cache's fix | 5044 | 16 | The gateway lived. **The restore failed** on a damaged index |
+
+That soak had four of its five clusters, and no trial of bad memory. Its clients made 45,674 commits, and the stock
+clients 18,044 downloads.
