@@ -23,7 +23,7 @@ that was seen ends at its first sighting. The price is that a 412 is not judged.
 
 **Planted bugs are build overlays,** so the product has no switch for them and the checkout is never edited.
 
-## Planted bugs
+## Planted bugs in the first version
 
 All with seed 1. The table is of one run each, on the harness as it was before squashes and long absences were added. The count is of faults until the run stopped, at the end of a storm of 12.
 
@@ -38,7 +38,7 @@ All with seed 1. The table is of one run each, on the harness as it was before s
 | 4 | A commit is applied in two steps | 12 |
 | 5 | A reference does not save a retired bundle | 0: cleanup alone shows it |
 
-So the two storms in `make test` are a smoke test. Two of these eight need more than its 24 faults.
+So the two storms that `make test` then had were a smoke test. Two of these eight needed more than their 24 faults.
 
 `make planted` was run again on the code of `94fe4a6`, and stopped after five and a half minutes. Six were caught, in 12 to
 36 faults, at least one for each promise. The unchecked cache files and the unconfirmed leader had not been caught by then.
@@ -78,10 +78,10 @@ and a restart counts again (`f18d2ed`).
 the lowest priority on a busy machine, and no soak had ever sent a snapshot. A small catalog now keeps a short log
 (`9140e7a`), and the last soak below sent at least 33.
 
-The review found wrong answers that hundreds of faults had not. The storms use one honest client, one user, one branch
-and no operator's commands, so they say nothing about the rest.
+The review found wrong answers that hundreds of faults had not. The storms used one honest client, one user, one branch
+and no operator's commands, so they said nothing about the rest.
 
-## Runs
+## Runs of the first version
 
 On a shared 32-core machine with a load average of 55 to 230, and all folders on tmpfs. Harness and product both
 changed between runs.
@@ -101,3 +101,87 @@ changed between runs.
 
 That is 2,052 faults in runs that passed, 876 of them after the fix to repair. One more run was given up because the
 harness's own one-second deadline could not be met at a load average of 366; it has none there now. [The independent check](independent-check.md) ran `make soak` whole.
+
+## The second version
+
+`7bc04b9` passed those runs, and a second review still found 19 groups of faults in it. Each addition answers one that the
+storms could not have met.
+
+| Added | Why |
+|---|---|
+| Three releases of the stock client, with and without Xet, judged by their disks | They keep a cache and check no hash, so they can exit 0 with old or mixed bytes where the Go client fails |
+| A branch that moves several times a second, behind a proxy that delays and breaks plain GETs | A download is mixed only if the branch moves between its requests. All versions have one size, so no length gives it away |
+| Three users, an organisation and guests | Access was never tried under faults |
+| Branches, tags, squashes and purges | A tag was never the only thing that kept a file |
+| Flips in memory, dropped writes, flapping, swapped folders, clones, full disks, hung-up commits | Disks, memory and operators never erred in these ways |
+| A backup, storms, a long cut, and a restore | Nothing checked that what a backup names is still there |
+
+**Rare faults come from a deck.** Drawn by weight, some would not come up in a short run. Each storm takes the next
+four of 16, so the four storms of `make test` have them all.
+
+**Faults that need exact timing are trials,** which run alone between storms. Inside a storm, other faults usually stop the
+commits or reads that would show the bug. The unconfirmed leader went from 108 faults to 17, and the unchecked cache from
+48 to 35.
+
+**Wrong shards need a file that stays.** A shard that was sealed from flipped bytes looks whole in a listing. The deep
+check finds it, but recovery waits until that check passes, and deleting the repository also makes it pass. So one trial
+places files under flips in a repository that is never deleted, and reads them back.
+
+**Three loosened tests are as strict as before.** The cut-off test forbids any lost node. A planted bug has 240 faults,
+not 480. The heavy cluster gets as many storms as the others; its clients delete once they keep 768 MiB, which holds its
+folders near 4 GB.
+
+### Planted bugs
+
+One run each, with seed 1. The first twelve were one whole `make planted` on `ab0e490`. The others were added after it,
+with the trial of bad memory, and run in small groups. A storm has 16 faults, and two trials follow it.
+
+| Promise | Bug | Faults |
+|---|---|---|
+| 1 | Staging is freed at 29 shards | 16 |
+| 1 | A commit rests on two copies | 16 |
+| 2 | A shard that fails its check is used | 124 |
+| 2 | Rebuilt bytes do not meet the chunk table | 52 |
+| 2 | Cache files are not checked | 35 |
+| 3 | A gateway reuses a confirmation for 20 ms | 0 |
+| 3 | A leader answers without confirming that it leads | 17 |
+| 4 | A commit is applied in two steps | 16 |
+| 5 | A reference does not save a retired bundle | 16 |
+| 5 | A purge takes a file that a tag holds | 16 |
+| Recovery | A host that keeps nothing is not blamed | 36 |
+| Access | Any user may read a private repository | 16 |
+| 1 | A host sweeps another host's folder | 70 |
+| 2 | A plain download follows its branch | 16 |
+| 3 | An outage lets the stock client use its old copy | 18 |
+| 3 | A commit goes on after its client has hung up | 88 |
+| Recovery | Bytes that flip before they are sealed are stored | 71 |
+| 5 | An upload condemns the generation that a backup names | **Not caught yet** |
+
+The last one first passed unseen. The likely cause is that the owner's second push sent no bundle, so another user now sends
+the file. The next run ended on the damaged index below, before it could show anything.
+
+### What it found
+
+**A gateway died when its writes were refused.** The cache keeps pages in a file that exists only in memory, and grew it on
+demand. A limit on file size applies to that too, and the cache panics if it cannot grow. The same limit kept the panic out of the log, so
+this cause was found by reading, and shown by a unit test. The file now gets its whole length at the start.
+
+**A damaged piece of a backup is never mended. This is not fixed.** A storm damaged one host's copy of the index, the hub
+reported itself whole, and a restore that named only that host failed and asked for more hosts. Mending goes by the hosts' listings, and neither
+audits nor `fsck --deep` read a backup's pieces. So damage to its shards would also add up unseen.
+
+### Runs
+
+On the same machine, with a load average of up to 134.
+
+| Product | Run | Faults | Result |
+|---|---|---|---|
+| `ab0e490` | The storms of `make test`, seeds 1 and 2 | 88 | Passed |
+| `ab0e490` | Soak 5002 with domains, 5003, and 5005 heavy | 450 each | Passed, in 24 minutes. The fullest stager held 127 of 128 MiB |
+| `ab0e490` | Soak 5004: eight restores, seeds 5004 to 5039 | 384 | Passed |
+| `ab0e490` | Its ninth, 5044 | 16 | **A gateway ended by itself** |
+| `ab0e490` | Seed 1, with the trial of bad memory | 72 | Passed |
+| With the cache's fix | 5044 | 16 | The gateway lived. **The restore failed** on a damaged index |
+
+That soak had four of its five clusters, and no trial of bad memory. Its clients made 45,674 commits, and the stock
+clients 18,044 downloads.
