@@ -58,16 +58,15 @@ var plantedBugs = []struct {
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
 		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
-		{"ctx := r.Context()\n\t\tnext.ServeHTTP(w, r.WithContext(remote.ForClient(", "ctx := context.WithoutCancel(r.Context())\nnext.ServeHTTP(w, r.WithContext(remote.ForClient("},
-		{"\"net/http\"\n\n\t\"granary/internal/catalog/remote\"\n\t\"granary/internal/gateway/bulksend\"\n)", "\"context\"\n\"net/http\"\n\"granary/internal/catalog/remote\"\n\"granary/internal/gateway/bulksend\"\n)"},
+		{"conn := r.Context()\n", "conn := context.WithoutCancel(r.Context())\n"},
 		{"closed = n != 0", "closed = n < 0"}}},
 	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
 		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
-		{"case !exists || sizes[", "case true || sizes["}}},
+		{"case !seen.fits:", "case true:"}}},
 	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
-		{"case tx.Version() >= V2:\n\t\ttx.supersede(", "case false:\n\t\ttx.supersede("}}},
+		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
 }
