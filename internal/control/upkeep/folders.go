@@ -122,10 +122,10 @@ func (l *leader) judgeFolder(ctx context.Context, n storage.Node) (why string, e
 		return "", err
 	}
 	// A piece that its listed holder has too is a spare, which a placement sent to two nodes.
-	ours, misplaced, silent := e.own+e.replaced, map[string]int{}, map[catalog.NodeID]bool{}
+	ours, misplaced, witnesses := e.own+e.replaced, map[string]int{}, l.newWitnesses()
 	against := e.alien
 	for _, d := range e.elsewhere[:min(len(e.elsewhere), samplePieces)] {
-		if e.own > len(e.elsewhere)+e.alien || l.twinsInPlace(ctx, d, silent) {
+		if e.own > len(e.elsewhere)+e.alien || witnesses.haveTwins(ctx, d) {
 			ours++
 		} else {
 			against++

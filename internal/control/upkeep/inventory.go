@@ -134,6 +134,8 @@ func readWindow(v *catalog.View, role storage.Role, nodes []storage.Node, from u
 func (l *leader) compare(ctx context.Context, n storage.Node, w window) (found findings, err error) {
 	want := w.pieces[n.ID] // in order, as a node has at most one piece of a generation
 	var absent, back []storage.Location
+	strays := &straySweep{leader: l, node: n}
+	defer func() { found.strays, found.spared = strays.deleted, strays.spared }()
 	listing, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
 	for page, err := range l.pages(listing, n, piece.Range{FromGen: w.from, ToGen: w.to}) {
@@ -143,21 +145,17 @@ func (l *leader) compare(ctx context.Context, n storage.Node, w window) (found f
 		var d difference
 		want, d = mergePage(want, page)
 		absent, back = append(absent, locate(n.ID, d.lacks...)...), append(back, locate(n.ID, d.back...)...)
-		strays, spared, err := l.sortStrays(listing, n, d.extra)
-		if err != nil {
+		if err := strays.add(listing, d.extra); err != nil {
 			return found, err
 		}
-		deleted, err := l.deleteCondemned(listing, n, strays)
-		if found.strays, found.spared = found.strays+deleted, found.spared+spared; err != nil {
-			return found, err
-		}
-
 	}
 	if err := l.welcomeBack(ctx, n, back); err != nil {
 		return found, err
 	}
-	found.missing, err = l.markAbsent(ctx, absent)
-	return found, err
+	if found.missing, err = l.markAbsent(ctx, absent); err != nil {
+		return found, err
+	}
+	return found, strays.finish(ctx)
 }
 
 // startInventories starts the regular inventories of all nodes. It returns a step that gives a node one of its own

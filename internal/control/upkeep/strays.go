@@ -4,74 +4,101 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/piece"
 )
 
-// ampleShards is how many shards must be within reach for an unlisted piece of the same bundle to be worth nothing.
-const ampleShards = 2 * storage.ShardsNeeded
+const (
+	// ampleShards is how many shards must be there for an unlisted piece of the same bundle to be worth nothing.
+	ampleShards = 2 * storage.ShardsNeeded
 
-// sortStrays takes pieces that the catalog does not list on a node, and returns those that may be offered to
-// deleteCondemned. It holds back, and counts, any that could be the last means of rebuilding a bundle.
+	maxDoubts    = 1 << 13 // the most that one sweep holds; a later inventory finds the rest
+	doubtsAtOnce = 8
+)
+
+// ample reports whether a bundle with these pieces can do without any other.
+func ample(h storage.Health) bool { return h.Copies >= storage.Copies || h.Shards >= ampleShards }
+
+// straySweep decides about the pieces that a node holds and that the catalog does not list there. It does not
+// matter how they were found: give them to add, and then call finish.
 //
-// Being condemned is not enough. The catalog lists pieces by node, and a folder can be moved or copied to another
-// node.
-func (l *leader) sortStrays(ctx context.Context, n storage.Node, unlisted []piece.Info) (sweep []storage.Location, spared int, err error) {
-	if len(unlisted) == 0 {
-		return nil, 0, nil
-	}
-	var doubtful []sighting
-	p := l.picture.Load()
-	err = l.read(func(v *catalog.View) {
-		for _, have := range unlisted {
-			seen, g := identify(v, n.ID, have)
-			switch at, near := seen.at, health(&g, p.reaches); {
-			case !storage.IsCondemned(v, at):
-				sweep = append(sweep, at) // for deleteCondemned to turn down
-			case !seen.stored && at.Attempt <= storage.NodeByID(v, n.ID).Unexplained:
-				spared++
-			case !seen.fits:
-				sweep = append(sweep, at)
-			case near.Copies < storage.Copies && near.Shards < ampleShards:
-				spared++
-			case len(seen.twins) > 0:
-				doubtful = append(doubtful, seen)
-			default:
-				sweep = append(sweep, at)
-			}
-		}
-	})
-	ctx, cancel := context.WithTimeout(ctx, callTime) // what is left waits for the next inventory
-	defer cancel()
-	silent := map[catalog.NodeID]bool{}
-	for _, d := range doubtful {
-		if l.twinsInPlace(ctx, d, silent) {
-			sweep = append(sweep, d.at)
-		} else {
-			spared++
-		}
-	}
-	return sweep, spared, err
+// Being condemned is not enough to be deleted. A folder can be moved, copied or put back from an older copy while
+// its node runs, and the catalog goes on counting pieces that are gone. So a piece of a stored bundle goes only once
+// other nodes, asked after it was found, have said that they hold enough of that bundle.
+type straySweep struct {
+	*leader
+	node   storage.Node
+	doubts []doubt
+
+	deleted, spared int
 }
 
-// twinsInPlace asks the nodes of a piece's twins whether they have them now. The picture cannot
-// tell, since two folders may have been swapped after the last probe of one of them.
-// Nodes that fail are added to silent, and not asked again.
-func (l *leader) twinsInPlace(ctx context.Context, seen sighting, silent map[catalog.NodeID]bool) bool {
-	for _, at := range seen.twins {
-		n := l.picture.Load().node(at.Node)
-		if !n.up || silent[n.ID] {
-			return false
+// doubt is a condemned piece that could help to rebuild its generation.
+type doubt struct {
+	sighting
+	of storage.Generation
+}
+
+// add deletes the condemned pieces that can be of no use, and keeps the others for finish.
+func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
+	if len(unlisted) == 0 {
+		return nil
+	}
+	var useless []storage.Location
+	p := s.picture.Load()
+	if err := s.read(func(v *catalog.View) {
+		for _, have := range unlisted {
+			switch seen, g := identify(v, s.node.ID, have); {
+			case !storage.IsCondemned(v, seen.at):
+				s.noteOrphan(v, seen.at)
+			case !seen.stored && seen.at.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained:
+				s.spared++
+			case !seen.fits:
+				useless = append(useless, seen.at)
+			case !ample(health(&g, p.reaches)) || len(s.doubts) == maxDoubts:
+				s.spared++
+			default:
+				s.doubts = append(s.doubts, doubt{seen, g})
+			}
 		}
-		asking, cancel := context.WithTimeout(ctx, hubPatience)
-		page, err := l.list(asking, n.Node, piece.Range{FromGen: at.Gen, ToGen: at.Gen + 1})
-		cancel()
-		if silent[n.ID] = err != nil; err != nil || !slices.Contains(page.Pieces, piece.Info{Name: piece.NameAt(at), Size: seen.size}) {
-			return false
+	}); err != nil {
+		return err
+	}
+	return s.delete(ctx, useless)
+}
+
+// finish deletes the pieces whose bundles are shown to do without them. Any that it has no time for are spared.
+func (s *straySweep) finish(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	witnesses, needless := s.newWitnesses(), make([]bool, len(s.doubts))
+	var calls errgroup.Group
+	calls.SetLimit(doubtsAtOnce)
+	for i, d := range s.doubts {
+		calls.Go(func() error {
+			needless[i] = asking.Err() == nil && witnesses.haveTwins(asking, d.sighting) && witnesses.haveAmple(asking, d.of)
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	var pieces []storage.Location
+	for i, d := range s.doubts {
+		if needless[i] {
+			pieces = append(pieces, d.at)
+		} else {
+			s.spared++
 		}
 	}
-	return true
+	return s.delete(ctx, pieces)
+}
+
+func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) error {
+	deleted, err := s.deleteCondemned(ctx, s.node, pieces)
+	s.deleted += deleted
+	return err
 }
 
 // noteSpared keeps, for the operator, how many pieces an inventory left alone on each node.
@@ -83,8 +110,8 @@ func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.No
 	}
 }
 
-// deleteCondemned deletes those of the pieces that the catalog has condemned, and notes any orphans among the
-// others. Nothing else in this package deletes from a node.
+// deleteCondemned deletes those of the pieces that the catalog has condemned. Nothing else in this package deletes
+// from a node.
 func (l *leader) deleteCondemned(ctx context.Context, n storage.Node, pieces []storage.Location) (deleted int, _ error) {
 	if l.picture.Load().node(n.ID).wrongFolder {
 		return 0, nil
@@ -95,8 +122,6 @@ func (l *leader) deleteCondemned(ctx context.Context, n storage.Node, pieces []s
 			for _, at := range batch {
 				if storage.IsCondemned(v, at) {
 					names = append(names, piece.NameAt(at))
-				} else {
-					l.noteOrphan(v, at)
 				}
 			}
 		})
