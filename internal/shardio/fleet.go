@@ -57,6 +57,12 @@ func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
 		puts: newDirection("put"), gets: newDirection("get")}
 }
 
+// WritingAt makes a new fleet write shards as a cluster of that version does, and returns it.
+func (f *Fleet) WritingAt(version catalog.Version) *Fleet {
+	f.version = func() catalog.Version { return version }
+	return f
+}
+
 // Damaged reports whether err shows that a host lacks a shard or has wrong
 // bytes for it, as opposed to not answering.
 func Damaged(err error) bool {
