@@ -22,6 +22,7 @@ type census struct {
 	short          [storage.Shards]int64 // placed bundles, by the shards within reach
 	spoilt         int64                 // bundles that cannot be rebuilt, and that no committed file uses
 	exposed, lost  int64
+	unreadable     []uint64                 // generations with too few pieces that count
 	waiting, bytes int64                    // bundles that need repair, whether or not it can start, and their size
 	stuck          int64                    // of those, how many have no host to go to
 	draining       map[catalog.NodeID]int64 // pieces left
@@ -79,6 +80,9 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 			c.lost++
 		} else {
 			c.spoilt++
+		}
+		if !health(g, p.holds).Readable() && len(c.unreadable) < maxUnreadable {
+			c.unreadable = append(c.unreadable, g.Ref.Gen)
 		}
 		if job, ok := p.plan(g, leaderapi.Recheck); ok && len(c.rechecks) < maxWaiting/2 {
 			c.rechecks = append(c.rechecks, p.task(job))

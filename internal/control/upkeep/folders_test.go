@@ -30,9 +30,13 @@ func atEachVersion(t *testing.T, test func(*testing.T, *rig)) {
 }
 
 // seal places a bundle of real shards, and returns its generation.
-func (r *rig) seal() (g storage.Generation) {
+func (r *rig) seal() storage.Generation {
 	data := []byte(strings.Repeat(rand.Text(), 100))
-	g.Ref = bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}
+	return r.sealBytes(bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}, data)
+}
+
+func (r *rig) sealBytes(ref bundle.Ref, data []byte) (g storage.Generation) {
+	g.Ref = ref
 	g.Ref.Gen = must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{Hash: g.Ref.Hash})).Gen
 	rand.Read(g.Key[:])
 	var indexes []int

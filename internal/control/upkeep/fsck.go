@@ -35,6 +35,13 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
+	counted, err := l.recount(ctx)
+	if err == nil {
+		err = l.rescueAll(ctx, counted.unreadable)
+	}
+	if err != nil {
+		return r, err
+	}
 	for from := uint64(1); req.Deep && from != 0; {
 		var tasks []*task
 		p := l.picture.Load()

@@ -53,9 +53,11 @@ type leader struct {
 	census     atomic.Pointer[census]
 	counting   chan struct{} // held during a census
 	cleaning   chan struct{} // held during a cleanup pass
+	rescuing   chan struct{} // held during a round of rescues
 	orphans    *orphans
 
 	marks                       atomic.Int64 // grows whenever pieces are marked or cleared, which makes the last census out of date
+	spares                      atomic.Int64 // grows whenever an inventory spares pieces
 	rebuilt, audited, badPieces atomic.Int64
 
 	mu       sync.Mutex
@@ -68,7 +70,7 @@ type leader struct {
 func newLeader(ctx context.Context, cfg Config) *leader {
 	now := time.Now()
 	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
-		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), orphans: newOrphans(),
+		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), rescuing: make(chan struct{}, 1), orphans: newOrphans(),
 		live: newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
 }
 
@@ -123,6 +125,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	l.every(time.Second, "searching stagers for orphans", paced(func() error { return l.searchForOrphans(storage.Stager) }))
 	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(storage.Host) }))
 	l.every(time.Second, "adopting orphans", paced(func() error { return l.adoptOrphans(ctx) }))
+	l.every(5*tick, "rescuing lost bundles", l.rescuer())
 	l.every(time.Second, "auditing", l.auditor())
 	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
 	l.every(time.Second, "publishing metrics", l.publishMetrics)

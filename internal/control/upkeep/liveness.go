@@ -48,6 +48,7 @@ type vitals struct {
 	listedIn  uint32 // its Starts when it last had an inventory of its own
 	whyWrong  string // why its folder does not match the catalog, in this life
 	spared    int    // unlisted pieces that its last inventory left alone
+	swept     bool   // this leader has given it an inventory
 	site      string // its failure domain's canonical name
 	answersTo uint64 // the serial of the key with which it last answered
 

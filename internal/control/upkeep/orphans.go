@@ -239,14 +239,21 @@ func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g storag
 	}
 	l.orphans.copying.Lock()
 	defer l.orphans.copying.Unlock()
+	_, err := l.readCopy(ctx, g.Ref, at)
+	return err
+}
+
+// readCopy reads a staged copy, listed or not, and checks it against its chunk table.
+func (l *leader) readCopy(ctx context.Context, ref bundle.Ref, at storage.Location) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, g.Ref.Len())
+	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, ref.Len())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer body.Close()
-	return bundle.ReadStored(g.Ref, body, make([]byte, g.Ref.Len()))
+	stored := make([]byte, ref.Len())
+	return stored, bundle.ReadStored(ref, body, stored)
 }
 
 // orphanWarnings tells the operator that bundles which look lost may yet be found.

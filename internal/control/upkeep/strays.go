@@ -31,15 +31,9 @@ func ample(h storage.Health) bool { return h.Copies >= storage.Copies || h.Shard
 type straySweep struct {
 	*leader
 	node   storage.Node
-	doubts []doubt
+	doubts []sighting // condemned pieces that could help to rebuild their generations
 
 	deleted, spared int
-}
-
-// doubt is a condemned piece that could help to rebuild its generation.
-type doubt struct {
-	sighting
-	of storage.Generation
 }
 
 // add deletes the condemned pieces that can be of no use, and keeps the others for finish.
@@ -61,7 +55,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 			case !ample(health(&g, p.reaches)) || len(s.doubts) == maxDoubts:
 				s.spared++
 			default:
-				s.doubts = append(s.doubts, doubt{seen, g})
+				s.doubts = append(s.doubts, seen)
 			}
 		}
 	}); err != nil {
@@ -79,7 +73,7 @@ func (s *straySweep) finish(ctx context.Context) error {
 	calls.SetLimit(doubtsAtOnce)
 	for i, d := range s.doubts {
 		calls.Go(func() error {
-			needless[i] = asking.Err() == nil && witnesses.haveTwins(asking, d.sighting) && witnesses.haveAmple(asking, d.of)
+			needless[i] = asking.Err() == nil && witnesses.haveTwins(asking, d) && witnesses.haveAmple(asking, d.at.Gen)
 			return nil
 		})
 	}
@@ -101,11 +95,12 @@ func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) erro
 	return err
 }
 
-// noteSpared keeps, for the operator, how many pieces an inventory left alone on each node.
+// noteSpared keeps, for the operator and for rescues, how many pieces an inventory left alone on each node.
 func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.NodeID]error) {
 	for id, pieces := range spared {
 		if failed[id] == nil {
-			l.withVitals(id, func(v *vitals) { v.spared = pieces })
+			l.withVitals(id, func(v *vitals) { v.spared, v.swept = pieces, true })
+			l.spares.Add(int64(pieces))
 		}
 	}
 }

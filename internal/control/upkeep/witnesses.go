@@ -46,8 +46,12 @@ func (w *witnesses) haveTwins(ctx context.Context, seen sighting) bool {
 	return !slices.ContainsFunc(seen.twins, func(at storage.Location) bool { return !w.have(ctx, at, seen.size) })
 }
 
-// haveAmple reports whether enough of g's pieces are where g lists them. It does not wait for more than that.
-func (w *witnesses) haveAmple(ctx context.Context, g storage.Generation) bool {
+// haveAmple reports whether enough of a generation's pieces are where it lists them. It does not wait for more.
+func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
+	var g storage.Generation
+	if w.read(func(v *catalog.View) { g, _ = storage.GenerationByID(v, gen) }) != nil {
+		return false
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mu sync.Mutex

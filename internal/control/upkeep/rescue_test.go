@@ -1,0 +1,53 @@
+package upkeep
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
+	"granary/internal/format/erasure/erasuretest"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+	"granary/internal/shardio"
+)
+
+func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		for _, c := range []struct {
+			displaced, gone, wrong int
+			rescued                bool
+		}{{30, 0, 0, true}, {25, 20, 0, true}, {30, 19, 1, true}, {25, 21, 0, false}, {30, 20, 10, false}} {
+			frame := []byte(rand.Text())
+			table := bundle.Table(nil).Append(xet.ChunkHash(frame), frame, frame)
+			stored := append(frame, table...)
+			g := r.sealBytes(table.Ref(0, xet.ChunkHash(frame)), stored)
+			r.displace(g, c.displaced)
+			for i, at := range shardio.Locations(g)[:c.gone+c.wrong] {
+				if must.Do(r.disks[at.Node].Delete(piece.NameAt(at))); i >= c.gone {
+					shard := erasuretest.Flipped(g.Ref, g.Key, stored, 0)[i]
+					must.Get(r.disks[at.Node].Put(piece.Put{Name: piece.NameAt(at), Len: int64(len(shard))}, bytes.NewReader(shard)))
+				}
+			}
+			must.Get(r.fsck(r.ctx, leaderapi.FsckRequest{}))
+			if got := r.counting(g.Ref.Gen); got >= storage.ShardsNeeded != c.rescued {
+				t.Fatalf("%+v: %d shards count", c, got)
+			} else if !c.rescued {
+				continue
+			}
+			// A late order deletes the displaced shards.
+			for _, at := range shardio.Locations(g)[:c.displaced] {
+				must.Do(r.disks[at.Node].Delete(piece.NameAt(at)))
+			}
+			r.control.View(func(v *catalog.View) { g, _ = storage.GenerationByID(v, g.Ref.Gen) })
+			got := make([]byte, len(stored))
+			if _, err := r.shardReader(r.picture.Load()).Read(r.ctx, g, 0, got, nil); err != nil || !bytes.Equal(got, stored) {
+				t.Fatalf("%+v: the new shards give other bytes (%v)", c, err)
+			}
+		}
+	})
+}
