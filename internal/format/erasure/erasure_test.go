@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -125,9 +126,11 @@ func TestEveryWrongBlockIsNamed(t *testing.T) {
 	s := encode(t, 300, 56)
 	check := func(c *Coder, shard []byte, index int) {
 		t.Helper()
-		_, err := c.CheckShard(bytes.NewReader(shard), Shard{index, 5})
-		if bad, ok := errors.AsType[*BadShardError](err); !ok || bad.Index != index || !errors.Is(err, bundle.ErrCorrupt) {
-			t.Fatalf("got %v for a bad shard %d", err, index)
+		_, checked := c.CheckShard(bytes.NewReader(shard), Shard{index, 5})
+		for _, err := range []error{checked, c.CopyShard(io.Discard, bytes.NewReader(shard), Shard{index, 5}, 6)} {
+			if bad, ok := errors.AsType[*BadShardError](err); !ok || bad.Index != index || !errors.Is(err, bundle.ErrCorrupt) {
+				t.Fatalf("got %v for a bad shard %d", err, index)
+			}
 		}
 	}
 	for at := range s.shards[12] {
@@ -183,9 +186,16 @@ func TestFormatIsAsDocumented(t *testing.T) {
 func FuzzReadBlock(f *testing.F) {
 	s := encode(f, 100, 56)
 	f.Add(s.shards[4])
+	f.Add(s.shards[5])
+	f.Add(s.shards[4][:len(s.shards[4])-1])
 	f.Fuzz(func(t *testing.T, shard []byte) {
 		if _, err := s.CheckShard(bytes.NewReader(shard), Shard{4, 5}); err == nil && !bytes.HasPrefix(shard, s.shards[4]) {
 			t.Fatal("accepted a forged shard")
+		}
+		var copied bytes.Buffer
+		err := s.CopyShard(&copied, bytes.NewReader(shard), Shard{4, 5}, GenerationKey)
+		if (err == nil) != bytes.HasPrefix(shard, s.shards[4]) || !bytes.HasPrefix(s.shards[4], copied.Bytes()) {
+			t.Fatalf("copied %d bytes of a forged shard, or refused a good one: %v", copied.Len(), err)
 		}
 	})
 }
