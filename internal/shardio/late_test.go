@@ -133,3 +133,16 @@ func TestHostThatKeepsFailingIsTriedEverLessOften(t *testing.T) {
 		t.Fatalf("it rested for %v seconds", rests)
 	}
 }
+
+func TestFailuresAreNotReportedAsSlowness(t *testing.T) {
+	s, now := newScores(), time.Now()
+	s.usual = speed{latency: 0.001, pace: 1e-9}
+	s.end("bad", s.begin("bad", now), progress{}, true, now)
+	for seconds := range 120 {
+		for _, h := range s.report(now.Add(time.Duration(seconds) * time.Second)) {
+			if !h.Failing {
+				t.Fatalf("after %d s a host that only failed is called %.0f times slower", seconds, h.Slowness)
+			}
+		}
+	}
+}

@@ -153,8 +153,9 @@ func (s *scores) report(now time.Time) (slow []HostScore) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	describe := func(name string, v speed, penalty float64) HostScore {
+		failing := penalty >= min(failurePenalty, v.time(fullShard)) // a fading penalty may still be most of its slowness
 		return HostScore{name, time.Duration(v.latency * float64(time.Second)), int64(1 / v.pace),
-			(v.time(fullShard) + penalty) / s.usual.time(fullShard), penalty >= failurePenalty}
+			(v.time(fullShard) + penalty) / s.usual.time(fullShard), failing}
 	}
 	for name := range s.hosts {
 		h := s.current(name, now)
