@@ -102,6 +102,9 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 		if len(r.Unreached) > 0 {
 			t.row("Not counted, as they did not answer: " + some(r.Unreached))
 		}
+		for _, warning := range leaderapi.BackupWarnings(r.Backups) {
+			t.row(warning)
+		}
 		t.row(fmt.Sprintf("Checked %s in %s: %d lost, %d short of pieces; %s newly found.",
 			count(r.Files, "file"), count(r.Bundles, "bundle"), r.Lost, r.AtRisk, count(r.BadPieces, "bad piece")))
 	})

@@ -67,7 +67,7 @@ func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 		}
 		switch still := time.Since(progress); {
 		case sum > 0 && stuck == sum && still > stuckFor:
-			return fmt.Errorf("%s cannot move, because their bundles are lost or no other host may take them; the drain goes on if that changes. "+
+			return fmt.Errorf("%s cannot move, because their bundles or backups are lost or no other host may take them; the drain goes on if that changes. "+
 				"Bring hosts back or add some, or upload again the files that 'granary fsck' names. "+
 				"'granary remove --force' gives the pieces up", count(stuck, "piece"))
 		case still > remindEvery:

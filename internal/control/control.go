@@ -54,10 +54,10 @@ func Open(cfg Config) (*Node, error) {
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
-	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Settings: cfg.Upkeep})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
+	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
+		View: n.view, Applied: raft.Applied, Backups: n.backups, Settings: cfg.Upkeep})
 	return n, nil
 }
 

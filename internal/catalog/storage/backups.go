@@ -18,7 +18,12 @@ type Backup struct {
 	// Adopted means that the backup was taken by commands that have since been lost,
 	// so it may hold files that this catalog has never had.
 	Adopted bool `json:"-" cbor:"adopted,omitzero" since:"2"`
+	// Inherited means that the catalog has taken over the generations of this Adopted backup.
+	Inherited bool `json:"-" cbor:"inherited,omitzero" since:"2"`
 }
+
+// OwesGenerations reports whether the backup may know generations that nothing repairs: see InheritGenerations.
+func (b Backup) OwesGenerations() bool { return b.Adopted && !b.Inherited }
 
 // Backups says which backups the hosts must keep. One that is older than Latest
 // and not in Kept never will be, so its pieces are condemned.
@@ -30,6 +35,8 @@ type Backups struct {
 	Abandoned bool `cbor:",omitzero" since:"2"`
 	// Unsearched is the end of a Gap in which backups may have been taken, until the hosts have been asked for them.
 	Unsearched uint64 `cbor:",omitzero" since:"2"`
+	// InheritedAt is the number issued when generations were last inherited.
+	InheritedAt uint64 `cbor:",omitzero" since:"2"`
 }
 
 func (b Backups) keeps(id uint64) bool {

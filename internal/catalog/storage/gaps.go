@@ -175,7 +175,7 @@ func IsOrphan(v *catalog.View, at Location) bool {
 // isSpared reports whether a piece that no generation lists must stay all the same:
 // it is an orphan, or its generation is known only to a backup that lost commands took.
 func isSpared(v *catalog.View, at Location) bool {
-	return IsOrphan(v, at) || resultMayBeLost(v, at.Gen) && !generations.Has(v, catalog.IDKey(at.Gen)) && ReadBackups(v).need(at.Gen, 0)
+	return IsOrphan(v, at) || MayInherit(v, at.Gen) && ReadBackups(v).need(at.Gen, 0)
 }
 
 // WantsOrphan reports whether AdoptPieces would list the piece.
@@ -253,8 +253,8 @@ func (c AdoptPieces) Apply(tx *catalog.Tx) (adopted int, _ error) {
 	return adopted, nil
 }
 
-// NodesSearched says that the nodes have had an inventory since the gap that
-// ends at Gap, and hold no orphan that is known to be of use.
+// NodesSearched says that the nodes have had an inventory since the SearchRound
+// named by Gap, and hold no orphan that is known to be of use.
 type NodesSearched struct {
 	Gap uint64
 	IDs []catalog.NodeID
@@ -271,5 +271,5 @@ func (c NodesSearched) Apply(tx *catalog.Tx) (struct{}, error) {
 // IsSearched reports whether the node has been searched for the orphans of every gap.
 func IsSearched(v *catalog.View, id catalog.NodeID) bool {
 	gap, _ := searchedNodes.Get(v, catalog.IDKey(id))
-	return gap == LastGap(v).To
+	return gap == SearchRound(v)
 }

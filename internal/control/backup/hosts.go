@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog/storage"
@@ -36,6 +37,25 @@ func list(ctx context.Context, c piece.Client, host storage.Node) (pieces []piec
 	}
 	return pieces, nil
 }
+
+// onMost is onEach for work that can be done again. It does not wait long for the slowest hosts: once half have
+// answered, the others get a few times as long again.
+func onMost(ctx context.Context, hosts []storage.Node, call func(context.Context, storage.Node) error) []error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var answered atomic.Int64
+	began := time.Now()
+	return onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
+		err := call(ctx, host)
+		if err == nil && answered.Add(1) == int64(len(hosts)+1)/2 {
+			time.AfterFunc(max(3*time.Since(began), time.Second), cancel)
+		}
+		return err
+	})
+}
+
+// fanOut is onEach or onMost.
+type fanOut func(context.Context, []storage.Node, func(context.Context, storage.Node) error) []error
 
 // onEach runs call for every host, many at once, and gives each callTimeout. The errors are in the hosts' order.
 func onEach(ctx context.Context, hosts []storage.Node, call func(context.Context, storage.Node) error) []error {

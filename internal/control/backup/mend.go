@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -13,34 +16,46 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/erasure"
+	"granary/internal/piece"
+	"granary/internal/shardio"
 )
 
-// tend looks after the backups that exist, until ctx ends. It mends them when
-// a host has been lost, restarted, added or set to drain, and also every hour.
+const tendEvery = 200 * time.Millisecond
+
+// tend looks after the backups that exist, until ctx ends. It mends them as soon as a backup is added or dropped, or
+// a host has been lost, restarted, added or set to drain. It also does so every hour, and sooner after a failure.
 func (w *Writer) tend(ctx context.Context) {
-	var mended []storage.Node
-	var mendedAt time.Time
-	for pause := time.Duration(0); clock.Sleep(ctx, pause) == nil; {
-		began := time.Now()
+	var seenHosts []storage.Node
+	var seenState storage.Backups
+	var wasWriting bool
+	var due time.Time
+	for failures := 0; clock.Sleep(ctx, tendEvery) == nil; {
+		writing := w.writing.Load()
 		state, hosts, err := w.local()
-		if err == nil && (state.Unsearched != 0 || state.Unfinished() && w.cfg.Cluster.Version() >= catalog.V2) {
+		if slices.Equal(hosts, seenHosts) && reflect.DeepEqual(state, seenState) && writing == wasWriting && time.Now().Before(due) {
+			continue
+		}
+		seenHosts, seenState, wasWriting = hosts, state, writing
+		if !writing && (state.Unsearched != 0 || state.Unfinished() && w.cfg.Cluster.Version() >= catalog.V2) {
 			w.taking.Lock()
-			state, err = w.settle(ctx)
+			_, err = w.settle(ctx)
 			w.taking.Unlock()
 		}
-		if err == nil && len(state.Kept) > 0 && (!slices.Equal(hosts, mended) || time.Since(mendedAt) > usualPeriod) {
-			if err = w.mend(ctx, state); err == nil {
-				mended, mendedAt = hosts, began
-			}
-		}
-		// Among many hosts, one has always just restarted. So the pause grows with the time that mending takes.
-		next := min(max(10*time.Since(began), 200*time.Millisecond), retryAfter)
-		if err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, w.Mend(ctx)); err == nil {
+			failures, due = 0, time.Now().Add(usualPeriod)
+		} else if ctx.Err() == nil {
 			slog.Warn("looking after the catalog's backups failed", "err", err)
-			next = min(max(2*pause, time.Second), time.Minute)
+			failures++
+			due = time.Now().Add(clock.Doubling(time.Second, time.Minute)(failures))
 		}
-		pause = next
 	}
+}
+
+func idsOf(kept []storage.Backup) (ids []uint64) {
+	for _, b := range kept {
+		ids = append(ids, b.ID)
+	}
+	return ids
 }
 
 // settle brings the catalog's list of backups up to date. It adopts those that lost commands took, and abandons
@@ -68,7 +83,7 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	all, up := w.hosts()
 	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
 	s := newSurvey(w.store, w.cfg.Secret)
-	if answered := s.ask(ctx, up); 2*answered < len(all) && answered < storage.Shards {
+	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
 		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
 	}
 	for _, id := range s.openIndexes(ctx) {
@@ -84,47 +99,111 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	return found, ctx.Err()
 }
 
-// mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
-func (w *Writer) mend(ctx context.Context, state storage.Backups) (failure error) {
+// Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
+// It renews the Report as it goes, also if it fails.
+func (w *Writer) Mend(ctx context.Context) (failure error) {
+	w.mending.Lock()
+	defer w.mending.Unlock()
+	state, _, err := w.local()
+	if err != nil || len(state.Kept) == 0 {
+		return err
+	}
 	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
 		return err
 	}
-	_, up := w.hosts()
+	all, up := w.hosts()
 	s := newSurvey(w.store, w.cfg.Secret)
-	s.ask(ctx, up)
+	if answered := s.ask(ctx, onMost, up); answered < len(up) {
+		failure = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
+	}
+	maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return state.Condemned(name.Gen &^ Reserved) })
+	maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return state.Condemned(id) })
+	maps.Copy(s.indexes, w.indexes)
 	s.openIndexes(ctx)
-	for _, kept := range slices.Backward(state.Kept) {
-		x, ok := s.indexes[kept.ID]
-		if !ok {
-			failure = errors.Join(failure, fmt.Errorf("no host gives the index of backup %d", kept.ID))
-			continue
+	w.indexes = s.indexes
+
+	layouts := make([]layout, len(state.Kept))
+	for i, kept := range state.Kept {
+		layouts[i].Backup = kept
+		for segment := range s.indexes[kept.ID].Segments {
+			g, _ := w.shortfall(s, s.indexes[kept.ID], segment)
+			layouts[i].segments = append(layouts[i].segments, g.Shards)
 		}
-		for segment := range x.Segments {
-			if err := w.mendSegment(ctx, s, x, segment); err != nil {
-				failure = errors.Join(failure, fmt.Errorf("backup %d, part %d: %w", x.ID, segment+1, err))
-				break
+	}
+	publish := func(settled bool) {
+		if ctx.Err() == nil { // or hosts would be blamed for calls that were cut short
+			w.report.Store(w.Report().next(layouts, all, s.asked, settled))
+		}
+	}
+	publish(false)
+	defer func() { publish(w.keepsOnly(state.Kept)) }()
+	for i, kept := range slices.Backward(state.Kept) {
+		if err := w.mendBackup(ctx, s, &layouts[i]); err != nil {
+			failure, layouts[i].stuck = errors.Join(failure, fmt.Errorf("backup %d: %w", kept.ID, err)), true
+		}
+		publish(false)
+	}
+	// Each host takes the indexes at its own pace, and one that is cut short gets the rest next time.
+	sealed := map[uint64][]byte{}
+	for _, kept := range state.Kept {
+		if x, ok := s.indexes[kept.ID]; ok {
+			sealed[kept.ID] = x.seal(w.cfg.Secret)
+		}
+	}
+	up = slices.DeleteFunc(up, func(n storage.Node) bool { return !s.asked[n.Name] })
+	errs := onMost(ctx, up, func(ctx context.Context, host storage.Node) (err error) {
+		for id, index := range sealed {
+			if err == nil && !slices.ContainsFunc(s.holdings[indexName(id)], func(h holding) bool { return h.host.ID == host.ID }) {
+				err = w.putIndex(ctx, host, id, index)
 			}
 		}
-		holders := s.holdings[indexName(x.ID)]
-		w.spread(ctx, x, slices.DeleteFunc(slices.Clone(up), func(n storage.Node) bool {
-			return !s.asked[n.Name] || slices.ContainsFunc(holders, func(h holding) bool { return h.host.ID == n.ID })
-		}))
+		return err
+	})
+	return errors.Join(failure, cmp.Or(errs...))
+}
+
+// keepsOnly reports whether these are all the backups, with no other being written or looked for.
+func (w *Writer) keepsOnly(kept []storage.Backup) bool {
+	if w.writing.Load() { // asked first, since a backup is recorded before this turns false
+		return false
+	}
+	state, _, err := w.local()
+	return err == nil && state.Unsearched == 0 && slices.Equal(idsOf(state.Kept), idsOf(kept))
+}
+
+// mendBackup goes on after a segment fails, since each of the others may be about to lose a shard.
+func (w *Writer) mendBackup(ctx context.Context, s *survey, l *layout) (failure error) {
+	x, ok := s.indexes[l.ID]
+	if !ok {
+		return errors.New("no host gives its index")
+	}
+	for segment := range x.Segments {
+		var err error
+		if l.segments[segment], err = w.mendSegment(ctx, s, x, segment); err != nil && failure == nil {
+			failure = fmt.Errorf("part %d: %w", segment+1, err)
+		}
 	}
 	return failure
 }
 
-func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment int) error {
-	if _, wanted := w.shortfall(s, x, segment); len(wanted) == 0 {
-		return nil
+// mendSegment returns where the segment's shards lie afterwards, also if it fails.
+func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment int) (storage.Pieces, error) {
+	g, wanted := w.shortfall(s, x, segment)
+	if len(wanted) == 0 {
+		return g.Shards, nil
 	}
-	data, err := s.read(ctx, w.fleet, x, segment, make([]byte, x.Segments[segment].Ref.BodyLen))
-	if err != nil {
-		return err
+	if len(shardio.Locations(s.locate(x, segment))) < storage.ShardsNeeded {
+		return g.Shards, shardio.ErrUnreadable
 	}
-	if g, wanted := w.shortfall(s, x, segment); len(wanted) > 0 { // the read may have found more
-		_, err = w.fleet.Place(ctx, g, segmentAttempt(segment), data, wanted)
+	data, err := s.read(ctx, w.fleet, x, segment, make([]byte, g.Ref.BodyLen))
+	if g, wanted = w.shortfall(s, x, segment); err != nil || len(wanted) == 0 { // the read may have found more
+		return g.Shards, err
 	}
-	return err
+	placed, err := w.fleet.Place(ctx, g, segmentAttempt(segment), data, wanted)
+	for _, r := range placed.Receipts {
+		g.Shards[r.Index] = storage.Piece{Node: r.Node}
+	}
+	return g.Shards, err
 }
 
 // shortfall returns a segment as it lies now, and the shards to write. Like a

@@ -45,15 +45,16 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	}
 	r.Progress("Restoring backup %d, taken at %s.", x.ID, x.Time.Format(time.RFC3339))
 
-	state, w := io.Pipe()
-	var download sync.WaitGroup
-	defer download.Wait()
-	defer state.Close()
-	download.Go(func() { w.CloseWithError(r.download(ctx, s, hosts, x, w)) })
+	state, stop := s.rows(ctx, s.reader(hosts), x, func(part int) { r.Progress("Read part %d of %d.", part, len(x.Segments)) })
+	defer stop()
 	floor := floorFor(x.ID, time.Now())
-	return x.Backup, consensus.Restore(r.Dir, catalog.Machine{}, consensus.ReadState(state), floor, func(db *pebble.DB) error {
+	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		return r.amend(db, x.Backup, hosts, floor)
 	})
+	if errors.Is(err, errUnread) {
+		err = fmt.Errorf("%w; start more hosts, name more with --hosts, or choose another backup with --backup", err)
+	}
+	return x.Backup, err
 }
 
 // amend brings the restored catalog up to this release's version, marks it as having lost commands, and adds the
@@ -116,7 +117,7 @@ func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node
 		if len(hosts) == asked {
 			return hosts
 		}
-		s.ask(ctx, hosts[asked:])
+		s.ask(ctx, onEach, hosts[asked:])
 		s.openIndexes(ctx)
 		if ids := s.ids(); len(ids) > 0 {
 			named = s.indexes[ids[len(ids)-1]].Hosts
@@ -139,23 +140,36 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 	return x, nil
 }
 
-func (r Restore) download(ctx context.Context, s *survey, hosts []storage.Node, x index, w io.Writer) error {
+// reader reads shards from the hosts with no control node.
+func (s *survey) reader(hosts []storage.Node) *shardio.Fleet {
 	var members []remote.Member
 	for _, n := range hosts {
 		members = append(members, remote.Member{Node: n, Up: s.asked[n.Name]})
 	}
 	roster := remote.NewRoster(members, storage.Shards)
-	reader := shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
-	buf := make([]byte, min(x.Bytes, segmentSize))
-	for i := range x.Segments {
-		data, err := s.read(ctx, reader, x, i, buf)
-		if err != nil {
-			return fmt.Errorf("reading part %d of the backup: %w; start more hosts, name more with --hosts, or choose another backup with --backup", i+1, err)
+	return shardio.NewWithRoster(s.store.RPC, func() *remote.Roster { return roster })
+}
+
+var errUnread = errors.New("the backup cannot be read")
+
+// rows streams a backup's rows, and calls progress as each part has been read. The caller must call stop.
+func (s *survey) rows(ctx context.Context, hosts segmentReader, x index, progress func(part int)) (_ consensus.Rows, stop func()) {
+	state, w := io.Pipe()
+	var download sync.WaitGroup
+	download.Go(func() {
+		defer w.Close()
+		buf := make([]byte, min(x.Bytes, segmentSize))
+		for i := range x.Segments {
+			data, err := s.read(ctx, hosts, x, i, buf)
+			if err != nil {
+				w.CloseWithError(fmt.Errorf("%w: part %d: %w", errUnread, i+1, err))
+				return
+			}
+			progress(i + 1)
+			if _, err := w.Write(data); err != nil {
+				return
+			}
 		}
-		r.Progress("Read part %d of %d.", i+1, len(x.Segments))
-		if _, err := w.Write(data); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
+	return consensus.ReadState(state), func() { state.Close(); download.Wait() }
 }

@@ -40,9 +40,9 @@ func newSurvey(c piece.Client, secret rpc.Secret) *survey {
 }
 
 // ask adds what these hosts hold, and returns how many answered.
-func (s *survey) ask(ctx context.Context, hosts []storage.Node) (answered int) {
+func (s *survey) ask(ctx context.Context, on fanOut, hosts []storage.Node) (answered int) {
 	var mu sync.Mutex
-	onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
+	on(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		var pieces []piece.Info
 		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
 		mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,11 @@ type Writer struct {
 	fleet  *shardio.Fleet
 	store  piece.Client
 	taking sync.Mutex
+
+	writing atomic.Bool // a backup's shards are being placed
+	report  atomic.Pointer[Report]
+	mending sync.Mutex
+	indexes map[uint64]index // of the kept backups, as of the last mending
 }
 
 // NewWriter returns a Writer. It takes backups by itself only during Lead.
@@ -98,8 +104,10 @@ func (w *Writer) local() (state storage.Backups, hosts []storage.Node, err error
 // Lead takes backups and looks after them until ctx ends.
 func (w *Writer) Lead(ctx context.Context) {
 	var tending sync.WaitGroup
+	defer w.report.Store(nil)
 	defer tending.Wait()
 	tending.Go(func() { w.tend(ctx) })
+	tending.Go(func() { w.inherit(ctx) })
 	w.takeOnSchedule(ctx)
 }
 
@@ -148,6 +156,8 @@ func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 
 // take is Take for a caller that holds w.taking and has run settle.
 func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
+	w.writing.Store(true)
+	defer w.writing.Store(false)
 	state, err := remote.Do(ctx, w.cfg.Cluster, storage.BeginBackup{KeepFor: w.cfg.GCGrace})
 	if err != nil {
 		return storage.Backup{}, err
@@ -216,6 +226,9 @@ func (s *segments) place(data []byte) error {
 		placed, err := s.w.fleet.Place(s.ctx, g, attempt, data, open)
 		for _, r := range placed.Receipts {
 			host, _ := s.w.cfg.Cluster.Roster().Member(r.Node)
+			if _, known := s.w.Report().drain(r.Node); known { // its drain has been cancelled since
+				s.w.report.Store(nil)
+			}
 			g.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: host.Starts}
 		}
 		return err
@@ -239,13 +252,17 @@ func (w *Writer) hosts() (all, up []storage.Node) {
 func (w *Writer) spread(ctx context.Context, x index, hosts []storage.Node) int {
 	sealed := x.seal(w.cfg.Secret)
 	errs := onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
-		return persist(ctx, func() error {
-			_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(x.ID), Len: int64(len(sealed)), Repair: true},
-				func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
-			return err
-		})
+		return w.putIndex(ctx, host, x.ID, sealed)
 	})
 	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
+}
+
+func (w *Writer) putIndex(ctx context.Context, host storage.Node, id uint64, sealed []byte) error {
+	return persist(ctx, func() error {
+		_, err := w.store.Put(ctx, host.Peer(), piece.Put{Name: indexName(id), Len: int64(len(sealed)), Repair: true},
+			func(w io.Writer) error { _, err := w.Write(sealed); return err }, func(int64) {})
+		return err
+	})
 }
 
 // prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.

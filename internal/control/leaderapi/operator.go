@@ -3,6 +3,7 @@
 package leaderapi
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -44,11 +45,37 @@ type Status struct {
 	Repair           RepairStatus `json:"repair"`
 	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
 	LastBackup       time.Time    `json:"last_backup,omitzero"`
+	// Backups lists the kept backups that this leader has looked for, oldest first.
+	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
 	VitalDomains []string `json:"vital_domains,omitempty"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// BackupHealth is one kept backup of the catalog.
+type BackupHealth struct {
+	ID     uint64    `json:"id"`
+	Time   time.Time `json:"time"`
+	Shards int       `json:"shards"` // within reach, of its weakest part
+}
+
+// BackupWarnings tells the operator of the backups that are short of shards.
+func BackupWarnings(backups []BackupHealth) (all []string) {
+	short, fewest := 0, storage.Shards
+	for _, b := range backups {
+		if b.Shards < storage.ShardsNeeded {
+			all = append(all, fmt.Sprintf("Backup %d of %s cannot be restored: it has %d shards within reach and needs %d. Bring hosts back, or take a new one with `granary control backup`.",
+				b.ID, b.Time.Format(time.RFC3339), b.Shards, storage.ShardsNeeded))
+		} else if b.Shards < storage.Shards {
+			short, fewest = short+1, min(fewest, b.Shards)
+		}
+	}
+	if short > 0 {
+		all = append(all, fmt.Sprintf("%d of %d catalog backups are short of shards: the weakest can lose %d more hosts.", short, len(backups), fewest-storage.ShardsNeeded))
+	}
+	return all
 }
 
 // BundleCounts counts bundles. One bundle can be in several of the counts.
@@ -104,6 +131,9 @@ const (
 	// WrongFolder means that its folder has no stamp and does not match the catalog. Nothing in it counts or is changed.
 	WrongFolder NodeState = "wrong-folder"
 )
+
+// NodeStates lists every state.
+var NodeStates = []NodeState{Up, Unknown, Verifying, Sick, Down, Lost, WrongFolder}
 
 // NodeStatus is one stager, gateway or host.
 type NodeStatus struct {
@@ -175,6 +205,8 @@ type FsckReport struct {
 	// Problems names up to 1,000 of those files, the worst first.
 	Problems  []FileProblem `json:"problems"`
 	Unreached []string      `json:"unreached"`
+	// Backups lists the kept backups, oldest first.
+	Backups []BackupHealth `json:"backups,omitempty"`
 }
 
 // FileProblem is a file and its weakest bundle.

@@ -35,6 +35,7 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
+	l.failed("mending the backups", l.Backups.Mend(ctx))
 	counted, err := l.recount(ctx)
 	if err == nil {
 		err = l.rescueAll(ctx, counted.unreadable)
@@ -64,6 +65,9 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	}
 	p := l.picture.Load()
 	r = leaderapi.FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []leaderapi.FileProblem{}}
+	if err := l.read(func(v *catalog.View) { r.Backups = l.backupHealth(v, p) }); err != nil {
+		return r, err
+	}
 	return r, l.judgeFiles(ctx, c, &r)
 }
 

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/backup"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -38,6 +39,7 @@ func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
 			r.control.View(func(v *catalog.View) { err = f(v) })
 			return err
 		}})
+	r.Backups = backup.NewWriter(backup.Config{Cluster: r.Cluster, View: r.control.Snapshot, GCGrace: DefaultGCGrace})
 	var nodes []storage.Node
 	for i := range 3 + hosts {
 		id, n := catalog.NodeID(i+1), storage.Node{Name: fmt.Sprint("node-", i+1), Role: storage.Host, URL: "http://127.0.0.1:1", BootID: 1}

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/control/backup"
 	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -25,6 +26,7 @@ type Config struct {
 	View func(func(*catalog.View) error) error
 	// Applied returns a channel that is closed once a further entry has been applied.
 	Applied func() <-chan struct{}
+	Backups *backup.Writer
 	Settings
 }
 

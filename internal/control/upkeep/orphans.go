@@ -41,6 +41,7 @@ type orphans struct {
 type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
 	life       uint32                      // the node's Starts at that inventory
+	round      uint64                      // the storage.SearchRound of that inventory
 	overflowed bool                        // since then, an orphan was dropped because waiting was full
 	waiting    map[storage.Location]bool   // orphans that have yet to be adopted or found spare
 	damaged    map[storage.Location]uint32 // the life in which each was read
@@ -105,7 +106,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	var due, fresh []storage.Node
 	var done storage.NodesSearched
 	if err := l.read(func(v *catalog.View) {
-		if done.Gap = storage.LastGap(v).To; done.Gap != 0 {
+		if done.Gap = storage.SearchRound(v); done.Gap != 0 {
 			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n storage.Node) bool { return storage.IsSearched(v, n.ID) })
 		}
 	}); err != nil {
@@ -115,7 +116,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	o.mu.Lock()
 	for _, node := range due {
 		switch n := o.on(node.ID); {
-		case !n.compared || n.life != node.Starts || n.overflowed && len(n.waiting) < orphansPerNode/2:
+		case !n.compared || n.round != done.Gap || n.life != node.Starts || n.overflowed && len(n.waiting) < orphansPerNode/2:
 			fresh, n.overflowed = append(fresh, node), false
 		case len(n.waiting) == 0:
 			done.IDs = append(done.IDs, node.ID)
@@ -126,7 +127,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
-		n.compared, n.life = err == nil && found.failed[node.ID] == nil, node.Starts
+		n.compared, n.life, n.round = err == nil && found.failed[node.ID] == nil, node.Starts, done.Gap
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {

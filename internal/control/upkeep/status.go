@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/backup"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
@@ -53,6 +54,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	if c == nil {
 		c, out.Pending.Census = &census{by: p, began: l.began}, true
 	}
+	var drains map[catalog.NodeID]backup.Drain
 	if err := l.read(func(v *catalog.View) {
 		m := v.Meta()
 		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
@@ -62,6 +64,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
+		out.Backups, drains = l.backupHealth(v, p), l.drainsOf(v, p, c)
 		n := 0
 		out.Warnings = append(out.Warnings, orphanWarnings(v, p, c)...)
 		for gen, since := range storage.StagedSince(v, 0) {
@@ -109,8 +112,8 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		if !st.up || node.State == leaderapi.Unknown {
 			node.SilentSeconds = now.Sub(n.heard).Seconds()
 		}
-		if left, counted := c.draining[st.ID]; counted {
-			node.PiecesLeft, node.PiecesStuck = left, c.unmovable[st.ID]
+		if d, counted := drains[st.ID]; counted {
+			node.PiecesLeft, node.PiecesStuck = d.Left, d.Stuck
 		} else if st.Draining {
 			node.PiecesLeft = -1
 		}
@@ -121,7 +124,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		out.Nodes = append(out.Nodes, node)
 	}
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), l.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.folderWarnings())...)
 	return out, nil
 }
 

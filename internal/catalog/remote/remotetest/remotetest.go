@@ -95,6 +95,13 @@ func (c *Control) View(f func(*catalog.View)) {
 	f(catalog.NewView(c.db))
 }
 
+// Snapshot runs f on the rows as they are now. Commands go on meanwhile.
+func (c *Control) Snapshot(f func(pebble.Reader) error) error {
+	snapshot := c.db.NewSnapshot()
+	defer snapshot.Close()
+	return f(snapshot)
+}
+
 func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Reply, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"granary/internal/catalog"
+)
+
+func init() { catalog.RegisterCommand(catalog.V2, "InheritGenerations", InheritGenerations{}) }
+
+// GenerationInRow decodes a row of another catalog, whose rows come in order. It returns the zero Generation for a row
+// of another table, and past says that no generation follows. The pieces are left out, since that catalog numbers
+// its nodes in its own way.
+func GenerationInRow(key, value []byte) (_ Generation, past bool, err error) {
+	table := generations.RowKey(nil)
+	if !bytes.HasPrefix(key, table) {
+		return Generation{}, bytes.Compare(key, table) > 0, nil
+	}
+	var row generationRow
+	err = catalog.Unmarshal(value, &row)
+	return Generation{Ref: row.Ref, Key: row.Key, Placed: row.Placed}, false, err
+}
+
+// MayInherit reports whether a generation is one that only lost commands can have recorded.
+func MayInherit(v *catalog.View, gen uint64) bool {
+	return resultMayBeLost(v, gen) && !generations.Has(v, catalog.IDKey(gen))
+}
+
+// InheritGenerations adds generations that only an Adopted backup knows, so that they are repaired and drained like
+// any other. They come in superseded, and so go when no backup needs them. They list no pieces: theirs are orphans
+// from now on, and are adopted.
+type InheritGenerations struct {
+	Backup      uint64
+	Generations []Generation
+	Last        bool // the backup has no more
+}
+
+// Apply does nothing if the backup is no longer kept, because its pieces may have been condemned.
+func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
+	b := ReadBackups(tx.View)
+	i := slices.IndexFunc(b.Kept, func(k Backup) bool { return k.ID == c.Backup && k.OwesGenerations() })
+	if i < 0 {
+		return struct{}{}, nil
+	}
+	for _, g := range c.Generations {
+		if k := catalog.IDKey(g.Ref.Gen); MayInherit(tx.View, g.Ref.Gen) {
+			attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
+			superseded.Put(tx, k, supersession{})
+			changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
+		}
+	}
+	if c.Last {
+		b.Kept[i].Inherited, b.InheritedAt = true, tx.NewID()
+		backups.Put(tx, nil, b)
+	}
+	return struct{}{}, nil
+}
+
+// SearchRound names the last event after which nodes may hold new orphans, or is zero if there has been none.
+func SearchRound(v *catalog.View) uint64 { return max(LastGap(v).To, ReadBackups(v).InheritedAt) }

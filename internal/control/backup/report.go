@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+)
+
+// layout is where one backup's shards lie.
+type layout struct {
+	storage.Backup
+	segments []storage.Pieces // none if no host gives its index
+	stuck    bool             // it could not be mended
+}
+
+// Report is what the last mending found. It is never modified. The nil Report knows nothing.
+type Report struct {
+	layouts  []layout
+	draining map[catalog.NodeID]Drain
+}
+
+// Drain counts the shards of backups that have to be written elsewhere before a draining host can go.
+type Drain struct{ Left, Stuck int64 }
+
+// next makes the report that follows r. It takes all the hosts, and which of them answered. settled says that
+// the mending has ended, and has covered every backup. Only then is a host first called empty. It stays empty while
+// it drains, since new backups pass it by.
+func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[string]bool, settled bool) *Report {
+	next := &Report{draining: map[catalog.NodeID]Drain{}}
+	for _, l := range layouts {
+		l.segments = slices.Clone(l.segments)
+		next.layouts = append(next.layouts, l)
+	}
+	for _, host := range hosts {
+		if !host.Draining {
+			continue
+		}
+		var d Drain
+		for _, l := range layouts {
+			left := l.shardsOn(host.ID, answered[host.Name])
+			if d.Left += left; l.stuck {
+				d.Stuck += left
+			}
+		}
+		if before, known := r.drain(host.ID); d.Left > 0 || settled || known && before.Left == 0 {
+			next.draining[host.ID] = d
+		}
+	}
+	return next
+}
+
+func (r *Report) drain(host catalog.NodeID) (d Drain, known bool) {
+	if r != nil {
+		d, known = r.draining[host]
+	}
+	return d, known
+}
+
+// shardsOn counts the shards that only this host may have. If it has not said what it holds, it may have any that was
+// not found.
+func (l layout) shardsOn(host catalog.NodeID, answered bool) (n int64) {
+	if len(l.segments) == 0 {
+		return 1
+	}
+	for _, shards := range l.segments {
+		if slices.ContainsFunc(shards, func(p storage.Piece) bool { return p.Node == host || p.Node == 0 && !answered }) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Report) find(id uint64) (layout, bool) {
+	if r != nil {
+		if i := slices.IndexFunc(r.layouts, func(l layout) bool { return l.ID == id }); i >= 0 {
+			return r.layouts[i], true
+		}
+	}
+	return layout{}, false
+}
+
+// Shards is how many shards the weakest part of a backup has on hosts that pass the test.
+func (r *Report) Shards(id uint64, reaches func(catalog.NodeID) bool) (fewest int, known bool) {
+	l, known := r.find(id)
+	for i, shards := range l.segments {
+		n := 0
+		for _, p := range shards {
+			if p.Node != 0 && reaches(p.Node) {
+				n++
+			}
+		}
+		if i == 0 || n < fewest {
+			fewest = n
+		}
+	}
+	return fewest, known
+}
+
+// Report returns the latest report, at once.
+func (w *Writer) Report() *Report { return w.report.Load() }
+
+// Drain says what keeps a draining host from going, given the catalog's list of backups.
+func (w *Writer) Drain(host catalog.NodeID, state storage.Backups) (d Drain, known bool) {
+	if len(state.Kept) == 0 {
+		return d, !w.writing.Load() && state.Unsearched == 0
+	}
+	return w.Report().drain(host)
+}

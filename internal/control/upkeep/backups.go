@@ -1,0 +1,62 @@
+package upkeep
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/backup"
+	"granary/internal/control/leaderapi"
+)
+
+// backupHealth judges the kept backups by the hosts that are up now.
+func (l *leader) backupHealth(v *catalog.View, p *picture) (all []leaderapi.BackupHealth) {
+	for _, b := range storage.ReadBackups(v).Kept {
+		if shards, known := l.Backups.Report().Shards(b.ID, func(id catalog.NodeID) bool { return p.node(id).up }); known {
+			all = append(all, leaderapi.BackupHealth{ID: b.ID, Time: b.Time, Shards: shards})
+		}
+	}
+	return all
+}
+
+// drainsOf says what each draining node still holds that may be needed: listed pieces, shards of backups, and orphans
+// that wait to be adopted. It leaves out a node for which one of these is not known yet.
+func (l *leader) drainsOf(v *catalog.View, p *picture, c *census) map[catalog.NodeID]backup.Drain {
+	drains, state := map[catalog.NodeID]backup.Drain{}, storage.ReadBackups(v)
+	// The pieces of generations that are yet to be inherited cannot be counted. A lost backup will give none.
+	inheriting := slices.ContainsFunc(state.Kept, func(b storage.Backup) bool {
+		if !b.OwesGenerations() {
+			return false
+		}
+		shards, known := l.Backups.Report().Shards(b.ID, func(id catalog.NodeID) bool { return !p.node(id).Lost })
+		return !known || shards >= storage.ShardsNeeded
+	})
+	for id, listed := range c.draining {
+		orphans, known := l.orphans.wantedOn(v, p.node(id))
+		d := backup.Drain{}
+		if known && p.node(id).Role == storage.Host {
+			d, known = l.Backups.Drain(id, state)
+			known = known && !inheriting
+		}
+		if known {
+			drains[id] = backup.Drain{Left: d.Left + listed + orphans, Stuck: d.Stuck + c.unmovable[id]}
+		}
+	}
+	return drains
+}
+
+// wantedOn counts a node's orphans that are about to be adopted, or have just been. A silent node is taken to have none.
+func (o *orphans) wantedOn(v *catalog.View, n *standing) (wanted int64, known bool) {
+	if !n.up || n.wrongFolder || n.Role == storage.Gateway || storage.IsSearched(v, n.ID) {
+		return 0, true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := o.on(n.ID)
+	for at := range s.waiting {
+		if _, damaged := s.damaged[at]; !damaged && (storage.WantsOrphan(v, at) || !storage.IsOrphan(v, at)) {
+			wanted++
+		}
+	}
+	return wanted, s.compared && s.round == storage.SearchRound(v) && !s.overflowed
+}
