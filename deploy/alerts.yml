@@ -91,6 +91,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the hosts are silent or return bad data."
+      - alert: GranaryWrongFolder
+        expr: granary_nodes{state="wrong-folder"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} {{ $labels.role }}s have a folder that does not match the catalog. granary status names them."
       - alert: GranaryRepairBehind
         expr: max(granary_hub_bytes{of="awaiting_repair"}) > 0 and max(granary_hub_bytes{of="awaiting_repair"}) >= max(granary_hub_bytes{of="awaiting_repair"} offset 6h)
         for: 6h

@@ -46,7 +46,7 @@ func (l *leader) publishMetrics() error {
 	var used, capacity int64
 	nodes := map[[2]string]float64{}
 	for _, n := range st.Nodes {
-		for _, state := range []leaderapi.NodeState{leaderapi.Up, leaderapi.Unknown, leaderapi.Verifying, leaderapi.Sick, leaderapi.Down, leaderapi.Lost} {
+		for _, state := range leaderapi.NodeStates {
 			nodes[[2]string{string(n.Role), string(state)}] += 0
 		}
 		nodes[[2]string{string(n.Role), string(n.State)}]++
