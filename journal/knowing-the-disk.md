@@ -30,6 +30,7 @@ prove nothing until one piece opens with its key.
 
 **Misplaced pieces are left alone, not adopted.** Adopting one would undo a condemnation, and an order to delete it
 may be on its way. The price is that more than 20 swapped folders make bundles unreadable until they are swapped back.
+Such pieces can be read, though: see [the last means of rebuilding](last-means.md).
 
 **A name stays with the process that the leader reaches.** Tying it to a disk id would lock out a node that moves to
 an empty disk, and would not stop a copy of the folder.
