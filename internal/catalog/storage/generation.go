@@ -98,6 +98,13 @@ type Location struct {
 	Index   uint8 // a shard's, or CopyIndex
 }
 
+// WithOnly returns g with one shard, listed or not, in place of its own, so that a reader checks that very piece.
+func (g Generation) WithOnly(at Location) Generation {
+	g.Shards = make(Pieces, Shards)
+	g.Shards[at.Index] = Piece{Node: at.Node, Attempt: at.Attempt}
+	return g
+}
+
 // Pieces yields every listed piece and its location.
 func (g *Generation) Pieces() iter.Seq2[Location, *Piece] {
 	return func(yield func(Location, *Piece) bool) {

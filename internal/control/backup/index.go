@@ -54,13 +54,15 @@ func (x index) seal(secret rpc.Secret) []byte {
 	return sealer(secret).Seal([]byte{format}, nil, catalog.Marshal(x), []byte{format})
 }
 
+var errBadIndex = errors.New("the backup's index is damaged")
+
 func openIndex(secret rpc.Secret, sealed []byte) (x index, err error) {
 	if len(sealed) == 0 || sealed[0] != format {
-		return x, errors.New("the backup's index is in an unknown format")
+		return x, fmt.Errorf("%w, or in an unknown format", errBadIndex)
 	}
 	plain, err := sealer(secret).Open(nil, nil, sealed[1:], sealed[:1])
 	if err != nil {
-		return x, fmt.Errorf("the backup's index is damaged: %w", err)
+		return x, fmt.Errorf("%w: %w", errBadIndex, err)
 	}
 	err = catalog.Unmarshal(plain, &x)
 	return x, err

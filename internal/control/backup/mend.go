@@ -41,7 +41,7 @@ func (w *Writer) tend(ctx context.Context) {
 			_, err = w.settle(ctx)
 			w.taking.Unlock()
 		}
-		if err = errors.Join(err, w.Mend(ctx)); err == nil {
+		if err = errors.Join(err, w.Mend(ctx, false)); err == nil {
 			failures, due = 0, time.Now().Add(usualPeriod)
 		} else if ctx.Err() == nil {
 			slog.Warn("looking after the catalog's backups failed", "err", err)
@@ -100,8 +100,8 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 }
 
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
-// It renews the Report as it goes, also if it fails.
-func (w *Writer) Mend(ctx context.Context) (failure error) {
+// It renews the Report as it goes, also if it fails. If deep, it reads every piece and takes a damaged one for lost.
+func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 	w.mending.Lock()
 	defer w.mending.Unlock()
 	state, _, err := w.local()
@@ -121,6 +121,9 @@ func (w *Writer) Mend(ctx context.Context) (failure error) {
 	maps.Copy(s.indexes, w.indexes)
 	s.openIndexes(ctx)
 	w.indexes = s.indexes
+	if deep {
+		failure = errors.Join(failure, w.audit(ctx, s))
+	}
 
 	layouts := make([]layout, len(state.Kept))
 	for i, kept := range state.Kept {

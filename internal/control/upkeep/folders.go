@@ -189,7 +189,7 @@ func (l *leader) anyGenuine(ctx context.Context, n storage.Node, pieces []storag
 // authenticate opens a shard with its generation's key, or checks the chunk table of a staged copy.
 func (l *leader) authenticate(ctx context.Context, n storage.Node, g storage.Generation, at storage.Location) error {
 	if at.Index < storage.Shards {
-		return l.shardReader(l.picture.Load()).SpotCheck(ctx, withOnly(g, at), int(at.Index))
+		return l.shardReader(l.picture.Load()).SpotCheck(ctx, g.WithOnly(at), int(at.Index))
 	}
 	body, err := l.stores.Get(ctx, n.Peer(), piece.NameAt(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
 	if err != nil {

@@ -35,7 +35,7 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
-	l.failed("mending the backups", l.Backups.Mend(ctx))
+	l.failed("mending the backups", l.Backups.Mend(ctx, req.Deep))
 	counted, err := l.recount(ctx)
 	if err == nil {
 		err = l.rescueAll(ctx, counted.unreadable)

@@ -123,13 +123,6 @@ func pieceLen(ref bundle.Ref, at storage.Location) int64 {
 	return erasure.ShardLen(ref)
 }
 
-// withOnly returns g with the shard at the given place as its only one, so that an unlisted shard can be read.
-func withOnly(g storage.Generation, at storage.Location) storage.Generation {
-	g.Shards = make(storage.Pieces, storage.Shards)
-	g.Shards[at.Index] = storage.Piece{Node: at.Node, Attempt: at.Attempt}
-	return g
-}
-
 // shardReader reads shards from the hosts in a picture.
 func (l *leader) shardReader(p *picture) *shardio.Fleet {
 	return shardio.NewWithRoster(l.Cluster.RPC, func() *remote.Roster { return p.roster })

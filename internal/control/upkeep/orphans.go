@@ -235,7 +235,7 @@ func (l *leader) goodOrphans(ctx context.Context, pieces map[storage.Location]st
 // checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
 func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g storage.Generation, at storage.Location) error {
 	if at.Index != storage.CopyIndex {
-		_, err := hosts.Check(ctx, withOnly(g, at), int(at.Index))
+		_, err := hosts.Check(ctx, g.WithOnly(at), int(at.Index))
 		return err
 	}
 	l.orphans.copying.Lock()
