@@ -25,6 +25,7 @@ func (f *figures) set(name string, value any) {
 func (f *figures) String() string { return strings.Join(f.fields, " ") }
 
 func gb(bytes int64) float64 { return float64(bytes) / 1e9 }
+func mb(bytes int64) float64 { return float64(bytes) / 1e6 }
 
 // samples collects measurements by name. Its zero value is ready for concurrent use.
 type samples struct {

@@ -5,242 +5,229 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
 
 	"granary/bench/checkpoint"
 )
 
-// shipCmd is the main job, in three parts. Each round has a new cluster, which
-// bounds the space that a long run needs.
+// shipCmd is the main job: the same pushes on a calm fleet and on a rough one.
 type shipCmd struct {
+	Preset  string      `default:"quick" enum:"quick,full" help:"Sets --size, --pushes and --rounds, unless they are given: ${enum}."`
+	Parts   []string    `default:"calm,rough,causes" enum:"calm,rough,causes,single" help:"What to run: ${enum}."`
 	Data    dataFlags   `embed:""`
-	Repeats int         `default:"3" help:"Times to compare single pushes and pulls with the yardstick, in each round."`
-	Pushes  int         `default:"16" help:"Pushes of the standard traffic on healthy hosts, and as many with slow ones, in each round."`
-	Repos   int         `default:"3" help:"Repositories in that traffic."`
-	Pullers int         `default:"100" help:"Size of the fleet that then pulls the busiest repository from cold caches."`
-	Rounds  int         `default:"1" help:"Rounds."`
+	Repos   int         `default:"16" help:"Repositories."`
+	Pushes  int         `help:"Pushes on each fleet, in each round."`
+	Rounds  int         `help:"Rounds. Each has new clusters, which bounds the space and loses hosts anew."`
+	AtOnce  int         `default:"4" help:"Pushes that start together."`
+	Pullers int         `default:"50" help:"Go clients that then pull the busiest repository from the rough fleet, with cold caches."`
+	Repeats int         `default:"3" help:"Checkpoints in the part 'single'."`
+	Rough   roughFlags  `embed:""`
 	Target  targetFlags `embed:""`
-	Slow    slowFlags   `embed:""`
 }
 
-// shipRun is one round.
-type shipRun struct {
-	*shipCmd
-	*samples
-	rng  *rand.Rand
-	hub  *target
-	slow *slowHosts
+var presets = map[string]map[string]any{
+	"quick": {"size": "128MB", "pushes": "60", "rounds": "1"},
+	"full":  {"size": "384MB", "pushes": "100", "rounds": "4"},
 }
 
-func (c *shipCmd) Run(ctx context.Context, out *figures) error {
-	rng, s := c.Data.random(out), &samples{}
-	var memory figures
-	for range c.Rounds {
-		err := c.Target.with(func(hub *target) error {
-			r := shipRun{c, s, rng, hub, c.Slow.on(hub, rng)}
-			for range c.Repeats {
-				err := targetFlags{Yardstick: true, Work: c.Target.Work, User: "admin"}.with(func(yardstick *target) error {
-					return r.compare(ctx, yardstick)
-				})
-				if err != nil {
-					return err
-				}
-			}
-			if c.Pushes == 0 && c.Pullers == 0 {
-				return nil
-			}
-			repo, sums, err := r.traffic(ctx)
-			if err == nil && c.Pullers > 0 {
-				err = r.fleet(ctx, repo, sums)
-			}
-			memory = figures{}
-			hub.peakMemory(&memory)
-			return err
-		})
-		if err != nil {
-			return err
+// fromPreset is the kong resolver that fills in the flags of ship.
+func fromPreset(ctx *kong.Context, parent *kong.Path, flag *kong.Flag) (any, error) {
+	for _, f := range parent.Flags {
+		if f.Name == "preset" {
+			return presets[ctx.FlagValue(f).(string)][flag.Name], nil
 		}
 	}
-	s.print()
-	c.report(s, out)
-	out.fields = append(out.fields, memory.fields...)
+	return nil, nil
+}
+
+func (c *shipCmd) runs(part string) bool { return slices.Contains(c.Parts, part) }
+
+func (c *shipCmd) Validate() error {
+	switch {
+	case min(c.Pushes, c.Rounds, c.AtOnce) < 1 || c.Repos < c.AtOnce:
+		return errors.New("--pushes, --rounds and --at-once must be at least 1, and --repos at least --at-once")
+	case !c.Target.isNew() && (c.runs("rough") || c.runs("causes")):
+		return errors.New("the rough fleet needs a new cluster: for another hub, give --parts calm,single")
+	}
 	return nil
 }
 
-func (c *shipCmd) report(s *samples, out *figures) {
-	if c.Pushes > 0 {
-		out.set("pushes", s.count("slow_s"))
-		for _, name := range []string{"healthy", "slow"} {
-			out.set(name+"_p50_s", s.median(name+"_s"))
-			out.set(name+"_p99_s", s.quantile(name+"_s", 0.99))
-			out.set(name+"_drain_s", s.quantile(name+"_drain_s", 1))
-		}
-		out.set("slow_p99_x", s.quantile("slow_s", 0.99)/s.quantile("healthy_s", 0.99))
-	}
-	if c.Repeats > 0 {
-		for _, name := range []string{"first", "changed", "changed_empty_client", "changed_all_cold", "pull_warm"} {
-			out.set(name+"_s", s.median(name+"_s"))
-			out.set(name+"_x", s.median(name+"_s")/s.median(name+"_yardstick_s"))
-		}
-		for _, name := range []string{"pull_cold_s", "pull_cold_slow_s", "changed_empty_client_sent_x", "first_hub_cpu_s_per_gb"} {
-			out.set(name, s.median(name))
-		}
-	}
-	if c.Pullers > 0 {
-		for _, name := range []string{"fleet_last_s", "fleet_gb_per_s", "fleet_host_bytes_x"} {
-			out.set(name, s.median(name))
-		}
-	}
+// shipRun holds a run's samples, and its source of choices.
+type shipRun struct {
+	*shipCmd
+	*samples
+	rng *rand.Rand
 }
 
-// compare takes one new checkpoint through four versions and three pulls, on the yardstick and the hub in turn.
-func (r shipRun) compare(ctx context.Context, yardstick *target) error {
-	f, err := r.hub.folder(r.Data.checkpoint(r.rng))
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(f.dir)
-	repo := r.hub.repo()
-	onYardstick, onHub := yardstick.researcher(repo), r.hub.researcher(repo)
-	status, err := r.hub.drain()
-	if err != nil {
-		return err
-	}
-	var compression float64
-	for i, name := range []string{"first", "changed", "changed_empty_client", "changed_all_cold"} {
-		if i >= 1 {
-			err = f.change(checkpoint.Tensors)
-		}
-		if i >= 2 {
-			err = errors.Join(err, onYardstick.forget(), onHub.forget())
-		}
-		if i == 3 {
-			err = errors.Join(err, r.hub.dropCaches())
-		}
-		if err != nil {
-			return err
-		}
-		ceiling, err := onYardstick.upload(ctx, 0, f)
-		if err != nil {
-			return err
-		}
-		before, seconds := status.UniqueBytes, 0.0
-		spent, err := r.hub.spend(func() (err error) {
-			if seconds, err = onHub.upload(ctx, 0, f); err == nil {
-				status, err = r.hub.drain()
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		sent := status.UniqueBytes - before
-		fmt.Printf("%-22s %6.2f s, yardstick %6.2f s, %8.1f MB changed, %8.1f MB sent\n", name, seconds, ceiling, float64(f.Changed)/1e6, float64(sent)/1e6)
-		r.add(name+"_s", seconds)
-		r.add(name+"_yardstick_s", ceiling)
-		if i == 0 {
-			compression = float64(sent) / float64(f.Changed)
-			r.add("first_hub_cpu_s_per_gb", spent.hubCPU()/gb(sent))
-		} else {
-			r.add(name+"_sent_x", float64(sent)/(compression*float64(f.Changed)))
-			r.add(name+"_host_read_gb", gb(spent.hostOut))
-		}
-	}
-	return r.comparePulls(ctx, yardstick, repo, digests(f.Checkpoint))
-}
-
-func (r shipRun) comparePulls(ctx context.Context, yardstick *target, repo string, sums map[string]string) error {
-	pull := func(name string, t *target, cold bool) error {
-		if cold {
-			if err := t.dropCaches(); err != nil {
+func (c *shipCmd) Run(ctx context.Context, out *figures) error {
+	r := shipRun{c, &samples{}, c.Data.random(out)}
+	fleets := slices.DeleteFunc([]string{"calm", "rough"}, func(fleet string) bool { return !c.runs(fleet) })
+	for range c.Rounds {
+		seed := r.rng.Uint64()
+		for _, fleet := range fleets {
+			same := shipRun{c, r.samples, rand.New(rand.NewPCG(seed, 0))}
+			if err := r.part(fleet, func() error { return same.traffic(ctx, fleet) }); err != nil {
 				return err
 			}
 		}
-		seconds, err := t.download(ctx, 1, repo, sums)
-		fmt.Printf("%-22s %6.2f s\n", name, seconds)
-		r.add(name+"_s", seconds)
+		slices.Reverse(fleets) // neither always goes first
+	}
+	if err := r.part("causes", func() error { return r.causes(ctx) }); err != nil {
 		return err
 	}
-	return errors.Join(
-		pull("pull_cold", r.hub, true),
-		r.slow.during(func() error { return pull("pull_cold_slow", r.hub, true) }),
-		pull("pull_warm_yardstick", yardstick, false),
-		pull("pull_warm", r.hub, false))
+	if err := r.part("single", func() error { return r.single(ctx) }); err != nil {
+		return err
+	}
+	r.print()
+	r.report(out)
+	return nil
 }
 
-// traffic draws pushes in blocks. Each block runs once on healthy hosts and once
-// with slow ones, with new bytes, and staging must drain under the same
-// conditions. It returns the busiest repository and its files' digests.
-func (r shipRun) traffic(ctx context.Context) (string, map[string]string, error) {
-	const block = 8
-	if r.Pushes == 0 {
-		r.shipCmd.Repos = 1
+// part runs job if that part was asked for.
+func (r shipRun) part(name string, job func() error) error {
+	if !r.runs(name) {
+		return nil
 	}
-	folders, users := make([]*folder, r.Repos), make([]*researcher, r.Repos)
-	for i := range folders {
-		var err error
-		if folders[i], err = r.hub.folder(r.Data.checkpoint(r.rng)); err != nil {
-			return "", nil, err
+	seconds, err := timed(job)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	fmt.Printf("%s took %.0f s\n", name, seconds)
+	return nil
+}
+
+// sized returns the flags of a cluster for that many repositories. Its stagers together hold
+// twice their checkpoints, and its caches together the given share of them.
+func (r shipRun) sized(repos int, cacheShare float64) targetFlags {
+	const leastCache, leastStaging = 64 << 20, 128 << 20
+	f, inUse := r.Target, int64(repos)*int64(r.Data.Size)
+	f.CacheSize = fmt.Sprint(max(int64(cacheShare*float64(inUse))/int64(f.Gateways), leastCache))
+	f.Up = append([]string{fmt.Sprint("--staging-size=", max(2*inUse/int64(f.Stagers), leastStaging))}, f.Up...)
+	return f
+}
+
+// traffic runs one round of the standard traffic, on a new cluster that is calm or rough.
+func (r shipRun) traffic(ctx context.Context, fleet string) error {
+	// Each calm gateway has room for every byte of the round.
+	cacheShare, lose := float64(r.Target.Gateways*(r.Repos+r.Pushes))/float64(r.Repos), 0
+	if fleet == "rough" {
+		cacheShare, lose = r.Rough.CacheShare, r.Rough.lostHosts(r.Target.Hosts)
+	}
+	groups := checkpoint.Traffic(r.rng, r.Repos, r.Pushes, r.AtOnce)
+	return r.sized(r.Repos, cacheShare).with(func(hub *target) error {
+		l, first, err := newLab(ctx, hub, r.Data, r.Repos, r.rng)
+		if err == nil && hub.local {
+			_, err = hub.deploy(ctx, lose)
 		}
-		users[i] = r.hub.researcher(r.hub.repo())
-		if _, err := users[i].upload(ctx, i, folders[i]); err != nil {
-			return "", nil, err
-		}
-	}
-	if _, err := r.hub.drain(); err != nil {
-		return "", nil, err
-	}
-	for done := 0; done < r.Pushes; done += block {
-		seed := r.rng.Uint64()
-		run := func(condition string) error {
-			rng := rand.New(rand.NewPCG(seed, 0))
-			for range min(block, r.Pushes-done) {
-				i, change, empty := checkpoint.DrawZipf(rng, r.Repos), checkpoint.DrawChange(rng), rng.IntN(2) == 0
-				err := folders[i].change(change)
-				if empty {
-					err = errors.Join(err, users[i].forget())
-				}
-				if err != nil {
-					return err
-				}
-				seconds, err := users[i].upload(ctx, i, folders[i])
-				if err != nil {
-					return err
-				}
-				fmt.Printf("%-7s repository %d, %-10s empty cache %-5v %6.2f s\n", condition, i, change, empty, seconds)
-				r.add(condition+"_s", seconds)
-				r.add(fmt.Sprintf("%s_%s_s", condition, change), seconds)
-			}
-			seconds, err := timed(func() error { _, err := r.hub.drain(); return err })
-			r.add(condition+"_drain_s", seconds)
+		if err != nil {
 			return err
 		}
-		for turn := range 2 {
-			var err error
-			if (turn+done/block)%2 == 0 { // neither condition always goes first
-				err = run("healthy")
-			} else {
-				err = r.slow.during(func() error { return run("slow") })
-			}
-			if err != nil {
-				return "", nil, err
-			}
+		if fleet == "rough" {
+			return r.Rough.during(hub, r.rng, func() error { return r.roughTraffic(ctx, l, groups) })
 		}
-	}
-	return users[0].repo, digests(folders[0].Checkpoint), nil
+		r.addCPU("first", first.usage, first.unique)
+		return r.timePushes(ctx, "calm", l, groups, nil)
+	})
 }
 
-func (r shipRun) fleet(ctx context.Context, repo string, sums map[string]string) error {
-	if err := r.hub.dropCaches(); err != nil {
+func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint.Push) error {
+	var fill func() error
+	if r.Rough.Backlog > 0 {
+		fill = func() error {
+			share, err := l.hub.fillStaging(ctx, r.rng, r.Rough.Backlog)
+			r.add("rough_backlog_share", share)
+			return err
+		}
+	}
+	status, err := l.hub.cluster.Status()
+	if err != nil {
 		return err
 	}
-	return r.slow.during(func() error {
-		p, err := crowd{Pullers: r.Pullers, AtOnce: 2}.pull(ctx, r.hub, repo, sums)
-		if err == nil {
-			r.add("fleet_last_s", p.seconds)
-			r.add("fleet_gb_per_s", gb(p.received)/p.seconds)
-			r.add("fleet_host_bytes_x", float64(p.spent.hostOut)/float64(p.stored))
-		}
+	r.add("rough_degraded_share", float64(status.Bundles.Degraded)/float64(status.Bundles.Placed))
+	if err := r.timePushes(ctx, "rough", l, groups, fill); err != nil || r.Pullers == 0 {
 		return err
-	})
+	}
+	if err := l.hub.dropCaches(); err != nil {
+		return err
+	}
+	p, err := crowd{Pullers: r.Pullers, AtOnce: 2}.pull(ctx, l.hub, l.users[0].repo, digests(l.checkpoints[0]))
+	if err == nil {
+		r.add("pull_last_s", p.seconds)
+		r.add("pull_host_bytes_x", float64(p.spent.hostOut)/float64(p.stored))
+	}
+	return err
+}
+
+// timePushes fails unless staging drains afterwards and every repository reads back right.
+func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups [][]checkpoint.Push, ready func() error) error {
+	w, err := l.measure(ctx, groups, ready)
+	for _, p := range w.pushes {
+		fmt.Printf("%-5s %-4s repository %2d, %-10s empty cache %-5v %6.2f s\n", fleet, p.Order, p.Repo, p.Change, p.EmptyCache, p.seconds)
+		for _, series := range []string{fleet, fleet + "_" + string(p.Change), fleet + "_" + string(p.Order)} {
+			r.add(series+"_s", p.seconds)
+		}
+		for range p.refusals {
+			r.add(fleet+"_refusals", 1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.add(fleet+"_drain_s", w.drainSeconds)
+	r.add(fleet+"_host_bytes_x", l.hostBytes(w))
+	r.add(fleet+"_extra_mb", mb(w.extraWritten())/float64(len(w.pushes)))
+	r.addCPU(fleet, w.usage, w.changedFiles)
+	for role, bytes := range l.hub.peaks() {
+		r.add(fleet+"_"+role+"_peak_gb", gb(bytes))
+	}
+	return l.check(ctx)
+}
+
+func (r shipRun) addCPU(name string, spent usage, bytes int64) {
+	for _, role := range hubRoles {
+		r.add(name+"_"+role+"_cpu_s_per_gb", spent.cpu[role]/gb(bytes))
+	}
+}
+
+// report ends with the headline.
+func (r shipRun) report(out *figures) {
+	medians := func(names ...string) {
+		for _, name := range names {
+			if r.count(name) > 0 {
+				out.set(name, r.median(name))
+			}
+		}
+	}
+	if r.runs("single") {
+		for _, name := range []string{"first", "changed", "changed_empty_client", "changed_all_cold", "pull_warm"} {
+			medians(name + "_s")
+			out.set(name+"_x", r.median(name+"_s")/r.median(name+"_yardstick_s"))
+		}
+	}
+	medians("pull_cold_s", "pull_cold_slow_s", "changed_empty_client_sent_x", "pull_last_s", "pull_host_bytes_x")
+	for _, name := range []string{"first", "calm", "rough"} {
+		for _, role := range hubRoles {
+			medians(name + "_" + role + "_cpu_s_per_gb")
+		}
+	}
+	medians("cold_s", "cold_host_bytes_x", "lost_missing_mb", "lost_extra_x", "quiet_extra_mb", "restart_extra_mb",
+		"rough_degraded_share", "rough_backlog_share")
+	for _, fleet := range []string{"calm", "rough"} {
+		if !r.runs(fleet) {
+			continue
+		}
+		out.set(fleet+"_pushes", r.count(fleet+"_s"))
+		out.set(fleet+"_refusals", r.count(fleet+"_refusals"))
+		medians(fleet+"_host_bytes_x", fleet+"_extra_mb")
+		out.set(fleet+"_drain_s", r.quantile(fleet+"_drain_s", 1))
+		out.set(fleet+"_p50_s", r.median(fleet+"_s"))
+		out.set(fleet+"_tensors_p99_s", r.quantile(fleet+"_tensors_s", 0.99))
+		out.set(fleet+"_p99_s", r.quantile(fleet+"_s", 0.99))
+	}
+	if r.runs("calm") && r.runs("rough") {
+		out.set("tensors_p99_x", r.quantile("rough_tensors_s", 0.99)/r.quantile("calm_tensors_s", 0.99))
+		out.set("all_p99_x", r.quantile("rough_s", 0.99)/r.quantile("calm_s", 0.99))
+	}
 }

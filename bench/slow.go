@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"granary/internal/clock"
@@ -29,15 +30,16 @@ type slowHosts struct {
 	flags   slowFlags
 	target  *target
 	rng     *rand.Rand
-	hosts   []string // the first n are slow, and the kind goes by position
 	n, next int
+
+	mu    sync.Mutex // held while a host changes
+	hosts []string   // the first n are slow, and the kind goes by position
 }
 
 func (f slowFlags) on(t *target, rng *rand.Rand) *slowHosts {
 	s := &slowHosts{flags: f, target: t, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
 	if t.cluster != nil {
-		s.hosts = t.cluster.Names("host")
-		s.rng.Shuffle(len(s.hosts), func(i, j int) { s.hosts[i], s.hosts[j] = s.hosts[j], s.hosts[i] })
+		s.hosts = t.liveHosts(s.rng)
 		s.n = min(int(math.Round(f.SlowShare*float64(len(s.hosts)))), len(s.hosts))
 	}
 	return s
@@ -59,11 +61,26 @@ func (s *slowHosts) during(job func() error) (err error) {
 			return err
 		}
 	}
-	done, moved := make(chan struct{}), make(chan error)
-	go func() { moved <- s.move(done) }()
-	err = job()
+	return meanwhile(job, s.move)
+}
+
+// meanwhile runs job, and beside it background, which must return once done is closed.
+func meanwhile(job func() error, background func(done <-chan struct{}) error) error {
+	done, ended := make(chan struct{}), make(chan error)
+	go func() { ended <- background(done) }()
+	err := job()
 	close(done)
-	return errors.Join(err, <-moved)
+	return errors.Join(err, <-ended)
+}
+
+// onHealthy runs job on a random healthy host, which does not turn slow meanwhile.
+func (s *slowHosts) onHealthy(job func(host string) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.n == len(s.hosts) {
+		return errors.New("no host is healthy")
+	}
+	return job(s.hosts[s.n+s.rng.IntN(len(s.hosts)-s.n)])
 }
 
 func (s *slowHosts) set(kind int, hosts ...string) error {
@@ -85,9 +102,12 @@ func (s *slowHosts) move(done <-chan struct{}) error {
 			return nil
 		case <-tick:
 		}
-		i, j := s.next, s.n+s.rng.IntN(len(s.hosts)-s.n)
-		s.hosts[i], s.hosts[j] = s.hosts[j], s.hosts[i]
-		if err := errors.Join(s.set(i%3, s.hosts[i]), s.target.cluster.Sim("reset", s.hosts[j])); err != nil {
+		err := s.onHealthy(func(host string) error {
+			i, j := s.next, slices.Index(s.hosts, host)
+			s.hosts[i], s.hosts[j] = s.hosts[j], s.hosts[i]
+			return errors.Join(s.set(i%3, s.hosts[i]), s.target.cluster.Sim("reset", s.hosts[j]))
+		})
+		if err != nil {
 			return err
 		}
 	}

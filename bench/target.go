@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -28,7 +29,7 @@ type targetFlags struct {
 	Gateways      int      `group:"Cluster" default:"2" help:"Gateways."`
 	HostLatency   string   `group:"Cluster" default:"50ms" help:"A healthy host's delay."`
 	HostBandwidth size     `group:"Cluster" default:"12.5MB" help:"A healthy host's bytes a second."`
-	CacheSize     string   `group:"Cluster" default:"2GB" help:"Cache of each gateway."`
+	CacheSize     string   `group:"Cluster" default:"2GB" help:"Cache of each gateway. The calm and rough fleets size their own."`
 	Up            []string `group:"Cluster" placeholder:"FLAG" help:"Further flags for granary up, as in --up=--placement-wait=0s."`
 
 	Attach    string   `group:"Another hub" xor:"hub" placeholder:"DIR" help:"Use the running cluster that DIR/cluster.json describes."`
@@ -47,10 +48,21 @@ type target struct {
 	bandwidth   int64            // of a healthy host
 	local       bool             // the nodes are processes of this machine
 	stop        func() error
+
+	binary   string
+	controls map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
+	lost     []string             // the hosts that are gone for good
+
+	counting sync.Mutex // held while hosts' counters are read
+	killed   usage      // what killed hosts had counted
 }
 
+// isNew reports whether the hub is a cluster that the benchmark starts itself.
+func (f targetFlags) isNew() bool { return !f.Yardstick && f.Attach == "" && len(f.Endpoints) == 0 }
+
 func (f targetFlags) open() (t *target, err error) {
-	t = &target{endpoints: f.Endpoints, user: f.User, token: f.Token, bandwidth: int64(f.HostBandwidth), stop: func() error { return nil }}
+	t = &target{endpoints: f.Endpoints, user: f.User, token: f.Token, bandwidth: int64(f.HostBandwidth), stop: func() error { return nil },
+		binary: f.Binary, controls: map[string]*exec.Cmd{}}
 	if t.work, err = os.MkdirTemp(f.Work, "granary-bench-"); err != nil {
 		return nil, err
 	}
@@ -59,7 +71,7 @@ func (f targetFlags) open() (t *target, err error) {
 		err = t.startYardstick()
 	case f.Attach != "":
 		t.cluster, err = cluster.Attach(cluster.Options{Dir: f.Attach, Binary: f.Binary})
-	case len(f.Endpoints) == 0:
+	case f.isNew():
 		t.local = true
 		t.cluster, err = cluster.Start(cluster.Options{Dir: filepath.Join(t.work, "cluster"), Binary: f.Binary,
 			Hosts: f.Hosts, Stagers: f.Stagers, Gateways: f.Gateways, Args: append([]string{"--host-latency", f.HostLatency,
@@ -86,7 +98,7 @@ func (f targetFlags) with(job func(*target) error) error {
 	return errors.Join(job(t), t.close())
 }
 
-func (t *target) close() error { return errors.Join(t.stop(), os.RemoveAll(t.work)) }
+func (t *target) close() error { return errors.Join(t.stop(), t.stopControls(), os.RemoveAll(t.work)) }
 
 func (t *target) startYardstick() error {
 	root, err := cluster.Root()
@@ -160,77 +172,4 @@ func (t *target) dropCaches() error {
 		return nil
 	}
 	return t.cluster.Sim("drop-caches")
-}
-
-// usage is what a cluster has spent so far.
-type usage struct {
-	hostIn, hostOut int64
-	cpu             map[string]float64 // seconds by role
-}
-
-func (t *target) usage() (usage, error) {
-	u := usage{cpu: map[string]float64{}}
-	if t.cluster == nil {
-		return u, nil
-	}
-	for _, n := range t.cluster.Nodes("") {
-		if t.local {
-			u.cpu[n.Role] += cpuSeconds(n.PID)
-		}
-	}
-	sum, _, err := t.cluster.Stats()
-	u.hostIn, u.hostOut = sum.BytesIn, sum.BytesOut
-	return u, err
-}
-
-// spend returns what the cluster spent during job.
-func (t *target) spend(job func() error) (usage, error) {
-	before, err := t.usage()
-	if err != nil {
-		return usage{}, err
-	}
-	if err := job(); err != nil {
-		return usage{}, err
-	}
-	u, err := t.usage()
-	u.hostIn -= before.hostIn
-	u.hostOut -= before.hostOut
-	for role, s := range before.cpu {
-		u.cpu[role] -= s
-	}
-	return u, err
-}
-
-// hubCPU leaves out the hosts, which are rented.
-func (u usage) hubCPU() float64 { return u.cpu["control"] + u.cpu["stager"] + u.cpu["gateway"] }
-
-// cpuSeconds is a process's user and system time, or 0 if it has ended.
-func cpuSeconds(pid int) float64 {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	_, rest, ok := strings.Cut(string(stat), ") ")
-	if !ok {
-		return 0
-	}
-	fields := strings.Fields(rest)
-	user, _ := strconv.ParseFloat(fields[11], 64)
-	system, _ := strconv.ParseFloat(fields[12], 64)
-	return (user + system) / 100
-}
-
-// peakMemory records, for each role, the most memory that any of its nodes has held.
-func (t *target) peakMemory(out *figures) {
-	if !t.local {
-		return
-	}
-	for _, role := range []string{"gateway", "stager", "control"} {
-		var peak int64
-		for _, n := range t.cluster.Nodes(role) {
-			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
-			_, rest, _ := strings.Cut(string(status), "VmHWM:")
-			var kB int64
-			_, _ = fmt.Sscan(rest, &kB) // a node that has ended counts as 0
-			peak = max(peak, kB<<10)
-		}
-		out.set(role+"_peak_gb", gb(peak))
-	}
 }

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"granary/internal/clock"
+	"granary/test/cluster"
+)
+
+// runControls replaces the control nodes with processes that have a deployment's delays, and
+// these flags. `granary up` shortens the delays to seconds, and not every release lets it be told otherwise.
+func (t *target) runControls(flags ...string) error {
+	if err := errors.Join(t.stopControls(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
+		return err
+	}
+	for _, name := range t.cluster.Names("control") {
+		config, err := t.deployedConfig(name)
+		if err != nil {
+			return err
+		}
+		log, err := os.OpenFile(t.cluster.Log(name), os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		cmd := exec.Command(t.binary, append([]string{"node", "control", "--config", config}, flags...)...)
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+			return err
+		}
+		t.controls[name] = cmd
+	}
+	return nil
+}
+
+// deployedConfig writes a control node's flags without those that `granary up` shortens, and returns the path.
+func (t *target) deployedConfig(name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(t.cluster.Dir, "config", name+".json"))
+	if err != nil {
+		return "", err
+	}
+	var flags map[string]json.RawMessage
+	if err := json.Unmarshal(text, &flags); err != nil {
+		return "", err
+	}
+	for _, flag := range []string{"host-lost-after", "stager-lost-after", "audit-every", "repair-bandwidth"} {
+		delete(flags, flag)
+	}
+	path := filepath.Join(t.work, name+".json")
+	text, err = json.Marshal(flags)
+	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
+}
+
+func (t *target) stopControls() (err error) {
+	for _, cmd := range t.controls {
+		err = errors.Join(err, cmd.Process.Kill())
+		_ = cmd.Wait() // it reports the kill
+	}
+	clear(t.controls)
+	return err
+}
+
+// A deployment with 1.8 PB has a repair budget of 1.8 GB/s, so it reads all that it holds in this many seconds.
+const secondsToRepairAll = 1_000_000
+
+// deploy gives a cluster that holds data a deployment's delays, and a repair budget in proportion
+// to that data. It also loses some hosts for good, and returns the bytes of shards that are then missing.
+func (t *target) deploy(ctx context.Context, lose int) (missing int64, _ error) {
+	status, err := t.cluster.Status()
+	if err != nil {
+		return 0, err
+	}
+	budget := "--repair-bandwidth=" + strconv.FormatInt(status.UniqueBytes/secondsToRepairAll+1000, 10)
+	spent, err := t.spend(func() (err error) {
+		if lose > 0 {
+			// The catalog remembers a lost host, so the hour's wait can be skipped under a short delay.
+			if err := t.runControls(budget, "--host-lost-after=2s"); err != nil {
+				return err
+			}
+			if missing, err = t.loseHosts(lose); err != nil {
+				return err
+			}
+			if err := t.awaitNodes(ctx); err != nil {
+				return err
+			}
+		}
+		if err := t.runControls(budget); err != nil {
+			return err
+		}
+		return t.awaitNodes(ctx)
+	})
+	return missing - spent.hostIn, err // a new leader may start one repair before the budget binds
+}
+
+// loseHosts kills the n hosts that hold the most typical amount, and returns how much they held.
+func (t *target) loseHosts(n int) (held int64, _ error) {
+	_, hosts, err := t.cluster.Stats()
+	if err != nil {
+		return 0, err
+	}
+	hosts = slices.DeleteFunc(hosts, func(h cluster.HostStats) bool { return h.StoredBytes == 0 })
+	if len(hosts) < n {
+		return 0, fmt.Errorf("cannot lose %d hosts: only %d hold data", n, len(hosts))
+	}
+	slices.SortFunc(hosts, func(a, b cluster.HostStats) int { return cmp.Compare(a.StoredBytes, b.StoredBytes) })
+	for _, h := range hosts[(len(hosts)-n)/2:][:n] {
+		if err := t.killHost(h.Name); err != nil {
+			return 0, err
+		}
+		t.lost, held = append(t.lost, h.Name), held+h.StoredBytes
+	}
+	return held, nil
+}
+
+// awaitNodes waits until the leader has the lost hosts as lost, and every other host and stager as up.
+func (t *target) awaitNodes(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, cluster.Patience)
+	defer cancel()
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 200*time.Millisecond) {
+		var status struct {
+			Nodes []struct{ Name, Role, State string }
+		}
+		err = t.cluster.JSON(&status, "status", "--json")
+		for _, n := range status.Nodes {
+			want := "up"
+			if slices.Contains(t.lost, n.Name) {
+				want = "lost"
+			}
+			if n.Role != "control" && n.State != want {
+				err = fmt.Errorf("%s is %s, not %s", n.Name, n.State, want)
+			}
+		}
+		if err == nil {
+			return nil
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}

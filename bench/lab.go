@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+// lab is a set of training runs. Each pushes its checkpoint to its own repository with the stock client.
+type lab struct {
+	hub         *target
+	users       []*researcher
+	checkpoints []*checkpoint.Checkpoint // the version pushed last
+	compression float64                  // stored bytes for each byte of a file
+}
+
+// pushResult is what one push took.
+type pushResult struct {
+	checkpoint.Push
+	seconds      float64
+	changedFiles int64 // the size of the files that differ from the previous version
+	refusals     int   // times that hf gave up and was run again
+}
+
+// newLab pushes the first version of each repository, and returns what that cost until staging had drained.
+func newLab(ctx context.Context, hub *target, data dataFlags, repos int, rng *rand.Rand) (*lab, work, error) {
+	l := &lab{hub: hub}
+	var first []checkpoint.Push
+	for i := range repos {
+		l.users = append(l.users, hub.researcher(fmt.Sprintf("%s-%d", hub.repo(), i)))
+		l.checkpoints = append(l.checkpoints, data.checkpoint(rng))
+		first = append(first, checkpoint.Push{Repo: i})
+	}
+	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, 8)), nil)
+	l.compression = float64(w.unique) / float64(w.changedFiles)
+	return l, w, err
+}
+
+// work is what some pushes cost, until staging had drained.
+type work struct {
+	usage
+	pushes       []pushResult
+	changedFiles int64   // summed over the pushes
+	unique       int64   // the growth of the hub's unique bytes
+	drainSeconds float64 // after the last push
+}
+
+// A new byte is written six times: as three staged copies, and as 30 shards of a tenth each.
+const writesPerByte = 6
+
+// extraWritten is what stagers and hosts received beyond what the new bytes need.
+func (w work) extraWritten() int64 { return w.stagerIn + w.hostIn - writesPerByte*w.unique }
+
+// hostBytes is what the hosts sent, over the stored size of the changed files.
+func (l *lab) hostBytes(w work) float64 {
+	return float64(w.hostOut) / (l.compression * float64(w.changedFiles))
+}
+
+// measure runs the groups of pushes one after another. If ready is not nil, it is called just before each.
+func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (w work, _ error) {
+	before, err := l.hub.drain()
+	if err != nil {
+		return w, err
+	}
+	w.usage, err = l.hub.spend(func() (err error) {
+		for _, group := range groups {
+			results, err := l.pushTogether(ctx, group, ready)
+			if err != nil {
+				return err
+			}
+			w.pushes = append(w.pushes, results...)
+		}
+		w.drainSeconds, err = timed(func() error {
+			after, err := l.hub.drain()
+			w.unique = after.UniqueBytes - before.UniqueBytes
+			return err
+		})
+		return err
+	})
+	for _, p := range w.pushes {
+		w.changedFiles += p.changedFiles
+	}
+	return w, err
+}
+
+// pushTogether writes all the folders before it starts any push, so that the generator slows none.
+func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready func() error) ([]pushResult, error) {
+	results, folders := make([]pushResult, len(group)), make([]*folder, len(group))
+	defer func() {
+		for _, f := range folders {
+			if f != nil {
+				os.RemoveAll(f.dir)
+			}
+		}
+	}()
+	var writers errgroup.Group
+	for i, p := range group {
+		results[i] = pushResult{Push: p, changedFiles: l.advance(p)}
+		writers.Go(func() (err error) {
+			if folders[i], err = l.hub.folder(l.checkpoints[p.Repo]); err == nil && p.EmptyCache {
+				err = l.users[p.Repo].forget()
+			}
+			return err
+		})
+	}
+	err := writers.Wait()
+	if err == nil && ready != nil {
+		err = ready()
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cluster.Patience)
+	defer cancel()
+	var pushers errgroup.Group
+	for i := range results {
+		pushers.Go(func() error { return l.upload(ctx, &results[i], folders[i]) })
+	}
+	return results, pushers.Wait()
+}
+
+// advance makes the version that p pushes, and returns the size of the files that the hub lacks.
+func (l *lab) advance(p checkpoint.Push) (changed int64) {
+	old := l.checkpoints[p.Repo]
+	if p.Change == "" {
+		return old.Size()
+	}
+	l.checkpoints[p.Repo] = old.Next(p.Change)
+	for i, f := range l.checkpoints[p.Repo].Files {
+		if f != old.Files[i] {
+			changed += f.Size()
+		}
+	}
+	return changed
+}
+
+// upload runs hf again if it gives up, with the clock running.
+func (l *lab) upload(ctx context.Context, r *pushResult, f *folder) (err error) {
+	const tries = 3
+	r.seconds, err = timed(func() (failed error) {
+		for ; r.refusals < tries && ctx.Err() == nil; r.refusals++ {
+			if _, failed = l.users[r.Repo].upload(ctx, r.Repo, f); failed == nil {
+				return nil
+			}
+			fmt.Println(failed)
+		}
+		return errors.Join(failed, ctx.Err())
+	})
+	return err
+}
+
+// check downloads every repository from cold caches, and compares each file with the generator's SHA-256.
+func (l *lab) check(ctx context.Context) error {
+	if err := l.hub.dropCaches(); err != nil {
+		return err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(8)
+	for i, user := range l.users {
+		g.Go(func() error {
+			_, err := download(ctx, l.hub.client(i, nil), user.repo, digests(l.checkpoints[i]), false)
+			return err
+		})
+	}
+	return g.Wait()
+}
