@@ -75,7 +75,7 @@ func (t *target) fillStaging(ctx context.Context, rng *rand.Rand, share float64)
 			return 0, errors.New("staging drains faster than this machine can fill it: lower --host-bandwidth")
 		}
 		// The margin makes up for compression, and for what drains meanwhile.
-		bytes := (1.5*share*capacity - used) / copies
+		bytes := (1.35*share*capacity - used) / copies
 		g, ctx := errgroup.WithContext(ctx)
 		for i := range pushers {
 			repo, filler := t.repo(), checkpoint.New(rng.Uint64(), int64(bytes/pushers), 2)
