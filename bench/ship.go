@@ -29,7 +29,7 @@ type shipCmd struct {
 
 var presets = map[string]map[string]any{
 	"quick": {"size": "128MB", "pushes": "60", "rounds": "1"},
-	"full":  {"size": "384MB", "pushes": "100", "rounds": "4"},
+	"full":  {"size": "256MB", "pushes": "100", "rounds": "4"},
 }
 
 // fromPreset is the kong resolver that fills in the flags of ship.
@@ -227,6 +227,7 @@ func (r shipRun) report(out *figures) {
 		out.set(fleet+"_p99_s", r.quantile(fleet+"_s", 0.99))
 	}
 	if r.runs("calm") && r.runs("rough") {
+		out.set("all_p50_x", r.median("rough_s")/r.median("calm_s"))
 		out.set("tensors_p99_x", r.quantile("rough_tensors_s", 0.99)/r.quantile("calm_tensors_s", 0.99))
 		out.set("all_p99_x", r.quantile("rough_s", 0.99)/r.quantile("calm_s", 0.99))
 	}
