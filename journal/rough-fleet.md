@@ -60,4 +60,4 @@ No push was refused, staging drained within 1 s, and every download was right.
 - **A busy machine lowers the ratio.** In four runs the virtual CPUs waited 280 to 880 s for their host, and calm pushes suffered most.
   The ratio of 0.93 is one of them. The two undisturbed runs gave 1.60 and 1.86 for `7bc04b9`, and 2.01 and 2.58 for `ab0e490`.
   Read the seconds and the bytes beside any ratio.
-- The full preset and a half-full staging have no figures yet.
+- The full preset and a half-full staging have no figures yet. The full preset's 13 minutes and 40 GB are projected from the quick one.
