@@ -10,21 +10,18 @@ package hub
 // large file's HEAD has Xet headers only if the client is certain not to GET the
 // branch, or if a cookie lets that GET be refused once the file has changed.
 //
-// HfFileSystem sends ranged GETs with no HEAD, and has only the cookie.
+// HfFileSystem sends ranged GETs with no HEAD, and has only cookies: see partialreads.go.
 //
 // Threads share cookies, so no cookie says which download a GET belongs to.
 // Cookies therefore never choose the commit. Each version of a file has a cookie
 // of its own name, which no other thread's answer can overwrite.
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
@@ -34,16 +31,11 @@ import (
 const (
 	// offeredPrefix starts the cookies of files that a download's HEAD offered by Xet.
 	offeredPrefix, maxOffered = "gr_offered_", 32
-	// readPrefix starts those of files that were read with no HEAD.
-	readPrefix, maxRead = "gr_read_", 64
 	// xetUserCookie marks a process that has asked for a Xet token.
 	xetUserCookie = "gr_xet"
 
 	// maxPlainDownload is the largest file that the client will fetch without Xet.
 	maxPlainDownload = 50e9
-	// safetensorsProbe is the first request of get_safetensors_metadata, which asks for no listing
-	// before it.
-	safetensorsProbe = "bytes=0-100000"
 )
 
 // pin completes the answer to the stock client's HEAD.
@@ -96,9 +88,9 @@ func (c *call) offerXet(client api.StockClient, e repos.TreeEntry) bool {
 }
 
 // checkSameVersion refuses the stock client's GET if it may have begun with another version of the file.
-func (c *call) checkSameVersion(client api.StockClient, e repos.TreeEntry) error {
+func (c *call) checkSameVersion(client api.StockClient, at repos.Commit, e repos.TreeEntry) error {
 	if !client.Downloading {
-		return c.checkRead(e)
+		return c.checkRead(at, e)
 	}
 	this, others := c.versionCookies(offeredPrefix, e)
 	if c.isXetUser() {
@@ -107,49 +99,6 @@ func (c *call) checkSameVersion(client api.StockClient, e repos.TreeEntry) error
 		return nil
 	}
 	return c.changed("download it again")
-}
-
-// checkRead is checkSameVersion for a read that had no HEAD.
-func (c *call) checkRead(e repos.TreeEntry) error {
-	this, others := c.versionCookies(readPrefix, e)
-	switch part := c.Request.Header.Get("Range"); {
-	case part == safetensorsProbe:
-		for _, name := range others {
-			c.deleteCookie(name)
-		}
-	case part != "" && len(others) > 0:
-		return c.changed("call invalidate_cache() on the HfFileSystem and open it again")
-	case strings.HasSuffix(part, "-") && c.lacksCookie(this): // only a resume leaves the end open
-		return c.changed("read it again")
-	}
-	// A cookie's value is when it was last used, so that the oldest can make room.
-	all := slices.DeleteFunc(c.cookiesStarting(readPrefix), func(k *http.Cookie) bool { return k.Name == this })
-	slices.SortFunc(all, func(a, b *http.Cookie) int { return cmp.Compare(b.Value, a.Value) })
-	for _, old := range all[min(len(all), maxRead-1):] {
-		c.deleteCookie(old.Name)
-	}
-	http.SetCookie(c.w, &http.Cookie{Name: this, Value: strconv.FormatInt(time.Now().UnixMilli(), 36), Path: "/"})
-	return nil
-}
-
-// forgetReadsOf lets a client read the versions that it is being shown in a
-// listing, which HfFileSystem needs before it can open a file that has changed.
-func (c *call) forgetReadsOf(listed []repos.TreeEntry) {
-	if len(c.cookiesStarting(readPrefix)) == 0 {
-		return
-	}
-	current := map[string]string{}
-	for _, e := range listed {
-		if e.IsFile() {
-			current[c.fileKey(readPrefix, e.Name)] = versionKey(e)
-		}
-	}
-	for _, cookie := range c.cookiesStarting(readPrefix) {
-		file, version, _ := strings.Cut(cookie.Name, ".")
-		if now, ok := current[file]; ok && now != version {
-			c.deleteCookie(cookie.Name)
-		}
-	}
 }
 
 func (c *call) changed(remedy string) error {

@@ -161,3 +161,50 @@ func TestConditionalRequests(t *testing.T) {
 	r.want(200, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Range", tag)
 	r.want(412, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Match", tag)
 }
+
+func TestAPartOfAJustReplacedFileNeedsAListingOfIt(t *testing.T) {
+	r := newRig(t)
+	read := func(p process, status int, name string) {
+		t.Helper()
+		p.ask(status, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=100-199")
+	}
+	r.setLarge(1, "a/replaced", "a/same", "a/returned", "b/other")
+	early := r.process()
+	early.ask(200, "GET "+model+"/tree/main/a", reading)
+	r.commit(line("deletedFile", object{"path": "a/returned"}))
+	r.setLarge(2, "a/replaced", "a/returned", "a/new")
+
+	for name, status := range map[string]int{"a/replaced": 412, "a/returned": 412, "a/same": 206, "a/new": 206} {
+		read(r.process(), status, name)
+		read(early, status, name)
+	}
+	for listing, status := range map[string]int{"/a": 206, "?recursive=true": 206, "/b": 412, "": 412} {
+		p := r.process()
+		p.ask(200, "GET "+model+"/tree/main"+listing, reading)
+		read(p, status, "a/replaced")
+	}
+	r.process().ask(200, "GET /ann/model/resolve/main/a/replaced", reading)
+	r.want(200, "ann", "POST "+model+"/super-squash/main", `{"message":"squash"}`)
+	read(r.process(), 412, "a/replaced")
+}
+
+func TestAWalkOverManyFoldersCanReadThemAll(t *testing.T) {
+	r := newRig(t)
+	folders := manyNames(3 * maxListed)
+	var names []string
+	for _, folder := range folders {
+		names = append(names, folder+"/w")
+	}
+	r.setLarge(1, names...)
+	r.setLarge(2, names...)
+	p := r.process()
+	for _, folder := range folders {
+		p.ask(200, "GET "+model+"/tree/main/"+folder, reading)
+	}
+	if n := len(p.jar.Cookies(must.Get(url.Parse(r.url)))); n > maxListed {
+		t.Errorf("the client has %d cookies", n)
+	}
+	for _, name := range names {
+		p.ask(206, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=1-2")
+	}
+}

@@ -72,7 +72,7 @@ func (c *call) resolve() error {
 	case stock && moving && head:
 		c.pin(client, out.Header, at, e)
 	case stock && moving:
-		if err := c.checkSameVersion(client, e); err != nil {
+		if err := c.checkSameVersion(client, at, e); err != nil {
 			return err
 		}
 	}

@@ -109,6 +109,11 @@ func (c *call) tree() error {
 	if list.Next != "" {
 		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
 	}
+	if q.Recursive {
+		c.noteListed(at, treePrefix, q.Path)
+	} else {
+		c.noteListed(at, folderPrefix, q.Path)
+	}
 	return c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
 }
 
@@ -142,6 +147,9 @@ func (c *call) pathsInfo() error {
 		if info.Entry.Kind != repos.NoEntry {
 			found = append(found, info.Entry)
 		}
+	}
+	if len(found) == 1 && found[0].IsFile() { // as HfFileSystem asks
+		c.noteListed(at, treePrefix, found[0].Name)
 	}
 	return c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
 }

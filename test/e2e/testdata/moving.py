@@ -4,6 +4,7 @@ Arguments: the repository, and "xet" or "plain".
 """
 
 import hashlib
+import multiprocessing
 import os
 import sys
 import tempfile
@@ -149,3 +150,32 @@ for name in SIZES:
     assert fs.read_bytes(f"{repo}/{name}") == contents[head][name]
     fs.invalidate_cache()
     assert fs.read_bytes(f"{repo}/{name}", 8, 16) == contents[head][name][8:16]
+
+
+def in_child(action):
+    child = multiprocessing.get_context("fork").Process(target=lambda: os._exit(0 if action() else 1))
+    child.start()
+    child.join()
+    return child.exitcode == 0
+
+
+def in_thread(action):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(action).result()
+
+
+def after_failed_connection(action):
+    forget_cookies()
+    return action()
+
+
+# Each of these goes on reading without the cookies.
+for elsewhere in (in_child, in_thread, after_failed_connection):
+    steady = f"steady-{elsewhere.__name__}.bin"
+    api.upload_file(path_or_fileobj=bytes(range(16)), path_in_repo=steady, repo_id=repo)
+    fs.invalidate_cache()
+    moving, still = (fs.open(f"{repo}/{name}", block_size=8, cache_type="none") for name in ("weights.bin", steady))
+    assert moving.read(8) + still.read(8) == contents[head]["weights.bin"][:8] + bytes(range(8))
+    head = commit()
+    assert elsewhere(lambda f=moving: refused(lambda: f.read(8))), f"{elsewhere.__name__} read from two commits"
+    assert elsewhere(lambda f=still: f.read(8) == bytes(range(8, 16)))
