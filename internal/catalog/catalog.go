@@ -112,11 +112,15 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if errors.Is(err, ErrUnknown) {
 		check(err)
 	}
-	return applyOnce(b, e, func(tx *Tx) (any, error) {
+	var scopes []uint64
+	if err == nil && e.Fence != (Fence{}) {
+		scopes = scopesOf(args)
+	}
+	return applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := tx.passFence(e.Fence, args); err != nil {
+		if err := tx.checkFence(e.Fence, scopes); err != nil {
 			return nil, err
 		}
 		return op.apply(tx, args)
@@ -127,13 +131,13 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	var e Entry
 	_ = Unmarshal(raw, &e) // the entry may have failed because it cannot be decoded
-	return applyOnce(b, e, func(*Tx) (any, error) {
+	return applyOnce(b, e, nil, func(*Tx) (any, error) {
 		return nil, Refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
 	})
 }
 
-// applyOnce runs a command once, however often its entry is sent.
-func applyOnce(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
+// applyOnce runs a command once, however often its entry is sent. scopes are those of its fence.
+func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx := newTx(b, e.Time)
 	meta := tx.Meta()
 	if first, ok := results.Get(tx.View, e.ID[:]); ok {
@@ -151,6 +155,7 @@ func applyOnce(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	} else {
 		tx.noteWithdrawals()
 	}
+	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {
 		return Marshal(tx.Reply(nil, err)) // not remembered, since the same entry is to come again
 	}

@@ -33,6 +33,9 @@ const (
 	Reserved  Code = "Reserved"  // an earlier request has reserved the next turn
 )
 
+// AtFence reports whether the code is one of a fence's refusals.
+func (c Code) AtFence() bool { return c == Overtaken || c == Reserved }
+
 // scopeOrder is what a scope remembers of the requests that it has seen.
 type scopeOrder struct {
 	// Past is one more than the highest Arrived of any command that has run.
@@ -67,36 +70,43 @@ func scopesOf(command any) (scopes []uint64) {
 	return scopes
 }
 
-// passFence records the command's turn, or refuses it. What it writes stays even if
-// the command then fails, since a client may act on a refusal as on a success.
-func (tx *Tx) passFence(f Fence, command any) (refusal error) {
-	if f == (Fence{}) {
-		return nil
-	}
-	f.Arrived = min(f.Arrived, tx.meta.LastCommand-1) // the catalog may have lost commands that the gateway saw
-	scopes := scopesOf(command)
+// checkFence refuses a command that has been overtaken, or must wait for an earlier one.
+func (tx *Tx) checkFence(f Fence, scopes []uint64) (refusal error) {
+	f.Arrived = tx.arrival(f)
 	for _, scope := range scopes {
 		if o, _ := scopeOrders.Get(tx.View, IDKey(scope)); o.Past > f.Connected {
-			refusal = Refuse(Overtaken, "a later request has overtaken this one")
-		} else if refusal == nil && o.bars(f, tx.Now) {
+			return Refuse(Overtaken, "a later request has overtaken this one")
+		} else if o.bars(f, tx.Now) {
 			refusal = Refuse(Reserved, "an earlier request goes first")
 		}
 	}
+	return refusal
+}
+
+// recordTurn notes how a fenced command has ended. One that passed its fence counts as having run
+// even if it then failed, since a client may act on a refusal as on a success.
+func (tx *Tx) recordTurn(f Fence, scopes []uint64, outcome Code) {
+	f.Arrived = tx.arrival(f)
 	for _, scope := range scopes {
 		o, _ := scopeOrders.Get(tx.View, IDKey(scope))
 		switch {
-		case refusal == nil && f.Reserve > 0 && f.Arrived == o.ReservedFor:
-			o = scopeOrder{Past: max(o.Past, f.Arrived+1)}
-		case refusal == nil:
+		case outcome.AtFence():
+			if f.Reserve > 0 && !o.bars(f, tx.Now) {
+				o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
+			}
+		case f.Reserve > 0 && f.Arrived == o.ReservedFor:
+			// This holds for OverAllowance too, or others would be barred while it waits for a larger turn.
+			o = scopeOrder{Past: o.Past}
+		}
+		if !outcome.AtFence() && outcome != OverAllowance {
 			o.Past = max(o.Past, f.Arrived+1)
-		case f.Reserve > 0 && !o.bars(f, tx.Now):
-			o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
 		}
 		scopeOrders.Put(tx, IDKey(scope), o)
 	}
-	tx.undo = nil // so that a refusal does not take these rows back
-	return refusal
 }
+
+// arrival is f.Arrived, unless the catalog has lost commands that the gateway saw.
+func (tx *Tx) arrival(f Fence) uint64 { return min(f.Arrived, tx.meta.LastCommand-1) }
 
 // bars reports whether an earlier request holds a reservation.
 func (o scopeOrder) bars(f Fence, now time.Time) bool {

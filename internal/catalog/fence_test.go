@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,16 +20,7 @@ func TestAReservationHoldsBackOnlyLaterArrivalsAndOnlyForAWhile(t *testing.T) {
 	now := func() uint64 { return r.View().Meta().LastCommand }
 	want := func(code catalog.Code, f catalog.Fence) {
 		t.Helper()
-		e := catalog.Entry{Request: catalog.NewRequest(cmd), After: now(), Time: r.Now, Fence: f}
-		rand.Read(e.ID[:])
-		b := r.DB.NewIndexedBatch()
-		defer b.Close()
-		var reply catalog.Reply
-		must.Do(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(e)), &reply))
-		must.Do(b.Commit(pebble.NoSync))
-		if _, err := catalog.Result[struct{}](reply); catalog.CodeOf(err) != code {
-			t.Fatalf("%+v: got %v, want %q", f, err, code)
-		}
+		wantFenced(t, r, cmd, code, f, 0)
 	}
 	arrival := func() catalog.Fence { return catalog.Fence{Arrived: now(), Connected: now()} }
 	reserve := func() uint64 {
@@ -56,4 +48,39 @@ func TestAReservationHoldsBackOnlyLaterArrivalsAndOnlyForAWhile(t *testing.T) {
 	r.Now = r.Now.Add(2 * time.Hour)
 	want("", catalog.Fence{Arrived: now() + 1000, Connected: now() + 1000})
 	want("", arrival())
+}
+
+func TestATryThatRunsOutNeitherOvertakesNorBarsAnyone(t *testing.T) {
+	r := catalogtest.New(t)
+	cmd := repos.MakeCommit{User: r.Admin, Repo: r.NewRepo("admin/model"), Summary: "many"}
+	for i := range 100 {
+		cmd.Changes = append(cmd.Changes, repos.Change{Path: fmt.Sprint(i, "/f"), Kind: repos.Inline})
+	}
+	arrival := func() catalog.Fence {
+		now := r.View().Meta().LastCommand
+		return catalog.Fence{Arrived: now, Connected: now}
+	}
+	f := arrival()
+	wantFenced(t, r, cmd, catalog.OverAllowance, f, 100)
+	wantFenced(t, r, cmd, "", f, 0)
+
+	cmd.Summary, f.Reserve = "again", time.Second
+	wantFenced(t, r, cmd, catalog.Overtaken, f, 100)
+	f.Connected = arrival().Connected
+	wantFenced(t, r, cmd, catalog.OverAllowance, f, 100)
+	wantFenced(t, r, cmd, "", arrival(), 0)
+}
+
+func wantFenced(t *testing.T, r *catalogtest.Rig, cmd any, code catalog.Code, f catalog.Fence, allowance catalog.Work) {
+	t.Helper()
+	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: r.View().Meta().LastCommand, Time: r.Now, Fence: f, Allowance: allowance}
+	rand.Read(e.ID[:])
+	b := r.DB.NewIndexedBatch()
+	defer b.Close()
+	var reply catalog.Reply
+	must.Do(catalog.Unmarshal(catalog.Machine{}.Apply(b, 0, catalog.Marshal(e)), &reply))
+	must.Do(b.Commit(pebble.NoSync))
+	if _, err := catalog.Result[any](reply); catalog.CodeOf(err) != code {
+		t.Fatalf("%+v: got %v, want %q", f, err, code)
+	}
 }

@@ -36,7 +36,7 @@ const (
 	// TooLarge refuses a request that needs more than the whole budget. Sending it again does not help.
 	TooLarge Code = "TooLarge"
 	// OverAllowance says that a request needs more than the part of the budget that the
-	// leader gave it. It has left no trace, and the leader runs it again with more.
+	// leader gave it. It does not count as having run, and the leader runs it again with more.
 	OverAllowance Code = "OverAllowance"
 )
 

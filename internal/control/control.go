@@ -140,7 +140,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	if version < catalog.V2 {
 		reply, err = try(ctx, 0)
 	} else {
-		reply, err = n.turns.command(ctx, e.Request, try)
+		reply, err = n.turns.command(ctx, e, try)
 	}
 	return reply, elsewhere(err)
 }

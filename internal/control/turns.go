@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"hash/maphash"
 	"runtime"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// proposeWithin bounds a proposal, so that no turn is held for ever.
 	proposeWithin = time.Minute
 	maxRest       = 3 * time.Second
+	// keepFor is how long a turn waits for a command that its fence has sent back.
+	keepFor = time.Second
 )
 
 // turns shares the leader's time between payers: the users to whom requests are charged. A payer who sends many
@@ -31,16 +34,38 @@ const (
 // payer can have in the log ahead of somebody else's command: payerAllowance, and one
 // large command. Large commands of all payers take turns, and leave as much time
 // between them as they use. Queries run side by side, and all but the small share half the cores.
+//
+// A command that has waited for its turn has often been overtaken meanwhile: see catalog.Fence. Its
+// turn is then kept while its gateway looks at the connection again. Were it to queue again, it
+// would be overtaken again, and others would be barred by its reservation for all that time.
 type turns struct {
 	largeCommands *fair.Pool
 	queries       *fair.Pool
 
 	mu     sync.Mutex
 	payers map[uint64]*fair.Pool // one for each user that has sent this node a command
+	kept   map[proposal]*turn
 }
 
+// A turn lets one command into the log.
+type turn struct {
+	size    int // an index in allowances
+	release func(used time.Duration)
+}
+
+// allowances are tried in this order. Zero is the whole budget.
+var allowances = []catalog.Work{smallAllowance, mediumAllowance, 0}
+
+// proposal is the same each time that a gateway proposes one request.
+type proposal struct{ arrived, args uint64 }
+
+var proposalSeed = maphash.MakeSeed()
+
 func newTurns() *turns {
-	return &turns{largeCommands: fair.NewPool(1), queries: fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), payers: map[uint64]*fair.Pool{}}
+	return &turns{
+		largeCommands: fair.NewPool(1), queries: fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))),
+		payers: map[uint64]*fair.Pool{}, kept: map[proposal]*turn{},
+	}
 }
 
 // runner runs a request with an allowance. Zero is the whole budget.
@@ -51,32 +76,71 @@ func overAllowance(reply catalog.Reply) bool {
 }
 
 // command proposes a command in its turn. The hub's own commands come in bounded steps, and never wait.
-func (t *turns) command(ctx context.Context, req catalog.Request, propose runner) (catalog.Reply, error) {
-	payer := req.Payer()
+func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (reply catalog.Reply, err error) {
+	payer := e.Payer()
 	if payer == 0 {
 		return propose(ctx, 0)
 	}
-	inLog := t.poolOf(payer)
-	for _, allowance := range []catalog.Work{smallAllowance, mediumAllowance} {
-		if req.LeastWork() >= allowance {
-			continue
+	id := proposal{e.Fence.Arrived, maphash.Bytes(proposalSeed, e.Args)}
+	now := t.takeKept(id, nil)
+	for size := 0; ; size, now = now.size+1, nil {
+		if now == nil {
+			for allowances[size] != 0 && e.LeastWork() >= allowances[size] {
+				size++
+			}
+			if now, err = t.await(ctx, payer, size); err != nil {
+				return catalog.Reply{}, err
+			}
 		}
-		if err := inLog.Acquire(ctx, payer, int64(allowance)); err != nil {
-			return catalog.Reply{}, err
+		began := time.Now()
+		reply, err = untilApplied(ctx, allowances[now.size], propose)
+		if reply.Err != nil && reply.Err.Code.AtFence() && t.keep(id, now) {
+			return reply, err
 		}
-		reply, err := untilApplied(ctx, allowance, propose)
-		if inLog.Release(payer, int64(allowance)); !overAllowance(reply) {
+		if now.release(time.Since(began)); !overAllowance(reply) {
 			return reply, err
 		}
 	}
-	if err := t.largeCommands.Acquire(ctx, payer, 1); err != nil {
-		return catalog.Reply{}, err
+}
+
+// await waits for a turn of the given size.
+func (t *turns) await(ctx context.Context, payer uint64, size int) (*turn, error) {
+	if allowance := int64(allowances[size]); allowance != 0 {
+		inLog := t.poolOf(payer)
+		return &turn{size, func(time.Duration) { inLog.Release(payer, allowance) }}, inLog.Acquire(ctx, payer, allowance)
 	}
-	began := time.Now()
-	defer func() {
-		time.AfterFunc(min(time.Since(began), maxRest), func() { t.largeCommands.Release(payer, 1) })
-	}()
-	return untilApplied(ctx, 0, propose)
+	return &turn{size, func(used time.Duration) {
+		time.AfterFunc(min(used, maxRest), func() { t.largeCommands.Release(payer, 1) })
+	}}, t.largeCommands.Acquire(ctx, payer, 1)
+}
+
+// keep holds a turn for the proposal's return. It reports false if an equal proposal has one already.
+func (t *turns) keep(id proposal, held *turn) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.kept[id] != nil {
+		return false
+	}
+	kept := new(*held) // the timer must not take the same turn when it is kept for a second time
+	t.kept[id] = kept
+	time.AfterFunc(keepFor, func() {
+		if t.takeKept(id, kept) != nil {
+			kept.release(0)
+		}
+	})
+	return true
+}
+
+// takeKept returns the proposal's kept turn, or nil. If only is set, it takes no other.
+func (t *turns) takeKept(id proposal, only *turn) *turn {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	kept := t.kept[id]
+	if only != nil && kept != only {
+		return nil
+	}
+	delete(t.kept, id)
+	return kept
 }
 
 // untilApplied proposes a command, unless its caller has left already. It goes on waiting if the caller leaves

@@ -42,8 +42,8 @@ func (log slowLog) costing(work catalog.Work) runner {
 	}
 }
 
-func commitBy(user catalog.UserID) catalog.Request {
-	return catalog.NewRequest(repos.MakeCommit{User: user})
+func commitBy(user catalog.UserID) catalog.Entry {
+	return catalog.Entry{Request: catalog.NewRequest(repos.MakeCommit{User: user})}
 }
 
 // The clock here is simulated, so the times count work and are the same in every run.
@@ -84,6 +84,36 @@ func TestAFloodOfCommandsDelaysOnlyItsSender(t *testing.T) {
 				}
 				flood.Wait()
 			})
+		})
+	}
+}
+
+func TestAnOvertakenCommandKeepsItsTurnForAWhile(t *testing.T) {
+	for _, needs := range []catalog.Work{mediumAllowance, catalog.CommandBudget} {
+		synctest.Test(t, func(t *testing.T) {
+			turns, log := newTurns(), newSlowLog(t)
+			var all sync.WaitGroup
+			for i := range 50 {
+				all.Go(func() {
+					e := commitBy(1)
+					e.Fence.Arrived = uint64(i + 1)
+					for range 3 {
+						looked := time.Now()
+						// The repository is so busy that any wait gets a command overtaken.
+						reply, err := turns.command(t.Context(), e, func(ctx context.Context, allowance catalog.Work) (catalog.Reply, error) {
+							if allowance != smallAllowance && (allowance == 0 || needs == allowance) && time.Since(looked) > 0 {
+								return catalog.Reply{Err: &catalog.Error{Code: catalog.Overtaken}}, nil
+							}
+							return log.costing(needs)(ctx, allowance)
+						})
+						if hangsUp := i%10 == 0; hangsUp || err == nil && reply.Err == nil {
+							return
+						}
+					}
+					t.Errorf("command %d of %d units is always overtaken", i, needs)
+				})
+			}
+			all.Wait()
 		})
 	}
 }
