@@ -30,9 +30,16 @@ type Entry struct {
 	Time  time.Time
 	// Fence is set on a change that a client asked for.
 	Fence Fence `cbor:",omitzero" since:"2"`
+	// Token, if set, is the hash of the token that the client sent. It must still be valid when the command runs.
+	Token [32]byte `cbor:",omitzero" since:"2"`
 	// Allowance, if set, is the part of CommandBudget that this try may use. The leader sets it.
 	Allowance Work `cbor:",omitzero" since:"2"`
 }
+
+var checkToken func(*Tx, [32]byte) error
+
+// RegisterTokenCheck says how to check an Entry's Token.
+func RegisterTokenCheck(check func(*Tx, [32]byte) error) { checkToken = check }
 
 // Versions tells a cache whether anything it holds may be out of date.
 type Versions struct {
@@ -122,6 +129,11 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 		}
 		if err := tx.checkFence(e.Fence, scopes); err != nil {
 			return nil, err
+		}
+		if e.Token != [32]byte{} {
+			if err := checkToken(tx, e.Token); err != nil {
+				return nil, err
+			}
 		}
 		return op.apply(tx, args)
 	})

@@ -27,6 +27,12 @@ type Token struct {
 // ExpiredAt reports whether the token has run out by then.
 func (t Token) ExpiredAt(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
 
+// TokenEnded refuses a command whose token was revoked, or expired, after its request had arrived.
+const TokenEnded catalog.Code = "TokenEnded"
+
+// ErrTokenEnded is that refusal.
+var ErrTokenEnded = catalog.Refuse(TokenEnded, "the token has expired or been revoked")
+
 const (
 	maxTokens    = 1000 // of one user
 	maxTokenName = 100
@@ -39,6 +45,12 @@ var (
 
 func init() {
 	tokens.GrantsAccess(nil)
+	catalog.RegisterTokenCheck(func(tx *catalog.Tx, hash [32]byte) error {
+		if t, ok := tokens.Get(tx.View, hash[:]); !ok || t.ExpiredAt(tx.Now) {
+			return ErrTokenEnded
+		}
+		return nil
+	})
 	catalog.RegisterCommand(catalog.V1, "CreateToken", CreateToken{})
 	catalog.RegisterCommand(catalog.V1, "RevokeToken", RevokeToken{})
 	catalog.RegisterCommand(catalog.V1, "RevokeSecrets", RevokeSecrets{})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/clock"
 )
 
@@ -22,7 +23,15 @@ func ForClient(ctx context.Context, hungUp func() bool) context.Context {
 	return context.WithValue(ctx, hungUpKey{}, hungUp)
 }
 
-// InAnyOrder undoes ForClient, for commands that change nothing which a client can see.
+type tokenKey struct{}
+
+// WithToken makes a client's changes under the returned context run only while its token is valid.
+func WithToken(ctx context.Context, token accounts.TokenHash) context.Context {
+	return context.WithValue(ctx, tokenKey{}, token)
+}
+
+// InAnyOrder undoes ForClient, for commands that change nothing which a client can see, and for
+// those that clear up after a request.
 func InAnyOrder(ctx context.Context) context.Context { return ForClient(ctx, nil) }
 
 const (
@@ -38,14 +47,17 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 		return catalog.Reply{}, err
 	}
 	fence := catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
+	token, _ := ctx.Value(tokenKey{}).(accounts.TokenHash)
 	for overtaken := 0; ; {
 		// The step is read before the connection is checked, so the client was still connected at that step.
 		fence.Connected = max(fence.Connected, c.lastStep.Load())
+		if c.Version() >= catalog.V2 {
+			entry.Fence, entry.Token, entry.Needs = fence, token, max(entry.Needs, catalog.V2)
+		} else if err := c.checkToken(ctx, token); err != nil {
+			return catalog.Reply{}, err
+		}
 		if hungUp() {
 			return catalog.Reply{}, ErrHungUp
-		}
-		if c.Version() >= catalog.V2 {
-			entry.Fence, entry.Needs = fence, max(entry.Needs, catalog.V2)
 		}
 		began := time.Now()
 		reply, err := c.propose(ctx, entry)
@@ -66,4 +78,16 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 			return reply, nil
 		}
 	}
+}
+
+// checkToken stands in for the catalog's own check until the cluster is at version 2.
+func (c *Client) checkToken(ctx context.Context, token accounts.TokenHash) error {
+	if token == (accounts.TokenHash{}) {
+		return nil
+	}
+	bearer, err := Read(ctx, c, accounts.Identify{Hash: token})
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+		return accounts.ErrTokenEnded
+	}
+	return err
 }

@@ -169,3 +169,20 @@ func TestConcurrentCommitsToOneBranchAllSucceed(t *testing.T) {
 		t.Fatalf("the history has %d commits", depth)
 	}
 }
+
+func TestAChangeNeedsItsTokenUntilItRuns(t *testing.T) {
+	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
+		r, token := newFenceRig(t, version), accounts.HashToken("admin")
+		ctx := remote.WithToken(r.connected(), token)
+		made := must.Get(remote.Do(ctx, r.slow, r.commit("kept")))
+		revoke := func() {
+			must.Get(remote.Do(t.Context(), r.quick, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{token}}))
+		}
+		if r.beforeProposal = revoke; version == catalog.V1 {
+			revoke() // only the gateway can check
+		}
+		if _, err := remote.Do(ctx, r.slow, r.commit("late")); catalog.CodeOf(err) != accounts.TokenEnded || r.head().ID != made.ID {
+			t.Errorf("at version %d the late commit gave %v, and the head is %q", version, err, r.head().Summary)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func checkToken(bearer accounts.Bearer, err error) (accounts.Bearer, error) {
 }
 
 // Authenticate identifies the caller. A missing token is no error. Cached reads under the
-// returned request's context need no further confirmation.
+// returned request's context need no further confirmation, and changes check the token again.
 func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
 	token, wellFormed := tokenOf(r)
 	if !wellFormed {
@@ -84,6 +84,9 @@ func (a *Auth) Authenticate(r *http.Request) (*http.Request, Caller, error) {
 // AuthenticateToken is Authenticate for a token that came some other way.
 func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, Caller, error) {
 	var c Caller
+	if token != "" {
+		r = r.WithContext(remote.WithToken(r.Context(), accounts.HashToken(token)))
+	}
 	r, err := confirm(r, a.Cluster, func(ctx context.Context) (err error) {
 		if token != "" {
 			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, accounts.Identify{Hash: accounts.HashToken(token)}))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
@@ -63,6 +64,9 @@ var statuses = map[catalog.Code]int{
 func Explain(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e
+	}
+	if catalog.CodeOf(err) == accounts.TokenEnded {
+		return errBadToken
 	}
 	if e, ok := errors.AsType[*catalog.Error](err); ok {
 		out := &Error{Status: http.StatusBadRequest, Message: e.Message}

@@ -57,12 +57,12 @@ func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 	}
 }
 
-// abandonCopy lets go of what a failed copy holds, even if its client has left.
+// abandonCopy lets go of what a failed copy holds, even if its client has left or its token has ended.
 func (c *call) abandonCopy(id catalog.RepoID) {
 	if c.Cluster.Version() < catalog.V2 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.Request.Context()), 10*time.Second)
+	ctx, cancel := context.WithTimeout(remote.InAnyOrder(context.WithoutCancel(c.Request.Context())), 10*time.Second)
 	defer cancel()
 	_, _ = remote.Do(ctx, c.Cluster, repos.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
 }

@@ -3,18 +3,26 @@ package hub
 import (
 	"context"
 	"errors"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 )
 
-type cannotStage struct{ Files }
+// cannotStage fails, and by then the client has hung up.
+type cannotStage struct {
+	Files
+	hungUp *atomic.Bool
+}
 
-func (cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error {
+func (f cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA256) error {
+	f.hungUp.Store(true)
 	return errors.New("staging is full")
 }
 
@@ -31,7 +39,11 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	})
 	r.commit(file("sound.txt", make([]byte, 6000)))
 	ingesttest.Do(r.Rig, lost)
-	r.hub.Files = cannotStage{r.Store}
+	var hungUp atomic.Bool
+	r.hub.Files = cannotStage{r.Store, &hungUp}
+	r.listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.hub.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), hungUp.Load)))
+	}))
 	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
 
 	for ingesttest.Do(r.Rig, repos.Release{}) {

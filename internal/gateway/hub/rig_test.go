@@ -37,10 +37,15 @@ func newRig(t *testing.T) *rig {
 func serve(base *ingesttest.Rig) *rig {
 	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, xetapi.New(base.Store)
 	r.hub = New(Config{Auth: r.auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(r.Store, xet)})
-	server := httptest.NewServer(r.hub)
+	r.listen(r.hub)
+	return r
+}
+
+// listen sends the rig's requests to h from now on.
+func (r *rig) listen(h http.Handler) {
+	server := httptest.NewServer(h)
 	r.T.Cleanup(server.Close)
 	r.url = server.URL
-	return r
 }
 
 type answer struct {
