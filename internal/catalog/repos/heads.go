@@ -34,6 +34,7 @@ const (
 func init() {
 	catalog.RegisterQuery(catalog.V2, "ListHeads", ListHeads{})
 	catalog.RegisterQuery(catalog.V2, "ReadPages", ReadPages{})
+	catalog.RegisterQuery(catalog.V2, "AddedFiles", AddedFiles{})
 }
 
 // Head is the tree at a ref.
@@ -89,8 +90,9 @@ type ReadPages struct {
 
 // PageContents is the pages below one page, and its files that are kept in bundles.
 type PageContents struct {
-	Pages []PageID
-	Files []catalog.SHA256
+	Pages   []PageID
+	Files   []catalog.SHA256
+	Regular []catalog.SHA256 // those of Files that are not large files
 }
 
 // Run answers in order.
@@ -110,7 +112,34 @@ func (q ReadPages) Run(v *catalog.View) ([]PageContents, error) {
 				out[i].Pages = append(out[i].Pages, e.Page)
 			case e.Kind != Inline && !(q.OnlyPurged && files.IsCommitted(v, q.Repo, e.SHA256)):
 				out[i].Files = append(out[i].Files, e.SHA256)
+				if e.Kind == Stored {
+					out[i].Regular = append(out[i].Regular, e.SHA256)
+				}
 			}
+		}
+	}
+	return out, nil
+}
+
+// AddedFiles lists the files in bundles that one tree has at paths where another has not. It is cut
+// off where a merge would be refused. It may be cached for ever.
+type AddedFiles struct {
+	Repo       catalog.RepoID
+	Base, Root PageID
+}
+
+// Run implements Query.
+func (q AddedFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
+	if _, err := openTree(v, q.Repo, q.Base); err != nil {
+		return nil, err
+	}
+	f, err := openTree(v, q.Repo, q.Root)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range f.diff(nil, "", q.Base, q.Root) {
+		if d.New.Kind == Stored || d.New.Kind == Large {
+			out = append(out, d.New.SHA256)
 		}
 	}
 	return out, nil

@@ -25,6 +25,7 @@ func init() {
 	catalog.RegisterQuery(catalog.V1, "ListLargeFiles", ListLargeFiles{})
 	catalog.RegisterQuery(catalog.V2, "GetLargeFiles", GetLargeFiles{})
 	catalog.RegisterCommand(catalog.V1, "Purge", Purge{})
+	catalog.RegisterCommand(catalog.V2, "DropFiles", DropFiles{})
 	catalog.RegisterCommand(catalog.V2, "PurgeChecked", PurgeChecked{})
 }
 
@@ -112,6 +113,31 @@ func (q GetLargeFiles) Run(v *catalog.View) (out []LargeFile, _ error) {
 		}
 	}
 	return out, nil
+}
+
+// DropFiles commits the deletion of large files that are about to be purged. It passes over a path
+// that has another file by now, so other commits to the branch cannot make it fail.
+type DropFiles struct {
+	User   catalog.UserID
+	Repo   catalog.RepoID
+	Branch string
+	Files  []Change // only Path and SHA256 count
+}
+
+// Apply implements Command.
+func (c DropFiles) Apply(tx *catalog.Tx) (Committed, error) {
+	_, ref, err := commitTarget(tx.View, c.User, c.Repo, c.Branch, false)
+	if err != nil {
+		return Committed{}, err
+	}
+	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
+	commit, f := MakeCommit{User: c.User, Repo: c.Repo, Rev: c.Branch, Summary: "Permanently delete large files"}, newForest(tx.View, c.Repo)
+	for _, file := range c.Files {
+		if e := f.file(head.Root, file.Path); e.Kind == Large && e.SHA256 == file.SHA256 {
+			commit.Changes = append(commit.Changes, Change{Path: file.Path})
+		}
+	}
+	return commit.Apply(tx)
 }
 
 // Purge gives up the bytes of large files. Commits keep their ids and still list

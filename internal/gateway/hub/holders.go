@@ -15,9 +15,9 @@ import (
 )
 
 // A ref holds a file if its newest commit has it. Older commits do not count, since a purge is
-// meant to take files out of history. An open pull request holds only the files that it adds,
-// because merging it does not need the others, and any reader can open one. repos.PurgeChecked
-// confirms that what is read here is still true.
+// meant to take files out of history. An open pull request holds only the files that it puts
+// at a path, because merging it does not need the others, and any reader can open one.
+// repos.PurgeChecked confirms that what is read here is still true.
 
 // holders lists the refs that hold one large file.
 type holders struct {
@@ -25,6 +25,9 @@ type holders struct {
 	// protector is the first of them that is not the branch to which the file was
 	// pushed. A file that has one cannot be purged.
 	protector string
+	// asRegular is set if the protector is that branch after all, because a regular file there has
+	// the same bytes.
+	asRegular bool
 }
 
 const maxHoldersNamed = 100
@@ -56,8 +59,11 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 		return holderReport{}, err
 	}
 	for _, head := range heads {
-		held := new(big.Int).AndNot(below(head.Root), below(head.Base))
-		for i := range held.BitLen() {
+		held, err := c.heldBy(head, files, below)
+		if err != nil {
+			return holderReport{}, err
+		}
+		for i := range min(held.BitLen(), len(files)) {
 			if held.Bit(i) == 0 {
 				continue
 			}
@@ -67,10 +73,44 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 			}
 			if head.Ref != files[i].Ref || !strings.HasPrefix(head.Ref, repos.BranchPrefix) {
 				h.protector = cmp.Or(h.protector, head.Ref)
+			} else if h.protector == "" && held.Bit(len(files)+i) == 1 {
+				h.protector, h.asRegular = head.Ref, true
 			}
 		}
 	}
 	return out, nil
+}
+
+// heldBy says which of the files a ref holds, in the bits of filesBelow.
+func (c *call) heldBy(head repos.Head, files []repos.LargeFile, below func(repos.PageID) *big.Int) (*big.Int, error) {
+	has := below(head.Root)
+	held := new(big.Int).AndNot(has, below(head.Base))
+	if held.Cmp(has) == 0 {
+		return held, nil
+	}
+	// A pull request may have renamed or copied a file that it started with.
+	added, err := api.Forever(c.Lookup, repos.AddedFiles{Repo: c.repo.ID, Base: head.Base, Root: head.Root})
+	if catalog.CodeOf(err) == catalog.TooLarge {
+		return has, nil
+	}
+	isAdded := map[catalog.SHA256]bool{}
+	for _, sum := range added {
+		isAdded[sum] = true
+	}
+	for i, f := range files {
+		if isAdded[f.SHA256] {
+			held.SetBit(held, i, 1)
+		}
+	}
+	return held, staleIfRemoved(err)
+}
+
+// staleIfRemoved makes a check start again if a revision has gone while it was being read.
+func staleIfRemoved(err error) error {
+	if catalog.CodeOf(err) == repos.RevisionNotFound {
+		return &catalog.Error{Code: repos.StaleCheck, Message: "a revision was removed while it was being read"}
+	}
+	return err
 }
 
 // heads lists tags, then branches, then open pull requests. It also returns the catalog's step
@@ -92,7 +132,7 @@ func (c *call) heads(read headReader) (all []repos.Head, step uint64, _ error) {
 }
 
 // filesBelow returns a function that says which of the files the tree under one of the roots has.
-// Bit i stands for files[i].
+// Bit i stands for files[i], and bit len(files)+i for a regular file with its bytes.
 func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(repos.PageID) *big.Int, error) {
 	type page struct {
 		files    big.Int
@@ -107,6 +147,11 @@ func (c *call) filesBelow(roots []repos.PageID, files []repos.LargeFile) (func(r
 		for _, sum := range contents.Files {
 			if bit, wanted := bits[sum]; wanted {
 				p.files.SetBit(&p.files, bit, 1)
+			}
+		}
+		for _, sum := range contents.Regular {
+			if bit, wanted := bits[sum]; wanted {
+				p.files.SetBit(&p.files, len(files)+bit, 1)
 			}
 		}
 		pages[id] = p
@@ -150,10 +195,8 @@ func (c *call) walkPages(roots []repos.PageID, onlyPurged bool, visit func(repos
 		batch := queue[:min(len(queue), repos.MaxPageBatch)]
 		queue = queue[len(batch):]
 		found, err := read(c.Lookup, repos.ReadPages{Repo: c.repo.ID, Pages: batch, OnlyPurged: onlyPurged})
-		if catalog.CodeOf(err) == repos.RevisionNotFound {
-			return &catalog.Error{Code: repos.StaleCheck, Message: "a revision was removed while it was being read"}
-		} else if err != nil {
-			return err
+		if err != nil {
+			return staleIfRemoved(err)
 		}
 		for i, contents := range found {
 			if err := visit(batch[i], contents); err != nil {
@@ -178,9 +221,12 @@ func untilCurrent(checkAndDo func() error) error {
 }
 
 // refusePurge says what protects a file, and what the user can do about it.
-func refusePurge(f repos.LargeFile, protector string) error {
+func refusePurge(f repos.LargeFile, h holders) error {
+	protector := h.protector
 	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
-	if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
+	if h.asRegular {
+		why = fmt.Sprintf("a regular file on the branch %s has the same bytes. Delete that file first", shortRef(protector))
+	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
 	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {
 		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", shortRef(f.Ref), branch)

@@ -2,12 +2,14 @@ package hub
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
@@ -162,4 +164,51 @@ func TestATagIsFoundAmongManyRefsAndPages(t *testing.T) {
 	r.put("main", "logs/99/z/w.bin", sum)
 	r.want(200, "ann", "POST "+model+"/tag/main", `{"tag":"v1"}`)
 	r.want(409, "ann", purgeRequest, deletions(true, sum))
+}
+
+func TestAPullRequestProtectsAFileThatItRenames(t *testing.T) {
+	r := newRig(t)
+	sum := r.upload("weights")
+	r.put("main", "w.bin", sum)
+	r.want(200, "ann", "POST "+model+"/commit/main?create_pr=1",
+		header+line("deletedFile", object{"path": "w.bin"})+line("lfsFile", object{"path": "new.bin", "oid": sum.String()}))
+	if f := r.listed(sum); f.Ref != "refs/pr/1" || !f.Protected {
+		t.Errorf("the file is listed as %+v", f)
+	}
+	r.want(409, "ann", purgeRequest, deletions(true, sum))
+	r.want(200, "ann", "POST "+model+"/discussions/1/merge", "")
+}
+
+func TestARegularFileProtectsALargeOneWithItsBytes(t *testing.T) {
+	r, text := newRig(t), strings.Repeat("text", repos.MaxInline)
+	sum := r.upload(text)
+	r.put("main", "a.bin", sum)
+	r.commit(file("a.txt", []byte(text)), line("deletedFile", object{"path": "a.bin"}))
+	if f := r.listed(sum); f.Ref != "" || !f.Protected {
+		t.Errorf("the file is listed as %+v", f)
+	}
+	r.want(409, "ann", purgeRequest, deletions(true, sum))
+	r.want(200, "ann", "GET /ann/model/resolve/main/a.txt", "")
+	r.commit(line("deletedFile", object{"path": "a.txt"}))
+	r.want(200, "ann", purgeRequest, deletions(true, sum))
+}
+
+func TestAPurgeSucceedsThoughACommitPrecedesEachOfItsSteps(t *testing.T) {
+	r := newRig(t)
+	sum, next, commits := r.upload("weights"), r.upload("next"), 0
+	r.put("main", "w.bin", sum)
+	r.put("main", "replaced.bin", sum)
+	r.listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.hub.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), func() bool {
+			commits++
+			ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "busy", Changes: []repos.Change{
+				{Path: "log", Kind: repos.Inline, Content: fmt.Append(nil, commits)},
+				{Path: "replaced.bin", Kind: repos.Large, SHA256: next, Size: -1},
+			}})
+			return false
+		})))
+	}))
+	r.want(200, "ann", purgeRequest, deletions(true, sum))
+	r.want(404, "ann", "GET /ann/model/resolve/main/w.bin", "")
+	r.want(200, "ann", "GET /ann/model/resolve/main/replaced.bin", "")
 }

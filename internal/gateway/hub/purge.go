@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -51,10 +50,10 @@ func (c *call) largeFiles() (err error) {
 		// and otherwise where the file was pushed.
 		h := found.holders[i]
 		out[i]["refs"], out[i]["protected"] = append([]string{}, h.refs...), h.protector != ""
-		if h.protector != "" {
-			out[i]["ref"] = shortRef(h.protector)
-		} else if !found.refs[f.Ref] {
+		if h.asRegular || h.protector == "" && !found.refs[f.Ref] {
 			delete(out[i], "ref")
+		} else if h.protector != "" {
+			out[i]["ref"] = shortRef(h.protector)
 		}
 	}
 	if page.Next != (catalog.SHA256{}) {
@@ -103,12 +102,9 @@ func (c *call) purge(req deletionsRequest) error {
 }
 
 // try purges the files that are left. It changes nothing unless all of them can be purged.
+// Until the cluster is at version 2, the check is refused with Upgrading.
 func (p *purging) try() error {
-	plan := p.check
-	if p.Cluster.Version() < catalog.V2 {
-		plan = p.everyBranch
-	}
-	branches, checked, err := plan()
+	branches, checked, err := p.check()
 	if err != nil {
 		return err
 	}
@@ -121,11 +117,7 @@ func (p *purging) try() error {
 	}
 	for len(p.left) > 0 {
 		purge := repos.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
-		var cmd catalog.Command[repos.Purged] = purge
-		if checked != 0 {
-			cmd = repos.PurgeChecked{Purge: purge, Checked: checked}
-		}
-		step, err := api.Do(p.Lookup, cmd)
+		step, err := api.Do(p.Lookup, repos.PurgeChecked{Purge: purge, Checked: checked})
 		if err != nil {
 			return err
 		}
@@ -149,7 +141,7 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 	p.left = nil
 	for i, h := range found.holders {
 		if h.protector != "" {
-			return nil, 0, refusePurge(files[i], h.protector)
+			return nil, 0, refusePurge(files[i], h)
 		}
 		p.left, branches = append(p.left, files[i].SHA256), append(branches, h.refs...)
 	}
@@ -157,51 +149,33 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 	return slices.Compact(branches), found.step, nil
 }
 
-// everyBranch stands in for check until the cluster is at version 2.
-func (p *purging) everyBranch() (branches []string, _ uint64, _ error) {
-	refs, err := api.Fresh(p.Lookup, repos.ListRefs{Repo: p.repo.ID})
-	for _, ref := range refs {
-		if strings.HasPrefix(ref.Name, repos.BranchPrefix) {
-			branches = append(branches, ref.Name)
-		}
-	}
-	return branches, 0, err
-}
-
-// removeFrom deletes the files from a branch, starting again if someone else commits meanwhile.
+// removeFrom deletes the files from a branch. If one is committed again meanwhile, the purge that
+// follows is refused and everything is checked anew.
 func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 	doomed := map[catalog.SHA256]bool{}
 	for _, sum := range sums {
 		doomed[sum] = true
 	}
-	for try := 1; ; try++ {
-		head, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: branch})
-		if err != nil {
-			return err
-		}
-		all, err := c.allFiles(c.repo.ID, head)
-		if err != nil {
-			return err
-		}
-		var changes []repos.Change
-		for e := range all {
-			if doomed[e.SHA256] && e.Kind != repos.Inline {
-				changes = append(changes, repos.Change{Path: e.Name})
-			}
-		}
-		made := repos.Committed{ID: head.ID}
-		for batch := range slices.Chunk(changes, repos.MaxChanges) {
-			if err == nil {
-				made, err = api.Do(c.Lookup, repos.MakeCommit{
-					User: c.caller.ID, Repo: c.repo.ID, Rev: branch, Parent: made.ID.String(),
-					Summary: "Permanently delete large files", Changes: batch,
-				})
-			}
-		}
-		if catalog.CodeOf(err) != repos.StaleParent || try == commitTries {
-			return err
+	head, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: branch})
+	if err != nil {
+		return staleIfRemoved(err)
+	}
+	all, err := c.allFiles(c.repo.ID, head)
+	if err != nil {
+		return staleIfRemoved(err)
+	}
+	var found []repos.Change
+	for e := range all {
+		if doomed[e.SHA256] && e.Kind == repos.Large {
+			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
 		}
 	}
+	for batch := range slices.Chunk(found, repos.MaxChanges) {
+		if _, err := api.Do(c.Lookup, repos.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch}); err != nil {
+			return staleIfRemoved(err)
+		}
+	}
+	return nil
 }
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock
