@@ -18,13 +18,13 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/fair"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
@@ -67,7 +67,8 @@ const (
 	sharedHeap = 160 << 20
 )
 
-// requestMemory is the part of the heap that requests may reserve. The rest is room for garbage.
+// requestMemory is the part of the heap that requests may reserve. The rest is room for garbage,
+// which the budget's spare pool for reads borrows while the others hold all of this.
 func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.
@@ -111,7 +112,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
 		Fallback: web.New(auth, store.Reader, operators)}))
-	g.Handler = api.Accept(fair.NewPool(requestMemory(heap)), observe(g.onceJoined(mux)))
+	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }
 

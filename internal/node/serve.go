@@ -21,9 +21,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/fair"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/gateway/memory"
 	"granary/internal/linux"
 	"granary/internal/rpc"
 )
@@ -54,7 +54,7 @@ type public struct {
 
 // routes adds the health checks, which a load balancer makes on the clients' port.
 func (p *public) routes(ops http.Handler, stopping *atomic.Bool) http.Handler {
-	ops = api.Accept(fair.NewPool(0), ops) // health checks need no memory, but a body that stalls must still be cut off
+	ops = api.Accept(memory.NewBudget(0), ops) // health checks need no memory, but a body that stalls must still be cut off
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if stopping.Load() {
 			// The client then reconnects, to another gateway, before its connection is closed under it.

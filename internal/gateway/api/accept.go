@@ -18,7 +18,6 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
-	"granary/internal/fair"
 	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/memory"
 )
@@ -41,20 +40,24 @@ type acceptedKey struct{}
 // Accept wraps all of a gateway's public routes. It gives each request an account in the memory
 // budget, and tells the catalog's client how to see whether the caller has hung up. It cuts off
 // a client that keeps a request open by not sending its body or not taking its answer.
-func Accept(budget *fair.Pool, next http.Handler) http.Handler {
+func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		wait := changesWait
-		if onlyReads(r) {
-			wait = readsWait
+		arrived, wait, terms := time.Now(), changesWait, memory.Terms{}
+		if onlyReads(r) || listingPath.MatchString(r.URL.EscapedPath()) { // paths-info is a POST
+			wait, terms.Reads = readsWait, true
+		}
+		if _, ok := asLookup(r); ok {
+			terms.Deadline = arrived.Add(turnTime)
 		}
 		conn := r.Context()
 		ctx := remote.ForClient(conn, func() bool { return bulksend.HungUp(conn) })
 		ctx, account := memory.Open(ctx, budget, wait)
+		account.Terms = terms
 		defer account.Close()
 		body := &movingBody{ReadCloser: r.Body, control: http.NewResponseController(w), ended: r.ContentLength == 0}
 		out := &pacedWriter{ResponseWriter: w, body: body, account: account}
 		defer out.start()
-		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{time.Now(), body})) // The server must keep its own body, so this is a copy.
+		r = r.WithContext(context.WithValue(ctx, acceptedKey{}, accepted{arrived, body})) // The server must keep its own body, so this is a copy.
 		r.Body = body
 		next.ServeHTTP(out, r)
 	})

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"granary/internal/fair"
 	"granary/internal/gateway/memory"
 )
 
@@ -33,7 +32,7 @@ func (l onePipe) Accept() (net.Conn, error) {
 
 func (l onePipe) Close() error { l.close(); return nil }
 
-func dial(t *testing.T, budget *fair.Pool, route Handler) net.Conn {
+func dial(t *testing.T, budget *memory.Budget, route Handler) net.Conn {
 	client, server := net.Pipe()
 	conns := make(chan net.Conn, 1)
 	conns <- server
@@ -64,7 +63,7 @@ func TestBodiesMustKeepMovingButMayBeHeld(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				conn := dial(t, fair.NewPool(0), func(w http.ResponseWriter, r *http.Request) error {
+				conn := dial(t, memory.NewBudget(0), func(w http.ResponseWriter, r *http.Request) error {
 					if c.token {
 						admit(r.Context(), 1)
 					}
@@ -102,7 +101,7 @@ func TestBodiesMustKeepMovingButMayBeHeld(t *testing.T) {
 
 func TestAClientThatTakesNoAnswerGivesItsMemoryBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := fair.NewPool(8 << 20)
+		budget := memory.NewBudget(8 << 20)
 		conn := dial(t, budget, func(w http.ResponseWriter, r *http.Request) error {
 			if err := memory.Use(r.Context(), 4<<20); err != nil {
 				return err
@@ -117,6 +116,22 @@ func TestAClientThatTakesNoAnswerGivesItsMemoryBack(t *testing.T) {
 			t.Error("the answer still holds memory")
 		}
 	})
+}
+
+func TestALookupWaitsForMemoryNoLongerThanItsTurn(t *testing.T) {
+	for _, request := range []string{"GET /api/models/a/b/tree/main", "POST /api/models/a/b/paths-info/main", "HEAD /a/b/resolve/main/f"} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := memory.NewBudget(8 << 20)
+			budget.TryAcquire(1, 8<<20)
+			method, path, _ := strings.Cut(request, " ")
+			w, r, start := httptest.NewRecorder(), httptest.NewRequest(method, path, nil), time.Now()
+			r.Header.Set("User-Agent", "hf_hub/2.9.0")
+			Accept(budget, Handler(func(_ http.ResponseWriter, r *http.Request) error { return memory.Use(r.Context(), 4<<20) })).ServeHTTP(w, r)
+			if w.Code != http.StatusTemporaryRedirect || time.Since(start) > turnTime {
+				t.Errorf("%s got %d after %v", request, w.Code, time.Since(start))
+			}
+		})
+	}
 }
 
 func TestJSONIsBoundedByItsValuesAndDepth(t *testing.T) {

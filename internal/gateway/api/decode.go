@@ -63,16 +63,24 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 		return nil, &http.MaxBytesError{Limit: limit}
 	}
 	ctx, src := r.Context(), http.MaxBytesReader(w, r.Body, limit)
-	body, err := io.ReadAll(io.LimitReader(src, smallBody+1))
-	if len(body) > smallBody {
-		if r.ContentLength > 0 {
-			limit = r.ContentLength
+	if r.ContentLength > 0 {
+		limit = r.ContentLength
+	}
+	most := memoryPerByte*limit + memoryPerValue*usualValues
+	var arrived bytes.Buffer
+	_, err := io.CopyN(&arrived, src, smallBody+1)
+	for err == nil {
+		// The next stretch doubles the body, in a buffer that doubles too.
+		if err = memory.Grow(ctx, 4*int64(arrived.Len()), most); err == nil {
+			_, err = io.CopyN(&arrived, src, int64(arrived.Len()))
 		}
-		if err := memory.Begin(ctx, memoryPerByte*limit+memoryPerValue*usualValues); err != nil {
-			return nil, BadBody(err)
+	}
+	body := arrived.Bytes()
+	if errors.Is(err, io.EOF) {
+		if err = nil; len(body) > smallBody {
+			most = memoryPerByte*int64(len(body)) + memoryPerValue*usualValues
+			err = memory.Grow(ctx, most, most)
 		}
-		memory.Done(ctx, memoryPerByte*limit+memoryPerValue*usualValues)
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), src))
 	}
 	if err != nil {
 		return nil, BadBody(err)

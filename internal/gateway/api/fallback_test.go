@@ -13,7 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
-	"granary/internal/fair"
+	"granary/internal/gateway/memory"
 )
 
 // The headers of each kind of caller, as name and value in turn.
@@ -30,7 +30,7 @@ func serveOnce(h Handler, request string, headers ...string) *http.Response {
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	Accept(fair.NewPool(0), h).ServeHTTP(w, r)
+	Accept(memory.NewBudget(0), h).ServeHTTP(w, r)
 	return w.Result()
 }
 

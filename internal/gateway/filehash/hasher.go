@@ -26,6 +26,7 @@ import (
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
 	"granary/internal/must"
 )
 
@@ -53,7 +54,7 @@ type Hasher struct {
 	hashing     *semaphore.Weighted // counts files
 	trails      *lru.Cache[catalog.SHA256, []mark]
 	guessing    *fair.Pool // counts background jobs
-	guessMemory *fair.Pool
+	guessMemory *memory.Budget
 	followers   followers
 	followFrom  int64
 }
@@ -67,7 +68,7 @@ func New(cfg Config) *Hasher {
 		hashing:     semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
 		trails:      must.Get(lru.New[catalog.SHA256, []mark](maxTrails)),
 		guessing:    fair.NewPool(guessesAtOnce),
-		guessMemory: fair.NewPool(quarter),
+		guessMemory: memory.NewBudget(quarter),
 		followFrom:  defaultFollowFrom,
 		followers:   followers{byID: map[followerID]*follower{}, room: quarter * followedPerByte},
 	}

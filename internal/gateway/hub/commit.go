@@ -9,7 +9,6 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/memory"
 )
 
 const commitTries = 4
@@ -18,10 +17,8 @@ func (c *call) commit() error {
 	if _, err := c.mayCommit(); err != nil {
 		return err
 	}
-	if err := memory.Expect(c.Request.Context(), commitMemory(c.Request.ContentLength)); err != nil {
-		return err
-	}
 	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+	body.mostMemory = commitMemory(c.Request.ContentLength)
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}

@@ -65,6 +65,42 @@ type commitBody struct {
 	waiting       [][]byte // for store
 	waitingFor    []int    // the index of each one's change
 	waitingBytes  int
+
+	mostMemory      int64 // from commitMemory; zero if the body's memory is reserved already
+	reserved        int64
+	unread, longest int // bytes that have arrived and are not yet parsed, and the most that there have been
+}
+
+// reserve holds memory for what has arrived of the body, and some more for the next step.
+func (b *commitBody) reserve(more int64) error {
+	if b.mostMemory == 0 {
+		return nil
+	}
+	b.reserved = b.memory() + more
+	return memory.Grow(b.ctx, b.reserved, b.mostMemory)
+}
+
+// memory covers the scanner's buffer, a line's content as text and decoded, and what is kept.
+func (b *commitBody) memory() int64 {
+	return int64(4*b.longest+b.waitingBytes) + changesMemory(len(b.cmd.Changes), b.paths+b.inline)
+}
+
+// arriving is a commit's body that reserves memory as it is read.
+type arriving struct {
+	io.Reader
+	body *commitBody
+}
+
+func (a arriving) Read(p []byte) (int, error) {
+	n, err := a.Reader.Read(p[:min(len(p), 64<<10)])
+	b := a.body
+	b.unread += n
+	if b.longest = max(b.longest, b.unread); b.memory() > b.reserved {
+		if err := b.reserve(b.memory() / 4); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
 }
 
 type commitLine struct {
@@ -80,10 +116,11 @@ type commitLine struct {
 var parentPattern = regexp.MustCompile(`^([0-9a-fA-F]{5,40})?$`)
 
 func (b *commitBody) read(body io.Reader) error {
-	lines := bufio.NewScanner(body)
+	lines := bufio.NewScanner(arriving{body, b})
 	lines.Buffer(nil, maxCommitLine)
 	headed := false
 	for lines.Scan() {
+		b.unread -= len(lines.Bytes()) + 1
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
@@ -126,6 +163,9 @@ func (b *commitBody) read(body io.Reader) error {
 // finish parses the card, and gives back the memory that only reading needed.
 func (b *commitBody) finish() error {
 	ctx, parsing := cmp.Or(b.ctx, context.Background()), cardMemory(b.metadata)
+	if err := b.reserve(int64(len(b.metadata)) + parsing); err != nil {
+		return err
+	}
 	if err := memory.Use(ctx, int64(len(b.metadata))+parsing); err != nil {
 		return err
 	}
@@ -216,10 +256,16 @@ func (b *commitBody) flush() error {
 	if len(b.waiting) == 0 {
 		return nil
 	}
+	if err := b.reserve(ingest.PutMemory(int64(b.waitingBytes))); err != nil {
+		return err
+	}
 	infos, err := b.store(b.waiting)
 	for i, info := range infos {
 		b.cmd.Changes[b.waitingFor[i]].SHA256 = info.SHA256
 	}
 	b.waiting, b.waitingFor, b.waitingBytes = nil, nil, 0
-	return err
+	if err != nil {
+		return err
+	}
+	return b.reserve(0)
 }

@@ -10,7 +10,8 @@
 // A request that waits for more while it holds some could wait for others that do
 // the same. So a request that only reads does not: Repeatable gives everything back
 // and runs it again with more. Any other that may grow starts with Begin, and its
-// later reservations go ahead of new requests and wait only briefly.
+// later reservations go ahead of new requests and wait only briefly. A body that
+// arrives bit by bit, and whose greatest need is known, uses Grow.
 package memory
 
 import (
@@ -50,21 +51,32 @@ var (
 
 // Account is one request's part of the budget.
 type Account struct {
-	budget   *fair.Pool
+	budget   *Budget
 	patience time.Duration
+	Terms
 
 	mu         sync.Mutex
 	user       uint64
 	used, held int64
+	pool       *fair.Pool // that what is held came from
+	growing    bool       // the budget counts it among those that hold less than they may need
 	closed     bool
 	repeatable bool
 	outgrown   int64 // what a repeatable request needed and could not have at once
 }
 
+// Terms are set, if at all, before a request's first reservation.
+type Terms struct {
+	// Reads lets the request use the budget's spare pool.
+	Reads bool
+	// Deadline, if set, ends all of its waits.
+	Deadline time.Time
+}
+
 type accountKey struct{}
 
 // Open gives a request an account, whose first reservation may wait as long as patience.
-func Open(ctx context.Context, budget *fair.Pool, patience time.Duration) (context.Context, *Account) {
+func Open(ctx context.Context, budget *Budget, patience time.Duration) (context.Context, *Account) {
 	a := &Account{budget: budget, patience: patience}
 	return context.WithValue(ctx, accountKey{}, a), a
 }
@@ -87,7 +99,7 @@ func with(ctx context.Context, f func(*Account) error) error {
 // have no token.
 func Identify[ID ~uint64](ctx context.Context, user ID) {
 	_ = with(ctx, func(a *Account) error {
-		if a.held == 0 {
+		if a.held == 0 && !a.growing {
 			a.user = uint64(user)
 		}
 		return nil
@@ -120,6 +132,29 @@ func Expect(ctx context.Context, n int64) error {
 	return with(ctx, func(a *Account) error { return a.hold(ctx, min(a.used+n, a.budget.Share()), 0) })
 }
 
+// Grow sets the reservation to n bytes beyond what is used, for a request that may come to need
+// most. It may wait as long as a first reservation does. Where holding less could end in a
+// deadlock, it reserves most at once. Trim ends the growth.
+func Grow(ctx context.Context, n, most int64) error {
+	return with(ctx, func(a *Account) error {
+		most = min(a.used+most, a.budget.Share())
+		total := min(a.used+n, most)
+		if total <= unreserved {
+			a.shrink(total)
+			return nil
+		}
+		// Nothing is known of what a request has held since before it began to grow.
+		known := a.growing || a.held == 0 || a.held >= total
+		if known && total < most && a.budget.mayHoldOnly(a, total) {
+			a.growing = true
+			a.shrink(total)
+			return a.hold(ctx, total, 0)
+		}
+		defer a.budget.stopGrowing(a)
+		return a.hold(ctx, most, 0)
+	})
+}
+
 // Done undoes a Use. The request keeps the reservation, for its next step.
 func Done(ctx context.Context, n int64) {
 	_ = with(ctx, func(a *Account) error { a.used = max(a.used-n, 0); return nil })
@@ -127,7 +162,7 @@ func Done(ctx context.Context, n int64) {
 
 // Trim returns what the request has reserved and does not use.
 func Trim(ctx context.Context) {
-	_ = with(ctx, func(a *Account) error { a.shrink(a.used); return nil })
+	_ = with(ctx, func(a *Account) error { a.shrink(a.used); a.budget.stopGrowing(a); return nil })
 }
 
 // Restart returns everything, for a request that has finished with all that it has
@@ -158,17 +193,21 @@ func (a *Account) hold(ctx context.Context, total, room int64) error {
 	if total <= max(a.held, unreserved) {
 		return nil
 	}
-	acquire, amount, patience := a.budget.Extend, total-a.held, growWithin
-	if a.held == 0 {
-		acquire, amount, patience = a.budget.Acquire, min(total+room, a.budget.Share()), a.patience
+	patience := growWithin
+	if a.held == 0 || a.growing {
+		patience = a.patience
 	} else if a.repeatable {
 		patience = 0
+	}
+	if !a.Deadline.IsZero() {
+		patience = min(patience, time.Until(a.Deadline))
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, ErrBusy)
 	defer cancel()
 	waitingRequests.Inc()
 	defer waitingRequests.Dec()
-	if err := acquire(ctx, a.user, amount); errors.Is(err, fair.ErrCrowded) {
+	amount, err := a.acquire(ctx, total, room)
+	if errors.Is(err, fair.ErrCrowded) {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	} else if err != nil {
 		if a.held > 0 {
@@ -182,12 +221,26 @@ func (a *Account) hold(ctx context.Context, total, room int64) error {
 	return nil
 }
 
+// acquire takes what the account lacks of total, and with a first reservation also the room.
+func (a *Account) acquire(ctx context.Context, total, room int64) (amount int64, err error) {
+	amount = min(total+room, a.budget.Share())
+	switch {
+	case a.held > 0:
+		return total - a.held, a.pool.Extend(ctx, a.user, total-a.held)
+	case a.Reads:
+		a.pool, amount, err = a.budget.acquireForRead(ctx, a.user, total, amount)
+		return amount, err
+	}
+	a.pool = a.budget.Pool
+	return amount, a.pool.Acquire(ctx, a.user, amount)
+}
+
 func (a *Account) shrink(total int64) {
 	if total <= unreserved {
 		total = 0
 	}
 	if spare := a.held - total; spare > 0 {
-		a.budget.Release(a.user, spare)
+		a.pool.Release(a.user, spare)
 		reservedBytes.Sub(float64(spare))
 		a.held = total
 	}
@@ -214,5 +267,6 @@ func (a *Account) Close() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.shrink(0)
+	a.budget.stopGrowing(a)
 	a.closed = true
 }

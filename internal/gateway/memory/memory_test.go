@@ -8,12 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"granary/internal/fair"
+	"granary/internal/must"
 )
 
 const mib = 1 << 20
 
-func open(t *testing.T, budget *fair.Pool, user uint64) (context.Context, *Account) {
+func open(t *testing.T, budget *Budget, user uint64) (context.Context, *Account) {
 	ctx, a := Open(t.Context(), budget, time.Minute)
 	Identify(ctx, user)
 	return ctx, a
@@ -21,7 +21,7 @@ func open(t *testing.T, budget *fair.Pool, user uint64) (context.Context, *Accou
 
 func TestOverloadIsRefusedForItsUserAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := fair.NewPool(200 * mib)
+		budget := NewBudget(200 * mib)
 		for i, c := range []struct {
 			user  uint64
 			bytes int64
@@ -37,7 +37,7 @@ func TestOverloadIsRefusedForItsUserAlone(t *testing.T) {
 
 func TestRequestsThatAllGrowAllFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := fair.NewPool(200 * mib)
+		budget := NewBudget(200 * mib)
 		var wg sync.WaitGroup
 		for range 500 {
 			wg.Go(func() {
@@ -57,7 +57,7 @@ func TestRequestsThatAllGrowAllFinish(t *testing.T) {
 
 func TestAnAnswerHoldsOnlyItsSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := fair.NewPool(200 * mib)
+		budget := NewBudget(200 * mib)
 		for range 10 {
 			ctx, a := open(t, budget, 1)
 			err := Expect(ctx, 50*mib)
@@ -70,7 +70,7 @@ func TestAnAnswerHoldsOnlyItsSize(t *testing.T) {
 
 func TestReadsThatAllOutgrowTheirReservationsAllFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := fair.NewPool(200 * mib)
+		budget := NewBudget(200 * mib)
 		var wg sync.WaitGroup
 		for range 100 {
 			wg.Go(func() {
@@ -88,5 +88,50 @@ func TestReadsThatAllOutgrowTheirReservationsAllFinish(t *testing.T) {
 			})
 		}
 		wg.Wait()
+	})
+}
+
+func TestReadsGoOnWhileUploadsHoldEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(240 * mib)
+		for user := range uint64(2) {
+			ctx, _ := open(t, budget, user)
+			must.Do(Use(ctx, 120*mib))
+		}
+		var wg sync.WaitGroup
+		for i := range uint64(90) {
+			wg.Go(func() {
+				ctx, a := open(t, budget, i%3)
+				defer a.Close()
+				a.Reads = true
+				if err := Begin(ctx, 50*mib); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Millisecond)
+			})
+		}
+		wg.Wait()
+	})
+}
+
+func TestBodiesThatAllGrowToAWholeShareAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(240 * mib)
+		var wg sync.WaitGroup
+		for i := range uint64(40) {
+			wg.Go(func() {
+				ctx, a := open(t, budget, i%20)
+				defer a.Close()
+				for _, n := range []int64{1, 10, 65, 5, 65, 120, 5} {
+					if err := Grow(ctx, n*mib, 120*mib); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(time.Duration(100+i) * time.Millisecond)
+				}
+			})
+		}
+		if wg.Wait(); budget.grown != 0 || !budget.TryAcquire(1, 240*mib) {
+			t.Error("memory is still held")
+		}
 	})
 }
