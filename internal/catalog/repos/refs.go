@@ -208,6 +208,8 @@ func (c SetBranch) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		if id, err := (CreateRef{User: c.User, Repo: c.Repo, Name: c.Name, From: c.From}).Apply(tx); err != nil || !c.Empty {
 			return id, err
 		}
+	} else if c.Empty || c.From != "" {
+		noteReassigned(tx, refKey(c.Repo, ref))
 	}
 	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Write)
 	if err != nil {
@@ -250,6 +252,7 @@ func (c DeleteRef) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(catalog.Forbidden, "the main branch cannot be deleted")
 	}
 	dropRef(tx, &repo, ref)
+	noteReassigned(tx, refKey(c.Repo, name))
 	putRepo(tx, repo)
 	return none, nil
 }

@@ -1,6 +1,8 @@
 package repos
 
 import (
+	"crypto/sha256"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -10,7 +12,10 @@ import (
 // replacedDepth is how many commits may lie between a file's deletion and its return.
 const replacedDepth = 100
 
-func init() { catalog.RegisterQuery(catalog.V2, "ReplacedAt", ReplacedAt{}) }
+func init() {
+	catalog.RegisterQuery(catalog.V2, "ReplacedAt", ReplacedAt{})
+	catalog.RegisterQuery(catalog.V2, "LastReassigned", LastReassigned{})
+}
 
 // ReplacedAt says when a file took the place of another at its path. It may be cached for ever.
 type ReplacedAt struct {
@@ -45,4 +50,48 @@ func (q ReplacedAt) Run(v *catalog.View) (time.Time, error) {
 		c = parent
 	}
 	return time.Time{}, nil
+}
+
+// Reassigned says when a name lost its meaning other than by a commit: a repository's name was
+// freed or taken over, or a branch or tag was deleted or overwritten.
+type Reassigned struct {
+	Time    time.Time
+	Command uint64
+}
+
+// Names share the rows, so that none needs deleting. Sharing one only makes a name seem to have
+// been reassigned later than it was.
+var reassignments = catalog.NewNamesTable[Reassigned](0x78).AddedIn(catalog.V2) // 20 bits of the name's hash
+
+func reassignmentKey(name catalog.Key) catalog.Key {
+	sum := sha256.Sum256(name)
+	return catalog.Key{sum[0], sum[1], sum[2] & 0x0f}
+}
+
+// noteReassigned takes a repoNameKey or a refKey.
+func noteReassigned(tx *catalog.Tx, name catalog.Key) {
+	if tx.Version() >= catalog.V2 {
+		reassignments.Put(tx, reassignmentKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})
+	}
+}
+
+// LastReassigned is the later Reassigned of the names by which a client asks for a revision. It may
+// be cached by Versions.Names.
+type LastReassigned struct {
+	Repo      catalog.RepoID
+	Type      RepoType
+	Name, Rev string
+}
+
+// Run answers with the zero value if there has been none.
+func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
+	ref, _ := findRef(v, q.Repo, q.Rev)
+	// A tag can take the name of a deleted branch, and the reverse.
+	branch, tag := refName(strings.TrimPrefix(strings.TrimPrefix(ref.Name, BranchPrefix), TagPrefix), false)
+	for _, name := range []catalog.Key{repoNameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
+		if r, _ := reassignments.Get(v, reassignmentKey(name)); r.Command > last.Command {
+			last = r
+		}
+	}
+	return last, nil
 }

@@ -115,12 +115,17 @@ func putRepo(tx *catalog.Tx, repo Repo) { repoRows.Put(tx, catalog.IDKey(repo.ID
 // publish stores the repository, and makes its name lead to it.
 func publish(tx *catalog.Tx, repo Repo) {
 	putRepo(tx, repo)
-	repoNames.Put(tx, repoNameKey(repo.Type, repo.Name), repo.ID)
+	k := repoNameKey(repo.Type, repo.Name)
+	if id, taken := repoNames.Get(tx.View, k); taken && id != repo.ID {
+		noteReassigned(tx, k)
+	}
+	repoNames.Put(tx, k, repo.ID)
 }
 
 func forgetName(tx *catalog.Tx, repo Repo, name string) {
 	if id, _ := repoNames.Get(tx.View, repoNameKey(repo.Type, name)); id == repo.ID {
 		repoNames.Delete(tx, repoNameKey(repo.Type, name))
+		noteReassigned(tx, repoNameKey(repo.Type, name))
 	}
 }
 

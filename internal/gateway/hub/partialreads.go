@@ -19,7 +19,6 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
@@ -55,7 +54,7 @@ func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
 	case !c.lacksCookie(this):
 	case strings.HasSuffix(part, "-"): // only a resume leaves the end open
 		return c.changed("read it again")
-	case !c.hasListed(e):
+	default:
 		if err := c.checkSettled(at, e); err != nil {
 			return err
 		}
@@ -64,13 +63,18 @@ func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
 	return nil
 }
 
-// checkSettled refuses a file that has just replaced another.
+// checkSettled refuses a file that has just replaced another, unless the caller has listed it since.
 func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
-	if time.Since(at.Time) >= justReplaced {
-		return nil
+	name := c.Request.PathValue("owner") + "/" + c.Request.PathValue("name")
+	names, err := api.Fresh(c.Lookup, repos.LastReassigned{Repo: c.repo.ID, Type: c.kind, Name: name, Rev: c.rev()})
+	if err != nil || c.hasListed(e, names.Command) {
+		return err
 	}
-	replaced, err := api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
-	if ends := replaced.Add(justReplaced); err == nil && time.Now().Before(ends) {
+	replaced := names.Time
+	if time.Since(replaced) >= justReplaced && time.Since(at.Time) < justReplaced {
+		replaced, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
+	}
+	if ends := replaced.Add(justReplaced); time.Now().Before(ends) {
 		return c.changed(fmt.Sprintf("in the process and thread that reads it, %s, or open it after %s", reopen, ends.UTC().Format("15:04:05 MST")))
 	}
 	return err
@@ -79,17 +83,19 @@ func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 // noteListed sets the cookie of a listing. prefix says how far below the path it reached.
 func (c *call) noteListed(at repos.Commit, prefix, path string) {
 	client, stock := api.Stock(c.Request)
-	if !stock || client.Downloading || c.rev() == at.ID.String() || time.Since(at.Time) >= justReplaced {
+	if !stock || client.Downloading || c.rev() == at.ID.String() {
 		return
 	}
+	seen, _ := c.Cluster.Versions(c.Request.Context()) // from the request's confirmation, so it cannot fail
 	if name := c.fileKey(prefix, path); !c.hasCookie(name) && len(c.cookiesStarting(prefix)) >= maxListed-1 {
 		prefix, path = treePrefix, "" // one cookie stands for the rest of a walk over many folders
 	}
-	c.remember(prefix, maxListed, c.fileKey(prefix, path), fmt.Sprintf(".%d.%d", c.repo.ID, at.Seq))
+	c.remember(prefix, maxListed, c.fileKey(prefix, path), fmt.Sprintf(".%d.%d", seen.LastCommand, at.Seq))
 }
 
-// hasListed reports whether the caller has listed a file since it last changed.
-func (c *call) hasListed(e repos.TreeEntry) bool {
+// hasListed reports whether the caller has listed a file since it last changed, and since the
+// given command.
+func (c *call) hasListed(e repos.TreeEntry, since uint64) bool {
 	parent := func(name string) string {
 		folder, _ := path.Split(name)
 		return strings.TrimSuffix(folder, "/")
@@ -99,11 +105,10 @@ func (c *call) hasListed(e repos.TreeEntry) bool {
 		names = append(names, c.fileKey(treePrefix, above))
 	}
 	return slices.ContainsFunc(c.Request.Cookies(), func(k *http.Cookie) bool {
-		var repo catalog.RepoID
-		var seq uint64
+		var command, seq uint64
 		_, note, _ := strings.Cut(k.Value, ".")
-		_, _ = fmt.Sscanf(note, "%d.%d", &repo, &seq) // a malformed cookie names no repository
-		return slices.Contains(names, k.Name) && repo == c.repo.ID && seq >= e.Seq
+		_, _ = fmt.Sscanf(note, "%d.%d", &command, &seq) // a malformed cookie is older than any file
+		return slices.Contains(names, k.Name) && command >= since && seq >= e.Seq
 	})
 }
 

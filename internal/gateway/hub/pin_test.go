@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/files"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -207,4 +208,43 @@ func TestAWalkOverManyFoldersCanReadThemAll(t *testing.T) {
 	for _, name := range names {
 		p.ask(206, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=1-2")
 	}
+}
+
+func TestAPartNeedsAListingSinceItsNamesWereReassigned(t *testing.T) {
+	for name, requests := range map[string][][2]string{
+		"a branch that is overwritten": {{"POST " + model + "/branch/b", `{"startingPoint":"main","overwrite":true}`}},
+		"a tag in a branch's place":    {{"DELETE " + model + "/branch/b"}, {"POST " + model + "/tag/main", `{"tag":"b"}`}},
+		"a repository in another's place": {
+			{"POST /api/repos/move", `{"fromRepo":"ann/model","toRepo":"ann/old"}`},
+			{"POST /api/models/ann/old/duplicate", `{"repository":"ann/model"}`},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, part := newRig(t), "GET /ann/model/resolve/b/weights"
+			r.setLarge(1, "weights")
+			r.want(200, "ann", "POST "+model+"/branch/b", "")
+			r.process().ask(206, part, reading, "Range", "bytes=1-2")
+			p := r.process()
+			p.ask(200, "GET "+model+"/tree/b", reading)
+			for _, request := range requests {
+				r.want(200, "ann", request[0], request[1])
+			}
+			p.ask(412, part, reading, "Range", "bytes=1-2")
+			p.ask(200, "GET "+model+"/tree/b", reading)
+			p.ask(206, part, reading, "Range", "bytes=1-2")
+		})
+	}
+}
+
+func TestAFileThatWasReplacedAWhileAgoNeedsNoCookie(t *testing.T) {
+	base := ingesttest.New(t)
+	base.Control.Behind.Store(int64(justReplaced + time.Minute))
+	r := serve(base)
+	r.ann = r.User("ann")
+	r.setLarge(1, "weights")
+	r.setLarge(2, "weights")
+	r.want(200, "ann", "POST "+model+"/branch/main", `{"startingPoint":"main","overwrite":true}`)
+	base.Control.Behind.Store(0)
+	r.commit(file("other", nil))
+	r.process().ask(206, "GET"+weights, reading, "Range", "bytes=1-2")
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ import (
 type Control struct {
 	Secret rpc.Secret
 	Mux    *http.ServeMux
+	// Behind is how many nanoseconds the leader's clock is behind.
+	Behind atomic.Int64
 
 	mu sync.Mutex
 	db *pebble.DB
@@ -102,7 +105,7 @@ func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Rep
 	if err := e.Admit(v.Version()); err != nil {
 		return v.Reply(nil, err), nil
 	}
-	e.Time = time.Now()
+	e.Time = time.Now().Add(-time.Duration(c.Behind.Load()))
 	b := c.db.NewIndexedBatch()
 	raw := catalog.Machine{}.Apply(b, 0, catalog.Marshal(e))
 	err = errors.Join(b.Commit(nil), catalog.Unmarshal(raw, &reply))
