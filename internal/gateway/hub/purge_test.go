@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
@@ -35,4 +36,13 @@ func TestOlderRevisionsFollowAPurgedFileToItsNewXetHash(t *testing.T) {
 	ingesttest.Do(r.Rig, files.RecordFiles{Repo: r.ann.Repo, User: r.ann.User, Files: []files.File{f.File}})
 	must.Do(r.Commit(r.ann, f.SHA256))
 	check()
+}
+
+func TestNothingIsPurgedDuringAnUpgrade(t *testing.T) {
+	r := serve(ingesttest.NewAt(t, catalog.V1))
+	r.ann = r.User("ann")
+	sum := r.upload("weights")
+	r.put("main", "w.bin", sum)
+	r.want(503, "ann", purgeRequest, deletions(true, sum))
+	r.want(200, "ann", "GET /ann/model/resolve/main/w.bin", "")
 }

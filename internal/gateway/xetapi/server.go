@@ -32,6 +32,8 @@ import (
 // Prefix starts every path of the Xet API.
 const Prefix = "/api/xet/"
 
+const upgradeAdvice = "this-hf_xet-is-too-old--install-1.3.2-or-later"
+
 // Server is the Xet API of one gateway.
 type Server struct {
 	// AnonymousRead admits the tokens of callers who had no Hub token.
@@ -78,6 +80,10 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	})
+	// hf_xet 1.2 asks with no version. It must not be served: it writes a file's parts out of order, and
+	// huggingface_hub 0.36 takes an interrupted download of the right length for a whole one. Its error
+	// shows only the last URL, so that carries the advice.
+	mux.Handle(base+"/reconstructions/", http.RedirectHandler(Prefix+upgradeAdvice, http.StatusTemporaryRedirect))
 	// On a 404, clients fall back from routes that only the public Hub has.
 	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
