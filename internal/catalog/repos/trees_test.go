@@ -367,8 +367,11 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			const firstRepoTable = 0x48
 			it := must.Get(w.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{firstRepoTable}}))
 			defer it.Close()
-			if it.First() {
-				t.Errorf("rows are left in table %#x", it.Key()[0])
+			const reassignments = 0x78 // its rows belong to no repository, and their number is bounded
+			for it.First(); it.Valid(); it.Next() {
+				if it.Key()[0] != reassignments {
+					t.Fatalf("rows are left in table %#x", it.Key()[0])
+				}
 			}
 		})
 	}

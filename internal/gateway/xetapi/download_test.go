@@ -287,3 +287,12 @@ func TestAnonymousTokenEndsWithAnonymousReading(t *testing.T) {
 		t.Fatalf("a closed gateway answered %d to the open one's URL", got.status)
 	}
 }
+
+func TestAClientThatWritesOutOfOrderIsToldToUpgrade(t *testing.T) {
+	r := newPullRig(t)
+	resp := must.Get(http.Get(r.url + Prefix + "era/reconstructions/" + r.file.Hash.String()))
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusNotFound || !strings.HasSuffix(resp.Request.URL.Path, upgradeAdvice) {
+		t.Errorf("got %s from %s", resp.Status, resp.Request.URL)
+	}
+}

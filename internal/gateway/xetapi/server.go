@@ -83,7 +83,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 	// hf_xet 1.2 asks with no version. It must not be served: it writes a file's parts out of order, and
 	// huggingface_hub 0.36 takes an interrupted download of the right length for a whole one. Its error
 	// shows only the last URL, so that carries the advice.
-	mux.Handle(base+"/reconstructions/", http.RedirectHandler(Prefix+upgradeAdvice, http.StatusTemporaryRedirect))
+	for _, route := range []string{"/reconstructions/", "/xorbs/"} {
+		mux.Handle(base+route, http.RedirectHandler(Prefix+upgradeAdvice, http.StatusSeeOther))
+	}
 	// On a 404, clients fall back from routes that only the public Hub has.
 	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
