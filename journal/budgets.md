@@ -48,6 +48,18 @@ cannot run again, since its body is gone, so it keeps the first rule.
 | Two manifests of empty files | 1.7 GiB | 68 MiB |
 | 60 listings of 2 MiB of paths that JSON escapes | | 490 MiB, where the collector holds the heap |
 
+### Uploads that are slow or stuck
+
+Two users' commits each reserved 120 of 240 MiB before their bodies arrived, and a third user's snapshot never finished.
+
+| Option | Why not, or why |
+|---|---|
+| Uploads may hold only half | One user's upload would then stop everyone else's |
+| Write bodies to disk first | Needs a second budget, and does nothing for uploads that wait for staging |
+| Let every body grow as it arrives | Bodies that all wait to grow deadlock, and the stock client sends a commit only once |
+| Bodies grow while they hold at most half, one for each user; the others reserve their most | Chosen. Any one of them can always finish. Three slow commits held 6 MiB in their first seconds |
+| A spare pool for reads, out of the room for garbage | Chosen too, since an upload that waits for staging really does hold its memory. It is a quarter, because a half would not fit the smallest heap |
+
 ## What the count misses
 
 A manifest of 50,000 equal files took 100 s within every budget. Each repeat wrote the same row, and we believe that each scan

@@ -48,3 +48,18 @@ these runs, but nothing rules it out.
 - A change that was proposed before the hang-up may still take effect if nothing later touches its scope.
 
 `parentCommit` closes the first of these for commits.
+
+## Where the fence meets the leader's turns
+
+Twelve pull requests of 5,000 files went to a repository that got 20 small commits a second. Ten failed after a minute, and
+the small commits waited up to 5 s. Each large command was overtaken while it queued for its turn, and then queued again with
+its reservation in force. A try that ran out of allowance also counted as having run, so it could overtake its own next try.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve before queueing | Bars the small commits for the whole wait |
+| The leader renews `Connected` when the turn comes | It cannot see the client's connection |
+| The leader keeps the turn for a second while the gateway looks again | Chosen. All twelve were made in 3 s, and the slowest small commit took 0.4 s (one run, shared machine) |
+
+The entry also carries the hash of the client's token, which the same step checks. Checking after the body would have left
+the wait for staging, which can be 20 minutes.

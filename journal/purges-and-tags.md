@@ -34,3 +34,9 @@ had a purge, a new tag's tree is read too, and the catalog refuses the tag if an
 is a 410, because `create_tag(exist_ok=True)` takes a 409 for success.
 
 If a tag wins the race after the purge has made its commit on the branch, that commit stays. No bytes are lost by it.
+
+## What the first version got wrong
+
+- The commit that deletes the files named its parent, so 30 commits a second starved it. It now names each path with its SHA-256, and passes over those that have changed.
+- What a pull request adds was judged by content, which missed a rename. It is now judged by path, at one cached query for each pull request that shares a listed file with its base.
+- A regular file with a purged file's bytes was deleted too. Bytes are stored once, so it now protects them.
