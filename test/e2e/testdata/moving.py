@@ -169,7 +169,11 @@ def after_failed_connection(action):
     return action()
 
 
-# Each of these goes on reading without the cookies.
+# Each of these goes on reading without the cookies. The first repository will not do, since its name has
+# just been reassigned, and so all of its files count as replaced.
+repo += "-reads"
+api.create_repo(repo)
+head = commit()
 for elsewhere in (in_child, in_thread, after_failed_connection):
     steady = f"steady-{elsewhere.__name__}.bin"
     api.upload_file(path_or_fileobj=bytes(range(16)), path_in_repo=steady, repo_id=repo)
