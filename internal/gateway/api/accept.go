@@ -43,7 +43,8 @@ type acceptedKey struct{}
 func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrived, wait, terms := time.Now(), changesWait, memory.Terms{}
-		if onlyReads(r) || listingPath.MatchString(r.URL.EscapedPath()) { // paths-info is a POST
+		// paths-info is a POST. One with a large body could outgrow the spare pool, and cannot be run again.
+		if onlyReads(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {
 			wait, terms.Reads = readsWait, true
 		}
 		if _, ok := asLookup(r); ok {

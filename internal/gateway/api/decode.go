@@ -26,8 +26,6 @@ const (
 const (
 	memoryPerByte  = 12
 	memoryPerValue = 768
-	// usualValues is how many values memory is reserved for before they have been counted.
-	usualValues = 4096
 	// smallBody is read before anything is reserved, so that a usual request needs no reservation.
 	smallBody = 16 << 10
 )
@@ -66,7 +64,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	if r.ContentLength > 0 {
 		limit = r.ContentLength
 	}
-	most := memoryPerByte*limit + memoryPerValue*usualValues
+	most := memoryPerByte*limit + memoryPerValue*min(limit, maxValues) + memory.RoomToGrow
 	var arrived bytes.Buffer
 	_, err := io.CopyN(&arrived, src, smallBody+1)
 	for err == nil {
@@ -75,21 +73,22 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 			_, err = io.CopyN(&arrived, src, int64(arrived.Len()))
 		}
 	}
-	body := arrived.Bytes()
-	if errors.Is(err, io.EOF) {
-		if err = nil; len(body) > smallBody {
-			most = memoryPerByte*int64(len(body)) + memoryPerValue*usualValues
-			err = memory.Grow(ctx, most, most)
-		}
-	}
-	if err != nil {
+	if !errors.Is(err, io.EOF) {
 		return nil, BadBody(err)
 	}
+	body := arrived.Bytes()
 	values, depth := count(body)
 	if values > maxValues || depth > maxDepth {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", maxValues, maxDepth)
 	}
-	if err := memory.Begin(ctx, int64(memoryPerByte*len(body)+memoryPerValue*values)); err != nil {
+	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
+	if len(body) > smallBody {
+		// Begin waits for no room if the request holds something already.
+		if err := memory.Grow(ctx, decoded+memory.RoomToGrow, decoded+memory.RoomToGrow); err != nil {
+			return nil, BadBody(err)
+		}
+	}
+	if err := memory.Begin(ctx, decoded); err != nil {
 		return nil, BadBody(err)
 	}
 	memory.Trim(ctx)

@@ -31,7 +31,8 @@ const (
 	// unreserved is how much a request may use without a reservation. Its headers alone may take that
 	// much.
 	unreserved = 64 << 10
-	roomToGrow = 32 << 20
+	// RoomToGrow is what must be free beside the first reservation of a request that may need more.
+	RoomToGrow = 32 << 20
 	growWithin = 15 * time.Second
 )
 
@@ -110,8 +111,8 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 func Use(ctx context.Context, n int64) error { return use(ctx, n, 0) }
 
 // Begin is Use for a request that may need more later. If the request holds nothing yet, it also
-// waits until roomToGrow more is free. Such requests therefore leave room for each other to grow.
-func Begin(ctx context.Context, n int64) error { return use(ctx, n, roomToGrow) }
+// waits until RoomToGrow more is free. Such requests therefore leave room for each other to grow.
+func Begin(ctx context.Context, n int64) error { return use(ctx, n, RoomToGrow) }
 
 func use(ctx context.Context, n, room int64) error {
 	return with(ctx, func(a *Account) error {

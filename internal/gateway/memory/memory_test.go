@@ -43,7 +43,7 @@ func TestRequestsThatAllGrowAllFinish(t *testing.T) {
 			wg.Go(func() {
 				ctx, a := open(t, budget, 1)
 				defer a.Close()
-				for _, n := range []int64{mib, roomToGrow} {
+				for _, n := range []int64{mib, RoomToGrow} {
 					if err := Begin(ctx, n); err != nil {
 						t.Error(err)
 					}
