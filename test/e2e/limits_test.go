@@ -204,7 +204,7 @@ func TestStalledRequestsAreCutOffAndHoldUpNobodyElse(t *testing.T) {
 	c := cluster.New(t, cluster.Options{Controls: 1, Gateways: 1, Args: []string{"--gateway-memory=1GiB"}})
 	greedy, anonymous := newSender(t, c, "greedy"), sender{t, c.Endpoint, ""}
 	for range 20 {
-		greedy.stall("POST /api/models/greedy/model/commit/main", 1<<30, 100)
+		greedy.stall("POST /api/models/greedy/model/commit/main", 1<<30, 128<<10) // enough to need memory
 	}
 	stalled := map[string]net.Conn{}
 	for _, request := range []string{
