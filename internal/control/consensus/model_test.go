@@ -25,6 +25,9 @@ type modelDisk struct {
 	roster        []rpc.Peer
 }
 
+// restoredDisk is a folder that a restore has just filled. Its term and index are above any that a history reaches.
+var restoredDisk = modelDisk{log: slices.Repeat([]*pb.Entry{{Term: new(uint64(2 * termJump))}}, 1<<16), base: 1 << 16, applied: 1 << 16}
+
 func (d *modelDisk) at(index uint64) position {
 	if index == 0 {
 		return position{}
@@ -149,6 +152,9 @@ func (n *modelNode) askOne() {
 	other := n.nodes[n.unasked[0]]
 	n.unasked = n.unasked[1:]
 	r, ok := other.report()
+	if n.bug == "a restored log is the newest" {
+		r.Roster = nil
+	}
 	if ok {
 		n.asked.reports[other.peer] = r
 	}

@@ -8,7 +8,7 @@
 //
 // With too few voters left for that, every member must answer a roll call (rollcall.go), and the newest log wins.
 // That starts a new era. It is the only way in which the state can go back, which it does if most of the disks
-// were old or empty.
+// were old or empty. A restored log does not count as the newest beside the cluster's own (histories.go).
 //
 // Each node checks its own files (scrub.go), and the leader compares the replicas (compare.go). A node that is
 // damaged or differs sets its store aside, starts empty and catches up.

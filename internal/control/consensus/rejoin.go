@@ -116,8 +116,8 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 				return self.ID, conf, nil
 			}
 			n.explain(c, "Waiting to rejoin. The leader says: "+err.Error())
-		case c.newest().Roster != nil && !slices.Equal(c.newest().Roster, roster):
-			roster = c.newest().Roster
+		case c.newestRoster() != nil && !slices.Equal(c.newestRoster(), roster):
+			roster = c.newestRoster()
 		default:
 			if conf, ok := n.startEra(ctx, c, self.ID); ok {
 				return self.ID, conf, nil
@@ -132,7 +132,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, bool) {
 	conf, wait := c.decide()
 	if wait == "" && conf.Seats.holding(id) < 0 {
-		wait = n.cfg.Self + " is not a member. Once there is a leader, add it with `granary control add`."
+		wait = n.cfg.Self + " has no seat in this election. The leader will say why, once there is one."
 	}
 	if wait != "" {
 		n.explain(c, wait)

@@ -10,7 +10,7 @@ import (
 
 // Restore fills the empty folder of a stopped node with a state,
 // after letting amend change it. The node then founds a cluster with empty ones.
-// Its log starts at term and index from, which must be above any used before.
+// Its log starts at term and index from, which must be at least termJump above any used before.
 func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.DB) error) error {
 	fs := &patientFS{FS: vfs.Default}
 	lock, err := lockDir(fs, dir)

@@ -96,6 +96,9 @@ func (c rollCall) decide() (conf config, wait string) {
 	if wait := c.silent(); wait != "" {
 		return conf, wait
 	}
+	if c, wait = c.oneHistory(); wait != "" {
+		return conf, wait
+	}
 	var lost []string
 	founding := false
 	for i, p := range c.members() {

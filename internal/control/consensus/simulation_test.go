@@ -23,6 +23,7 @@ var (
 type model struct {
 	rng       *rand.Rand
 	bug       string
+	restores  bool // a backup may be restored into a folder that was emptied
 	peers     []rpc.Peer
 	nodes     []*modelNode
 	network   []modelMessage
@@ -59,7 +60,9 @@ func (m *model) take() modelMessage {
 
 // commit checks the one thing that matters: no index is ever applied with two contents.
 func (m *model) commit(e *pb.Entry) {
-	if int(e.GetIndex()) > len(m.committed) {
+	if int(e.GetIndex()) > len(m.committed)+1 {
+		panic(fmt.Sprintf("entry %d does not follow the %d that were committed", e.GetIndex(), len(m.committed)))
+	} else if int(e.GetIndex()) > len(m.committed) {
 		m.committed = append(m.committed, e)
 	} else if first := m.committed[e.GetIndex()-1]; first.GetTerm() != e.GetTerm() || !bytes.Equal(first.GetData(), e.GetData()) {
 		panic(fmt.Sprintf("entry %d was committed in term %d, and again in term %d", e.GetIndex(), first.GetTerm(), e.GetTerm()))
@@ -165,6 +168,8 @@ func (m *model) crash(n *modelNode) {
 		n.disk, n.harmed = modelDisk{}, true
 		if len(n.copies) > 0 && m.oneIn(2) {
 			n.disk = n.copies[m.rng.IntN(len(n.copies))]
+		} else if m.restores && m.oneIn(2) {
+			n.disk = restoredDisk
 		}
 	}
 	n.synced = n.disk
@@ -188,12 +193,26 @@ func (m *model) recover() {
 		if m.step(true); steps == 300_000 {
 			panic("the nodes do not recover")
 		}
+		if steps == 5000 {
+			m.emptyRestoredFolders()
+		}
+	}
+}
+
+// emptyRestoredFolders does what the operator is told to.
+func (m *model) emptyRestoredFolders() {
+	for _, n := range m.nodes {
+		if n.disk.last() == restoredDisk.last() {
+			n.disk, n.synced = modelDisk{}, modelDisk{}
+			n.wait()
+		}
 	}
 }
 
 // runHistory returns what went wrong, if anything.
-func runHistory(seed uint64, bug string) (m *model, violation any) {
-	m = newModel(seed, bug)
+func runHistory(seed uint64, bug string) (*model, any) { return newModel(seed, bug).run() }
+
+func (m *model) run() (_ *model, violation any) {
 	defer func() { violation = recover() }()
 	m.recover()
 	for range 4 {
@@ -240,5 +259,25 @@ func TestRejoinModelCatchesWeakerProtocols(t *testing.T) {
 			}
 			t.Fatal("not caught")
 		})
+	}
+}
+
+func TestRejoinModelKeepsCommitsBesideARestoredFolder(t *testing.T) {
+	t.Parallel()
+	firstViolation := func(bug string) any {
+		for seed := *firstHistory; seed < *firstHistory+uint64(*histories); seed++ {
+			m := newModel(seed, bug)
+			m.restores = true
+			if _, violation := m.run(); violation != nil {
+				return fmt.Sprintf("-history %d: %v", seed, violation)
+			}
+		}
+		return nil
+	}
+	if violation := firstViolation(""); violation != nil {
+		t.Fatal(violation)
+	}
+	if firstViolation("a restored log is the newest") == nil {
+		t.Fatal("the model does not notice when a restored log wins")
 	}
 }
