@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog/remote"
@@ -104,19 +105,28 @@ func (c *controlStatus) Run(ctx context.Context) error {
 		for _, m := range best.Members {
 			t.row(m.Name, m.URL, m.State)
 		}
-		if best.Waiting != "" {
-			t.row(best.Waiting)
-		}
-		for _, view := range views {
-			if view.Waiting != "" && view.Waiting != best.Waiting {
-				t.row(view.Self + ": " + view.Waiting)
-			}
+		for _, line := range waits(views) {
+			t.row(line)
 		}
 	})
 	if err == nil && !leads(best) {
 		return errors.New("there is no leader")
 	}
 	return err
+}
+
+// waits gives each reason to wait once, after the names of the nodes that state it.
+func waits(views []consensus.Status) (lines []string) {
+	names := map[string][]string{}
+	for _, view := range views {
+		names[view.Waiting] = append(names[view.Waiting], view.Self)
+	}
+	for _, view := range views {
+		if who := names[view.Waiting]; view.Waiting != "" && who[0] == view.Self {
+			lines = append(lines, strings.Join(who, ", ")+": "+view.Waiting)
+		}
+	}
+	return lines
 }
 
 func leads(view consensus.Status) bool { return view.Self == view.Leader }

@@ -139,7 +139,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
-		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize}, nil
+		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		g.files.Hasher.Drop()

@@ -100,7 +100,7 @@ func (s *Store) health() (rpc.Health, error) {
 		return rpc.Health{}, err
 	}
 	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+int64(disk.AvailBytes)),
-		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0}, nil
+		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0, Supports: rpc.Supported}, nil
 }
 
 // follow starts a new incarnation if the folder has been emptied or swapped. The caller holds s.mu.

@@ -8,6 +8,7 @@ type Health struct {
 
 	Disk       uint64 `cbor:",omitzero"` // the id in the folder's stamp, or zero if it has none
 	WantsStamp bool   `cbor:",omitzero"` // the folder is from the first release, and this node can stamp it
+	Supports   int    `cbor:",omitzero"` // the highest cluster version; the first release states none
 }
 
 // Probe is served by every host, stager and gateway.

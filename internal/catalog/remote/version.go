@@ -3,8 +3,11 @@ package remote
 import (
 	"context"
 	"net/http"
+	"slices"
+	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
 	"granary/internal/rpc"
 )
 
@@ -34,11 +37,33 @@ type Upgrade struct {
 const UpgradeMethod rpc.Method[struct{}, Upgrade] = "/v1/catalog/upgrade"
 
 // Upgrade asks the leader how far the upgrade has got. A leader of the first release does not know the question,
-// and is itself behind.
+// so each node is asked then.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	upgrade, err := Call(ctx, c, UpgradeMethod, struct{}{})
 	if rpc.Status(err) == http.StatusNotFound {
-		return Upgrade{catalog.V1, []string{c.Leader().Name}}, nil
+		return Upgrade{catalog.V1, c.findBehind(ctx)}, nil
 	}
 	return upgrade, err
+}
+
+// findBehind names the control nodes, stagers and gateways that run the first release or are silent.
+func (c *Client) findBehind(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	controls := c.Controls()
+	peers := slices.Clone(controls)
+	for _, m := range slices.Concat(c.Roster().WithRole(storage.Stager), c.Roster().WithRole(storage.Gateway)) {
+		peers = append(peers, m.Peer())
+	}
+	names := rpc.Each(peers, func(p rpc.Peer) string {
+		if slices.Contains(controls, p) {
+			if _, err := UpgradeMethod.Call(ctx, c.RPC, p, struct{}{}); err == nil || rpc.Status(err) == http.StatusMisdirectedRequest {
+				return ""
+			}
+		} else if h, _ := rpc.Probe.Call(ctx, c.RPC, p, struct{}{}); h.Supports == rpc.Supported {
+			return ""
+		}
+		return p.Name
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

@@ -56,7 +56,7 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 		return st, err
 	}
 	if len(st.Behind) > 0 {
-		st.Warnings = append(st.Warnings, fmt.Sprintf("The upgrade waits for %s, which run an older release or are silent. Upgrade or remove them.",
+		st.Warnings = append(st.Warnings, fmt.Sprintf("The upgrade waits for %s. Each runs an older release or is silent: upgrade or remove it.",
 			strings.Join(st.Behind, ", ")))
 	}
 	group, err := remote.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
