@@ -28,9 +28,10 @@ func (w *Writer) abandon(o storage.Outcome) {
 	}
 }
 
+// delete frees staging at once. Shards are left to the leader, which spares those that a backup may name.
 func (w *Writer) delete(condemned []storage.Location) {
 	for _, at := range condemned {
-		if m, ok := w.cluster.Roster().Member(at.Node); ok {
+		if m, ok := w.cluster.Roster().Member(at.Node); ok && at.Index == storage.CopyIndex {
 			go func() {
 				ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
 				defer cancel()
