@@ -9,6 +9,11 @@ type Meta struct {
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
 
+	// Numbers up to EarlierIDs belong to catalogs that were founded earlier with the same key. Their pieces and
+	// backups are never swept or adopted. It is zero if this catalog stored anything at V1.
+	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
+	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
+
 	DedupEpoch     uint64 `cbor:"Epoch"`     // counts the times that all clients had to forget the bundles they know; it is part of casUrl
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
 	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch

@@ -80,6 +80,12 @@ func (r Request) decode() (*operation, any, error) {
 	return op, args.Elem().Interface(), nil
 }
 
+// Decoded returns the command or query, or nil if it cannot be decoded.
+func (r Request) Decoded() any {
+	_, args, _ := r.decode()
+	return args
+}
+
 // Admit says why a command must stay out of the log of a cluster at the given
 // version. Every replica can apply a command that it lets in.
 func (r Request) Admit(cluster Version) error {

@@ -59,6 +59,11 @@ func (tx *Tx) checkVersion(since Version, value any) {
 
 func init() { RegisterCommand(V2, "RaiseVersion", RaiseVersion{}) }
 
+var upgrades = map[Version][]func(*Tx){}
+
+// OnReaching adds a step to the command that raises the cluster to the version.
+func OnReaching(version Version, step func(*Tx)) { upgrades[version] = append(upgrades[version], step) }
+
 // RaiseVersion raises the cluster's version. It never lowers it.
 type RaiseVersion struct{ To Version }
 
@@ -67,7 +72,12 @@ func (c RaiseVersion) Apply(tx *Tx) (struct{}, error) {
 	if c.To > Latest {
 		panic(ErrUnknown)
 	}
-	tx.meta.Version = max(tx.meta.Version, c.To)
+	for tx.Version() < c.To {
+		tx.meta.Version = tx.Version() + 1
+		for _, step := range upgrades[tx.meta.Version] {
+			step(tx)
+		}
+	}
 	tx.NamesChanged()
 	return struct{}{}, nil
 }

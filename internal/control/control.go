@@ -61,21 +61,20 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-// leaveGap returns the command that skips the numbers which lost commands may have issued, or nil if none is
-// needed.
-func leaveGap(era uint64, lossy bool, version int) []byte {
-	const neverStale = 1 << 62
-	e := catalog.Entry{After: neverStale, Time: time.Now().UTC()}
-	switch {
-	case catalog.Version(version) >= catalog.V2:
-		e.Request = catalog.NewRequest(storage.LeaveGap{Era: era, Lossy: lossy})
-	case lossy:
-		e.Request = catalog.NewRequest(storage.SkipIDs{})
-	default:
-		return nil
+// leaveGap returns the commands that skip the numbers which lost commands may have issued.
+func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
+	gap := storage.LeaveGap{Era: era, Lossy: lossy}
+	commands := []any{gap}
+	if v := catalog.NewView(state); v.Version() < catalog.V2 {
+		commands = gap.AtV1(v)
 	}
-	rand.Read(e.ID[:])
-	return catalog.Marshal(e)
+	for _, command := range commands {
+		const neverStale = 1 << 62
+		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: time.Now().UTC()}
+		rand.Read(e.ID[:])
+		entries = append(entries, catalog.Marshal(e))
+	}
+	return entries
 }
 
 // Routes serves the other nodes and the operator's commands.
@@ -128,7 +127,14 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		return reply, elsewhere(err)
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
+	era := n.Raft.Era()
+	if err := n.keeper.ConfirmPieces(ctx, e.Decoded()); err != nil {
+		return reply, elsewhere(err)
+	}
 	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
+		if n.Raft.Era() != era { // the pieces were confirmed before another roll call
+			return reply, consensus.ErrNotLeader
+		}
 		e.Time, e.Allowance = time.Now().UTC().Truncate(time.Millisecond), allowance
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {

@@ -92,6 +92,12 @@ func Key(repo catalog.RepoID, sum catalog.SHA256) catalog.Key {
 	return catalog.IDKey(repo).Bytes(sum[:])
 }
 
+// BundlesOf lists the bundles of a repository's file, committed or not.
+func BundlesOf(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) []xet.Hash {
+	recipe, _ := recipes.Get(v, Key(repo, sum))
+	return recipe.Bundles
+}
+
 func sampleKey(sample uint64, repo catalog.RepoID) catalog.Key {
 	return catalog.IDKey(sample).U64(uint64(repo))
 }

@@ -140,7 +140,7 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 	}
 	found := Backups{Kept: slices.SortedFunc(slices.Values(c.Found), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
 	for _, k := range found.Kept {
-		if found.Latest = k.ID; !b.Condemned(k.ID) && !b.keeps(k.ID) && k.ID <= c.Gap {
+		if found.Latest = k.ID; !b.Condemned(k.ID) && !b.keeps(k.ID) && k.ID <= c.Gap && k.ID > tx.Meta().EarlierIDs {
 			k.Adopted = true
 			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
 		}

@@ -42,7 +42,10 @@ func init() {
 // A catalog issues shortGap numbers in some weeks, and longGap in some years.
 const shortGap, longGap = 1 << 28, 1 << 36
 
-// SkipIDs is what a cluster of version 1 has in place of LeaveGap.
+// firstDay is before any catalog was founded.
+var firstDay = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// SkipIDs is what a cluster of version 1 has in place of LeaveGap: see LeaveGap.AtV1.
 type SkipIDs struct{}
 
 // Apply implements Command.
@@ -59,15 +62,19 @@ type LeaveGap struct {
 
 // Apply leaves one gap for each era.
 func (c LeaveGap) Apply(tx *catalog.Tx) (struct{}, error) {
-	switch {
-	case LastGap(tx.View).Era == c.Era:
-	case c.Lossy:
-		leaveGap(tx, c.Era, longGap)
-		distrust(tx)
-	default:
-		leaveGap(tx, c.Era, shortGap)
+	if LastGap(tx.View).Era != c.Era {
+		c.leave(tx)
 	}
 	return struct{}{}, nil
+}
+
+func (c LeaveGap) leave(tx *catalog.Tx) {
+	if c.Lossy {
+		leaveGap(tx, c.Era, longGap)
+		distrust(tx)
+	} else {
+		leaveGap(tx, c.Era, shortGap)
+	}
 }
 
 // MarkRestored is the first step on a catalog restored from Backup, before any node serves it.
@@ -94,9 +101,11 @@ func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 // leaveGap skips at least n numbers, and more the later it runs. The cluster may have been started
 // from this same state before, leaving no trace, and the gap must also cover what it issued then.
 func leaveGap(tx *catalog.Tx, era, n uint64) {
-	since := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	since := firstDay
 	if last := LastGap(tx.View); last.To != 0 {
 		since = last.Time
+	} else if founding, ok := gaps.Get(tx.View, catalog.IDKey(tx.Meta().EarlierIDs)); ok {
+		since = founding.Time
 	}
 	n += uint64(max(tx.Now.Sub(since), 0)/time.Second) << 20
 	gap := Gap{tx.Meta().LastID + 1, tx.Meta().LastID + n, era, tx.Now}

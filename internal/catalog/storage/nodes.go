@@ -40,7 +40,7 @@ type Node struct {
 	Disk uint64 `cbor:",omitzero" since:"2"`
 	// Carried is how many earlier starts were on this same disk, so that their pieces still count.
 	Carried uint32 `cbor:",omitzero" since:"2"`
-	// Unexplained is the highest attempt number that pieces of unknown origin on the node can have. See KeepUnexplained.
+	// Unexplained is the highest attempt number that pieces of unknown origin on the node can have. See KeepUnexplained and Meta.EarlierIDs.
 	Unexplained uint64 `cbor:",omitzero" since:"2"`
 	// Key is the serial of the earliest key that a host may have.
 	Key uint64 `cbor:",omitzero" since:"2"`
@@ -122,7 +122,7 @@ func (c AddNodes) Apply(tx *catalog.Tx) ([]Node, error) {
 		n, err := nodeNamed(tx.View, in.Name)
 		if err != nil {
 			tx.Meta().LastNode++
-			n = Node{ID: tx.Meta().LastNode, Name: in.Name, Role: in.Role, Key: HostKeysOf(tx.View, in.Name).Least}
+			n = Node{ID: tx.Meta().LastNode, Name: in.Name, Role: in.Role, Key: HostKeysOf(tx.View, in.Name).Least, Unexplained: tx.Meta().EarlierIDs}
 			nodesByName.Put(tx, catalog.Key(n.Name), n.ID)
 		} else if n.Role != in.Role {
 			return nil, catalog.Refuse(catalog.Exists, "%s is already a %s", n.Name, n.Role)

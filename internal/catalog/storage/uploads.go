@@ -86,3 +86,9 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 	}
 	return Uploaded{winner.Ref, append(out.Condemned, unusedPieces(tx.View, o)...)}, nil
 }
+
+// RestsOn names the bundle, whose stored generation may save the upload.
+func (c OpenUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Hash} }
+
+// RestsOn names the bundle, whose stored generation may win over this one.
+func (c RecordUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Ref.Hash} }

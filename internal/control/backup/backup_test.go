@@ -77,8 +77,11 @@ func TestWhichBackupsAreKept(t *testing.T) {
 
 func TestRestoringTwiceReusesNoNumber(t *testing.T) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	first, second := floorFor(1000, now), floorFor(1000, now.Add(time.Minute))
-	if second-first < 1e7 || floorFor(first, time.Time{}) < first+idGap {
-		t.Fatalf("floors %d and %d are too close", first, second)
+	for _, id := range []uint64{1000, 1 << 50} {
+		b := storage.Backup{ID: id, Time: now}
+		first, second := floorFor(b, now), floorFor(b, now.Add(time.Minute))
+		if second-first < 1e7 || floorFor(storage.Backup{ID: first}, time.Time{}) < first+idGap {
+			t.Fatalf("floors %d and %d are too close", first, second)
+		}
 	}
 }

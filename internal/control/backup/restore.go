@@ -47,7 +47,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 
 	state, stop := s.rows(ctx, s.reader(hosts), x, func(part int) { r.Progress("Read part %d of %d.", part, len(x.Segments)) })
 	defer stop()
-	floor := floorFor(x.ID, time.Now())
+	floor := floorFor(s.indexes[slices.Max(s.ids())].Backup, time.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		return r.amend(db, x.Backup, hosts, floor)
 	})
@@ -90,11 +90,11 @@ func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
 // idGap is more steps than a catalog takes in years.
 const idGap = 1 << 36
 
-// floorFor returns a number above every step and log index that can have been used since the backup. It also grows
-// with the clock, to be above an earlier restore of the same backup, which left no other trace.
-func floorFor(id uint64, now time.Time) uint64 {
-	seconds := max(now.Unix()-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), 0)
-	return max(id+idGap, uint64(seconds)<<20)
+// floorFor returns a number above every step and log index that can have been used since the newest backup. It also
+// grows with the clock, to be above an earlier restore, which left no other trace.
+func floorFor(newest storage.Backup, now time.Time) uint64 {
+	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }
+	return max(newest.ID+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
 }
 
 // findHosts asks the given hosts for their backups, and then all the hosts that the newest backup names. It

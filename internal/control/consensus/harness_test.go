@@ -51,8 +51,8 @@ func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	return []byte(old)
 }
 
-func noteLoss(_ uint64, lossy bool, _ int) []byte {
-	return map[bool][]byte{true: []byte("loss=accepted")}[lossy]
+func noteLoss(_ uint64, lossy bool, _ pebble.Reader) [][]byte {
+	return map[bool][][]byte{true: {[]byte("loss=accepted")}}[lossy]
 }
 
 func lookup(r pebble.Reader, key string) string {

@@ -59,10 +59,10 @@ type Config struct {
 	RPC       *rpc.Client
 	Machine   Machine
 	CacheSize int64
-	// AfterRollCall, if set, may return a command that each leader of an era proposes before all others. Commits may
+	// AfterRollCall, if set, may return commands that each leader of an era proposes before all others. Commits may
 	// be missing after any roll call but a new cluster's first, since an old disk cannot be told from a current one.
-	// lossy says that the operator has accepted a loss, and version is that of the state.
-	AfterRollCall func(era uint64, lossy bool, version int) []byte
+	// lossy says that the operator has accepted a loss.
+	AfterRollCall func(era uint64, lossy bool, state pebble.Reader) [][]byte
 
 	compareEvery time.Duration
 	fs           vfs.FS

@@ -121,7 +121,7 @@ func (c rollCall) decide() (conf config, wait string) {
 	case len(lost) == len(c.roster):
 		return conf, "Every control node is empty, and empty nodes never form a cluster by themselves. " +
 			"Bring back their folders, or stop them and run `granary control restore`. " +
-			"For a new cluster, create an empty file named `bootstrap` in each one's folder and restart it."
+			"Only for a new cluster, whose hosts are empty, create an empty file named `bootstrap` in each one's folder and restart it."
 	case len(lost) >= quorum(len(c.roster)) && !c.declarations.acceptLoss:
 		return conf, fmt.Sprintf("There is no leader. The folders of %s are empty or gone, and the latest commits may have been on those alone. "+
 			"Bring one back, or go on from the newest that is left with `granary control replace %s --accept-loss`.", strings.Join(lost, ", "), lost[0])

@@ -20,6 +20,9 @@ type tenure struct {
 	ctx  context.Context
 	end  context.CancelFunc
 
+	opening uint64        // the ticket of the last command from Config.AfterRollCall, or zero
+	opened  chan struct{} // closed once that is applied
+
 	tickets   uint64
 	proposals map[uint64]chan []byte
 
@@ -56,16 +59,25 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	default:
 		ticket := binary.BigEndian.Uint64(e.GetData())
 		ten.proposals[ticket] <- result
-		delete(ten.proposals, ticket)
+		if delete(ten.proposals, ticket); ticket == ten.opening {
+			close(ten.opened)
+		}
 	}
 }
 
 func (g *group) proposeAfterRollCall() {
+	ten := g.tenure
+	ten.opened = make(chan struct{})
 	if after := g.node.cfg.AfterRollCall; after != nil && g.conf.Floor.Index > 0 {
-		if cmd := after(g.era, g.conf.Lossy, int(g.store.version.Load())); cmd != nil {
-			g.tenure.proposals[0] = make(chan []byte, 1)
-			_ = g.raft.Propose(append(make([]byte, ticketSize), cmd...))
+		for _, cmd := range after(g.era, g.conf.Lossy, g.store.db) {
+			ten.tickets++
+			if g.raft.Propose(append(binary.BigEndian.AppendUint64(nil, ten.tickets), cmd...)) == nil {
+				ten.proposals[ten.tickets], ten.opening = make(chan []byte, 1), ten.tickets
+			}
 		}
+	}
+	if ten.opening == 0 {
+		close(ten.opened)
 	}
 }
 
@@ -179,13 +191,16 @@ func (g *group) confirmed(read raft.ReadState) {
 }
 
 // Lead runs f for each tenure as leader, until ctx ends. The context given to f ends with the tenure.
+// The commands from Config.AfterRollCall have been applied by then.
 func (n *Node) Lead(ctx context.Context, f func(ctx context.Context)) {
 	for ctx.Err() == nil {
 		elected := n.elected.next()
 		if ten, err := n.asLeader(func(*group, *tenure) error { return nil }); err == nil {
 			during, cancel := context.WithCancel(ctx)
 			unhook := context.AfterFunc(ten.ctx, cancel)
-			f(during)
+			if _, err := await(ctx, ten, ten.opened); err == nil {
+				f(during)
+			}
 			<-during.Done()
 			unhook()
 			continue

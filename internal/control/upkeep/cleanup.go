@@ -29,7 +29,7 @@ func (l *leader) closeStaleAttempts() error {
 		for a := range storage.Attempts(v) {
 			owner := storage.NodeByID(v, a.Owner)
 			orphaned := a.Owner != 0 && (owner.ID == 0 || owner.Lost || owner.Starts != a.OwnerStarts)
-			if orphaned || time.Since(a.Opened) > longestAttempt {
+			if (orphaned || time.Since(a.Opened) > longestAttempt) && !storage.MustStayOpen(v, a) {
 				if stale = append(stale, a.ID); len(stale) == stepPieces {
 					return
 				}
@@ -132,7 +132,20 @@ func (l *leader) sweep(ctx context.Context, first files.Sweep, r *leaderapi.GCRe
 	return nil
 }
 
+// oldBackupAtV1 reports whether a backup may have files of the bundles that cleanup has just condemned.
+// It takes one that is older than the grace, and a catalog that cannot yet keep bundles for it.
+func (l *leader) oldBackupAtV1() (old bool) {
+	err := l.read(func(v *catalog.View) {
+		kept := storage.ReadBackups(v).Kept
+		old = v.Version() < catalog.V2 && len(kept) > 0 && time.Since(kept[0].Time) >= l.GCGrace
+	})
+	return old || err != nil
+}
+
 func (l *leader) deleteAll(ctx context.Context, pieces []storage.Location) {
+	if l.oldBackupAtV1() {
+		return // the inventory that follows spares what the backup may name
+	}
 	byNode := map[catalog.NodeID][]storage.Location{}
 	for _, at := range pieces {
 		byNode[at.Node] = append(byNode[at.Node], at)

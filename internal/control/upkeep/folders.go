@@ -55,7 +55,7 @@ func (e *evidence) add(v *catalog.View, n storage.Node, have piece.Info) {
 	switch piece, listed := storage.PieceAt(v, at); {
 	case at.Gen >= backup.Reserved && at.Gen-backup.Reserved <= v.Meta().LastID:
 		return
-	case max(at.Gen, at.Attempt) > v.Meta().LastID:
+	case max(at.Gen, at.Attempt) > v.Meta().LastID, !seen.stored && at.Attempt <= v.Meta().EarlierIDs:
 		e.alien++
 		return
 	case listed && (!seen.fits || piece.NodeStarts == n.Starts), !listed && !storage.IsCondemned(v, at):

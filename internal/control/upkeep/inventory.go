@@ -77,6 +77,9 @@ func (l *leader) inventory(ctx context.Context, role storage.Role, nodes []stora
 			calls.Go(func() {
 				defer func() { <-places }()
 				found, err := l.compare(ctx, n, w)
+				if err == nil && w.last {
+					l.listed.Store(n.ID, true)
+				}
 				if err == nil && w.last && !n.Verified {
 					_, err = remote.Do(ctx, l.Cluster, storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{n.ID: n.Starts}})
 				}

@@ -57,6 +57,7 @@ type leader struct {
 	cleaning   chan struct{} // held during a cleanup pass
 	rescuing   chan struct{} // held during a round of rescues
 	orphans    *orphans
+	listed     sync.Map // the ids of the nodes that are known to have had an inventory since the last roll call
 
 	marks                       atomic.Int64 // grows whenever pieces are marked or cleared, which makes the last census out of date
 	spares                      atomic.Int64 // grows whenever an inventory spares pieces
@@ -128,6 +129,7 @@ func (k *Keeper) Lead(ctx context.Context) {
 	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(storage.Host) }))
 	l.every(time.Second, "adopting orphans", paced(func() error { return l.adoptOrphans(ctx) }))
 	l.every(5*tick, "rescuing lost bundles", l.rescuer())
+	l.every(time.Second, "looking for earlier catalogs", l.findEarlierBackups)
 	l.every(time.Second, "auditing", l.auditor())
 	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
 	l.every(time.Second, "publishing metrics", l.publishMetrics)

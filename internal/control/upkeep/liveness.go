@@ -52,6 +52,8 @@ type vitals struct {
 	site      string // its failure domain's canonical name
 	answersTo uint64 // the serial of the key with which it last answered
 
+	earlier earlierBackup
+
 	bad       int64 // bad pieces found during this tenure
 	strikes   int   // bad pieces found lately
 	badAt     time.Time

@@ -259,6 +259,9 @@ func (l *leader) readCopy(ctx context.Context, ref bundle.Ref, at storage.Locati
 
 // orphanWarnings tells the operator that bundles which look lost may yet be found.
 func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
+	if storage.MarkedGapEnd(v) != 0 && c.lost > 0 {
+		return []string{"The catalog may not know of pieces that were written before it started again. They are kept, and are adopted once the upgrade is finished."}
+	}
 	gap, left := storage.LastGap(v), 0
 	if gap.To == 0 || c.lost == 0 {
 		return nil

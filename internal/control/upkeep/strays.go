@@ -48,7 +48,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 			switch seen, g := identify(v, s.node.ID, have); {
 			case !storage.IsCondemned(v, seen.at):
 				s.noteOrphan(v, seen.at)
-			case !seen.stored && seen.at.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained:
+			case !seen.stored && seen.at.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained, storage.IsHeldBack(v, seen.at):
 				s.spared++
 			case !seen.fits:
 				useless = append(useless, seen.at)

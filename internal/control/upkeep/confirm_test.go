@@ -1,0 +1,51 @@
+package upkeep
+
+import (
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+	"granary/internal/piece"
+)
+
+var _, _, _ resting = storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}
+
+func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
+	for version := catalog.V1; version <= catalog.Latest; version++ {
+		r := newRigAt(t, version, 30, 30)
+		onHosts := func(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
+		intact, deleted := r.place(onHosts), r.place(onHosts)
+		if version == catalog.V1 {
+			var commands []any
+			must.Do(r.read(func(v *catalog.View) { commands = storage.LeaveGap{Era: 1}.AtV1(v) }))
+			must.Get(remote.Do(r.ctx, r.Cluster, commands[0].(storage.OpenUpload)))
+			must.Get(remote.Do(r.ctx, r.Cluster, commands[1].(storage.SkipIDs)))
+		} else {
+			must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+		}
+		must.Do(r.disks[deleted[7].Node].Delete(piece.NameAt(deleted[7])))
+		open := func(shards []storage.Location) storage.OpenUpload {
+			var hash xet.Hash
+			must.Do(r.read(func(v *catalog.View) { g, _ := storage.GenerationByID(v, shards[0].Gen); hash = g.Ref.Hash }))
+			return storage.OpenUpload{Hash: hash}
+		}
+		for want, cmd := range map[bool]storage.OpenUpload{true: open(intact), false: open(deleted)} {
+			must.Do(r.confirmPieces(r.ctx, cmd))
+			if got := must.Get(remote.Do(r.ctx, r.Cluster, cmd)).Stored; got != want {
+				t.Errorf("at version %d, Stored is %v for a bundle for which it should be %v", version, got, want)
+			}
+		}
+
+		must.Get(r.inventory(r.ctx, storage.Host, r.picture.Load().reachable(storage.Host)))
+		cmd := open(intact)
+		must.Do(r.read(func(v *catalog.View) {
+			if left := r.doubtfulPieces(v, cmd); len(left) > 0 {
+				t.Errorf("at version %d, %d hosts are still asked after their inventory", version, len(left))
+			}
+		}))
+	}
+}
