@@ -158,7 +158,7 @@ func TestHostThatDiesBeforeItsInventoryHoldsNothingUp(t *testing.T) {
 			}
 		}
 		must(t, c.Revive(host))
-		bucket := filepath.Join(c.NodeDir(host), "pieces-v1", "000000000000")
+		bucket := filesIn(t, c, "pieces-v1/????????????", host)[0]
 		must(t, os.Rename(bucket, bucket+".aside"))
 		must(t, os.WriteFile(bucket, nil, 0o600))
 		must(t, c.Heal())
