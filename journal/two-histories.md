@@ -45,7 +45,7 @@ What lies below is spared by `Node.Unexplained`. Treating it as an ordinary gap 
 | At the rise, call every earlier number a gap | Rejected. It revives condemned pieces. |
 | **An open upload with an impossible owner marks the gap** | Built. Both releases store it alike, and the rise turns it into a gap. |
 
-Adoption waits for the rise. At version 1 a piece can be listed only under a new attempt, so each bundle would have to be written again.
+Adoption waits for the rise. At version 1 a piece can be listed only under a new attempt, so a rescue writes a lost bundle again meanwhile.
 
 A generation that goes at version 1 leaves no row. So the sweep spares every stray shard of a generation that is gone, until the
 backups from before the rise have expired. Cleanup still deletes what it condemns, unless a backup is older than the grace.

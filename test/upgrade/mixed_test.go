@@ -34,7 +34,7 @@ func (in installation) push(repo, path string) {
 	must(in.t, err)
 }
 
-func TestShardsOfCommandsLostInAMixAreAdoptedAfterIt(t *testing.T) {
+func TestShardsOfCommandsLostInAMixSaveTheirFile(t *testing.T) {
 	in := startReleased(t)
 	old, controls := in.upgradeAllButOneGateway(), in.Names("control")
 	must(t, in.Partition(in.Names("stager"), in.Names("host"), false))
@@ -53,7 +53,8 @@ func TestShardsOfCommandsLostInAMixAreAdoptedAfterIt(t *testing.T) {
 	}
 	must(t, in.Revive(controls...))
 	in.granary("gc")
-	in.await(func(s cluster.Status) bool { return s.Bundles.Lost == 1 })
+	in.await(cluster.Whole)
+	in.granary("fsck", "--deep")
 	in.restart(old)
 	in.expectSound()
 }

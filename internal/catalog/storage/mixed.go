@@ -77,7 +77,7 @@ func recordMarkedGaps(tx *catalog.Tx) {
 	}
 }
 
-// IsHeldBack reports whether the sweep must leave a piece although it is condemned. That is so if it will be an
+// IsHeldBack reports whether the sweep must leave an unlisted piece, condemned or not. That is so if it will be an
 // orphan at V2, or if it is a shard of a generation that went at V1 and a backup from that time is still kept.
 func IsHeldBack(v *catalog.View, at Location) bool {
 	if generations.Has(v, catalog.IDKey(at.Gen)) {
@@ -86,7 +86,8 @@ func IsHeldBack(v *catalog.View, at Location) bool {
 				return true
 			}
 		}
-		return false
+		a, open := attempts.Get(v, catalog.IDKey(at.Attempt))
+		return open && MustStayOpen(v, a)
 	}
 	lastUse := v.Meta().LastID
 	if v.Version() >= catalog.V2 {
