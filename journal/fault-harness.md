@@ -166,9 +166,14 @@ the file. The next run ended on the damaged index below, before it could show an
 demand. A limit on file size applies to that too, and the cache panics if it cannot grow. The same limit kept the panic out of the log, so
 this cause was found by reading, and shown by a unit test. The file now gets its whole length at the start.
 
-**A damaged piece of a backup is never mended. This is not fixed.** A storm damaged one host's copy of the index, the hub
-reported itself whole, and a restore that named only that host failed and asked for more hosts. Mending goes by the hosts' listings, and neither
-audits nor `fsck --deep` read a backup's pieces. So damage to its shards would also add up unseen.
+**A damaged piece of a backup was never mended.** A storm damaged one host's copy of the index, the hub
+reported itself whole, and a restore that named only that host failed and asked for more hosts. Mending went by the hosts' listings, and neither
+audits nor `fsck --deep` read a backup's pieces. `fsck --deep` now does, and writes the damaged ones again.
+
+**A starved machine looks like a stale read.** One run of `make test`'s storms, at a load average of several hundred, broke
+promise 3: a stock download took 19 s and returned its old copy. The gateway's log shows that HEAD's 3 s deadline firing at the end of those
+19 s, and the client, whose own limit is 10 s, returned 0.1 s later. So both had stood still, which is the stated limit of a frozen
+gateway. The harness excuses only the freezes that it causes. We left it so.
 
 ### Runs
 
@@ -181,6 +186,7 @@ On the same machine, with a load average of up to 134.
 | `ab0e490` | Soak 5004: eight restores, seeds 5004 to 5039 | 384 | Passed |
 | `ab0e490` | Its ninth, 5044 | 16 | **A gateway ended by itself** |
 | `ab0e490` | Seed 1, with the trial of bad memory | 72 | Passed |
+| `ab0e490` | Soak 5006 | 475 | Passed, in 26 minutes |
 | With the cache's fix | 5044 | 16 | The gateway lived. **The restore failed** on a damaged index |
 
 That soak had four of its five clusters, and no trial of bad memory. Its clients made 45,674 commits, and the stock

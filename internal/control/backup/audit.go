@@ -31,7 +31,9 @@ func (w *Writer) audit(ctx context.Context, s *survey) error {
 	}
 	err := parallel.For(ctx, len(claims), auditReads, func(ctx context.Context, i int) error {
 		c := &claims[i]
-		c.damaged = w.damaged(ctx, s, c.name, c.holding) && w.damaged(ctx, s, c.name, c.holding) // a byte may flip on the way
+		if w.damaged(ctx, s, c.name, c.holding) {
+			c.damaged = w.damaged(ctx, s, c.name, c.holding) // a byte may have flipped on the way
+		}
 		return nil
 	})
 	for _, c := range claims {
