@@ -186,7 +186,7 @@ On the same machine, with a load average of up to 134.
 | `ab0e490` | Soak 5004: eight restores, seeds 5004 to 5039 | 384 | Passed |
 | `ab0e490` | Its ninth, 5044 | 16 | **A gateway ended by itself** |
 | `ab0e490` | Seed 1, with the trial of bad memory | 72 | Passed |
-| `ab0e490` | Soak 5006 | 475 | Passed, in 26 minutes |
+| `ab0e490` | Soak 5006 | 450 | Passed, in 26 minutes |
 | With the cache's fix | 5044 | 16 | The gateway lived. **The restore failed** on a damaged index |
 
 That soak had four of its five clusters, and no trial of bad memory. Its clients made 45,674 commits, and the stock
