@@ -1,0 +1,67 @@
+// Package parts is where a pull meets the ways of fetching its bytes.
+//
+// A revision's large files are cut into parts of a few MiB. The cuts depend on the revision alone,
+// so all servers agree on them, whatever each holds. The hub gives a hash for every part, so a part
+// may come from anywhere.
+package parts
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"granary/internal/parallel"
+)
+
+// ErrWrong means that bytes are not the part that they were given as.
+var ErrWrong = errors.New("the bytes do not match the hub's hash")
+
+// Set is what one pull is fetching. It is safe for concurrent use.
+type Set interface {
+	// ID is the same on every server that fetches these parts.
+	ID() [32]byte
+	// Len is the number of parts.
+	Len() int
+	// Size bounds the length of part i's wire form.
+	Size(i int) int
+	// Has reports whether part i can be read, whether it was fetched or found in local files.
+	Has(i int) bool
+	// Wanted lists the parts that this server must still fetch, in the order that suits it best.
+	Wanted() []int
+	// Read writes part i's wire form, for a peer. It checks the part first, and writes nothing if
+	// that fails.
+	Read(i int, w io.Writer) error
+	// Put checks wire against the hub's hash, then stores it. It returns ErrWrong if wire is not part
+	// i. Any other error, such as a full disk, ends the pull. It does not keep wire.
+	Put(i int, wire []byte) error
+	// FromHub fetches, checks and stores part i. It tries again after passing failures, so an error
+	// ends the pull, unless ctx caused it.
+	FromHub(ctx context.Context, i int) (received int64, err error)
+}
+
+// Received counts the bytes that arrived, by their source.
+type Received struct{ Hub, Peers int64 }
+
+// Fetcher makes Has true of every wanted part. A pull may call Fetch again with the same set, if
+// local bytes turn out to be wrong and more parts are wanted.
+type Fetcher interface {
+	Fetch(ctx context.Context, s Set) (Received, error)
+}
+
+// HubOnly is the Fetcher that uses no peers.
+type HubOnly struct{}
+
+const atOnce = 16
+
+// Fetch takes every wanted part from the hub.
+func (HubOnly) Fetch(ctx context.Context, s Set) (Received, error) {
+	var total atomic.Int64
+	wanted := s.Wanted()
+	err := parallel.For(ctx, len(wanted), atOnce, func(ctx context.Context, n int) error {
+		received, err := s.FromHub(ctx, wanted[n])
+		total.Add(received)
+		return err
+	})
+	return Received{Hub: total.Load()}, err
+}
