@@ -45,7 +45,7 @@ func digest[T any](d *digests, c Contents, e repos.TreeEntry, kind string, find 
 		Problem string
 	}
 	key := kind + " " + e.SHA256.String()
-	kept, ok := d.kept.lookUp(key)
+	kept, ok := d.kept.LookUp(key)
 	if !ok {
 		read, err := c.open(e)
 		if err != nil {
@@ -60,7 +60,7 @@ func digest[T any](d *digests, c Contents, e repos.TreeEntry, kind string, find 
 			return result.Value, err
 		}
 		defer d.room.Release(room)
-		if kept, ok = d.kept.lookUp(key); !ok { // another request may have done it meanwhile
+		if kept, ok = d.kept.LookUp(key); !ok { // another request may have done it meanwhile
 			if length <= 0 || length > min(maxDigested, e.Size-offset) {
 				result.Problem = fmt.Sprintf("its JSON is missing, or longer than %d bytes", maxDigested)
 			} else {
@@ -75,7 +75,7 @@ func digest[T any](d *digests, c Contents, e repos.TreeEntry, kind string, find 
 			if kept, err = json.Marshal(result); err != nil {
 				return result.Value, err
 			}
-			d.kept.keep(key, kept)
+			d.kept.Keep(key, kept)
 		}
 	}
 	if err := json.Unmarshal(kept, &result); err != nil || result.Problem == "" {

@@ -42,7 +42,7 @@ type weightsHeader struct {
 // safetensors counts a revision's parameters. It returns nil if the revision has no checkpoint.
 func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, error) {
 	key := fmt.Sprintf("checkpoint %d %x", c.Repo, at.Root)
-	if kept, ok := d.kept.lookUp(key); ok {
+	if kept, ok := d.kept.LookUp(key); ok {
 		return kept, nil
 	}
 	files, err := d.weightFiles(c, at)
@@ -79,7 +79,7 @@ func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, err
 		return nil, err
 	}
 	body, err := json.Marshal(out)
-	d.kept.keep(key, body)
+	d.kept.Keep(key, body)
 	return body, err
 }
 
