@@ -20,6 +20,7 @@ type entryJSON struct {
 	Path       string    `json:"path"`
 	LFS        *lfsJSON  `json:"lfs,omitempty"`
 	XetHash    string    `json:"xetHash,omitempty"`
+	SHA256     string    `json:"sha256,omitempty"` // of a file that is not large, for `granary pull`
 	LastCommit *lastJSON `json:"lastCommit,omitempty"`
 }
 
@@ -62,8 +63,9 @@ func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry,
 	if err != nil {
 		return err
 	}
-	key := fmt.Sprintf("entries %d %x %d %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, changes, which)
-	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits) })
+	sums := c.flag("sha256")
+	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes, which)
+	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits, sums) })
 	if err != nil {
 		return err
 	}
@@ -71,7 +73,7 @@ func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry,
 	return c.replyParts(body)
 }
 
-func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit) []entryJSON {
+func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit, sums bool) []entryJSON {
 	last := make(map[uint64]*lastJSON, len(commits))
 	for seq, commit := range commits {
 		last[seq] = &lastJSON{commit.ID.String(), commit.Summary, api.Time(commit.Time)}
@@ -85,6 +87,10 @@ func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit) []e
 		case repos.Large:
 			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(gitobj.Pointer(e.SHA256, e.Size))}
 			out[i].XetHash = e.Xet.String()
+		default:
+			if sums {
+				out[i].SHA256 = e.SHA256.String()
+			}
 		}
 	}
 	return out
