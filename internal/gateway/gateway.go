@@ -2,8 +2,8 @@
 // them.
 //
 // A client's request passes api.Accept, then the log and metrics (observe), then waits until the
-// gateway has joined the cluster (onceJoined). The Xet, LFS and operator APIs have paths of their
-// own. The Hub API gets the rest, and hands what is not its own to the web pages.
+// gateway has joined the cluster (onceJoined). The Xet, LFS, pull and operator APIs have paths of
+// their own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
 
 import (
@@ -25,6 +25,7 @@ import (
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
@@ -106,6 +107,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
+	pullapi.New(auth, g.cache, store.Reader).Register(mux)
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)

@@ -50,19 +50,19 @@ func (c Cover) overhangs(i int) bool {
 func (c Cover) Trim(i int, table bundle.Table) (t files.Term, skip int) {
 	t = c.Terms[i]
 	if i == len(c.Terms)-1 {
-		t.End = chunkAt(table, table.DecodedOffset(int(t.End))-c.after-1) + 1
+		t.End = ChunkAt(table, table.DecodedOffset(int(t.End))-c.after-1) + 1
 	}
 	if i == 0 {
 		first := table.DecodedOffset(int(t.Start)) + c.before
-		t.Start = chunkAt(table, first)
+		t.Start = ChunkAt(table, first)
 		skip = first - table.DecodedOffset(int(t.Start))
 	}
 	t.Size = uint32(table.DecodedOffset(int(t.End)) - table.DecodedOffset(int(t.Start)))
 	return t, skip
 }
 
-// chunkAt finds the chunk that holds a decoded offset.
-func chunkAt(table bundle.Table, offset int) uint32 {
+// ChunkAt finds the chunk that holds a decoded offset.
+func ChunkAt(table bundle.Table, offset int) uint32 {
 	return uint32(sort.Search(table.Chunks(), func(i int) bool { return table.DecodedOffset(i+1) > offset }))
 }
 

@@ -94,7 +94,7 @@ func (r *Reader) EachTerm(ctx context.Context, l Layout, visit func(i int, table
 
 // Joined returns the layout of the files one after another, with each bundle listed once.
 func (r *Reader) Joined(ctx context.Context, files []files.Located) (all Layout, _ error) {
-	if err := memory.Begin(ctx, joinedMemory(files)); err != nil {
+	if err := memory.Begin(ctx, TermsMemory(files)); err != nil {
 		return Layout{}, err
 	}
 	indexes := map[uint64]uint32{}
@@ -117,8 +117,8 @@ func (r *Reader) Joined(ctx context.Context, files []files.Located) (all Layout,
 	return all, nil
 }
 
-// joinedMemory is what the files' terms take once they are joined, and sorted in a copy.
-func joinedMemory(files []files.Located) (n int64) {
+// TermsMemory is what the files' terms take once they are joined, and sorted in a copy.
+func TermsMemory(files []files.Located) (n int64) {
 	const perTerm, perBundle, leastEncodedTerm = 64, 160, 8
 	for _, f := range files {
 		terms := int64(len(f.Terms))

@@ -1,0 +1,130 @@
+// Package recipe is what the hub tells `granary pull` about a file: which bytes of which bundles it
+// is made of, and a hash for each of its parts.
+//
+// Offsets into a bundle count decoded bytes, so they hold for every generation of it. Two files
+// that name the same bytes of a bundle share those bytes, which is all that a copy plan needs.
+package recipe
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/format/xet"
+	"granary/internal/must"
+)
+
+const (
+	// Tiny is the size up to which a file may have no recipe. Such files are fetched whole.
+	Tiny = 4 << 10
+	// MaxAsked is the most files that one Request names.
+	MaxAsked = 256
+)
+
+// Request asks for recipes. The answer is one after another, in the same order.
+type Request struct {
+	Files []string `json:"files"` // SHA-256s
+	// Held means that the caller holds the files. They may then be in any repository that it can
+	// read, and one that is not gets an empty recipe.
+	Held bool `json:"held,omitempty"`
+	// Outline asks for Bundles alone, which is enough to tell whether two files can share bytes.
+	Outline bool `json:"outline,omitempty"`
+}
+
+// BundleID is the first half of a bundle's hash.
+type BundleID [16]byte
+
+// Recipe describes one file.
+type Recipe struct {
+	Bundles []BundleID `cbor:"1,keyasint,omitempty"`
+	Terms   []Term     `cbor:"2,keyasint,omitempty"` // in the file's order
+	Parts   []Part     `cbor:"3,keyasint,omitempty"` // by bundle, then by End
+}
+
+// Term is Len bytes of a bundle, from From.
+type Term struct {
+	_                 struct{} `cbor:",toarray"`
+	Bundle, From, Len uint32
+}
+
+// Part is the bytes that the file uses of one bundle, from the End of the bundle's previous part up
+// to its own.
+type Part struct {
+	_                   struct{} `cbor:",toarray"`
+	Bundle, End, Chunks uint32
+	Hash                [32]byte
+}
+
+// ErrMalformed is wrapped by every error about input that breaks the format.
+var ErrMalformed = errors.New("malformed recipe")
+
+func malformed(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+}
+
+var decoding = must.Get(cbor.DecOptions{MaxArrayElements: 1 << 24}.DecMode())
+
+// Marshal returns the wire form.
+func (r Recipe) Marshal() []byte { return must.Get(cbor.Marshal(r)) }
+
+// Parse reads the recipe at the start of b, and returns what follows it.
+func Parse(b []byte) (r Recipe, rest []byte, err error) {
+	if rest, err = decoding.UnmarshalFirst(b, &r); err != nil {
+		return Recipe{}, nil, malformed("%v", err)
+	}
+	for _, t := range r.Terms {
+		if int(t.Bundle) >= len(r.Bundles) || t.Len == 0 || int64(t.From)+int64(t.Len) > xet.MaxBundleDecoded {
+			return Recipe{}, nil, malformed("a term lies outside its bundle")
+		}
+	}
+	for i, p := range r.Parts {
+		if int(p.Bundle) >= len(r.Bundles) || p.End > xet.MaxBundleDecoded || p.Chunks > xet.MaxBundleChunks {
+			return Recipe{}, nil, malformed("a part lies outside its bundle")
+		}
+		if i > 0 && r.Parts[i-1].compare(p) >= 0 {
+			return Recipe{}, nil, malformed("its parts are out of order")
+		}
+	}
+	return r, rest, nil
+}
+
+func (p Part) compare(q Part) int {
+	return cmp.Or(cmp.Compare(p.Bundle, q.Bundle), cmp.Compare(p.End, q.End))
+}
+
+// Size is the file's length.
+func (r Recipe) Size() (n int64) {
+	for _, t := range r.Terms {
+		n += int64(t.Len)
+	}
+	return n
+}
+
+// Place is a stretch of the file that lies within one part.
+type Place struct {
+	Part   int   // an index into Parts
+	Offset int64 // in the file
+	Run          // in the part's bundle
+}
+
+// Places cuts the file wherever a term or a part ends. A part's bytes are the union of its places'
+// runs, which overlap if the file repeats itself.
+func (r Recipe) Places() (places []Place, _ error) {
+	var offset int64
+	for _, t := range r.Terms {
+		i, _ := slices.BinarySearchFunc(r.Parts, Part{Bundle: t.Bundle, End: t.From + 1}, Part.compare)
+		// Only a full part ends inside a term, which bounds the number of places.
+		for from, end, most := int(t.From), int(t.From+t.Len), i+2+int(t.Len/PartLen); from < end; i++ {
+			if i == len(r.Parts) || r.Parts[i].Bundle != t.Bundle || i > most {
+				return nil, malformed("its parts do not fit its terms")
+			}
+			to := min(end, int(r.Parts[i].End))
+			places = append(places, Place{i, offset, Run{from, to}})
+			from, offset = to, offset+int64(to-from)
+		}
+	}
+	return places, nil
+}

@@ -1,0 +1,113 @@
+package pullapi
+
+import (
+	"encoding/hex"
+	"net/http"
+	"slices"
+
+	"granary/internal/format/bundle"
+	"granary/internal/format/recipe"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+)
+
+// errNotInFile makes a pull start again with a new recipe.
+var errNotInFile = api.Errorf(http.StatusConflict, "the file does not have these chunks; it may have been stored anew")
+
+// span is runs of whole chunks of a bundle, all of which the named file uses.
+type span struct {
+	ref    bundle.Ref
+	table  bundle.Table
+	chunks recipe.Runs
+}
+
+// span reads the URL.
+func (c *call) span() (s span, _ error) {
+	ctx := c.Request.Context()
+	sum, err := api.ParseSHA256(c.Request.PathValue("file"))
+	if err != nil {
+		return s, err
+	}
+	id, err := hex.DecodeString(c.Request.PathValue("bundle"))
+	if err != nil || len(id) != len(recipe.BundleID{}) {
+		return s, api.Invalid("a bundle is named by 32 hexadecimal digits")
+	}
+	runs, err := recipe.ParseRuns(c.Request.URL.Query().Get("runs"))
+	if err != nil {
+		return s, api.Invalid("%v", err)
+	}
+	f, err := c.file(c.repo.ID, sum)
+	if err != nil {
+		return s, err
+	}
+	b := slices.IndexFunc(f.Bundles, func(hash xet.Hash) bool { return bundleID(hash) == recipe.BundleID(id) })
+	if b < 0 {
+		return s, errNotInFile
+	}
+	l, err := c.reader.Layout(ctx, f)
+	if err != nil {
+		return s, err
+	}
+	var used []recipe.Run
+	for _, t := range l.Terms {
+		if run := chunksOf(t); int(t.Bundle) == b && (len(used) == 0 || used[len(used)-1] != run) {
+			used = append(used, run)
+		}
+	}
+	s.ref = f.Refs[b]
+	if s.table, err = c.cache.Table(ctx, s.ref); err != nil {
+		return s, err
+	}
+	allowed := recipe.Merge(used)
+	for _, run := range runs {
+		chunks := recipe.Run{From: int(fileread.ChunkAt(s.table, run.From)), To: int(fileread.ChunkAt(s.table, run.To))}
+		if s.table.DecodedOffset(chunks.From) != run.From || s.table.DecodedOffset(chunks.To) != run.To || !allowed.Covers(chunks) {
+			return s, errNotInFile
+		}
+		s.chunks = append(s.chunks, chunks)
+	}
+	return s, nil
+}
+
+// frames sends chunks as they are stored.
+func (c *call) frames() error {
+	s, err := c.span()
+	if err != nil {
+		return err
+	}
+	stored := make(recipe.Runs, len(s.chunks))
+	for i, run := range s.chunks {
+		stored[i] = recipe.Run{From: s.table.Offset(run.From), To: s.table.Offset(run.To)}
+	}
+	c.cache.Expect(s.ref, func(yield func(off, end int) bool) {
+		for i := 1; i < len(stored) && yield(stored[i].From, stored[i].To); {
+			i++
+		}
+	})
+	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK, Header: bytesHeader(stored.Len())}
+	for i := 0; i < len(stored) && err == nil; i++ {
+		err = c.cache.Send(c.Request.Context(), s.ref, stored[i].From, stored[i].To, out.Send)
+	}
+	return out.Finish(err)
+}
+
+// marks sends the chunks' marks.
+func (c *call) marks() error {
+	s, err := c.span()
+	if err != nil {
+		return err
+	}
+	if err := memory.Use(c.Request.Context(), int64(s.chunks.Len()*recipe.MarkLen)); err != nil {
+		return err
+	}
+	body := make([]byte, 0, s.chunks.Len()*recipe.MarkLen)
+	for _, run := range s.chunks {
+		for i := run.From; i < run.To; i++ {
+			mark := recipe.MarkOf(s.table.Hash(i), fileread.ChunkSize(s.table, i))
+			body = append(body, mark[:]...)
+		}
+	}
+	return c.reply(body)
+}

@@ -1,0 +1,166 @@
+package pullapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/recipe"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+	"granary/internal/parallel"
+)
+
+// A file that is kept in the catalog has no recipe, so this must not be negative.
+const _ uint = recipe.Tiny - repos.MaxInline
+
+const (
+	filesAtOnce  = 8
+	tablesAtOnce = 16
+	// buildTime bounds the making of a recipe, which goes on if the caller who started it leaves.
+	buildTime = 5 * time.Minute
+)
+
+func (c *call) recipes() error {
+	var req recipe.Request
+	if err := api.ReadJSON(c.w, c.Request, 128*recipe.MaxAsked, &req); err != nil {
+		return err
+	}
+	if len(req.Files) > recipe.MaxAsked {
+		return api.Invalid("a request can name at most %d files", recipe.MaxAsked)
+	}
+	find := func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
+	if req.Held {
+		find = c.held
+	}
+	bodies := make([][]byte, len(req.Files))
+	if err := parallel.For(c.Request.Context(), len(bodies), filesAtOnce, func(ctx context.Context, i int) error {
+		sum, err := api.ParseSHA256(req.Files[i])
+		if err != nil {
+			return err
+		}
+		f, err := find(sum)
+		if err != nil {
+			return err
+		}
+		if req.Outline || f.Size == 0 {
+			bodies[i] = outline(f).Marshal()
+		} else if bodies[i], err = c.recipe(ctx, f); err != nil {
+			return err
+		}
+		return memory.Begin(ctx, int64(len(bodies[i])))
+	}); err != nil {
+		return err
+	}
+	return c.reply(bodies...)
+}
+
+// held finds a file in any repository that the caller can read. It returns an empty file if there
+// is none, whether or not some other repository has it.
+func (c *call) held(sum catalog.SHA256) (none files.Located, _ error) {
+	f, err := c.file(c.repo.ID, sum)
+	if !absent(err) {
+		return f, err
+	}
+	found, err := api.Fresh(c.Lookup, repos.FindFiles{User: c.caller.ID, Repo: c.repo.ID, SHA256s: []catalog.SHA256{sum}})
+	if err != nil || found[0].Size == 0 {
+		return none, err
+	}
+	// The search also finds uploads that were never committed, and does not know the caller's token.
+	ctx, cancel := api.Hold(c.Request)
+	defer cancel()
+	if err = api.NewPass(c.Request, c.caller, repos.Repo{ID: found[0].Repo}).Holds(ctx, c.Cluster); err == nil {
+		f, err = c.file(found[0].Repo, sum)
+	}
+	if absent(err) {
+		return none, nil
+	}
+	return f, err
+}
+
+func absent(err error) bool {
+	return err != nil && slices.Contains([]int{http.StatusNotFound, http.StatusGone}, api.Explain(err).Status)
+}
+
+func bundleID(hash xet.Hash) recipe.BundleID { return recipe.BundleID(hash[:]) }
+
+func outline(f files.Located) (r recipe.Recipe) {
+	for _, hash := range f.Bundles {
+		r.Bundles = append(r.Bundles, bundleID(hash))
+	}
+	return r
+}
+
+// recipe returns a file's recipe in its wire form. The caller who makes it pays for the memory.
+func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
+	return s.kept.Get(fmt.Sprintf("%s %x", f.SHA256, f.Digest()), func() ([]byte, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTime)
+		defer cancel()
+		need := buildMemory(f)
+		if err := memory.Begin(ctx, need); err != nil {
+			return nil, err
+		}
+		defer memory.Done(ctx, need)
+		recipesMade.Inc()
+		r, err := s.build(ctx, f)
+		return r.Marshal(), err
+	})
+}
+
+var recipesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_recipes_made_total",
+	Help: "Recipes of files that were computed for granary pull, and not found in the cache."})
+
+// buildMemory is the most that build takes.
+func buildMemory(f files.Located) int64 {
+	const perPart = 160
+	var largest int64
+	for _, ref := range f.Refs {
+		largest = max(largest, int64(ref.TableLen))
+	}
+	return 2*fileread.TermsMemory([]files.Located{f}) + perPart*(f.Size/recipe.PartLen) + largest*int64(min(len(f.Refs), tablesAtOnce))
+}
+
+func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _ error) {
+	l, err := s.reader.Layout(ctx, f)
+	if err != nil {
+		return r, err
+	}
+	r = outline(f)
+	r.Terms = make([]recipe.Term, len(l.Terms))
+	users := make([][]int, len(l.Refs)) // for each bundle, the indexes of the terms that use it
+	for i, t := range l.Terms {
+		users[t.Bundle] = append(users[t.Bundle], i)
+	}
+	parts := make([][]recipe.Part, len(users))
+	err = parallel.For(ctx, len(users), tablesAtOnce, func(ctx context.Context, b int) error {
+		if len(users[b]) == 0 {
+			return nil // it holds only the list of terms
+		}
+		table, err := s.cache.Table(ctx, l.Refs[b])
+		if err != nil {
+			return err
+		}
+		var used []recipe.Run
+		for _, i := range users[b] {
+			t := l.Terms[i]
+			r.Terms[i] = recipe.Term{Bundle: t.Bundle, From: uint32(table.DecodedOffset(int(t.Start))), Len: t.Size}
+			used = append(used, chunksOf(t))
+		}
+		parts[b] = recipe.Cut(uint32(b), table, recipe.Merge(used))
+		return nil
+	})
+	r.Parts = slices.Concat(parts...)
+	return r, err
+}
+
+func chunksOf(t files.Term) recipe.Run { return recipe.Run{From: int(t.Start), To: int(t.End)} }

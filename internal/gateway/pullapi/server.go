@@ -1,0 +1,101 @@
+// Package pullapi serves `granary pull`: files' recipes, and the chunks that those name.
+//
+// Every request carries the caller's own token and is checked by itself, so a revocation holds at
+// once and any gateway can answer. A recipe depends on one file alone. It is therefore made once for
+// all callers and revisions, and the caller works out for itself what it can copy.
+package pullapi
+
+import (
+	"maps"
+	"net/http"
+	"strconv"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/answers"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/cache"
+	"granary/internal/gateway/fileread"
+)
+
+// Prefix starts the pattern of every route.
+const Prefix = "/api/pull/{type}/{owner}/{name}"
+
+// keptRecipes is enough for about a terabyte of files.
+const keptRecipes = 16 << 20
+
+// Server is the pull API of one gateway.
+type Server struct {
+	auth   *api.Auth
+	cache  *cache.Cache
+	reader *fileread.Reader
+	kept   *answers.Cache
+}
+
+// New returns a Server.
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader) *Server {
+	return &Server{auth, c, reader, answers.New(keptRecipes)}
+}
+
+// Register adds the API to a gateway's public routes.
+func (s *Server) Register(mux *http.ServeMux) {
+	mux.Handle("POST "+Prefix+"/recipes", s.route((*call).recipes))
+	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
+	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))
+}
+
+// call is a request by someone who may read the repository that it names.
+type call struct {
+	*Server
+	api.Lookup
+	w      http.ResponseWriter
+	caller api.Caller
+	repo   repos.Repo
+}
+
+func (s *Server) route(serve func(*call) error) api.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		r, caller, err := s.auth.Authenticate(r)
+		if err != nil {
+			return err
+		}
+		kind := repos.RepoType(r.PathValue("type"))
+		if kind != repos.Model && kind != repos.Dataset {
+			return api.Invalid("a repository's type is model or dataset")
+		}
+		repo, err := s.auth.Repo(r, caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
+		if err != nil {
+			return err
+		}
+		return serve(&call{s, api.Lookup{Request: r, Cluster: s.auth.Cluster}, w, caller, repo})
+	}
+}
+
+// file finds a file that a repository has committed.
+func (c *call) file(repo catalog.RepoID, sum catalog.SHA256) (files.Located, error) {
+	f, err := api.Stable(c.Lookup, files.GetFile{Repo: repo, SHA256: sum})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		err = api.Errorf(http.StatusGone, "the file with SHA-256 %s was permanently deleted from this repository, or was never in it", sum)
+	}
+	return f, err
+}
+
+// bytesHeader is the header of an answer of n bytes.
+func bytesHeader(n int) http.Header {
+	return http.Header{"Content-Type": {"application/octet-stream"}, "Content-Length": {strconv.Itoa(n)}, "Cache-Control": {"private, no-store"}}
+}
+
+// reply sends the bodies one after another.
+func (c *call) reply(bodies ...[]byte) error {
+	n := 0
+	for _, body := range bodies {
+		n += len(body)
+	}
+	maps.Copy(c.w.Header(), bytesHeader(n))
+	for _, body := range bodies {
+		c.w.Write(body)
+	}
+	return nil
+}
