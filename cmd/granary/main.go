@@ -42,7 +42,7 @@ func newParser(ctx context.Context) *kong.Kong {
 	var cli struct {
 		Version kong.VersionFlag `help:"Print the version."`
 	}
-	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[operating], commands[deploying]),
+	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[pulling], commands[operating], commands[deploying]),
 		kong.Name("granary"), kong.Description(description),
 		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
@@ -52,6 +52,7 @@ func newParser(ctx context.Context) *kong.Kong {
 // The headings of the list of commands.
 const (
 	oneMachine = "A whole cluster on one machine"
+	pulling    = "Pulling on a server"
 	deploying  = "Deploying on separate machines"
 	operating  = "Operating (these read HF_ENDPOINT and HF_TOKEN)"
 )

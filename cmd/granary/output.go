@@ -70,9 +70,14 @@ func printable(s string) string {
 	}, s)
 }
 
+func onTerminal() bool {
+	info, err := os.Stderr.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
 // waiting shows on a terminal that a long command is alive, until stop is called.
 func waiting(what func() string) (stop func()) {
-	if info, err := os.Stderr.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
+	if !onTerminal() {
 		return func() {}
 	}
 	const clearLine = "\r\x1b[K"

@@ -15,11 +15,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
 	"time"
 
 	"granary/internal/clock"
+	"granary/internal/pull/hubcall"
 )
 
 // ErrWrongBytes marks a download that completed with other bytes than the hub listed.
@@ -74,28 +73,13 @@ func NewTransport() *http.Transport {
 var sharedTransport http.RoundTripper = NewTransport()
 
 // Error is a refusal by the hub.
-type Error struct {
-	Status        int
-	Code, Message string
-	retryAfter    time.Duration
-}
-
-func (e *Error) Error() string { return fmt.Sprintf("status %d %s: %s", e.Status, e.Code, e.Message) }
+type Error = hubcall.Error
 
 // Status is the status of the Error inside err, or 0 if the hub gave none.
-func Status(err error) int {
-	if e, ok := errors.AsType[*Error](err); ok {
-		return e.Status
-	}
-	return 0
-}
+func Status(err error) int { return hubcall.Status(err) }
 
 // Retryable reports whether the stock client takes err for a passing failure.
-func Retryable(err error) bool {
-	s := Status(err)
-	return s == 0 && !errors.Is(err, ErrWrongBytes) || s == http.StatusRequestTimeout || s == http.StatusTooManyRequests ||
-		s >= 500 && s != http.StatusNotImplemented
-}
+func Retryable(err error) bool { return hubcall.Passing(err) && !errors.Is(err, ErrWrongBytes) }
 
 // policy gives the pause after a number of failed tries. The stock client's Python and Rust parts each have their
 // own, and it makes some requests only once.
@@ -108,8 +92,8 @@ func rust(failures int, _ error) time.Duration {
 }
 
 func python(failures int, err error) time.Duration {
-	if e, ok := errors.AsType[*Error](err); ok && e.retryAfter > 0 {
-		return e.retryAfter
+	if e, ok := errors.AsType[*Error](err); ok && e.RetryAfter > 0 {
+		return e.RetryAfter
 	}
 	return min(time.Second<<(failures-1), 8*time.Second)
 }
@@ -179,10 +163,7 @@ func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) e
 	body.ReadCloser = resp.Body
 	resp.Body = &body
 	if resp.StatusCode >= 300 {
-		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
-		seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
-		return &Error{resp.StatusCode, resp.Header.Get("X-Error-Code"),
-			cmp.Or(resp.Header.Get("X-Error-Message"), strings.TrimSpace(string(text))), time.Duration(seconds) * time.Second}
+		return hubcall.Refusal(resp)
 	}
 	if read != nil {
 		if err := read(resp); err != nil {

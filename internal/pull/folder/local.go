@@ -1,0 +1,246 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/pull/hubcall"
+)
+
+// The stock client's own files in a local folder.
+const (
+	bookkeeping = ".cache/huggingface"
+	notesDir    = bookkeeping + "/download"
+	noteSuffix  = ".metadata"
+)
+
+// local is a folder that holds a revision's files under their own paths.
+//
+// A file is only ever replaced by a rename, so a program that has the old one open keeps reading it.
+type local struct {
+	area
+	repo      string
+	hasCommit func(context.Context, string) (bool, error)
+	notes     map[string]note // by the file's path
+	stale     []string
+	inTheWay  []string // folders where files will be, which hold only stale files
+}
+
+// note is what a download recorded about a file that has not been changed since.
+type note struct{ commit, etag string }
+
+// Local returns the local folder dir. hasCommit says whether a commit is one of repo's.
+func Local(dir, repo string, hasCommit func(ctx context.Context, commit string) (bool, error)) Folder {
+	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, hasCommit: hasCommit}
+}
+
+func notePath(name string) string { return path.Join(notesDir, name+noteSuffix) }
+
+// readNotes finds the files that a download put here. Like the stock client, it disregards a note
+// that is more than a second older than its file.
+func (l *local) readNotes() {
+	l.notes = map[string]note{}
+	_ = fs.WalkDir(l.root.FS(), notesDir, func(at string, d fs.DirEntry, err error) error {
+		name, isNote := strings.CutSuffix(strings.TrimPrefix(at, notesDir+"/"), noteSuffix)
+		if err != nil || !isNote || !d.Type().IsRegular() {
+			return nil
+		}
+		text, _ := l.root.ReadFile(at)
+		n, written, ok := parseNote(string(text))
+		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() && seconds(info.ModTime())-1 <= written {
+			l.notes[name] = n
+		}
+		return nil
+	})
+}
+
+func seconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
+
+func parseNote(text string) (_ note, written float64, ok bool) {
+	lines := strings.Fields(text)
+	if len(lines) != 3 {
+		return note{}, 0, false
+	}
+	written, err := strconv.ParseFloat(lines[2], 64)
+	return note{lines[0], lines[1]}, written, err == nil && hubcall.IsHex(lines[0], 40) && isETag(lines[1])
+}
+
+func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
+	if err := l.checkPaths(rev); err != nil {
+		return nil, err
+	}
+	l.readNotes()
+	if err := l.findStale(ctx, rev); err != nil {
+		return nil, err
+	}
+	if err := l.checkRoom(pathsOf(rev.Chosen)); err != nil {
+		return nil, err
+	}
+	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
+	for i, t := range targets {
+		info, err := l.root.Lstat(t.final)
+		n, noted := l.notes[t.final]
+		targets[i].InPlace = err == nil && info.Mode().IsRegular() && info.Size() == t.Size && noted && n.etag == t.ETag()
+	}
+	return targets, nil
+}
+
+// pulled is the name of a file that says that the commit was pulled here from this repository. The
+// hub forgets commits that are squashed away.
+func (l *local) pulled(commit string) string {
+	return path.Join(l.work, "commits", strings.ReplaceAll(l.repo, "/", "--")+"--"+commit)
+}
+
+// findStale finds the files that came from another commit of this repository, have not been changed
+// since, and are not in the revision. Left beside it, an old shard or index could be loaded with it.
+func (l *local) findStale(ctx context.Context, rev Revision) error {
+	listed, ours := map[string]bool{}, map[string]bool{}
+	for _, e := range rev.All {
+		listed[e.Path] = true
+	}
+	for name, n := range l.notes {
+		if listed[name] {
+			continue
+		}
+		if _, known := ours[n.commit]; !known {
+			_, err := l.root.Lstat(l.pulled(n.commit))
+			if ours[n.commit] = err == nil; err != nil {
+				if ours[n.commit], err = l.hasCommit(ctx, n.commit); err != nil {
+					return err
+				}
+			}
+		}
+		if ours[n.commit] {
+			l.stale = append(l.stale, name)
+		}
+	}
+	slices.Sort(l.stale)
+	return nil
+}
+
+func (l *local) isStale(name string) bool {
+	_, found := slices.BinarySearch(l.stale, name)
+	return found
+}
+
+// checkRoom refuses files that could not be renamed into place, before any is.
+func (l *local) checkRoom(names []string) error {
+	gone := map[string]bool{} // stale files where folders will be
+	for _, dir := range foldersOf(names) {
+		info, err := l.root.Lstat(dir)
+		if gone[dir] = gone[path.Dir(dir)] || l.isStale(dir); gone[dir] || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil || !info.IsDir() {
+			return cmp.Or(err, fmt.Errorf("%q is in the way: the revision needs a folder there, and no file or link", l.outside(dir)))
+		}
+	}
+	for _, name := range names {
+		if folded := fold(name) + "/"; strings.HasPrefix(folded, bookkeeping+"/") || strings.HasPrefix(bookkeeping+"/", folded) {
+			return fmt.Errorf("the revision has %q, but a local folder keeps its own records in %s", name, bookkeeping)
+		}
+		if info, err := l.root.Lstat(name); err == nil && info.IsDir() {
+			if err := fs.WalkDir(l.root.FS(), name, func(at string, d fs.DirEntry, err error) error {
+				if err == nil && d.IsDir() {
+					l.inTheWay = append(l.inTheWay, at)
+				} else if err == nil && !l.isStale(at) {
+					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.outside(at))
+				}
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Bases lists the files that a download put here, and any others that lie beside a wanted file and
+// have its extension.
+func (l *local) Bases(rev Revision) (bases []Base) {
+	names, dirs, kinds := maps.Clone(l.notes), map[string]bool{}, map[string]bool{}
+	for _, e := range rev.Chosen {
+		dirs[path.Dir(e.Path)], kinds[path.Ext(e.Path)] = true, true
+	}
+	for dir := range dirs {
+		entries, _ := fs.ReadDir(l.root.FS(), dir)
+		for _, e := range entries {
+			if name := path.Join(dir, e.Name()); kinds[path.Ext(name)] {
+				names[name] = l.notes[name]
+			}
+		}
+	}
+	for name, n := range names {
+		if info, err := l.root.Lstat(name); err == nil && info.Mode().IsRegular() {
+			bases = append(bases, Base{l.outside(name), n.etag, l.outside(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
+		}
+	}
+	return bases
+}
+
+// Publish first writes everything that takes space, so that a full disk cannot stop it half way.
+// A file has no note while it is replaced, so the stock client never takes it for another version.
+func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (string, error) {
+	if err := l.prepareRecords(ctx, rev, targets); err != nil {
+		return "", err
+	}
+	for _, t := range targets {
+		if _, noted := l.notes[t.final]; noted && !t.InPlace {
+			if err := l.root.Remove(notePath(t.final)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return "", err
+			}
+		}
+	}
+	if err := l.removeStale(); err != nil {
+		return "", err
+	}
+	if err := l.moveIn(ctx, targets); err != nil {
+		return "", err
+	}
+	keep := map[string]bool{}
+	for i, t := range targets {
+		// Without its note a file is only hashed again. A name can be too long to have one.
+		_ = l.rename(l.scratch(strconv.Itoa(i)), notePath(t.final))
+		l.notes[t.final] = note{rev.Commit, t.ETag()}
+	}
+	for _, n := range l.notes {
+		keep[l.recipe(n.etag)], keep[l.pulled(n.commit)] = true, true
+	}
+	l.prune(l.recipe(""), keep)
+	l.prune(path.Dir(l.pulled(rev.Commit)), keep)
+	return l.dir, nil
+}
+
+func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
+	now := seconds(time.Now())
+	for i, t := range targets {
+		if err := l.root.WriteFile(l.scratch(strconv.Itoa(i)), fmt.Appendf(nil, "%s\n%s\n%f\n", rev.Commit, t.ETag(), now), 0o666); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(l.replace(ctx, l.pulled(rev.Commit), nil), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
+		l.replace(ctx, bookkeeping+"/trees/"+rev.Commit+".json", treeJSON(rev.All)))
+}
+
+// removeStale removes the stale files and their notes, and any folders where files will be.
+func (l *local) removeStale() error {
+	for _, name := range l.stale {
+		if err := cmp.Or(l.root.Remove(name), l.root.Remove(notePath(name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		delete(l.notes, name)
+	}
+	for _, dir := range slices.Backward(slices.Sorted(slices.Values(append(foldersOf(l.stale), l.inTheWay...)))) {
+		_ = l.root.Remove(dir) // it goes only if it is empty
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+// Package hubcall makes a pull's requests to the hub, and repeats them through passing failures.
+package hubcall
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/clock"
+)
+
+// How long a request is repeated before its failure is final.
+const (
+	// Brief outlasts an election or a gateway's restart. It is for requests that risk no work.
+	Brief = 30 * time.Second
+	// Long is for a pull that is under way.
+	Long = 5 * time.Minute
+)
+
+// stallLimit ends a try that receives nothing. A gateway may hold a request for a minute.
+const stallLimit = 75 * time.Second
+
+var errStalled = fmt.Errorf("the hub sent nothing for %v", stallLimit)
+
+// Client calls a hub about one repository. It is safe for concurrent use.
+type Client struct {
+	Endpoint string
+	Token    func() string // asked for each try, so that a token can be replaced while a pull runs
+	Type     string        // "model" or "dataset"
+	Repo     string        // owner/name
+	HTTP     *http.Client
+
+	received atomic.Int64
+}
+
+// NewHTTP returns a pool of connections. It trusts the authorities in caFile, or the system's if
+// that is empty.
+func NewHTTP(caFile string) (*http.Client, error) {
+	config := &tls.Config{}
+	if caFile != "" {
+		pem, err := os.ReadFile(caFile)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no certificate", caFile)
+		}
+	}
+	return &http.Client{Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext, TLSClientConfig: config,
+		MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+	}}, nil
+}
+
+// Received is the number of body bytes that have arrived so far, those of failed tries included.
+func (c *Client) Received() int64 { return c.received.Load() }
+
+// Call sends a GET, or a POST of JSON if there is a body, and hands a successful answer to read.
+// It tries again for as long as patience, also if read fails.
+func (c *Client) Call(ctx context.Context, patience time.Duration, path string, body []byte, read func(*http.Response) error) (err error) {
+	start, longest := time.Now(), clock.Doubling(200*time.Millisecond, 4*time.Second)
+	for range clock.Tries(ctx, clock.Forever, func(failures int) time.Duration { return rand.N(longest(failures)) }) {
+		err = c.try(ctx, path, body, read)
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+			return fmt.Errorf("%w: to trust a private authority, set SSL_CERT_FILE", err)
+		}
+		if err == nil || !Passing(err) {
+			return err
+		}
+		if took := time.Since(start); took > patience {
+			return fmt.Errorf("gave up on the hub after %v: %w", took.Round(time.Second), err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (c *Client) try(ctx context.Context, path string, body []byte, read func(*http.Response) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
+	defer stall.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Endpoint+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	if body != nil {
+		req.Method = http.MethodPost
+		req.Header.Set("Content-Type", "application/json")
+	}
+	req.Header.Set("User-Agent", "granary-pull")
+	if token := c.Token(); token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := c.HTTP.Do(req)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	} else if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode >= 300 {
+		return Refusal(resp)
+	}
+	resp.Body = watchedBody{resp.Body, stall, &c.received}
+	return read(resp)
+}
+
+// watchedBody counts what is read, and puts off the stall timer.
+type watchedBody struct {
+	io.ReadCloser
+	stall    *time.Timer
+	received *atomic.Int64
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.received.Add(int64(n))
+	b.stall.Reset(stallLimit)
+	return n, err
+}

@@ -1,0 +1,177 @@
+package hubcall
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"granary/internal/format/recipe"
+	"granary/internal/must"
+)
+
+// maxAnswer bounds an answer that is read whole.
+const maxAnswer = 256 << 20
+
+// Entry is a file of a revision. Its ids are checked to be hexadecimal. Its path is not checked.
+type Entry struct {
+	Path    string
+	Size    int64
+	SHA256  string
+	Oid     string // git's id
+	XetHash string
+	Large   bool
+}
+
+// ETag is the name that the stock client knows the file's content by.
+func (e Entry) ETag() string {
+	if e.Large {
+		return e.SHA256
+	}
+	return e.Oid
+}
+
+// IsHex reports whether s is that many hexadecimal digits, in lower case.
+func IsHex(s string, digits int) bool {
+	return len(s) == digits && strings.Trim(s, "0123456789abcdef") == ""
+}
+
+func (c *Client) hubPath(rest string) string { return "/api/" + c.Type + "s/" + c.Repo + rest }
+
+// PullPath is the path of one of the repository's routes for pulls.
+func (c *Client) PullPath(rest string) string { return "/api/pull/" + c.Type + "/" + c.Repo + rest }
+
+func whole(into *[]byte) func(*http.Response) error {
+	return func(resp *http.Response) (err error) {
+		*into, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		return err
+	}
+}
+
+// Commit returns the commit that a revision names now.
+func (c *Client) Commit(ctx context.Context, revision string) (string, error) {
+	var body []byte
+	if err := c.Call(ctx, Brief, c.hubPath("/revision/"+url.PathEscape(revision)+"?expand=sha"), nil, whole(&body)); err != nil {
+		return "", err
+	}
+	var info struct{ SHA string }
+	if json.Unmarshal(body, &info) != nil || !IsHex(info.SHA, 40) {
+		return "", fmt.Errorf("%s did not answer with a commit id", c.Endpoint)
+	}
+	return info.SHA, nil
+}
+
+// Files lists a commit's files.
+func (c *Client) Files(ctx context.Context, commit string) (all []Entry, _ error) {
+	for cursor := ""; ; {
+		var body []byte
+		var link string
+		query := url.Values{"recursive": {"true"}, "sha256": {"true"}, "cursor": {cursor}}
+		if err := c.Call(ctx, Long, c.hubPath("/tree/"+commit+"?"+query.Encode()), nil, func(resp *http.Response) error {
+			link = resp.Header.Get("Link")
+			return whole(&body)(resp)
+		}); err != nil {
+			return nil, err
+		}
+		page, err := parseListing(body)
+		if all = append(all, page...); err != nil || link == "" {
+			return all, err
+		}
+		// Only the cursor is taken from the link, so the token goes nowhere but to the endpoint.
+		target, _, _ := strings.Cut(strings.TrimPrefix(link, "<"), ">")
+		next, err := url.Parse(target)
+		if err != nil || next.Query().Get("cursor") == cursor {
+			return nil, errors.New("the hub's listing has a bad link to its next page")
+		}
+		cursor = next.Query().Get("cursor")
+	}
+}
+
+func parseListing(body []byte) (files []Entry, _ error) {
+	var page []struct {
+		Entry
+		Type string
+		LFS  *struct{ Oid string }
+	}
+	if err := json.Unmarshal(body, &page); err != nil {
+		return nil, fmt.Errorf("the hub's listing is malformed: %w", err)
+	}
+	for _, e := range page {
+		if e.Large = e.LFS != nil; e.Large {
+			e.SHA256 = e.LFS.Oid
+		}
+		switch {
+		case e.Type != "file":
+		case e.SHA256 == "":
+			return nil, errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
+		case e.Size < 0 || !IsHex(e.SHA256, 64) || !IsHex(e.Oid, 40) || e.XetHash != "" && !IsHex(e.XetHash, 64):
+			return nil, fmt.Errorf("the hub's listing of %.200q is malformed", e.Path)
+		default:
+			files = append(files, e.Entry)
+		}
+	}
+	return files, nil
+}
+
+// Tiny returns the bytes of a file that has no recipe. The caller checks them.
+func (c *Client) Tiny(ctx context.Context, commit string, e Entry) ([]byte, error) {
+	path := "/" + c.Repo + "/resolve/" + commit + "/" + strings.ReplaceAll(url.PathEscape(e.Path), "%2F", "/")
+	if c.Type != "model" {
+		path = "/" + c.Type + "s" + path
+	}
+	var body []byte
+	err := c.Call(ctx, Long, path, nil, func(resp *http.Response) (err error) {
+		body, err = io.ReadAll(io.LimitReader(resp.Body, e.Size+1))
+		return err
+	})
+	return body, err
+}
+
+// Recipes returns one recipe for each file asked about.
+func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Recipe, error) {
+	patience := Long
+	if req.Held {
+		patience = Brief // a pull can do without them
+	}
+	var body []byte
+	err := c.Call(ctx, patience, c.PullPath("/recipes"), must.Get(json.Marshal(req)), whole(&body))
+	recipes := make([]recipe.Recipe, len(req.Files))
+	for i := 0; i < len(recipes) && err == nil; i++ {
+		recipes[i], body, err = recipe.Parse(body)
+	}
+	return recipes, err
+}
+
+// Span is some runs of one of a file's bundles.
+type Span struct {
+	File   string // its SHA-256
+	Bundle recipe.BundleID
+	Runs   recipe.Runs
+}
+
+func (c *Client) spanPath(route string, s Span) string {
+	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs))
+}
+
+// Frames hands read the span's chunks as they are stored.
+func (c *Client) Frames(ctx context.Context, s Span, read func(io.Reader) error) error {
+	return c.Call(ctx, Long, c.spanPath("frames", s), nil, func(resp *http.Response) error { return read(resp.Body) })
+}
+
+// Marks returns the marks of the span's chunks.
+func (c *Client) Marks(ctx context.Context, s Span) (marks []recipe.Mark, _ error) {
+	var body []byte
+	err := c.Call(ctx, Brief, c.spanPath("marks", s), nil, whole(&body))
+	for mark := range slices.Chunk(body[:len(body)-len(body)%recipe.MarkLen], recipe.MarkLen) {
+		marks = append(marks, recipe.Mark(mark))
+	}
+	return marks, err
+}
+
+// StoredAnew reports whether err means that a file's recipe has changed since it was fetched.
+func StoredAnew(err error) bool { return Status(err) == http.StatusConflict }

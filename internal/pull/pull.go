@@ -1,0 +1,239 @@
+// Package pull puts a revision's files on this machine, and fetches only what the machine lacks.
+//
+// A pull resolves the revision to a commit, lists it, and gets a recipe for each file (hubcall). It
+// puts the files together from local bytes and fetched parts, and checks their SHA-256 (assemble).
+// Only then does it make them visible (folder).
+package pull
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"sync/atomic"
+
+	"granary/internal/format/recipe"
+	"granary/internal/parallel"
+	"granary/internal/pull/assemble"
+	"granary/internal/pull/folder"
+	"granary/internal/pull/hubcall"
+	"granary/internal/pull/parts"
+)
+
+// Puller pulls one revision of the repository that Hub names. It runs one pull at a time.
+type Puller struct {
+	Hub              *hubcall.Client
+	Revision         string
+	CacheDir         string
+	LocalDir         string // if set, the files go here and not into the cache
+	Include, Exclude []string
+	// Fetcher returns the way to fetch a commit's parts. If it is nil, they all come from the hub.
+	// The set that it is given can still be read after the pull has returned.
+	Fetcher func(commit string) parts.Fetcher
+	// Say tells the user of a wait, or of a failure that is not final.
+	Say func(message string)
+	// Watch, if set, is called when work on files begins. What it returns is called when that ends.
+	Watch func(*Progress) (stop func())
+}
+
+// Progress counts the bytes of the files that are being pulled.
+type Progress struct{ Done, Total atomic.Int64 }
+
+// Result describes a finished pull.
+type Result struct {
+	Commit string `json:"commit"`
+	Path   string `json:"path"`
+	Bytes  Bytes  `json:"bytes"`
+}
+
+// Bytes says where a pull's bytes came from. Hub includes listings and recipes.
+type Bytes struct {
+	Hub   int64 `json:"hub"`
+	Peers int64 `json:"peers"`
+	Local int64 `json:"local"`
+}
+
+var repoName = regexp.MustCompile(`^\w[\w.-]*/\w[\w.-]*$`)
+
+// Pull returns once every file is in place, is durable, and has the SHA-256 that one commit lists.
+func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
+	if !repoName.MatchString(p.Hub.Repo) {
+		return out, fmt.Errorf("%q is not a repository's name, such as admin/model", p.Hub.Repo)
+	}
+	if folder.CheckPath(p.Revision) != nil {
+		return out, fmt.Errorf("%q is not the name of a revision", p.Revision)
+	}
+	before := p.Hub.Received()
+	// Asking first means that a wrong name or token leaves nothing behind.
+	if _, err := p.commit(ctx); err != nil {
+		return out, err
+	}
+	const tries = 3
+	for range tries {
+		if out, err = p.attempt(ctx); !hubcall.StoredAnew(err) {
+			break
+		}
+	}
+	out.Bytes.Hub = p.Hub.Received() - before
+	return out, err
+}
+
+func (p *Puller) commit(ctx context.Context) (string, error) {
+	commit, err := p.Hub.Commit(ctx, p.Revision)
+	if err != nil {
+		return "", fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
+	}
+	return commit, nil
+}
+
+func (p *Puller) hasCommit(ctx context.Context, commit string) (bool, error) {
+	_, err := p.Hub.Commit(ctx, commit)
+	if hubcall.Status(err) == http.StatusNotFound {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (p *Puller) destination() (folder.Folder, error) {
+	if p.LocalDir != "" {
+		dir, err := filepath.Abs(p.LocalDir)
+		return folder.Local(dir, p.Hub.Type+"/"+p.Hub.Repo, p.hasCommit), err
+	}
+	dir, err := filepath.Abs(p.CacheDir)
+	return folder.InCache(dir, p.Hub.Type, p.Hub.Repo), err
+}
+
+// job is one attempt at one commit.
+type job struct {
+	*Puller
+	folder   folder.Folder
+	rev      folder.Revision
+	targets  []folder.Target
+	files    []*assemble.File         // one for each target
+	recipes  map[string]recipe.Recipe // by ETag
+	progress Progress
+	peers    int64
+	local    atomic.Int64
+}
+
+func (p *Puller) attempt(ctx context.Context) (out Result, err error) {
+	j := &job{Puller: p, rev: folder.Revision{Name: p.Revision}, recipes: map[string]recipe.Recipe{}}
+	if j.folder, err = p.destination(); err != nil {
+		return out, err
+	}
+	defer j.folder.Close()
+	if err := j.folder.Lock(ctx, func() { p.Say("Waiting for another pull into the same folder.") }); err != nil {
+		return out, err
+	}
+	if p.Watch != nil {
+		defer p.Watch(&j.progress)()
+	}
+	dir, err := j.run(ctx)
+	if assemble.DiskFull(err) {
+		j.folder.Discard()
+		err = fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
+	}
+	return Result{j.rev.Commit, dir, Bytes{Peers: j.peers, Local: j.local.Load()}}, err
+}
+
+func (j *job) run(ctx context.Context) (dir string, err error) {
+	// The commit is found under the lock, so a pull never puts an older one in place of another pull's.
+	if j.rev.Commit, err = j.commit(ctx); err != nil {
+		return "", err
+	}
+	if j.rev.All, err = j.Hub.Files(ctx, j.rev.Commit); err != nil {
+		return "", err
+	}
+	if j.rev.Chosen = choose(j.rev.All, j.Include, j.Exclude); len(j.rev.Chosen) == 0 && len(j.rev.All) > 0 {
+		return "", errors.New("--include and --exclude leave none of the revision's files")
+	}
+	if j.targets, err = j.folder.Plan(ctx, j.rev); err != nil {
+		return "", err
+	}
+	if err := j.makeFiles(ctx); err != nil {
+		return "", err
+	}
+	for i, t := range j.targets {
+		j.targets[i].InPlace = j.files[i].InPlace.Load()
+		if r, ok := j.recipes[t.ETag()]; ok && t.Size >= folder.LeastBase {
+			j.folder.KeepRecipe(t.ETag(), r.Marshal())
+		}
+	}
+	return j.folder.Publish(ctx, j.rev, j.targets)
+}
+
+// makeFiles leaves each target checked, and either staged or in place.
+func (j *job) makeFiles(ctx context.Context) error {
+	var inParts, tiny, twins []int // a twin has the same bytes as an earlier target
+	first := map[string]*assemble.File{}
+	for i, t := range j.targets {
+		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Staged: t.Staged}
+		f.InPlace.Store(t.InPlace)
+		j.files = append(j.files, f)
+		j.progress.Total.Add(t.Size)
+		switch {
+		case first[t.SHA256] != nil:
+			twins = append(twins, i)
+		case t.Size <= recipe.Tiny:
+			tiny, first[t.SHA256] = append(tiny, i), f
+		default:
+			inParts, first[t.SHA256] = append(inParts, i), f
+		}
+	}
+	if err := j.makeWhole(ctx, tiny, func(ctx context.Context, e hubcall.Entry) (io.ReadCloser, error) {
+		content, err := j.Hub.Tiny(ctx, j.rev.Commit, e)
+		return io.NopCloser(bytes.NewReader(content)), err
+	}); err != nil {
+		return err
+	}
+	if err := j.makeFromParts(ctx, inParts); err != nil {
+		return err
+	}
+	return j.makeWhole(ctx, twins, func(_ context.Context, e hubcall.Entry) (io.ReadCloser, error) { return first[e.SHA256].Open() })
+}
+
+// makeWhole makes files that need no recipe.
+func (j *job) makeWhole(ctx context.Context, indexes []int, source func(context.Context, hubcall.Entry) (io.ReadCloser, error)) error {
+	const atOnce = 16
+	return parallel.For(ctx, len(indexes), atOnce, func(ctx context.Context, n int) error {
+		e := j.targets[indexes[n]].Entry
+		needed, err := j.files[indexes[n]].Whole(ctx, func() (io.ReadCloser, error) { return source(ctx, e) })
+		if j.progress.Done.Add(e.Size); !needed {
+			j.local.Add(e.Size)
+		}
+		return err
+	})
+}
+
+func (j *job) makeFromParts(ctx context.Context, indexes []int) error {
+	files, sums := make([]*assemble.File, len(indexes)), make([]folder.Base, len(indexes))
+	for n, i := range indexes {
+		files[n], sums[n] = j.files[i], folder.Base{ETag: j.files[i].SHA256, Size: j.files[i].Size}
+	}
+	recipes, err := j.askHub(ctx, recipe.Request{}, sums)
+	if err != nil {
+		return err
+	}
+	for n, i := range indexes {
+		j.recipes[j.targets[i].ETag()] = recipes[n]
+	}
+	set, err := assemble.New(ctx, j.Hub, files, recipes, &j.progress.Done)
+	if err != nil {
+		return err
+	}
+	if err := j.offerBases(ctx, set); err != nil {
+		return err
+	}
+	var fetcher parts.Fetcher = parts.HubOnly{}
+	if j.Fetcher != nil {
+		fetcher = j.Fetcher(j.rev.Commit)
+	}
+	received, err := set.Fill(ctx, fetcher)
+	j.peers = received.Peers
+	j.local.Add(set.Local())
+	return err
+}
