@@ -1,0 +1,41 @@
+package hubcall
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestOnlyPassingFailuresAreRepeatedAndNotForEver(t *testing.T) {
+	for status, repeated := range map[int]bool{401: false, 404: false, 410: false, 501: false, 429: true, 503: true} {
+		var tries atomic.Int64
+		hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			tries.Add(1)
+			http.Error(w, "the reason", status)
+		}))
+		c := &Client{Endpoint: hub.URL, Token: func() string { return "" }, HTTP: hub.Client()}
+		err := c.Call(t.Context(), time.Second, "/", nil, func(*http.Response) error { return io.EOF })
+		if hub.Close(); Status(err) != status || !strings.Contains(err.Error(), "the reason") || tries.Load() > 1 != repeated {
+			t.Errorf("status %d was tried %d times, and gave %v", status, tries.Load(), err)
+		}
+	}
+}
+
+func FuzzParseListing(f *testing.F) {
+	sum, oid := strings.Repeat("a", 64), strings.Repeat("b", 40)
+	f.Add(`[{"type":"directory","path":"d"},{"type":"file","path":"d/f","size":1,"oid":"` + oid + `","sha256":"` + sum + `"}]`)
+	f.Add(`[{"type":"file","path":"f","size":1,"oid":"` + oid + `","lfs":{"oid":"` + sum + `"},"xetHash":"` + sum + `"}]`)
+	f.Add(`[{"type":"file","oid":"` + oid[:18] + `/../` + oid[:18] + `","sha256":"` + sum + `"}]`)
+	f.Fuzz(func(t *testing.T, body string) {
+		files, _ := parseListing([]byte(body))
+		for _, e := range files {
+			if e.Size < 0 || e.ETag() == "" || strings.ContainsAny(e.SHA256+e.Oid, `./\`) {
+				t.Fatalf("%+v was accepted", e)
+			}
+		}
+	})
+}
