@@ -120,7 +120,7 @@ func refused(t *testing.T, err error, why string) {
 }
 
 // metric sums the series whose names and labels start with prefix, over the nodes.
-func metric(t *testing.T, nodes []cluster.Node, prefix string) (sum float64) {
+func metric(t testing.TB, nodes []cluster.Node, prefix string) (sum float64) {
 	t.Helper()
 	for _, n := range nodes {
 		resp, err := http.Get(n.Ops + "/metrics")

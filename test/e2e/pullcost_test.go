@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"testing"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+// BenchmarkPullCost prints what one server receives, and the CPU time that it spends,
+// beside `hf download`. It needs about 25 GB of temporary space.
+func BenchmarkPullCost(b *testing.B) {
+	const size, files = 1e9, 4
+	c := cluster.New(b, cluster.Options{})
+	binary, err := cluster.Binary()
+	must(b, err)
+	for _, change := range []checkpoint.Change{checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything} {
+		name, ours, stock := "admin/"+string(change), c.Client(cluster.Current), c.Client(cluster.Current)
+		pull := func() *exec.Cmd {
+			cmd := exec.Command(binary, "pull", name, "--json")
+			cmd.Env = ours.Command(b.Context(), "hf").Env
+			return cmd
+		}
+		old := checkpoint.New(rand.Uint64(), size, files)
+		must(b, upload(c.Client(cluster.Current), name, old))
+		must(b, pull().Run())
+		_, err := stock.HF("download", name)
+		must(b, err)
+		next := old.Next(change)
+		must(b, upload(c.Client(cluster.Current), name, next))
+		_, err = c.Await(cluster.Drained)
+		must(b, err)
+
+		cost := func(cmd *exec.Cmd) string {
+			before := metric(b, c.Nodes("gateway"), "granary_gateway_sent_bytes_total")
+			must(b, cmd.Run())
+			sent := metric(b, c.Nodes("gateway"), "granary_gateway_sent_bytes_total") - before
+			cpu := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+			return fmt.Sprintf("%.2f MB, %.2f CPU s/GB", sent/1e6, cpu.Seconds()/(float64(next.Size())/1e9))
+		}
+		oursCost := cost(pull())
+		stockCost := cost(stock.Command(b.Context(), "hf", "download", name))
+		fmt.Printf("%s: %.2f MB changed, in %.2f MB of new chunks; granary pull %s; hf download %s\n", change,
+			float64(next.Changed)/1e6, float64(chunksLacking(contentsOf(b, next), contentsOf(b, old)))/1e6, oursCost, stockCost)
+		must(b, errors.Join(os.RemoveAll(ours.Home), os.RemoveAll(stock.Home)))
+	}
+}
