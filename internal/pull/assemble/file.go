@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"granary/internal/format/recipe"
@@ -130,6 +131,8 @@ type file struct {
 	set    *Set
 	parts  []*part
 	places []recipe.Place
+	// writing makes writers sleep while they wait their turn. In the kernel they would spin.
+	writing sync.Mutex
 }
 
 func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {

@@ -189,6 +189,8 @@ func (p *part) copyIn() error {
 	if p.have.Load() || len(p.lacks) > 0 {
 		return nil
 	}
+	p.file.writing.Lock()
+	defer p.file.writing.Unlock()
 	dst, err := os.OpenFile(p.file.Staged, os.O_WRONLY, 0)
 	if err != nil {
 		return err
