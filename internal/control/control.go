@@ -54,10 +54,10 @@ func Open(cfg Config) (*Node, error) {
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
-	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Settings: cfg.Upkeep})
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
+	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
+		View: n.view, Applied: raft.Applied, Backups: n.backups, Settings: cfg.Upkeep})
 	return n, nil
 }
 
@@ -140,7 +140,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	if version < catalog.V2 {
 		reply, err = try(ctx, 0)
 	} else {
-		reply, err = n.turns.command(ctx, e.Request, try)
+		reply, err = n.turns.command(ctx, e, try)
 	}
 	return reply, elsewhere(err)
 }

@@ -53,6 +53,20 @@ var plantedBugs = []struct {
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
+	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
+		{"moving := c.rev() != at.ID.String(); {", "moving := false; {"}}},
+	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
+		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
+	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
+		{"conn := r.Context()\n", "conn := context.WithoutCancel(r.Context())\n"},
+		{"closed = n != 0", "closed = n < 0"}}},
+	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
+		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
+		{"case !seen.fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
+	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
+		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
+	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
+		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
 }

@@ -26,8 +26,6 @@ const (
 const (
 	memoryPerByte  = 12
 	memoryPerValue = 768
-	// usualValues is how many values memory is reserved for before they have been counted.
-	usualValues = 4096
 	// smallBody is read before anything is reserved, so that a usual request needs no reservation.
 	smallBody = 16 << 10
 )
@@ -63,25 +61,34 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 		return nil, &http.MaxBytesError{Limit: limit}
 	}
 	ctx, src := r.Context(), http.MaxBytesReader(w, r.Body, limit)
-	body, err := io.ReadAll(io.LimitReader(src, smallBody+1))
-	if len(body) > smallBody {
-		if r.ContentLength > 0 {
-			limit = r.ContentLength
-		}
-		if err := memory.Begin(ctx, memoryPerByte*limit+memoryPerValue*usualValues); err != nil {
-			return nil, BadBody(err)
-		}
-		memory.Done(ctx, memoryPerByte*limit+memoryPerValue*usualValues)
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), src))
+	if r.ContentLength > 0 {
+		limit = r.ContentLength
 	}
-	if err != nil {
+	most := memoryPerByte*limit + memoryPerValue*min(limit, maxValues) + memory.RoomToGrow
+	var arrived bytes.Buffer
+	_, err := io.CopyN(&arrived, src, smallBody+1)
+	for err == nil {
+		// The next stretch doubles the body, in a buffer that doubles too.
+		if err = memory.Grow(ctx, 4*int64(arrived.Len()), most); err == nil {
+			_, err = io.CopyN(&arrived, src, int64(arrived.Len()))
+		}
+	}
+	if !errors.Is(err, io.EOF) {
 		return nil, BadBody(err)
 	}
+	body := arrived.Bytes()
 	values, depth := count(body)
 	if values > maxValues || depth > maxDepth {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "a request can hold at most %d values, nested at most %d deep", maxValues, maxDepth)
 	}
-	if err := memory.Begin(ctx, int64(memoryPerByte*len(body)+memoryPerValue*values)); err != nil {
+	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
+	if len(body) > smallBody {
+		// Begin waits for no room if the request holds something already.
+		if err := memory.Grow(ctx, decoded+memory.RoomToGrow, decoded+memory.RoomToGrow); err != nil {
+			return nil, BadBody(err)
+		}
+	}
+	if err := memory.Begin(ctx, decoded); err != nil {
 		return nil, BadBody(err)
 	}
 	memory.Trim(ctx)

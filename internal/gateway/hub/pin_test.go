@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/files"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -160,4 +161,90 @@ func TestConditionalRequests(t *testing.T) {
 	r.setLarge(2, "weights")
 	r.want(200, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Range", tag)
 	r.want(412, "ann", "GET"+weights, "", "Range", "bytes=1-", "If-Match", tag)
+}
+
+func TestAPartOfAJustReplacedFileNeedsAListingOfIt(t *testing.T) {
+	r := newRig(t)
+	read := func(p process, status int, name string) {
+		t.Helper()
+		p.ask(status, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=100-199")
+	}
+	r.setLarge(1, "a/replaced", "a/same", "a/returned", "b/other")
+	early := r.process()
+	early.ask(200, "GET "+model+"/tree/main/a", reading)
+	r.commit(line("deletedFile", object{"path": "a/returned"}))
+	r.setLarge(2, "a/replaced", "a/returned", "a/new")
+
+	for name, status := range map[string]int{"a/replaced": 412, "a/returned": 412, "a/same": 206, "a/new": 206} {
+		read(r.process(), status, name)
+		read(early, status, name)
+	}
+	for listing, status := range map[string]int{"/a": 206, "?recursive=true": 206, "/b": 412, "": 412} {
+		p := r.process()
+		p.ask(200, "GET "+model+"/tree/main"+listing, reading)
+		read(p, status, "a/replaced")
+	}
+	r.process().ask(200, "GET /ann/model/resolve/main/a/replaced", reading)
+	r.want(200, "ann", "POST "+model+"/super-squash/main", `{"message":"squash"}`)
+	read(r.process(), 412, "a/replaced")
+}
+
+func TestAWalkOverManyFoldersCanReadThemAll(t *testing.T) {
+	r := newRig(t)
+	folders := manyNames(3 * maxListed)
+	var names []string
+	for _, folder := range folders {
+		names = append(names, folder+"/w")
+	}
+	r.setLarge(1, names...)
+	r.setLarge(2, names...)
+	p := r.process()
+	for _, folder := range folders {
+		p.ask(200, "GET "+model+"/tree/main/"+folder, reading)
+	}
+	if n := len(p.jar.Cookies(must.Get(url.Parse(r.url)))); n > maxListed {
+		t.Errorf("the client has %d cookies", n)
+	}
+	for _, name := range names {
+		p.ask(206, "GET /ann/model/resolve/main/"+name, reading, "Range", "bytes=1-2")
+	}
+}
+
+func TestAPartNeedsAListingSinceItsNamesWereReassigned(t *testing.T) {
+	for name, requests := range map[string][][2]string{
+		"a branch that is overwritten": {{"POST " + model + "/branch/b", `{"startingPoint":"main","overwrite":true}`}},
+		"a tag in a branch's place":    {{"DELETE " + model + "/branch/b"}, {"POST " + model + "/tag/main", `{"tag":"b"}`}},
+		"a repository in another's place": {
+			{"POST /api/repos/move", `{"fromRepo":"ann/model","toRepo":"ann/old"}`},
+			{"POST /api/models/ann/old/duplicate", `{"repository":"ann/model"}`},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, part := newRig(t), "GET /ann/model/resolve/b/weights"
+			r.setLarge(1, "weights")
+			r.want(200, "ann", "POST "+model+"/branch/b", "")
+			r.process().ask(206, part, reading, "Range", "bytes=1-2")
+			p := r.process()
+			p.ask(200, "GET "+model+"/tree/b", reading)
+			for _, request := range requests {
+				r.want(200, "ann", request[0], request[1])
+			}
+			p.ask(412, part, reading, "Range", "bytes=1-2")
+			p.ask(200, "GET "+model+"/tree/b", reading)
+			p.ask(206, part, reading, "Range", "bytes=1-2")
+		})
+	}
+}
+
+func TestAFileThatWasReplacedAWhileAgoNeedsNoCookie(t *testing.T) {
+	base := ingesttest.New(t)
+	base.Control.Behind.Store(int64(justReplaced + time.Minute))
+	r := serve(base)
+	r.ann = r.User("ann")
+	r.setLarge(1, "weights")
+	r.setLarge(2, "weights")
+	r.want(200, "ann", "POST "+model+"/branch/main", `{"startingPoint":"main","overwrite":true}`)
+	base.Control.Behind.Store(0)
+	r.commit(file("other", nil))
+	r.process().ask(206, "GET"+weights, reading, "Range", "bytes=1-2")
 }
