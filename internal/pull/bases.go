@@ -27,7 +27,10 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 	for _, b := range j.bases() {
 		r, known := j.recipes[b.ETag]
 		if !known {
+			// A kept recipe that shares nothing says little if the hub has lost the file since, because
+			// a later upload could not reuse its bundles.
 			r, known = keptRecipe(b)
+			known = known && (set.Needs(r) || !b.Near || len(r.Bundles) == 0 || len(ask) == mostAsked)
 		}
 		switch {
 		case known:
@@ -62,7 +65,12 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 			j.folder.KeepRecipe(useful[i].ETag, r.Marshal())
 		}
 	}
-	return set.OfferUnknown(ctx, worthChunking(unknown, 2*j.progress.Total.Load()))
+	j.chunked = worthChunking(unknown, set.Lacking())
+	paths := make([]string, len(j.chunked))
+	for i, b := range j.chunked {
+		paths[i] = b.Path
+	}
+	return set.OfferUnknown(ctx, paths)
 }
 
 // bases lists the local files, the likeliest first, and each content once.
@@ -94,15 +102,31 @@ func keptRecipe(b folder.Base) (recipe.Recipe, bool) {
 	return r, err == nil
 }
 
-// worthChunking returns the paths of the newest near files, up to about most bytes.
-func worthChunking(bases []folder.Base, most int64) (paths []string) {
+// worthChunking returns the newest near files, up to a few times the bytes that are lacking.
+func worthChunking(bases []folder.Base, lacking int64) (chosen []folder.Base) {
 	slices.SortFunc(bases, likelier)
+	room := 4 * lacking
 	for _, b := range bases {
-		if b.Near && most > 0 {
-			paths, most = append(paths, b.Path), most-b.Size
+		if b.Near && b.Size <= room {
+			chosen, room = append(chosen, b), room-b.Size
 		}
 	}
-	return paths
+	return chosen
+}
+
+// keepRecipes stores what the next pull will want to know of the files here.
+func (j *job) keepRecipes() {
+	for _, t := range j.targets {
+		if r, ok := j.recipes[t.ETag()]; ok && t.Size >= folder.LeastBase {
+			j.folder.KeepRecipe(t.ETag(), r.Marshal())
+		}
+	}
+	// A whole revision has taken all that these had to give. An empty recipe spares cutting them again.
+	for _, b := range j.chunked {
+		if b.ETag != "" && len(j.rev.Chosen) == len(j.rev.All) {
+			j.folder.KeepRecipe(b.ETag, recipe.Recipe{}.Marshal())
+		}
+	}
 }
 
 // askHub returns a recipe for each file. It asks in batches that are small enough for the hub to

@@ -30,7 +30,11 @@ func (p *Puller) Follow(ctx context.Context, commit string, pulled func(Result) 
 			complain(err)
 			continue
 		}
-		if now == commit || now == failed && time.Now().Before(again) {
+		if now == commit {
+			said = ""
+			continue
+		}
+		if now == failed && time.Now().Before(again) {
 			continue
 		}
 		result, err := p.Pull(ctx)

@@ -115,6 +115,7 @@ type job struct {
 	targets  []folder.Target
 	files    []*assemble.File         // one for each target
 	recipes  map[string]recipe.Recipe // by ETag
+	chunked  []folder.Base            // the local files that were cut into chunks
 	progress Progress
 	peers    int64
 	local    atomic.Int64
@@ -157,12 +158,10 @@ func (j *job) run(ctx context.Context) (dir string, err error) {
 	if err := j.makeFiles(ctx); err != nil {
 		return "", err
 	}
-	for i, t := range j.targets {
-		j.targets[i].InPlace = j.files[i].InPlace.Load()
-		if r, ok := j.recipes[t.ETag()]; ok && t.Size >= folder.LeastBase {
-			j.folder.KeepRecipe(t.ETag(), r.Marshal())
-		}
+	for i, f := range j.files {
+		j.targets[i].InPlace = f.InPlace.Load()
 	}
+	j.keepRecipes()
 	return j.folder.Publish(ctx, j.rev, j.targets)
 }
 

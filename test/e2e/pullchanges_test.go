@@ -118,6 +118,19 @@ api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f
 	newPuller(t, c, cluster.Current).pull(files, change(files, old), repo, "--local-dir", copied)
 }
 
+func TestAPullBuildsOnAVersionWhoseBundlesAreGone(t *testing.T) {
+	c := start(t, "--gc-grace="+grace.String())
+	old := contents{"a.bin": noise(1, 16*mib)}
+	old.publish(t, c, repo)
+	p := newPuller(t, c, cluster.Current)
+	p.pull(old, anyAmount, repo)
+	deleteRepo(t, c, repo)
+	eventually(t, "the bundles are gone", func() bool { collect(t, c); return status(t, c).UniqueBytes == 0 })
+	files := contents{"a.bin": slices.Concat(noise(2, mib), old["a.bin"])}
+	files.publish(t, c, repo)
+	p.pull(files, change(files, old), repo)
+}
+
 func TestAlteredLocalFilesCostOnlyAFetch(t *testing.T) {
 	c := start(t)
 	old := contents{"same.bin": noise(1, 20*mib), "grows.bin": noise(2, 20*mib), "cut.bin": noise(3, 10*mib), "config.json": []byte("{}")}

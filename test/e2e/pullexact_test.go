@@ -308,6 +308,22 @@ func TestAPullRidesOutARestartAndAnElection(t *testing.T) {
 	files.areIn(t, r.Path)
 }
 
+func TestAPullStartsAgainIfAFileIsStoredAnew(t *testing.T) {
+	c := start(t)
+	files := contents{"a.bin": noise(1, 12*mib)}
+	files.publish(t, c, repo)
+	var recipes atomic.Int64
+	newPuller(t, c, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if r.Method == http.MethodPost {
+			recipes.Add(1)
+		}
+		if isPart(r) && recipes.Load() == 1 { // the first recipe names a bundle that the file no longer has
+			r.URL.Path = r.URL.Path[:len(r.URL.Path)-32] + strings.Repeat("0", 32)
+		}
+		hub.ServeHTTP(w, r)
+	}).pull(files, files.size()+onlyLists, repo)
+}
+
 func TestAPullOfManySmallFiles(t *testing.T) {
 	c := start(t)
 	files := contents{}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
@@ -50,17 +51,11 @@ func (c *call) span() (s span, _ error) {
 	if err != nil {
 		return s, err
 	}
-	var used []recipe.Run
-	for _, t := range l.Terms {
-		if run := chunksOf(t); int(t.Bundle) == b && (len(used) == 0 || used[len(used)-1] != run) {
-			used = append(used, run)
-		}
-	}
 	s.ref = f.Refs[b]
 	if s.table, err = c.cache.Table(ctx, s.ref); err != nil {
 		return s, err
 	}
-	allowed := recipe.Merge(used)
+	allowed := usedChunks(l.Terms, uint32(b))
 	for _, run := range runs {
 		chunks := recipe.Run{From: int(fileread.ChunkAt(s.table, run.From)), To: int(fileread.ChunkAt(s.table, run.To))}
 		if s.table.DecodedOffset(chunks.From) != run.From || s.table.DecodedOffset(chunks.To) != run.To || !allowed.Covers(chunks) {
@@ -69,6 +64,24 @@ func (c *call) span() (s span, _ error) {
 		s.chunks = append(s.chunks, chunks)
 	}
 	return s, nil
+}
+
+// usedChunks returns the chunks that the terms use of one bundle. Its memory does not grow with the
+// number of terms.
+func usedChunks(terms []files.Term, bundle uint32) recipe.Runs {
+	var furthest [xet.MaxBundleChunks]uint16 // the end of the longest term that starts at each chunk
+	for _, t := range terms {
+		if t.Bundle == bundle {
+			furthest[t.Start] = max(furthest[t.Start], uint16(t.End))
+		}
+	}
+	var used []recipe.Run
+	for start, end := range furthest[:] {
+		if end > 0 {
+			used = append(used, recipe.Run{From: start, To: int(end)})
+		}
+	}
+	return recipe.Merge(used)
 }
 
 // frames sends chunks as they are stored.

@@ -154,7 +154,7 @@ func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _
 		for _, i := range users[b] {
 			t := l.Terms[i]
 			r.Terms[i] = recipe.Term{Bundle: t.Bundle, From: uint32(table.DecodedOffset(int(t.Start))), Len: t.Size}
-			used = append(used, chunksOf(t))
+			used = append(used, recipe.Run{From: int(t.Start), To: int(t.End)})
 		}
 		parts[b] = recipe.Cut(uint32(b), table, recipe.Merge(used))
 		return nil
@@ -162,5 +162,3 @@ func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _
 	r.Parts = slices.Concat(parts...)
 	return r, err
 }
-
-func chunksOf(t files.Term) recipe.Run { return recipe.Run{From: int(t.Start), To: int(t.End)} }

@@ -51,14 +51,22 @@ func (s *Set) Offer(path string, r recipe.Recipe) {
 	}
 }
 
+// Lacking is how many bytes must be fetched, given the offers so far. It must be called before Fill.
+func (s *Set) Lacking() (n int64) {
+	s.planCopies()
+	for _, i := range s.Wanted() {
+		n += int64(s.parts[i].lacks.Len())
+	}
+	return n
+}
+
 // OfferUnknown lets the set copy from local files that have no recipe, by cutting them into chunks
 // and asking the hub for the marks of those that it lacks. It must be called after every Offer.
 func (s *Set) OfferUnknown(ctx context.Context, paths []string) error {
-	s.planCopies()
-	wanted := s.Wanted()
-	if len(wanted) == 0 || len(paths) == 0 {
+	if len(paths) == 0 || s.Lacking() == 0 {
 		return nil
 	}
+	wanted := s.Wanted()
 	type spot struct {
 		file   int
 		offset int64

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -170,4 +172,45 @@ func FuzzPut(f *testing.F) {
 			t.Fatalf("Put gave %v, and Has %t", err, s.Has(0))
 		}
 	})
+}
+
+func TestTheSetOfALargeCheckpointIsSmall(t *testing.T) {
+	// 140 GB in 28 files, with a row edited in every part.
+	const files, bundles, partsEach, edited = 28, 75, 16, 64 << 10
+	var r recipe.Recipe
+	r.Bundles = make([]recipe.BundleID, bundles+2)
+	for i := range uint32(bundles * partsEach) {
+		from := i % partsEach * recipe.PartLen
+		r.Terms = append(r.Terms, recipe.Term{Bundle: i / partsEach, From: from, Len: recipe.PartLen - edited},
+			recipe.Term{Bundle: bundles + i/1024, From: i % 1024 * edited, Len: edited})
+		r.Parts = append(r.Parts, recipe.Part{Bundle: i / partsEach, End: from + recipe.PartLen, Chunks: 63})
+	}
+	for i := uint32(0); i < bundles*partsEach; i += 64 {
+		r.Parts = append(r.Parts, recipe.Part{Bundle: bundles + i/1024, End: (i%1024 + 64) * edited, Chunks: 64})
+	}
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before, dir := heap(), t.TempDir()
+	var targets []*File
+	var recipes []recipe.Recipe
+	for i := range files {
+		r.Bundles = slices.Clone(r.Bundles)
+		for b := range r.Bundles {
+			r.Bundles[b] = recipe.BundleID{byte(i), byte(b)}
+		}
+		targets, recipes = append(targets, &File{Size: r.Size(), Staged: filepath.Join(dir, fmt.Sprint(i))}), append(recipes, r)
+	}
+	s := must.Get(New(t.Context(), nil, targets, recipes, new(atomic.Int64)))
+	for _, r := range recipes {
+		s.Offer("base", r)
+	}
+	lacking, took, wire := s.Lacking(), heap()-before, files*len(r.Marshal())
+	t.Logf("%d parts take %d bytes of memory, and %d as recipes", s.Len(), took, wire)
+	if lacking != 0 || took > 64<<20 || wire > 80*s.Len() {
+		t.Errorf("%d bytes are lacking, or the set is too large", lacking)
+	}
 }

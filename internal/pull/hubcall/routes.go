@@ -166,7 +166,7 @@ func (c *Client) Frames(ctx context.Context, s Span, read func(io.Reader) error)
 // Marks returns the marks of the span's chunks.
 func (c *Client) Marks(ctx context.Context, s Span) (marks []recipe.Mark, _ error) {
 	var body []byte
-	err := c.Call(ctx, Brief, c.spanPath("marks", s), nil, whole(&body))
+	err := c.Call(ctx, Long, c.spanPath("marks", s), nil, whole(&body))
 	for mark := range slices.Chunk(body[:len(body)-len(body)%recipe.MarkLen], recipe.MarkLen) {
 		marks = append(marks, recipe.Mark(mark))
 	}
