@@ -17,18 +17,11 @@ import (
 func BenchmarkPullCost(b *testing.B) {
 	const size, files = 1e9, 4
 	c := cluster.New(b, cluster.Options{})
-	binary, err := cluster.Binary()
-	must(b, err)
 	for _, change := range []checkpoint.Change{checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything} {
 		name, ours, stock := "admin/"+string(change), c.Client(cluster.Current), c.Client(cluster.Current)
-		pull := func() *exec.Cmd {
-			cmd := exec.Command(binary, "pull", name, "--json")
-			cmd.Env = ours.Command(b.Context(), "hf").Env
-			return cmd
-		}
 		old := checkpoint.New(rand.Uint64(), size, files)
 		must(b, upload(c.Client(cluster.Current), name, old))
-		must(b, pull().Run())
+		must(b, ours.PullCommand(b.Context(), name).Run())
 		_, err := stock.HF("download", name)
 		must(b, err)
 		next := old.Next(change)
@@ -43,7 +36,7 @@ func BenchmarkPullCost(b *testing.B) {
 			cpu := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 			return fmt.Sprintf("%.2f MB, %.2f CPU s/GB", sent/1e6, cpu.Seconds()/(float64(next.Size())/1e9))
 		}
-		oursCost := cost(pull())
+		oursCost := cost(ours.PullCommand(b.Context(), name))
 		stockCost := cost(stock.Command(b.Context(), "hf", "download", name))
 		fmt.Printf("%s: %.2f MB changed, in %.2f MB of new chunks; granary pull %s; hf download %s\n", change,
 			float64(next.Changed)/1e6, float64(chunksLacking(contentsOf(b, next), contentsOf(b, old)))/1e6, oursCost, stockCost)

@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -34,24 +32,16 @@ func newPuller(t *testing.T, c *cluster.Cluster, version string) puller {
 	return puller{c.Client(version), t}
 }
 
-// command prepares `granary pull` in the stock client's environment.
 func (p puller) command(args ...string) *exec.Cmd {
-	binary, err := cluster.Binary()
-	must(p.t, err)
-	cmd := exec.CommandContext(p.t.Context(), binary, append([]string{"pull", "--json"}, args...)...)
-	cmd.Env = p.Command(p.t.Context(), "hf").Env
-	return cmd
+	return p.PullCommand(p.t.Context(), append([]string{"--json"}, args...)...)
 }
 
 func (p puller) try(args ...string) (r client.Result, _ error) {
-	var complaint bytes.Buffer
-	cmd := p.command(args...)
-	cmd.Stderr = &complaint
-	out, err := cmd.Output()
+	out, err := p.Pull(append([]string{"--json"}, args...)...)
 	if err != nil {
-		return r, fmt.Errorf("%w: %s", err, &complaint)
+		return r, err
 	}
-	return r, json.Unmarshal(out, &r)
+	return r, json.Unmarshal([]byte(out), &r)
 }
 
 // pull checks that the folder then holds exactly want, and that at most most bytes were fetched.

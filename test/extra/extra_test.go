@@ -32,6 +32,14 @@ func TestTransformersAndDatasets(t *testing.T) {
 		client.Endpoint = c.Gateways()[i]
 		run(t, client, "libraries.py", step)
 	}
+
+	server := c.Client("ml")
+	_, err := server.Pull("admin/tiny")
+	cluster.Must(t, err)
+	for _, offline := range []string{"1", "0"} {
+		server.Env = []string{"HF_HUB_OFFLINE=" + offline}
+		run(t, server, "libraries.py", "load the model")
+	}
 }
 
 // GRANARY_SCREENSHOTS names a folder that keeps a picture of each page.

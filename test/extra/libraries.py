@@ -28,6 +28,7 @@ else:
     tokens = transformers.AutoTokenizer.from_pretrained("admin/tiny")("w42", return_tensors="pt").input_ids
     assert tokens.tolist() == [[42]], tokens
     assert torch.equal(loaded(tokens).logits, model(tokens).logits)
+if sys.argv[1] == "load":
     assert datasets.load_dataset("admin/rows", split="train").to_dict() == rows
     assert len(datasets.load_dataset("admin/rows", "small", split="train")) == 5
     assert [row["label"] for row in datasets.load_dataset("admin/rows", split="test", streaming=True)] == list(range(5))

@@ -1,0 +1,23 @@
+package cluster
+
+import (
+	"context"
+	"os/exec"
+)
+
+// PullCommand prepares `granary pull` with the client's endpoint, token and cache.
+func (cl *Client) PullCommand(ctx context.Context, args ...string) *exec.Cmd {
+	binary, err := Binary()
+	cmd := exec.CommandContext(ctx, binary, append([]string{"pull"}, args...)...)
+	if cmd.Env = cl.Command(ctx, "hf").Env; err != nil {
+		cmd.Err = err
+	}
+	return cmd
+}
+
+// Pull runs `granary pull`, and returns as HF does.
+func (cl *Client) Pull(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	return output(cl.PullCommand(ctx, args...))
+}
