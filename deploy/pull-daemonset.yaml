@@ -1,0 +1,45 @@
+# Keeps a tag of one model in /var/lib/granary-pull on every node. See docs/pull.md.
+# First: kubectl create secret generic granary-pull --from-literal=token=hf_...
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: granary-pull
+spec:
+  selector:
+    matchLabels: {app: granary-pull}
+  template:
+    metadata:
+      labels: {app: granary-pull}
+    spec:
+      automountServiceAccountToken: false
+      # This pulls once, so that a pod is ready only when its node has the model.
+      initContainers:
+        - name: first
+          image: &image registry.example.com/granary:latest # any image with the binary and CA certificates
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json]
+          env: &env
+            - {name: HF_ENDPOINT, value: "https://hub.example.com"}
+            - {name: HF_HUB_CACHE, value: /models}
+            - {name: HF_TOKEN_PATH, value: /secret/token} # a new token is taken up without a restart
+          volumeMounts: &mounts
+            - {name: models, mountPath: /models}
+            - {name: secret, mountPath: /secret, readOnly: true}
+          securityContext: &security
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          resources: &resources
+            requests: {cpu: 100m, memory: 512Mi}
+      containers:
+        - name: follow
+          image: *image
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, --follow]
+          env: *env
+          volumeMounts: *mounts
+          securityContext: *security
+          resources: *resources
+      volumes:
+        - name: models
+          hostPath: {path: /var/lib/granary-pull, type: DirectoryOrCreate}
+        - name: secret
+          secret: {secretName: granary-pull}
