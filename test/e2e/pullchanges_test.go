@@ -187,7 +187,7 @@ func TestThePullAPIOpensOnlyWhatTheCallerCanRead(t *testing.T) {
 	shared := alice.push("alice/public", hubclient.Bytes("w.bin", whole[:mib])).Files
 	sumOf := func(entries []hubclient.Entry) string { return entries[len(entries)-1].LFS.OID }
 	ask := func(u tenant, repo string, held bool, sum string) (recipe.Recipe, error) {
-		body, err := u.send(u.API("", http.MethodPost, "/api/pull/model/"+repo+"/recipes", recipe.Request{Files: []string{sum}, Held: held}))
+		body, err := u.send(u.API("", http.MethodGet, "/api/pull/model/"+repo+"/recipes?"+recipe.Request{Files: []string{sum}, Held: held}.Query(), nil))
 		if err != nil {
 			return recipe.Recipe{}, err
 		}

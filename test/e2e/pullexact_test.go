@@ -314,7 +314,7 @@ func TestAPullStartsAgainIfAFileIsStoredAnew(t *testing.T) {
 	files.publish(t, c, repo)
 	var recipes atomic.Int64
 	newPuller(t, c, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		if r.Method == http.MethodPost {
+		if strings.HasSuffix(r.URL.Path, "/recipes") {
 			recipes.Add(1)
 		}
 		if isPart(r) && recipes.Load() == 1 { // the first recipe names a bundle that the file no longer has

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,18 +21,23 @@ import (
 const (
 	// Tiny is the size up to which a file may have no recipe. Such files are fetched whole.
 	Tiny = 4 << 10
-	// MaxAsked is the most files that one Request names.
-	MaxAsked = 256
+	// MaxAsked is the most files that one Request names, which keeps its URL under 5 KiB.
+	MaxAsked = 64
 )
 
 // Request asks for recipes. The answer is one after another, in the same order.
 type Request struct {
-	Files []string `json:"files"` // SHA-256s
+	Files []string // SHA-256s
 	// Held means that the caller holds the files. They may then be in any repository that it can
 	// read, and one that is not gets an empty recipe.
-	Held bool `json:"held,omitempty"`
+	Held bool
 	// Outline asks for Bundles alone, which is enough to tell whether two files can share bytes.
-	Outline bool `json:"outline,omitempty"`
+	Outline bool
+}
+
+// Query is the request as a URL's query.
+func (r Request) Query() string {
+	return fmt.Sprintf("held=%t&outline=%t&files=%s", r.Held, r.Outline, strings.Join(r.Files, ","))
 }
 
 // BundleID is the first half of a bundle's hash.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,10 +33,9 @@ const (
 )
 
 func (c *call) recipes() error {
-	var req recipe.Request
-	if err := api.ReadJSON(c.w, c.Request, 128*recipe.MaxAsked, &req); err != nil {
-		return err
-	}
+	query := c.Request.URL.Query()
+	req := recipe.Request{Files: strings.SplitN(query.Get("files"), ",", recipe.MaxAsked+1),
+		Held: api.Flag(query.Get("held")), Outline: api.Flag(query.Get("outline"))}
 	if len(req.Files) > recipe.MaxAsked {
 		return api.Invalid("a request can name at most %d files", recipe.MaxAsked)
 	}
@@ -58,7 +58,7 @@ func (c *call) recipes() error {
 		} else if bodies[i], err = c.recipe(ctx, f); err != nil {
 			return err
 		}
-		return memory.Begin(ctx, int64(len(bodies[i])))
+		return memory.Use(ctx, int64(len(bodies[i])))
 	}); err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTime)
 		defer cancel()
 		need := buildMemory(f)
-		if err := memory.Begin(ctx, need); err != nil {
+		if err := memory.Use(ctx, need); err != nil {
 			return nil, err
 		}
 		defer memory.Done(ctx, need)

@@ -41,7 +41,7 @@ func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader) *Server {
 
 // Register adds the API to a gateway's public routes.
 func (s *Server) Register(mux *http.ServeMux) {
-	mux.Handle("POST "+Prefix+"/recipes", s.route((*call).recipes))
+	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"granary/internal/format/recipe"
-	"granary/internal/must"
 )
 
 // maxAnswer bounds an answer that is read whole.
@@ -139,7 +138,7 @@ func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Reci
 		patience = Brief // a pull can do without them
 	}
 	var body []byte
-	err := c.Call(ctx, patience, c.PullPath("/recipes"), must.Get(json.Marshal(req)), whole(&body))
+	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()), nil, whole(&body))
 	recipes := make([]recipe.Recipe, len(req.Files))
 	for i := 0; i < len(recipes) && err == nil; i++ {
 		recipes[i], body, err = recipe.Parse(body)
