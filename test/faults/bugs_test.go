@@ -7,6 +7,7 @@ var noChunkCheck = edit{"t.table.Scan(off, part, edge); err != nil {", "t.table.
 var plantedBugs = []struct {
 	name    string
 	breaks  Promise
+	orGone  bool // it loses files, which a client may meet before a recovery does
 	restore bool // only a run with a restore can show it
 	edits   []edit
 }{
@@ -63,7 +64,7 @@ var plantedBugs = []struct {
 	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
 		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
 		{"case !seen.fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
-	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
+	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, orGone: true, edits: []edit{
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},

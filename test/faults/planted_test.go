@@ -44,7 +44,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			cluster.Must(t, err)
 			defer c.Close()
 			result, err := Run(t.Context(), c, plan, func(string, ...any) {})
-			i := slices.IndexFunc(result.Violations, func(v Violation) bool { return v.Promise == bug.breaks })
+			i := slices.IndexFunc(result.Violations, func(v Violation) bool {
+				return v.Promise == bug.breaks || bug.orGone && v.Promise == KeepsUsed
+			})
 			if i < 0 {
 				t.Fatalf("promise %d seems to hold: %.1000v, %v", bug.breaks, result.Violations, err)
 			}
