@@ -22,7 +22,7 @@ type simCmd struct {
 	Reset      simReset      `cmd:"" help:"Return nodes to the settings given to 'up'."`
 	Partition  simPartition  `cmd:"" help:"Cut nodes off from others. Cuts add up, and outlive restarts of nodes."`
 	Heal       simHeal       `cmd:"" help:"End every partition."`
-	DropCaches simDropCaches `cmd:"" help:"Make every gateway forget its cached data."`
+	DropCaches simDropCaches `cmd:"" help:"Make every gateway forget its cached data, and every stager its kept copies."`
 	Stats      simStats      `cmd:"" help:"Print what each live host has counted since it started, as JSON."`
 }
 

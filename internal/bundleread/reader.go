@@ -1,5 +1,5 @@
-// Package bundleread reads a generation from where it is stored: a staged copy, or else
-// any ten shards. Every byte that it hands over has been checked against the chunk table.
+// Package bundleread reads a generation from where it is stored: a staged copy, a kept one, or
+// else any ten shards. Every byte that it hands over has been checked against the chunk table.
 //
 // A read is widened to whole frames, since only those can be checked. A frame that comes
 // out of its shards wrong is rebuilt from other sets of ten. Damaged pieces are reported
@@ -18,6 +18,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
+	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -32,6 +33,9 @@ var (
 
 // Reader reads generations. It is safe for concurrent use.
 type Reader struct {
+	// Kept is its client for kept copies. Share it, so that all work learns which keepers have failed.
+	Kept *kept.Client
+
 	cluster *remote.Client
 	store   piece.Client
 	fleet   *shardio.Fleet
@@ -51,6 +55,7 @@ const (
 // New returns a Reader.
 func New(c *remote.Client, f *shardio.Fleet) *Reader {
 	return &Reader{
+		Kept:    kept.NewClient(c.RPC, c.Roster),
 		cluster: c, store: piece.Client{RPC: c.RPC}, fleet: f, telling: make(chan struct{}, 8),
 		records: newRecent[uint64, storage.Generation](recordsKept),
 		tables:  newRecent[bundle.Ref, bundle.Table](tablesKept),
@@ -168,6 +173,9 @@ func (r *Reader) try(ctx context.Context, g storage.Generation, t *target) error
 	}
 	if !g.Placed && len(g.Shards) == 0 {
 		return err
+	}
+	if r.fromKept(ctx, t) == nil {
+		return nil
 	}
 	return r.fromShards(ctx, g, t)
 }

@@ -49,6 +49,7 @@ type Store struct {
 	fs       vfs.FS
 	root     string
 	folder   *Folder // nil if the store neither checks nor writes a stamp
+	tenant   Tenant
 	capacity int64
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
 
@@ -75,7 +76,7 @@ func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, erro
 	if capacity <= 0 {
 		capacity = math.MaxInt64
 	}
-	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, capacity: capacity, idle: 30 * time.Second}
+	s := &Store{fs: fsys, root: filepath.Join(dir, formatDir), folder: folder, tenant: noTenant{}, capacity: capacity, idle: 30 * time.Second}
 	if err := s.load(); errors.Is(err, ErrForeign) {
 		return nil, err
 	} else if err != nil {
@@ -99,7 +100,7 @@ func (s *Store) health() (rpc.Health, error) {
 	if err != nil {
 		return rpc.Health{}, err
 	}
-	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+int64(disk.AvailBytes)),
+	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+s.tenant.Size()+int64(disk.AvailBytes)),
 		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0, Supports: rpc.Supported}, nil
 }
 
@@ -138,6 +139,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	s.tenant.GiveWay()
 	tmp := filepath.Join(s.tmp(boot), strconv.FormatUint(rand.Uint64(), 16))
 	size, err := s.write(tmp, p, body)
 	if err == nil {
@@ -258,6 +260,7 @@ func (s *Store) Open(n Name) (*os.File, error) {
 // Delete removes pieces. One that is not there is no error.
 func (s *Store) Delete(names ...Name) error {
 	for _, n := range names {
+		s.tenant.Take(n)
 		if err := s.remove(n); err != nil {
 			return err
 		}
@@ -270,13 +273,21 @@ func (s *Store) remove(n Name) error {
 	if f, err := s.fs.Open(s.path(n)); err == nil {
 		defer f.Close()
 	}
+	if err := s.release(n, s.fs.Remove); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// release has dispose take a piece's file away, and gives back its room.
+func (s *Store) release(n Name, dispose func(path string) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.follow(); err != nil {
 		return err
 	}
 	freed := s.charged(n)
-	if err := s.fs.Remove(s.path(n)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := dispose(s.path(n)); err != nil {
 		return err
 	}
 	s.held = max(s.held-freed, 0)

@@ -15,6 +15,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
+	"granary/internal/pool"
 	"granary/internal/shardio"
 )
 
@@ -60,7 +61,7 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[stor
 	g := job.Generation
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
-	stored, release := borrow(g.Ref.Len())
+	stored, release := pool.Bytes(g.Ref.Len())
 	defer release()
 	err := s.bundles.Stored(ctx, g.Ref, stored)
 	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
@@ -122,7 +123,7 @@ func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at storage.Lo
 		return err
 	}
 	defer body.Close()
-	stored, release := borrow(g.Ref.Len())
+	stored, release := pool.Bytes(g.Ref.Len())
 	defer release()
 	return bundle.ReadStored(g.Ref, body, stored)
 }

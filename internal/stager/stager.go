@@ -1,5 +1,6 @@
 // Package stager is the role that holds bundles until they are placed. It is a
 // piece store, and it runs the leader's jobs: placing, copying, repair and audits.
+// Its idle room holds the copies of package kept.
 //
 // A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces
 // under its name, records the receipts, and deletes the pieces that this condemns. A job
@@ -26,6 +27,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/kept"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 )
@@ -46,6 +48,7 @@ type Config struct {
 type Stager struct {
 	Config
 	store   *piece.Store
+	shelf   *kept.Shelf
 	stores  piece.Client
 	fleet   *shardio.Fleet
 	bundles *bundleread.Reader
@@ -68,12 +71,17 @@ func New(cfg Config) (*Stager, error) {
 		return nil, err
 	}
 	f, room := shardio.New(cfg.Cluster), max(cmp.Or(cfg.Memory, 2<<30)/2, 1)
-	return &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
-		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}, nil
+	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
+		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]leaderapi.Ticket{}}
+	s.shelf = kept.NewShelf(st, s.keeps)
+	return s, nil
 }
 
-// Register adds the store's routes.
-func (s *Stager) Register(mux *http.ServeMux) { s.store.Register(mux) }
+// Register adds the routes of the store and the shelf.
+func (s *Stager) Register(mux *http.ServeMux) {
+	s.store.Register(mux)
+	s.shelf.Register(mux)
+}
 
 // Ready fails while the stager's folder is unusable, or belongs to another node.
 func (s *Stager) Ready() error {
@@ -99,6 +107,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.reached = time.Now()
 	s.work.Go(func() { s.watchHosts(ctx) })
 	s.work.Go(func() { s.watchDisk(ctx) })
+	s.work.Go(func() { s.watchShelf(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {

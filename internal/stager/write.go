@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +18,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
 	"granary/internal/piece"
+	"granary/internal/pool"
 	"granary/internal/shardio"
 )
 
@@ -97,10 +99,15 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	if job.Kind == leaderapi.Copy && len(g.Copies) == 0 || job.Kind != leaderapi.Copy && len(indexes) == 0 {
 		return shardio.Placement{}, nil
 	}
-	stored, release := borrow(g.Ref.Len())
+	stored, release := pool.Bytes(g.Ref.Len())
 	defer release()
 	if err := s.load(ctx, g, stored, result); err != nil {
 		return shardio.Placement{}, err
+	}
+	if job.Kind == leaderapi.Place {
+		var offering sync.WaitGroup
+		defer offering.Wait()
+		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
 	}
 	if job.Kind != leaderapi.Copy {
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"granary/internal/dev/sim"
 	"granary/internal/gateway"
+	"granary/internal/kept"
 	"granary/internal/node"
 	"granary/internal/rpc"
 )
@@ -68,9 +70,16 @@ func (s *Sim) Reset(ctx context.Context, names []string) error {
 	return err
 }
 
-// DropCaches makes the live gateways forget their cached data.
+// DropCaches makes the live gateways forget their cached data, and the live stagers their kept copies.
 func (s *Sim) DropCaches(ctx context.Context) error {
 	_, err := callLive(ctx, s, []string{"gateway"}, gateway.DropCache, struct{}{})
+	if err != nil {
+		return err
+	}
+	_, err = callLive(ctx, s, []string{"stager"}, kept.Drop, struct{}{})
+	if rpc.Status(err) == http.StatusNotFound {
+		return nil // a stager of the first release keeps nothing
+	}
 	return err
 }
 

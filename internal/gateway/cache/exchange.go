@@ -70,6 +70,7 @@ func (s span) check() error {
 type pagesRequest struct {
 	Span     span
 	HeldOnly bool // the gateway must not fetch pages that it lacks
+	AtOnce   bool // as in reader
 }
 
 // Register adds the routes that other gateways call.
@@ -89,7 +90,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	}
 	s := req.Span
 	reader := c.newReader(s.Ref, s.First, s.End)
-	reader.summing = r.URL.Path == summedPagesPath
+	reader.summing, reader.atOnce = r.URL.Path == summedPagesPath, req.AtOnce
 	out := newRecordWriter(w, reader.summing)
 	defer out.close()
 	if req.HeldOnly {
@@ -158,7 +159,7 @@ func (o *recordWriter) close() {
 }
 
 // read fills pages from another gateway, checks each, and calls done with its edges.
-func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
+func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
 		return errNotHeld
 	}
@@ -172,7 +173,7 @@ func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly, atOnce})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type fill struct {
 	check pageCheck
 	from  []lender // to try before the origin
 	pages []*page  // still to load; the fill has a pin on each
+
+	atOnce bool // as in reader
 }
 
 const (
@@ -56,7 +58,7 @@ func (f *fill) fetch() (err error) {
 	}
 	for _, s := range f.from {
 		err := f.try(turns, func(ctx context.Context, done func(bundle.Edges)) error {
-			return f.peers.read(ctx, s, f.check, f.pages, done)
+			return f.peers.read(ctx, s, f.atOnce, f.check, f.pages, done)
 		}, fromPeer)
 		if err == nil || errors.Is(err, bundleread.ErrGone) {
 			return err

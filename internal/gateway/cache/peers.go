@@ -33,6 +33,9 @@ type share struct {
 
 const pagesPerShare = 16
 
+// ShareLen is how much of a body has one owner.
+const ShareLen = pagesPerShare * PageLen
+
 // shareOf returns the share of a page. The table belongs to the first share.
 func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
 

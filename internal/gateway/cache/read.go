@@ -40,29 +40,65 @@ func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(
 	}
 	spare := spares.Get()
 	defer spares.Put(spare)
-	split := spare[:0] // the start of frame from, when it lies across two pages
-	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error {
-		if len(split) > 0 {
-			whole := t.Offset(from+1) - t.Offset(from)
-			n := min(whole-len(split), len(b))
-			if split, b = append(split, b[:n]...), b[n:]; len(split) < whole {
-				return nil
-			}
-			if err := fn(split); err != nil {
-				return err
-			}
-			from++
-		}
-		start := t.Offset(from)
-		for from < to && t.Offset(from+1)-start <= len(b) {
-			from++
-		}
-		n := t.Offset(from) - start
-		if split = append(split[:0], b[n:]...); n == 0 {
+	j := Joiner{split: spare[:0]}
+	j.Seek(t, t.Offset(from))
+	return c.Bytes(ctx, ref, t.Offset(from), t.Offset(to), func(b []byte) error { return j.Join(b, fn) })
+}
+
+// Joiner turns consecutive runs of a body, cut anywhere, into runs of whole frames.
+type Joiner struct {
+	table bundle.Table
+	chunk int    // the first that has not been passed on
+	split []byte // the start of its frame, when that lies across two runs
+}
+
+// Seek says where the next run lies: at the start of a frame, or where the last run ended.
+func (j *Joiner) Seek(t bundle.Table, off int) { j.table, j.chunk = t, t.ChunkAt(off) }
+
+// Join passes fn the frames that end within b.
+func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
+	t := j.table
+	if len(j.split) > 0 {
+		whole := t.Offset(j.chunk+1) - t.Offset(j.chunk)
+		n := min(whole-len(j.split), len(b))
+		if j.split, b = append(j.split, b[:n]...), b[n:]; len(j.split) < whole {
 			return nil
 		}
-		return fn(b[:n])
+		if err := fn(j.split); err != nil {
+			return err
+		}
+		j.chunk++
+	}
+	start := t.Offset(j.chunk)
+	j.chunk = t.ChunkAt(start + len(b))
+	n := t.Offset(j.chunk) - start
+	if j.split = append(j.split[:0], b[n:]...); n == 0 {
+		return nil
+	}
+	return fn(b[:n])
+}
+
+// Load fills dst with the body's bytes from off. However little memory is free, it fetches all
+// that is missing in one read for each share, so the caller must bound how much it loads at once.
+func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
+	r := c.newReader(ref, off/PageLen, pagesIn(off+len(dst)))
+	r.atOnce = true
+	return r.stream(ctx, off, off+len(dst), func(p part) error {
+		dst = dst[copy(dst, p.data):]
+		return nil
 	})
+}
+
+// Holds reports whether this gateway has bytes [off, end) of the body, or is fetching them.
+func (c *Cache) Holds(ref bundle.Ref, off, end int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := off / PageLen; i < pagesIn(end); i++ {
+		if !c.holds(keyOf(ref, i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // Prefetch loads chunks [from, to), and returns when they have arrived.
@@ -81,7 +117,7 @@ func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
 	var runs []span // ranges are joined where their pages touch, to be fetched together
 	for off, end := range ranges {
 		first, end := off/PageLen, pagesIn(end)
-		if len(runs) == 0 && c.cached(keyOf(ref, end-1)) {
+		if len(runs) == 0 && c.Holds(ref, (end-1)*PageLen, end*PageLen) {
 			return
 		}
 		if n := len(runs); n > 0 && first <= runs[n-1].End {
@@ -102,12 +138,6 @@ func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
 		}
 		c.mu.Unlock()
 	}
-}
-
-func (c *Cache) cached(k key) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.holds(k)
 }
 
 func (c *Cache) tableWith(ctx context.Context, ref bundle.Ref, from, to int) (bundle.Table, error) {

@@ -28,6 +28,7 @@ type reader struct {
 	exposing   bool     // its parts have extents
 	summing    bool     // its parts have checksums
 	heldOnly   bool     // it neither starts a fill nor waits for one
+	atOnce     bool     // its fills may take a whole share, whatever is pinned
 	holder     rpc.Peer // a gateway that is known to have the pages, if any
 }
 
@@ -180,7 +181,13 @@ func (p *page) await(ctx context.Context) error {
 }
 
 // window is how many pages one fill may take: half of what is left to pin. The caller holds mu.
-func (r *reader) window() int { return int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen) }
+func (r *reader) window() int {
+	window := int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen)
+	if r.atOnce {
+		return max(window, pagesPerShare)
+	}
+	return window
+}
 
 // readAhead starts a fill for the next missing pages, once they are closer than a window. The caller holds mu.
 func (r *reader) readAhead(i int) {
@@ -202,7 +209,7 @@ func (r *reader) readAhead(i int) {
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
 	first, owned := shareOf(r.ref, i), r.owns(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, from: r.peers.lenders(first, r.holder)}
+	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder)}
 	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
 		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break

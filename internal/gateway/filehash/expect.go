@@ -21,7 +21,6 @@ const (
 	guessesAtOnce = 512 // one user can have half of them
 	guessFor      = 10 * time.Minute
 	tellWithin    = 5 * time.Second
-	termsAtOnce   = 48
 )
 
 // guess runs job in the background, unless the user has too many running. It does not wait for memory.
@@ -65,8 +64,8 @@ type expected struct {
 const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 
 // Expect notes that a client is about to chunk files of these sizes. Meanwhile the hub loads the
-// head's chunk tables, for dedup answers. It also loads each likely previous version into the
-// cache of its home, for the SHA-256.
+// head's chunk tables, for dedup answers. It also tells the home of each likely previous version.
+// It loads none of their bytes, since any of the files may turn out to be unchanged.
 func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return
@@ -76,8 +75,6 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 		if err != nil {
 			return err
 		}
-		// The tables go first, because the client is about to wait for them, and on the hosts they would
-		// queue behind the data.
 		previous := predecessors(head, sizes)
 		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
 			return err
@@ -125,28 +122,11 @@ func predecessors(head []files.Located, sizes []int64) (picked []files.Located) 
 }
 
 func (s *Hasher) expectHere(_ context.Context, e expectation) (struct{}, error) {
-	type run struct {
-		ref        bundle.Ref
-		start, end int
-	}
-	var runs []run
-	room := s.CacheSize / 2
 	for _, f := range e.Files {
-		l := f.Version.Layout
-		if f.SameSize && l.Size() >= s.followFrom {
+		if l := f.Version.Layout; f.SameSize && l.Size() >= s.followFrom {
 			s.follow(followerID{e.Flow, f.Version.SHA256}, l)
 		}
-		l = l.Cover(0, room).Layout
-		room -= l.Size()
-		for _, t := range l.Terms {
-			runs = append(runs, run{l.Refs[t.Bundle], int(t.Start), int(t.End)})
-		}
 	}
-	s.guess(e.Flow.User, func(ctx context.Context) error {
-		return parallel.For(ctx, len(runs), termsAtOnce, func(ctx context.Context, i int) error {
-			return s.Cache.Prefetch(ctx, runs[i].ref, runs[i].start, runs[i].end)
-		})
-	})
 	return struct{}{}, nil
 }
 

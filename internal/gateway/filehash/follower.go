@@ -58,7 +58,7 @@ func (s *Hasher) follow(id followerID, previous fileread.Layout) {
 	}
 	go func() {
 		defer cancel()
-		_ = f.run(ctx, s, id.previous, previous) // what it has hashed so far stays useful
+		_ = f.run(ctx, s, id, previous) // what it has hashed so far stays useful
 		close(f.done)
 		if clock.Sleep(ctx, followIdle) == nil {
 			s.followers.remove(id, f)
@@ -66,7 +66,7 @@ func (s *Hasher) follow(id followerID, previous fileread.Layout) {
 	}()
 }
 
-func (f *follower) run(ctx context.Context, s *Hasher, sum catalog.SHA256, previous fileread.Layout) error {
+func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous fileread.Layout) error {
 	p := newSplicer(previous.Refs)
 	err := s.Files.EachTerm(ctx, previous, func(i int, table bundle.Table) error {
 		p.addOld(previous.Terms[i], table)
@@ -86,10 +86,10 @@ func (f *follower) run(ctx context.Context, s *Hasher, sum catalog.SHA256, previ
 			continue
 		}
 		if f.guess = p.guess; f.digest == nil {
-			trail, _ := s.trails.Get(sum)
+			trail, _ := s.trails.Get(id.previous)
 			f.digest = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
 		}
-		err = s.advance(ctx, f.digest, f.guess, "ahead")
+		err = s.advance(ctx, id.flow, f.digest, f.guess, "ahead")
 	}
 	return err
 }

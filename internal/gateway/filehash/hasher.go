@@ -6,7 +6,8 @@
 //   - A large file is hashed at the home of its previous version. A file's home is the gateway that
 //     hashed it, whose cache is likely to hold its bytes still (spread.go).
 //   - Hashing resumes from a state that was saved while a file with the same start was hashed (sha256.go).
-//   - When a client announces its files, their likely previous versions are loaded (expect.go).
+//   - When a client announces its files, the chunk tables of their likely previous versions are loaded (expect.go).
+//   - Idle staging is told what the next push will read, and what none will (advise.go).
 //   - A large file that is edited in place is hashed while it is still being uploaded (follower.go).
 //
 // A saved state is used only as far as the chunks' hashes prove that the bytes are the same, so a
@@ -27,6 +28,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
+	"granary/internal/kept"
 	"granary/internal/must"
 )
 
@@ -43,14 +45,17 @@ type Config struct {
 	Cache     *cache.Cache
 	Files     *fileread.Reader
 	Dedup     *dedup.Finder
+	Kept      *kept.Client
 	CacheSize int64
-	// Memory sizes the work that is done on a guess, which takes half of it at most.
+	// Memory sizes the work that is done on a guess, which takes half of it at most. The
+	// other half is for reading ahead of the hash.
 	Memory int64
 }
 
 // Hasher is one gateway's part in hashing files.
 type Hasher struct {
 	Config
+	scanner     *fileread.Scanner
 	hashing     *semaphore.Weighted // counts files
 	trails      *lru.Cache[catalog.SHA256, []mark]
 	guessing    *fair.Pool // counts background jobs
@@ -63,7 +68,8 @@ type Hasher struct {
 func New(cfg Config) *Hasher {
 	quarter := max(cfg.Memory, 64<<20) / 4
 	return &Hasher{
-		Config: cfg,
+		Config:  cfg,
+		scanner: fileread.NewScanner(cfg.Files, cfg.Kept, cfg.Cluster.Roster, 2*quarter),
 		// More files than cores are hashed at once, since one that is not cached mostly waits.
 		hashing:     semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
 		trails:      must.Get(lru.New[catalog.SHA256, []mark](maxTrails)),

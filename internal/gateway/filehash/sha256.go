@@ -111,7 +111,7 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	consider(req.Previous.Layout, trail)
 
 	sumBytes.WithLabelValues("skipped").Add(float64(h.offset))
-	if err := s.advance(ctx, h, req.File, "after"); err != nil {
+	if err := s.advance(ctx, req.Flow, h, req.File, "after"); err != nil {
 		return sum, err
 	}
 	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= largeFile {
@@ -122,13 +122,13 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 
 // advance feeds h the rest of l. After an error h has still been fed only a prefix of l, so it
 // stays usable.
-func (s *Hasher) advance(ctx context.Context, h *digest, l fileread.Layout, when string) error {
+func (s *Hasher) advance(ctx context.Context, flow upload.Flow, h *digest, l fileread.Layout, when string) error {
 	if err := s.hashing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.hashing.Release(1)
 	from := h.offset
-	err := s.Files.Copy(ctx, h, l, from, l.Size())
+	err := s.scanner.Scan(ctx, flow.Repo, h, l, from, l.Size())
 	sumBytes.WithLabelValues(when).Add(float64(h.offset - from))
 	return err
 }

@@ -24,7 +24,11 @@ import (
 // Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash
 // fixes its bytes, so one that was hashed before, by anyone, is not read again. The others go to
 // the home of their previous version, which has most of their bytes.
-func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Located) error {
+func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Located) (err error) {
+	hashed := make(chan bool, 1)
+	defer func() { hashed <- err == nil }()
+	s.advise(to, fileList, hashed)
+
 	const hashesPerQuery = 4096
 	var unknown []*files.Located
 	for batch := range slices.Chunk(fileList, hashesPerQuery) {

@@ -2,17 +2,17 @@
 //
 // A file is a list of terms, each a run of chunks in one bundle. The catalog holds a short list
 // itself; a long one is stored in bundles, like a file's bytes. Layout and Cover do the arithmetic
-// on terms and no I/O. Reader fetches term lists, chunk tables and bytes.
+// on terms and no I/O. Reader fetches term lists, chunk tables and bytes. Scanner reads for the
+// SHA-256 check of a push, and passes the cache by where it can.
 package fileread
 
 import (
-	"sync/atomic"
-
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -68,15 +68,22 @@ func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset,
 	if err != nil {
 		return err
 	}
-	return r.copyWith(ctx, w, l, offset, offset+length, r.decodeInStep)
+	return r.copyWith(ctx, w, l, offset, offset+length, decodeInStep, r.frames)
 }
 
 // Copy writes bytes [from, to) to w. Fetching, decoding and writing overlap.
 func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64) error {
-	return r.copyWith(ctx, w, l, from, to, r.decodeAhead)
+	return r.copyWith(ctx, w, l, from, to, decodeAhead, r.frames)
 }
 
-func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode func(context.Context, Layout, func([]byte) error) error) error {
+type (
+	// A framer passes fn the frames of a layout, whole and in order.
+	framer func(ctx context.Context, l Layout, fn func(frames []byte) error) error
+	// A decoder passes write the bytes of those frames.
+	decoder func(ctx context.Context, l Layout, frames framer, write func([]byte) error) error
+)
+
+func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode decoder, frames framer) error {
 	if from == to {
 		return nil
 	}
@@ -93,7 +100,7 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 		}
 	}
 	left := to - from
-	err := decode(ctx, l, func(block []byte) error {
+	err := decode(ctx, l, frames, func(block []byte) error {
 		part := block[min(skip, len(block)):]
 		part = part[:min(int64(len(part)), left)]
 		skip, left = skip-min(skip, len(block)), left-int64(len(part))
@@ -108,14 +115,14 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 
 // decodeInStep decodes and writes in turn. It uses only half a block, since a slow client holds
 // that for as long as it likes.
-func (r *Reader) decodeInStep(ctx context.Context, l Layout, write func([]byte) error) error {
+func decodeInStep(ctx context.Context, l Layout, frames framer, write func([]byte) error) error {
 	only := blocks.Get()
 	defer blocks.Put(only)
-	return r.decode(ctx, l, only[:0:blockLen/2], func(block []byte) ([]byte, error) { return block[:0], write(block) })
+	return decodeBlocks(ctx, l, frames, only[:0:blockLen/2], func(block []byte) ([]byte, error) { return block[:0], write(block) })
 }
 
 // decodeAhead decodes in a goroutine of its own, a few blocks ahead of write.
-func (r *Reader) decodeAhead(ctx context.Context, l Layout, write func([]byte) error) (err error) {
+func decodeAhead(ctx context.Context, l Layout, frames framer, write func([]byte) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	decoded := make(chan []byte, blocksAhead)
 	var g errgroup.Group
@@ -123,7 +130,7 @@ func (r *Reader) decodeAhead(ctx context.Context, l Layout, write func([]byte) e
 		defer close(decoded)
 		next := blocks.Get()
 		defer func() { blocks.Put(next) }()
-		return r.decode(ctx, l, next[:0], func(block []byte) ([]byte, error) {
+		return decodeBlocks(ctx, l, frames, next[:0], func(block []byte) ([]byte, error) {
 			select {
 			case decoded <- block:
 				next = blocks.Get()
@@ -144,41 +151,48 @@ func (r *Reader) decodeAhead(ctx context.Context, l Layout, write func([]byte) e
 	return cmp.Or(err, g.Wait())
 }
 
-// decode fills block with the layout's bytes, and swaps it for an empty one whenever it is full.
-func (r *Reader) decode(ctx context.Context, l Layout, block []byte, swap func(full []byte) ([]byte, error)) error {
+// decodeBlocks fills block with the layout's bytes, and swaps it for an empty one whenever it is full.
+func decodeBlocks(ctx context.Context, l Layout, frames framer, block []byte, swap func(full []byte) ([]byte, error)) error {
+	d := xet.Decoders.Get()
+	defer xet.Decoders.Put(d)
+	err := frames(ctx, l, func(frames []byte) error {
+		for len(frames) > 0 {
+			h, err := xet.ParseFrameHeader(frames)
+			if err != nil {
+				return err
+			}
+			if len(block)+h.Size > cap(block) {
+				if block, err = swap(block); err != nil {
+					return err
+				}
+			}
+			if block, err = d.Append(block, frames[:h.Len]); err != nil {
+				return err
+			}
+			frames = frames[h.Len:]
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = swap(block)
+	}
+	return err
+}
+
+// frames is the framer that reads through the cache.
+func (r *Reader) frames(ctx context.Context, l Layout, fn func(frames []byte) error) error {
 	r.readers.Add(1)
 	defer r.readers.Add(-1)
 	ahead, stop := context.WithCancel(ctx)
 	defer stop()
 	consumed := r.readAhead(ahead, l)
-	d := xet.Decoders.Get()
-	defer xet.Decoders.Put(d)
 	for _, t := range l.Terms {
-		err := r.cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), func(frames []byte) error {
-			for len(frames) > 0 {
-				h, err := xet.ParseFrameHeader(frames)
-				if err != nil {
-					return err
-				}
-				if len(block)+h.Size > cap(block) {
-					if block, err = swap(block); err != nil {
-						return err
-					}
-				}
-				if block, err = d.Append(block, frames[:h.Len]); err != nil {
-					return err
-				}
-				frames = frames[h.Len:]
-			}
-			return nil
-		})
-		if err != nil {
+		if err := r.cache.Read(ctx, l.Refs[t.Bundle], int(t.Start), int(t.End), fn); err != nil {
 			return err
 		}
 		consumed()
 	}
-	_, err := swap(block)
-	return err
+	return nil
 }
 
 // readAhead loads terms into the cache shortly before a reader needs them, until ctx ends. The

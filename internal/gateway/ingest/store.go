@@ -17,6 +17,7 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
+	"granary/internal/kept"
 	"granary/internal/rpc"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	Cluster *remote.Client
 	Staging *upload.Writer
 	Cache   *cache.Cache
+	Kept    *kept.Client
 	Secret  rpc.Secret
 	// CacheSize is the size of Cache, which limits how much is read ahead.
 	CacheSize int64
@@ -53,7 +55,7 @@ func New(cfg Config) *Store {
 	reader := fileread.New(cfg.Cache, cfg.CacheSize)
 	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
 	return &Store{cfg, reader, finder, filehash.New(filehash.Config{
-		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
+		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, Kept: cfg.Kept, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
 	})}
 }
 

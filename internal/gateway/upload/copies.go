@@ -95,7 +95,7 @@ type event struct {
 
 // race returns errNoRoom, or calls reserved and sends the copies.
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
-	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(), send: make(chan struct{}),
+	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(put.Name.Gen), send: make(chan struct{}),
 		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
 	r.events = make(chan event, 2*len(r.spares))
 	ctx, cancel := context.WithCancel(ctx)

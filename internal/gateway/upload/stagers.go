@@ -11,6 +11,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/hedge"
+	"granary/internal/kept"
 )
 
 // stagers ranks the stagers by what this gateway has seen of them.
@@ -31,8 +32,10 @@ func newStagers(c *remote.Client) *stagers {
 		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
 }
 
-// ranked lists the stagers that may take a copy, best first.
-func (s *stagers) ranked() []remote.Member {
+// ranked lists the stagers that may take a copy, best first. The generation's keeper comes first
+// unless it has failed, since it can then keep its copy with a rename.
+func (s *stagers) ranked(gen uint64) []remote.Member {
+	keeper, _ := kept.Keeper(s.cluster.Roster(), gen)
 	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	s.mu.Lock()
@@ -43,6 +46,8 @@ func (s *stagers) ranked() []remote.Member {
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
 		if !m.Up || now.Before(s.shunned[m.ID]) {
 			cost += 1 << 50
+		} else if m.ID == keeper.ID {
+			return -1
 		}
 		return cost
 	}

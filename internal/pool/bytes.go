@@ -1,4 +1,4 @@
-package stager
+package pool
 
 import (
 	"math/bits"
@@ -12,15 +12,15 @@ import (
 // buffers has a pool for each size. There are four sizes to each doubling, so a buffer is at most a quarter too long.
 var buffers [33][4]sync.Pool
 
-// borrow returns n bytes that may hold old data. They are reused because fresh memory costs a page fault for every 4 KiB.
-func borrow(n int64) (buf []byte, release func()) {
+// Bytes returns n bytes that may hold old data. They are reused because fresh memory costs a page fault for every 4 KiB.
+func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8
-	pool := &buffers[shift][steps-5]
-	held, ok := pool.Get().(*[]byte)
+	idle := &buffers[shift][steps-5]
+	held, ok := idle.Get().(*[]byte)
 	if !ok {
 		held = new(make([]byte, steps<<shift))
 		_ = unix.Madvise(*held, linux.HugePages) // only a hint
 	}
-	return (*held)[:n], func() { pool.Put(held) }
+	return (*held)[:n], func() { idle.Put(held) }
 }

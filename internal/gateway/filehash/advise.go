@@ -1,0 +1,130 @@
+package filehash
+
+import (
+	"context"
+	"slices"
+
+	"granary/internal/catalog/files"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/upload"
+	"granary/internal/kept"
+)
+
+// advise tells the keepers which pages the pushed files have, and which only the files that they
+// replace had. It looks at the head at once, before a commit can move it, and then waits for hashed.
+func (s *Hasher) advise(to upload.Target, pushed []*files.Located, hashed <-chan bool) {
+	layouts := make([]fileread.Layout, len(pushed))
+	for i, f := range pushed {
+		layouts[i] = fileread.Layout{Refs: f.Refs, Terms: f.Terms}
+	}
+	s.guess(to.User, func(ctx context.Context) error {
+		head, err := s.Dedup.Head(ctx, to)
+		if err != nil || !<-hashed {
+			return err
+		}
+		advice, err := s.compare(ctx, head, layouts)
+		s.Kept.Advise(ctx, advice)
+		return err
+	})
+}
+
+// compare works out the advice. A file of the head counts as replaced if half of its pages are in
+// the pushed files, or else if a pushed file of its size is left over. A push that replaces nothing
+// gives no advice, since nothing suggests that another will follow it.
+func (s *Hasher) compare(ctx context.Context, head []files.Located, pushed []fileread.Layout) (advice []kept.Advice, _ error) {
+	if len(head) == 0 {
+		return nil, nil
+	}
+	wanted, replaced, staying, sizes := footprint{}, footprint{}, footprint{}, map[int64]int{}
+	for _, l := range pushed {
+		sizes[l.Size()]++
+		if err := wanted.add(ctx, s, l); err != nil {
+			return nil, err
+		}
+	}
+	var others []files.Located
+	for _, f := range head {
+		own := footprint{}
+		if wanted.touches(f) {
+			if err := own.addFile(ctx, s, f); err != nil {
+				return nil, err
+			}
+		}
+		if wanted.hasHalfOf(own) {
+			sizes[f.Size]--
+			replaced.merge(own)
+		} else {
+			others = append(others, f)
+		}
+	}
+	var rest []files.Located
+	for _, f := range others {
+		if sizes[f.Size]--; sizes[f.Size] < 0 {
+			rest = append(rest, f)
+		} else if err := replaced.addFile(ctx, s, f); err != nil {
+			return nil, err
+		}
+	}
+	if len(replaced) == 0 {
+		return nil, nil
+	}
+	for _, f := range rest {
+		if replaced.touches(f) {
+			if err := staying.addFile(ctx, s, f); err != nil {
+				return nil, err
+			}
+		}
+	}
+	staying.merge(wanted)
+	for gen, pages := range wanted {
+		advice = append(advice, kept.Advice{Gen: gen, Wanted: pages, Spare: replaced[gen].Minus(staying[gen])})
+	}
+	for gen := range replaced {
+		if _, ok := wanted[gen]; !ok {
+			advice = append(advice, kept.Advice{Gen: gen, Spare: kept.AllPages.Minus(staying[gen])})
+		}
+	}
+	return advice, nil
+}
+
+// footprint is the pages that some files have in each generation, with those of its chunk table.
+type footprint map[uint64]kept.Pages
+
+func (p footprint) add(ctx context.Context, s *Hasher, l fileread.Layout) error {
+	for _, t := range l.Terms {
+		ref := l.Refs[t.Bundle]
+		table, err := s.Cache.Table(ctx, ref)
+		if err != nil {
+			return err
+		}
+		p[ref.Gen] = p[ref.Gen].With(table.Offset(int(t.Start)), table.Offset(int(t.End))).With(int(ref.BodyLen), int(ref.Len()))
+	}
+	return nil
+}
+
+func (p footprint) addFile(ctx context.Context, s *Hasher, f files.Located) error {
+	l, err := s.Files.Layout(ctx, f)
+	if err != nil {
+		return err
+	}
+	return p.add(ctx, s, l)
+}
+
+func (p footprint) merge(q footprint) {
+	for gen, pages := range q {
+		p[gen] = p[gen].Plus(pages)
+	}
+}
+
+func (p footprint) touches(f files.Located) bool {
+	return slices.ContainsFunc(f.Refs, func(ref bundle.Ref) bool { return p[ref.Gen] != kept.Pages{} })
+}
+
+func (p footprint) hasHalfOf(q footprint) bool {
+	all, lacking := 0, 0
+	for gen, pages := range q {
+		all, lacking = all+pages.Count(), lacking+pages.Minus(p[gen]).Count()
+	}
+	return all > 0 && 2*lacking <= all
+}

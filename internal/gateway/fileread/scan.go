@@ -1,0 +1,184 @@
+package fileread
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/fair"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/cache"
+	"granary/internal/kept"
+	"granary/internal/pool"
+)
+
+var scannedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_check_read_bytes_total",
+	Help: "Stored bytes read for SHA-256 checks: from this gateway's cache, from kept copies, or from elsewhere."}, []string{"source"})
+
+const (
+	// A scan is ahead of the hash by this many batches that come from nearby. Memory alone bounds those that come from far.
+	nearBatches = 3
+	mostBatches = 64
+
+	// perHost is how many bytes a gateway's scans may await for each host, and one push half of that.
+	// It covers a round trip, and keeps short the queue that pulls and repair find at a host.
+	perHost = 3 << 20
+	// fleetShares is the whole of that allowance, whatever the number of hosts.
+	fleetShares = 1 << 20
+)
+
+// Scanner reads files once through, for the SHA-256 check of a push.
+//
+// It takes bytes from this gateway's cache if they are there, and otherwise from their kept copy,
+// which leaves the cache untouched. Failing both, it loads them through the cache, from another
+// gateway or the hosts, and gives them to the keeper for the next push. What it fetches ahead waits
+// in its own buffers, where nothing can evict it. Pushes share the buffers and the hosts fairly.
+type Scanner struct {
+	files  *Reader
+	copies *kept.Client
+	roster func() *remote.Roster
+	memory *fair.Pool
+	fleet  *fair.Pool
+}
+
+// NewScanner returns a Scanner whose buffers take at most memory, or 64 MiB if that is more.
+func NewScanner(files *Reader, copies *kept.Client, roster func() *remote.Roster, memory int64) *Scanner {
+	return &Scanner{files, copies, roster, fair.NewPool(max(memory, 64<<20)), fair.NewPool(fleetShares)}
+}
+
+// Scan writes bytes [from, to) to w, for a push to the repository. Fetching, decoding and writing overlap.
+func (s *Scanner) Scan(ctx context.Context, repo catalog.RepoID, w io.Writer, l Layout, from, to int64) error {
+	return s.files.copyWith(ctx, w, l, from, to, decodeAhead, func(ctx context.Context, l Layout, fn func([]byte) error) error {
+		c := &scan{Scanner: s, owner: uint64(repo), near: semaphore.NewWeighted(nearBatches), batches: make(chan *batch, mostBatches)}
+		return c.run(ctx, l, fn)
+	})
+}
+
+// scan is one file's way through a Scanner.
+type scan struct {
+	*Scanner
+	owner   uint64
+	near    *semaphore.Weighted
+	batches chan *batch
+	doubts  atomic.Int64 // counts the times that a kept copy was not as its keeper had said
+}
+
+// run passes fn the layout's frames.
+func (c *scan) run(ctx context.Context, l Layout, fn func(frames []byte) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var planErr error
+	go func() {
+		defer close(c.batches)
+		planErr = c.plan(ctx, l, func(b *batch) error { return c.start(ctx, b) })
+	}()
+	var joiner cache.Joiner
+	for b := range c.batches {
+		for i := 0; i < len(b.parts) && err == nil; i++ {
+			p := b.parts[i]
+			joiner.Seek(p.table, p.off)
+			if err = c.pass(ctx, p, func(data []byte) error { return joiner.Join(data, fn) }); err != nil {
+				cancel()
+			}
+		}
+		if !b.far() {
+			c.near.Release(1)
+		}
+		close(b.consumed)
+	}
+	return cmp.Or(err, planErr)
+}
+
+func (c *scan) pass(ctx context.Context, p part, fn func([]byte) error) error {
+	if p.source == inCache {
+		scannedBytes.WithLabelValues("cache").Add(float64(p.end - p.off))
+		return c.files.cache.Bytes(ctx, p.ref, p.off, p.end, fn)
+	}
+	if <-p.fetch.ready; p.fetch.err != nil {
+		return p.fetch.err
+	}
+	return fn(p.fetch.data[p.off-p.fetch.off : p.end-p.fetch.off])
+}
+
+// start waits until the batch may have its memory, and starts its fetches.
+func (c *scan) start(ctx context.Context, b *batch) error {
+	if !b.far() {
+		if err := c.near.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	memory := b.memory()
+	if memory > 0 {
+		if err := c.memory.Acquire(ctx, c.owner, memory); err != nil {
+			return err
+		}
+	}
+	var fetching sync.WaitGroup
+	for _, f := range b.fetches {
+		fetching.Go(func() { c.fetch(ctx, f, b.consumed) })
+	}
+	if memory > 0 {
+		go func() {
+			fetching.Wait()
+			c.memory.Release(c.owner, memory)
+		}()
+	}
+	c.batches <- b
+	return nil
+}
+
+// fetch gets f's bytes, and holds them until they are consumed.
+func (c *scan) fetch(ctx context.Context, f *fetch, consumed <-chan struct{}) {
+	off, end := f.pages()
+	buf, release := pool.Bytes(int64(end - off))
+	defer release()
+	defer func() { <-consumed }()
+	f.data = buf[f.off-off : f.end-off]
+	if f.source == atKeeper {
+		if c.readKept(ctx, f) == nil {
+			scannedBytes.WithLabelValues("kept").Add(float64(len(f.data)))
+			close(f.ready)
+			return
+		}
+		c.doubts.Add(1)
+	}
+	f.err = c.load(ctx, f.ref, off, buf)
+	if close(f.ready); f.err == nil {
+		scannedBytes.WithLabelValues("elsewhere").Add(float64(len(buf)))
+		c.copies.Fill(context.WithoutCancel(ctx), f.ref, f.table, off, buf)
+	}
+}
+
+func (c *scan) readKept(ctx context.Context, f *fetch) error {
+	return c.copies.Read(ctx, f.ref, f.off, len(f.data), func(stream io.Reader) error {
+		if _, err := io.ReadFull(stream, f.data); err != nil {
+			return err
+		}
+		return f.table.CheckRun(f.off, f.data, bundle.Edges{})
+	})
+}
+
+// load fills dst through the cache, once the push's share of the hosts allows it.
+func (c *scan) load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
+	hosts := 0
+	for _, m := range c.roster().Members {
+		if m.Role == storage.Host && m.Up {
+			hosts++
+		}
+	}
+	shares := min(int64(len(dst))*fleetShares/int64(max(hosts, storage.Shards)*perHost)+1, fleetShares)
+	if err := c.fleet.Acquire(ctx, c.owner, shares); err != nil {
+		return err
+	}
+	defer c.fleet.Release(c.owner, shares)
+	return c.files.cache.Load(ctx, ref, off, dst)
+}

@@ -1,0 +1,268 @@
+package kept
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/format/bundle"
+	"granary/internal/rpc"
+)
+
+var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_kept_read_bytes_total",
+	Help: "Bytes asked of kept copies, by result: hit, miss, corrupt, or failed if the stager gave no answer."}, []string{"result"})
+
+// ErrMiss means that the keeper lacks some of the bytes, or is not being asked for now.
+var ErrMiss = errors.New("no kept copy has those bytes")
+
+const (
+	// A read gives up when its keeper has sent nothing for silentFor, to it or to any other read. A
+	// keeper that is merely busy is thus waited for, since the hosts would be slower still.
+	silentFor = 400 * time.Millisecond
+	// slowest is the least speed of one transfer, in bytes a second, after a first second.
+	slowest = 4 << 20
+	// probeEvery is how often a keeper that has failed is asked whether it is back.
+	probeEvery = 250 * time.Millisecond
+)
+
+// Client reads and fills kept copies. No caller depends on it: every failure is a miss.
+type Client struct {
+	rpc     *rpc.Client
+	roster  func() *remote.Roster
+	keepers sync.Map // rpc.Peer to *keeper
+}
+
+// NewClient returns a client for the stagers in the roster.
+func NewClient(client *rpc.Client, roster func() *remote.Roster) *Client {
+	return &Client{rpc: client, roster: roster}
+}
+
+// keeper is what a client has seen of one stager.
+type keeper struct {
+	rpc.Peer
+	mu      sync.Mutex
+	heard   time.Time // when it last sent anything
+	failed  bool      // it is not asked until it answers a probe
+	probeAt time.Time
+}
+
+func (k *keeper) hear() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.heard = time.Now()
+}
+
+func (k *keeper) silence() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(k.heard)
+}
+
+func (k *keeper) setFailed(failed bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.failed = failed
+}
+
+// watch returns a context for a read of n bytes, which ends if the keeper is silent or too slow.
+func (k *keeper) watch(ctx context.Context, n int) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, patience(n))
+	go func() {
+		defer cancel()
+		for left := silentFor; left > 0 && clock.Sleep(ctx, left) == nil; {
+			left = silentFor - k.silence()
+		}
+	}()
+	return ctx, cancel
+}
+
+func patience(n int) time.Duration { return time.Second + time.Duration(n)*time.Second/slowest }
+
+// keeperOf returns the generation's keeper, or nil if it is not to be asked.
+func (c *Client) keeperOf(gen uint64) *keeper {
+	m, ok := Keeper(c.roster(), gen)
+	if !ok {
+		return nil
+	}
+	known, _ := c.keepers.LoadOrStore(m.Peer(), &keeper{Peer: m.Peer()})
+	k := known.(*keeper)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.failed {
+		return k
+	}
+	if now := time.Now(); now.After(k.probeAt) {
+		k.probeAt = now.Add(probeEvery)
+		go c.probe(k)
+	}
+	return nil
+}
+
+// probe sends empty advice. A stager of the first release refuses it, and so stays out of use.
+func (c *Client) probe(k *keeper) {
+	ctx, cancel := context.WithTimeout(context.Background(), silentFor)
+	defer cancel()
+	if _, err := adviseMethod.Call(ctx, c.rpc, k.Peer, nil); err == nil {
+		k.setFailed(false)
+	}
+}
+
+// settle passes over a keeper whose call failed through no fault of the caller's, and probes it at once.
+func (c *Client) settle(ctx context.Context, k *keeper, gen uint64, err error) {
+	if err != nil && ctx.Err() == nil {
+		k.setFailed(true)
+		c.keeperOf(gen)
+	}
+}
+
+// Held returns the pages of ref's body that its keeper has.
+func (c *Client) Held(ctx context.Context, ref bundle.Ref) Pages {
+	k := c.keeperOf(ref.Gen)
+	if k == nil {
+		return Pages{}
+	}
+	asking, cancel := k.watch(ctx, 0)
+	defer cancel()
+	pages, err := heldMethod.Call(asking, c.rpc, k.Peer, ref)
+	c.settle(ctx, k, ref.Gen, err)
+	return pages
+}
+
+// Read passes consume a stream of n stored bytes of ref, from off. consume must check them, and
+// return an error that wraps bundle.ErrCorrupt if they are wrong.
+func (c *Client) Read(ctx context.Context, ref bundle.Ref, off, n int, consume func(io.Reader) error) error {
+	k, result := c.keeperOf(ref.Gen), "failed"
+	defer func() { readBytes.WithLabelValues(result).Add(float64(n)) }()
+	if k == nil {
+		return ErrMiss
+	}
+	err := c.get(ctx, k, transfer{ref.Gen, off, n, int(ref.BodyLen), int(ref.TableLen)}, consume)
+	switch {
+	case err == nil:
+		result = "hit"
+	case rpc.Status(err) == http.StatusGone:
+		result, err = "miss", ErrMiss
+	case errors.Is(err, bundle.ErrCorrupt):
+		result = "corrupt"
+	default:
+		c.settle(ctx, k, ref.Gen, err)
+	}
+	return err
+}
+
+func (c *Client) get(ctx context.Context, k *keeper, t transfer, consume func(io.Reader) error) error {
+	ctx, cancel := k.watch(ctx, t.n)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, t.url(k.Peer), nil)
+	if err != nil {
+		return err
+	}
+	resp, err := c.rpc.Do(k.Peer, req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if err := consume(heardFrom{resp.Body, k}); err != nil {
+		return fmt.Errorf("%s: %w", k.Name, err)
+	}
+	return nil
+}
+
+type heardFrom struct {
+	io.Reader
+	keeper *keeper
+}
+
+func (h heardFrom) Read(p []byte) (int, error) {
+	n, err := h.Reader.Read(p)
+	if n > 0 {
+		h.keeper.hear()
+	}
+	return n, err
+}
+
+// Fill offers the keeper checked bytes of ref's body. They must start and end where pages do, or
+// at the end of the body. It stops at the first refusal.
+func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, body []byte) {
+	for part := range slices.Chunk(body, maxFill) {
+		k := c.keeperOf(ref.Gen)
+		if k == nil {
+			return
+		}
+		err := c.put(ctx, k, transfer{ref.Gen, off, len(part), int(ref.BodyLen), len(table)}, part, table)
+		if rpc.Status(err) != http.StatusInsufficientStorage {
+			c.settle(ctx, k, ref.Gen, err)
+		}
+		if off += len(part); err != nil {
+			return
+		}
+	}
+}
+
+// put returns only when nothing reads its buffers any more, since the caller may reuse them.
+func (c *Client) put(ctx context.Context, k *keeper, t transfer, part, table []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, patience(t.n))
+	defer cancel()
+	body := &lentBody{from: io.MultiReader(bytes.NewReader(part), bytes.NewReader(table))}
+	defer body.Close()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.url(k.Peer), body)
+	if err != nil {
+		return err
+	}
+	req.ContentLength = int64(len(part) + len(table))
+	resp, err := c.rpc.Do(k.Peer, req)
+	if err != nil {
+		return err
+	}
+	return resp.Body.Close()
+}
+
+// lentBody is a request body that cannot be read after Close. net/http may go on reading a body after a failure.
+type lentBody struct {
+	mu   sync.Mutex
+	from io.Reader
+}
+
+func (b *lentBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.from == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return b.from.Read(p)
+}
+
+func (b *lentBody) Close() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.from = nil
+	return nil
+}
+
+// Advise passes each piece of advice to its generation's keeper.
+func (c *Client) Advise(ctx context.Context, advice []Advice) {
+	byKeeper := map[*keeper][]Advice{}
+	for _, a := range advice {
+		if k := c.keeperOf(a.Gen); k != nil {
+			byKeeper[k] = append(byKeeper[k], a)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferWithin)
+	defer cancel()
+	rpc.Each(slices.Collect(maps.Keys(byKeeper)), func(k *keeper) error {
+		_, err := adviseMethod.Call(ctx, c.rpc, k.Peer, byKeeper[k])
+		return err
+	})
+}

@@ -1,0 +1,87 @@
+package kept
+
+import (
+	"container/list"
+	"time"
+)
+
+// staleAfter is how long a copy may go unwanted before its training run is taken to have ended.
+const staleAfter = 6 * time.Hour
+
+// policy orders the copies for eviction. It does no I/O and reads no clock. These go, in turn:
+//
+//  1. spare pages, which only replaced versions had;
+//  2. copies that pushes built on, but not within staleAfter;
+//  3. copies that no push has built on, which may be one-off uploads;
+//  4. the other copies, least recently wanted first.
+//
+// Reads change nothing, so pulls have no say. Only an upload displaces the last kind. If a fill
+// could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
+type policy struct {
+	copies             map[uint64]*entry // by generation
+	spare, once, again list.List         // of entries, oldest first
+}
+
+type entry struct {
+	gen   uint64
+	size  int64 // on disk
+	spare Pages
+	used  time.Time
+
+	queue          *list.List // once or again
+	place, inSpare *list.Element
+}
+
+// add returns the generation's entry, which it makes if there is none.
+func (p *policy) add(gen uint64, now time.Time) *entry {
+	e := p.copies[gen]
+	if e == nil {
+		e = &entry{gen: gen, used: now, queue: &p.once}
+		e.place, p.copies[gen] = p.once.PushBack(e), e
+	}
+	return e
+}
+
+func (p *policy) want(e *entry, now time.Time) {
+	e.queue.Remove(e.place)
+	e.used, e.queue, e.place = now, &p.again, p.again.PushBack(e)
+}
+
+func (p *policy) setSpare(e *entry, spare Pages) {
+	switch e.spare = spare; {
+	case spare == Pages{} && e.inSpare != nil:
+		p.spare.Remove(e.inSpare)
+		e.inSpare = nil
+	case spare != Pages{} && e.inSpare == nil:
+		e.inSpare = p.spare.PushBack(e)
+	}
+}
+
+func (p *policy) remove(e *entry) {
+	p.setSpare(e, Pages{})
+	e.queue.Remove(e.place)
+	delete(p.copies, e.gen)
+}
+
+// victim returns the pages that go next, or a nil entry if none may.
+func (p *policy) victim(now time.Time, forUpload bool) (*entry, Pages) {
+	spare, once, again := oldest(&p.spare), oldest(&p.once), oldest(&p.again)
+	switch {
+	case spare != nil:
+		return spare, spare.spare
+	case again != nil && now.Sub(again.used) > staleAfter && (once == nil || again.used.Before(once.used)):
+		return again, AllPages
+	case once != nil:
+		return once, AllPages
+	case forUpload:
+		return again, AllPages
+	}
+	return nil, Pages{}
+}
+
+func oldest(l *list.List) *entry {
+	if first := l.Front(); first != nil {
+		return first.Value.(*entry)
+	}
+	return nil
+}

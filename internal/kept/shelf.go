@@ -1,0 +1,287 @@
+package kept
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"granary/internal/format/bundle"
+	"granary/internal/linux"
+	"granary/internal/piece"
+)
+
+var (
+	keptBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_kept_bytes",
+		Help: "Idle staging room that holds copies of placed bundles."})
+	evictedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_kept_evicted_bytes_total",
+		Help: "Bytes of kept copies given up for room: spare ones, which only replaced versions had, and wanted ones."}, []string{"kind"})
+)
+
+const (
+	// maxCopies bounds the memory of the index, to about 60 MiB.
+	maxCopies = 1 << 18
+	// writeSlack covers the blocks that a write fills only in part, and the file system's own.
+	writeSlack = 32 << 10
+)
+
+// Shelf is the kept copies of one stager. It is the piece.Tenant of that stager's store.
+//
+// A copy is a sparse file, named by its generation and laid out like a staged copy. The file system
+// knows which parts it has, so reads take no lock and a restart loses only the advice. Nothing is
+// synced: whatever a crash leaves wrong fails its reader's check, and is written again.
+type Shelf struct {
+	store *piece.Store
+	dir   string
+	keeps func(gen uint64) bool
+	size  atomic.Int64  // of the files, and of a write under way
+	fills chan struct{} // bounds the fills that are in memory
+
+	mu     sync.Mutex // held through every change to the files
+	boot   uint64     // the store's incarnation in which the folder was read
+	policy *policy
+}
+
+// NewShelf gives the store's idle room to a shelf. keeps reports whether this stager is a generation's keeper.
+func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
+	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: &policy{}}
+	s.dir = store.Let(s)
+	s.GiveWay()
+	return s
+}
+
+// Size implements piece.Tenant.
+func (s *Shelf) Size() int64 { return s.size.Load() }
+
+// GiveWay implements piece.Tenant.
+func (s *Shelf) GiveWay() {
+	_ = s.change(func() error { return s.makeRoom(true) }) // a disk that cannot delete fails the upload too
+}
+
+// Take implements piece.Tenant. A generation that was never placed is taken too, until Forget.
+func (s *Shelf) Take(n piece.Name) {
+	if n.Index != piece.Copy || !s.keeps(n.Gen) {
+		return
+	}
+	_ = s.change(func() error { // if this fails, the store deletes the piece
+		if err := s.store.MoveOut(n, s.path(n.Gen)); err != nil {
+			return err
+		}
+		s.measure(s.policy.add(n.Gen, time.Now()))
+		return s.makeRoom(true)
+	})
+}
+
+// Generations lists those that have a copy.
+func (s *Shelf) Generations() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.policy.copies))
+}
+
+// Forget deletes copies.
+func (s *Shelf) Forget(gens ...uint64) (err error) {
+	for _, gen := range gens {
+		err = errors.Join(err, s.change(func() error {
+			if e := s.policy.copies[gen]; e != nil {
+				return s.trim(e, AllPages)
+			}
+			return nil
+		}))
+	}
+	return err
+}
+
+func (s *Shelf) advise(advice []Advice) error {
+	return s.change(func() error {
+		now := time.Now()
+		for _, a := range advice {
+			e := s.policy.copies[a.Gen]
+			if e == nil {
+				continue
+			}
+			if s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted)); a.Wanted != (Pages{}) {
+				s.policy.want(e, now)
+				_ = os.Chtimes(s.path(a.Gen), now, now) // this only orders the copies after a restart
+			}
+		}
+		return nil
+	})
+}
+
+// fill writes some of a bundle's body at off, and its table.
+func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {
+	return s.change(func() error {
+		room := int64(len(body) + len(table) + writeSlack)
+		s.size.Add(room)
+		defer s.size.Add(-room)
+		if err := s.makeRoom(false); err != nil {
+			return err
+		}
+		f, err := os.OpenFile(s.path(gen), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		e := s.policy.add(gen, time.Now())
+		defer s.measure(e)
+		s.policy.setSpare(e, e.spare.Minus(Pages{}.With(off, off+len(body)).With(bodyLen, bodyLen+len(table))))
+		_, bodyErr := f.WriteAt(body, int64(off))
+		_, tableErr := f.WriteAt(table, int64(bodyLen))
+		return errors.Join(bodyErr, tableErr, f.Close())
+	})
+}
+
+// open opens the generation's kept copy. Until it is placed, its staged copy stands in.
+func (s *Shelf) open(gen uint64) (*os.File, error) {
+	f, err := s.store.Open(piece.CopyName(gen, gen))
+	if errors.Is(err, piece.ErrNotFound) {
+		return os.Open(s.path(gen))
+	}
+	return f, err
+}
+
+// held returns the pages of the body that are here.
+func (s *Shelf) held(ref bundle.Ref) (pages Pages) {
+	f, err := s.open(ref.Gen)
+	if err != nil {
+		return pages
+	}
+	defer f.Close()
+	for off, hole := 0, 0; off < min(int(ref.BodyLen), maxPages*PageLen); off += PageLen {
+		end := min(off+PageLen, int(ref.BodyLen))
+		if hole < end {
+			hole = holeAfter(f, off)
+		}
+		if hole >= end {
+			pages = pages.With(off, end)
+		}
+	}
+	return pages
+}
+
+// holeAfter returns where the bytes that the file has from off come to an end.
+func holeAfter(f *os.File, off int) int {
+	hole, err := f.Seek(int64(off), unix.SEEK_HOLE)
+	if err != nil {
+		return off
+	}
+	return int(hole)
+}
+
+// change runs do under the lock, with an index that matches the folder. It fails if the folder is another node's.
+func (s *Shelf) change(do func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer func() { keptBytes.Set(float64(s.Size())) }()
+	health, err := s.store.Health()
+	if err != nil {
+		return err
+	}
+	if health.Boot != s.boot {
+		if err := s.load(); err != nil {
+			return err
+		}
+		s.boot = health.Boot
+	}
+	return do()
+}
+
+func (s *Shelf) load() error {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return err
+	}
+	var found []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			found = append(found, info)
+		}
+	}
+	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	s.policy = &policy{copies: map[uint64]*entry{}}
+	var size int64
+	for _, info := range found {
+		if gen, err := strconv.ParseUint(info.Name(), 16, 64); err == nil && filepath.Base(s.path(gen)) == info.Name() {
+			s.policy.add(gen, info.ModTime()).size = onDisk(info)
+			size += onDisk(info)
+		}
+	}
+	s.size.Store(size)
+	return nil
+}
+
+// makeRoom evicts until the shelf fits in the store's idle room.
+func (s *Shelf) makeRoom(forUpload bool) error {
+	for room := s.store.IdleRoom(); s.Size() > room || len(s.policy.copies) > maxCopies; {
+		e, pages := s.policy.victim(time.Now(), forUpload)
+		if e == nil {
+			return piece.ErrFull
+		}
+		kind, before := "wanted", s.Size()
+		if pages == e.spare {
+			kind = "spare"
+		}
+		if err := s.trim(e, pages); err != nil {
+			slog.Warn("cannot delete a kept copy", "generation", e.gen, "error", err)
+			return err
+		}
+		evictedBytes.WithLabelValues(kind).Add(float64(max(before-s.Size(), 0)))
+	}
+	return nil
+}
+
+// trim frees pages of a copy. If the file system cannot make holes, the whole copy goes.
+func (s *Shelf) trim(e *entry, pages Pages) error {
+	if pages != AllPages && punch(s.path(e.gen), pages) == nil {
+		s.policy.setSpare(e, Pages{})
+		s.measure(e)
+		return nil
+	}
+	if err := os.Remove(s.path(e.gen)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.policy.remove(e)
+	s.size.Add(-e.size)
+	return nil
+}
+
+func punch(path string, pages Pages) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < maxPages && err == nil; i++ {
+		if pages.has(i) {
+			err = linux.PunchHole(int(f.Fd()), int64(i)*PageLen, PageLen)
+		}
+	}
+	return errors.Join(err, f.Close())
+}
+
+// measure brings an entry's size up to date.
+func (s *Shelf) measure(e *entry) {
+	if info, err := os.Stat(s.path(e.gen)); err == nil {
+		s.size.Add(onDisk(info) - e.size)
+		e.size = onDisk(info)
+	}
+}
+
+func onDisk(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 }
+
+func (s *Shelf) path(gen uint64) string { return filepath.Join(s.dir, fmt.Sprintf("%016x", gen)) }

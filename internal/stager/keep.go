@@ -1,0 +1,62 @@
+package stager
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+	"granary/internal/kept"
+)
+
+// keeps reports whether this stager is the generation's keeper.
+func (s *Stager) keeps(gen uint64) bool {
+	keeper, ok := kept.Keeper(s.Cluster.Roster(), gen)
+	return ok && keeper.ID == s.Cluster.Self().ID
+}
+
+// offerToKeeper sends a bundle that is being placed to its keeper, unless that has a staged copy to rename.
+func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored []byte) {
+	keeper, _ := kept.Keeper(s.Cluster.Roster(), g.Ref.Gen)
+	if !slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == keeper.ID }) {
+		s.bundles.Kept.Fill(ctx, g.Ref, stored[g.Ref.BodyLen:], 0, stored[:g.Ref.BodyLen])
+	}
+}
+
+// watchShelf deletes the kept copies of generations that are gone, and makes way for other users
+// of the disk. The longer a round takes, the longer the pause after it.
+func (s *Stager) watchShelf(ctx context.Context) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		s.shelf.GiveWay()
+		if err := s.forgetGone(ctx); err != nil && ctx.Err() == nil {
+			slog.Debug("cannot tell which kept copies are still needed", "error", err)
+		}
+		clock.Sleep(ctx, min(max(200*time.Since(began), 2*time.Second), 2*time.Minute))
+	}
+}
+
+func (s *Stager) forgetGone(ctx context.Context) error {
+	const perQuery = 512
+	for gens := range slices.Chunk(s.shelf.Generations(), perQuery) {
+		asking, cancel := context.WithTimeout(ctx, 10*time.Second)
+		found, err := remote.ReadEach(asking, s.Cluster, gens, func(some []uint64) catalog.Query[[]storage.Generation] {
+			return storage.GetGenerations{Gens: some}
+		})
+		if cancel(); err != nil {
+			return err
+		}
+		for i, g := range found {
+			if g.Ref.Gen == 0 {
+				if err := s.shelf.Forget(gens[i]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
