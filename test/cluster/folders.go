@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -123,4 +124,9 @@ func (c *Cluster) limitFileSize(names []string, bytes uint64) error {
 		}
 	}
 	return err
+}
+
+// Occupied is how much of a file is on the disk. That is less than its length if it has holes, as kept copies do.
+func Occupied(info fs.FileInfo) int64 {
+	return min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*512)
 }

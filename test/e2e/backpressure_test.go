@@ -40,7 +40,7 @@ func fileSizes(dir string) map[string]int64 {
 	sizes := map[string]int64{}
 	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() { // files come and go meanwhile
-			sizes[path] = info.Size()
+			sizes[path] = cluster.Occupied(info)
 		}
 		return nil
 	})

@@ -165,13 +165,13 @@ func (d *disks) repaired(whole []uint64, present census) {
 	maps.DeleteFunc(d.excused, func(gen uint64, _ map[piece]bool) bool { return present[gen] == nil })
 }
 
-// filesIn returns the size of each file under a folder.
+// filesIn returns the room that each file under a folder takes.
 func filesIn(dir string) map[string]int64 {
 	sizes := map[string]int64{}
 	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
 		if err == nil && e.Type().IsRegular() {
 			if info, err := e.Info(); err == nil {
-				sizes[path] = info.Size()
+				sizes[path] = cluster.Occupied(info)
 			}
 		}
 		return nil // files are deleted meanwhile

@@ -16,6 +16,7 @@ import (
 	controls "granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway"
+	"granary/internal/kept"
 	"granary/internal/node"
 	"granary/internal/rpc"
 	"granary/test/cluster"
@@ -160,12 +161,14 @@ func (w *watcher) leader(ctx context.Context) string {
 	return w.catalog.Leader().Name
 }
 
-// dropCaches reaches the gateways that answer soon.
+// dropCaches reaches the gateways and stagers that answer soon.
 func (w *watcher) dropCaches(ctx context.Context) {
-	for _, n := range w.disks.cluster.Nodes("gateway") {
-		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-		_, _ = gateway.DropCache.Call(ctx, w.catalog.RPC, rpc.Peer{Name: n.Name, URL: n.PeerURL}, struct{}{})
-		cancel()
+	for role, drop := range map[string]rpc.Method[struct{}, struct{}]{"gateway": gateway.DropCache, "stager": kept.Drop} {
+		for _, n := range w.disks.cluster.Nodes(role) {
+			ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+			_, _ = drop.Call(ctx, w.catalog.RPC, rpc.Peer{Name: n.Name, URL: n.PeerURL}, struct{}{})
+			cancel()
+		}
 	}
 }
 
