@@ -3,17 +3,19 @@
 //
 // A kept copy is only a cache. The catalog does not know of it, no promise counts it, and whoever
 // reads it checks it against the chunk table. It lies on the generation's keeper, a stager that
-// every node can work out from the roster. It gets there in one of three ways:
+// every node can work out from the roster. It gets there in one of four ways:
 //
 //   - Uploads favour the keeper, whose staged copy is renamed instead of deleted.
 //   - If the keeper had no staged copy, the stager that placed the bundle sends it one.
 //   - A check that had to read pages elsewhere sends it those pages.
+//   - What an upload has displaced, the keeper reads back from the hosts when there is room again.
 //
 // Shelf is the stager's side, and Client everyone else's.
 package kept
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 
@@ -68,6 +70,24 @@ func (p Pages) Minus(q Pages) Pages { return Pages{p[0] &^ q[0], p[1] &^ q[1]} }
 
 // Count is the number of pages.
 func (p Pages) Count() int { return bits.OnesCount64(p[0]) + bits.OnesCount64(p[1]) }
+
+// Runs yields the byte ranges of the runs of pages within the first n bytes, cut at multiples of longest.
+func (p Pages) Runs(n, longest int) iter.Seq2[int, int] {
+	return func(yield func(off, end int) bool) {
+		for i := 0; i < maxPages && i*PageLen < n; i++ {
+			off := i * PageLen
+			if !p.has(i) {
+				continue
+			}
+			for i+1 < maxPages && p.has(i+1) && (i+1)*PageLen%longest != 0 {
+				i++
+			}
+			if !yield(off, min((i+1)*PageLen, n)) {
+				return
+			}
+		}
+	}
+}
 
 func (p Pages) has(i int) bool { return p[i/64]&(1<<(i%64)) != 0 }
 

@@ -3,6 +3,10 @@ package kept
 import (
 	"container/list"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/must"
 )
 
 // staleAfter is how long a copy may go unwanted before its training run is taken to have ended.
@@ -17,19 +21,37 @@ const staleAfter = 6 * time.Hour
 //
 // Reads change nothing, so pulls have no say. Only an upload displaces the last kind. If a fill
 // could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
+//
+// A copy that an upload displaces is remembered as owed, to be read back once the backlog has drained.
 type policy struct {
-	copies             map[uint64]*entry // by generation
-	spare, once, again list.List         // of entries, oldest first
+	copies             map[uint64]*entry             // by generation
+	spare, once, again list.List                     // of entries, oldest first
+	owed               *simplelru.LRU[uint64, Pages] // by generation
 }
 
 type entry struct {
-	gen   uint64
-	size  int64 // on disk
-	spare Pages
-	used  time.Time
+	gen    uint64
+	size   int64 // on disk
+	length int
+	spare  Pages
+	used   time.Time
 
 	queue          *list.List // once or again
 	place, inSpare *list.Element
+}
+
+func newPolicy() *policy {
+	return &policy{copies: map[uint64]*entry{}, owed: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies, nil))}
+}
+
+// owe changes the pages that are owed of a generation.
+func (p *policy) owe(gen uint64, more, fewer Pages) {
+	pages, _ := p.owed.Peek(gen)
+	if pages = pages.Plus(more).Minus(fewer); pages == (Pages{}) {
+		p.owed.Remove(gen)
+	} else {
+		p.owed.Add(gen, pages)
+	}
 }
 
 // add returns the generation's entry, which it makes if there is none.

@@ -35,8 +35,8 @@ func (s *Shelf) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+copyPath+"{gen}", route(s.serveGet))
 	mux.HandleFunc("PUT "+copyPath+"{gen}", route(s.servePut))
 	adviseMethod.Handle(mux, func(_ context.Context, advice []Advice) (struct{}, error) { return struct{}{}, s.advise(advice) })
-	heldMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) { return s.held(ref), nil })
-	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.Forget(s.Generations()...) })
+	heldMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) { return s.held(ref.Gen, int(ref.BodyLen)), nil })
+	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.drop() })
 }
 
 // transfer is the numbers in the URL of a GET or PUT.
@@ -116,5 +116,5 @@ func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request, t transfer) err
 	if _, err := io.ReadFull(r.Body, buf); err != nil {
 		return err
 	}
-	return s.fill(t.gen, t.off, buf[:t.n], t.body, buf[t.n:])
+	return s.Fill(t.gen, t.off, buf[:t.n], t.body, buf[t.n:])
 }

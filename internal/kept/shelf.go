@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
-	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/linux"
 	"granary/internal/piece"
 )
@@ -32,7 +32,7 @@ var (
 )
 
 const (
-	// maxCopies bounds the memory of the index, to about 60 MiB.
+	// maxCopies bounds the memory of the index, to about 100 MiB.
 	maxCopies = 1 << 18
 	// writeSlack covers the blocks that a write fills only in part, and the file system's own.
 	writeSlack = 32 << 10
@@ -57,7 +57,7 @@ type Shelf struct {
 
 // NewShelf gives the store's idle room to a shelf. keeps reports whether this stager is a generation's keeper.
 func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
-	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: &policy{}}
+	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: newPolicy()}
 	s.dir = store.Let(s)
 	s.GiveWay()
 	return s
@@ -109,6 +109,7 @@ func (s *Shelf) advise(advice []Advice) error {
 	return s.change(func() error {
 		now := time.Now()
 		for _, a := range advice {
+			s.policy.owe(a.Gen, Pages{}, a.Spare)
 			e := s.policy.copies[a.Gen]
 			if e == nil {
 				continue
@@ -122,8 +123,27 @@ func (s *Shelf) advise(advice []Advice) error {
 	})
 }
 
-// fill writes some of a bundle's body at off, and its table.
-func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {
+// drop deletes every copy, and owes none.
+func (s *Shelf) drop() error {
+	s.mu.Lock()
+	s.policy.owed.Purge()
+	s.mu.Unlock()
+	return s.Forget(s.Generations()...)
+}
+
+// Owed returns pages that an upload has displaced, for the caller to Fill, and forgets them. It
+// reports false if there are none, or if less than a bundle and a sixteenth of the idle room is unused.
+func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if room := s.store.IdleRoom(); s.Size()+xet.MaxBundleLen+room/16 > room {
+		return 0, pages, false
+	}
+	return s.policy.owed.RemoveOldest()
+}
+
+// Fill writes whole pages of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
+func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte) error {
 	return s.change(func() error {
 		room := int64(len(body) + len(table) + writeSlack)
 		s.size.Add(room)
@@ -137,7 +157,9 @@ func (s *Shelf) fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		}
 		e := s.policy.add(gen, time.Now())
 		defer s.measure(e)
-		s.policy.setSpare(e, e.spare.Minus(Pages{}.With(off, off+len(body)).With(bodyLen, bodyLen+len(table))))
+		filled := Pages{}.With(off, off+len(body))
+		s.policy.owe(gen, Pages{}, filled)
+		s.policy.setSpare(e, e.spare.Minus(filled.With(bodyLen, bodyLen+len(table))))
 		_, bodyErr := f.WriteAt(body, int64(off))
 		_, tableErr := f.WriteAt(table, int64(bodyLen))
 		return errors.Join(bodyErr, tableErr, f.Close())
@@ -153,15 +175,15 @@ func (s *Shelf) open(gen uint64) (*os.File, error) {
 	return f, err
 }
 
-// held returns the pages of the body that are here.
-func (s *Shelf) held(ref bundle.Ref) (pages Pages) {
-	f, err := s.open(ref.Gen)
+// held returns the pages that are here, of the generation's first n bytes.
+func (s *Shelf) held(gen uint64, n int) (pages Pages) {
+	f, err := s.open(gen)
 	if err != nil {
 		return pages
 	}
 	defer f.Close()
-	for off, hole := 0, 0; off < min(int(ref.BodyLen), maxPages*PageLen); off += PageLen {
-		end := min(off+PageLen, int(ref.BodyLen))
+	for off, hole := 0, 0; off < min(n, maxPages*PageLen); off += PageLen {
+		end := min(off+PageLen, n)
 		if hole < end {
 			hole = holeAfter(f, off)
 		}
@@ -214,15 +236,13 @@ func (s *Shelf) load() error {
 		}
 	}
 	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	s.policy = &policy{copies: map[uint64]*entry{}}
-	var size int64
+	s.policy = newPolicy()
+	s.size.Store(0)
 	for _, info := range found {
 		if gen, err := strconv.ParseUint(info.Name(), 16, 64); err == nil && filepath.Base(s.path(gen)) == info.Name() {
-			s.policy.add(gen, info.ModTime()).size = onDisk(info)
-			size += onDisk(info)
+			s.measure(s.policy.add(gen, info.ModTime()))
 		}
 	}
-	s.size.Store(size)
 	return nil
 }
 
@@ -236,6 +256,8 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 		kind, before := "wanted", s.Size()
 		if pages == e.spare {
 			kind = "spare"
+		} else if forUpload && time.Since(e.used) < staleAfter {
+			s.policy.owe(e.gen, s.held(e.gen, e.length), Pages{})
 		}
 		if err := s.trim(e, pages); err != nil {
 			slog.Warn("cannot delete a kept copy", "generation", e.gen, "error", err)
@@ -266,10 +288,8 @@ func punch(path string, pages Pages) error {
 	if err != nil {
 		return err
 	}
-	for i := 0; i < maxPages && err == nil; i++ {
-		if pages.has(i) {
-			err = linux.PunchHole(int(f.Fd()), int64(i)*PageLen, PageLen)
-		}
+	for off, end := range pages.Runs(maxPages*PageLen, maxPages*PageLen) {
+		err = errors.Join(err, linux.PunchHole(int(f.Fd()), int64(off), int64(end-off)))
 	}
 	return errors.Join(err, f.Close())
 }
@@ -278,7 +298,7 @@ func punch(path string, pages Pages) error {
 func (s *Shelf) measure(e *entry) {
 	if info, err := os.Stat(s.path(e.gen)); err == nil {
 		s.size.Add(onDisk(info) - e.size)
-		e.size = onDisk(info)
+		e.size, e.length = onDisk(info), int(info.Size())
 	}
 }
 

@@ -6,12 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/kept"
+	"granary/internal/pool"
 )
+
+var restocked = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_kept_restocked_bytes_total",
+	Help: "Bytes of kept copies that uploads displaced, and that were then read back from the hosts."})
 
 // keeps reports whether this stager is the generation's keeper.
 func (s *Stager) keeps(gen uint64) bool {
@@ -25,6 +32,46 @@ func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored
 	if !slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == keeper.ID }) {
 		s.bundles.Kept.Fill(ctx, g.Ref, stored[g.Ref.BodyLen:], 0, stored[:g.Ref.BodyLen])
 	}
+}
+
+// restock reads back what uploads have displaced from the shelf, so that no push has to wait for
+// it. It has one read under way at a time, which leaves most hosts to other work.
+func (s *Stager) restock(ctx context.Context) {
+	for ctx.Err() == nil {
+		gen, pages, ok := s.shelf.Owed()
+		if !ok {
+			clock.Sleep(ctx, 250*time.Millisecond)
+		} else if err := s.readBack(ctx, gen, pages); err != nil {
+			slog.Debug("cannot read back a kept copy, which its next push will do", "generation", gen, "error", err)
+		}
+	}
+}
+
+func (s *Stager) readBack(ctx context.Context, gen uint64, pages kept.Pages) error {
+	const readLen = 32 * kept.PageLen
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	found, err := remote.Read(ctx, s.Cluster, storage.GetGenerations{Gens: []uint64{gen}})
+	if err != nil || found[0].Ref.Gen == 0 || !s.keeps(gen) {
+		return err
+	}
+	ref := found[0].Ref
+	table, err := s.bundles.Table(ctx, ref)
+	if err != nil {
+		return err
+	}
+	buf, release := pool.Bytes(readLen)
+	defer release()
+	for off, end := range pages.Runs(int(ref.BodyLen), readLen) {
+		if err := s.bundles.Read(ctx, ref, table, off, [][]byte{buf[:end-off]}, nil); err != nil {
+			return err
+		}
+		if err := s.shelf.Fill(gen, off, buf[:end-off], int(ref.BodyLen), table); err != nil {
+			return err
+		}
+		restocked.Add(float64(end - off))
+	}
+	return nil
 }
 
 // watchShelf deletes the kept copies of generations that are gone, and makes way for other users

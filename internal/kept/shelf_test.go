@@ -1,0 +1,201 @@
+package kept
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/remote/remotetest"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/must"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// Every bundle here has four pages of body, and the store has room for four and a half bundles.
+const (
+	bodyLen   = 4 * PageLen
+	tableLen  = 100
+	capacity  = 18 * PageLen
+	uploadLen = bodyLen + tableLen
+)
+
+type rig struct {
+	*Client
+	t       *testing.T
+	dir     string
+	store   *piece.Store
+	shelf   *Shelf
+	handler atomic.Pointer[http.ServeMux]
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	r, control := &rig{t: t, dir: t.TempDir()}, remotetest.New(t)
+	r.restart()
+	peer := control.Serve(t, "stager-0", http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) { r.handler.Load().ServeHTTP(w, req) }))
+	roster := remote.NewRoster([]remote.Member{{Node: storage.Node{ID: 1, Name: peer.Name, URL: peer.URL, Role: storage.Stager}, Up: true}}, 0)
+	r.Client = NewClient(control.Client(t, "gateway-0").RPC, func() *remote.Roster { return roster })
+	return r
+}
+
+// restart opens the folder anew. The stager keeps the generations below 100.
+func (r *rig) restart() {
+	r.store = must.Get(piece.Open(r.dir, capacity))
+	r.shelf = NewShelf(r.store, func(gen uint64) bool { return gen < 100 })
+	mux := http.NewServeMux()
+	r.shelf.Register(mux)
+	r.handler.Store(mux)
+}
+
+func refOf(gen uint64) bundle.Ref { return bundle.Ref{Gen: gen, BodyLen: bodyLen, TableLen: tableLen} }
+
+func stored(gen uint64) []byte {
+	b := make([]byte, uploadLen)
+	must.Get(rand.NewChaCha8([32]byte{byte(gen)}).Read(b))
+	return b
+}
+
+func pages(from, to int) Pages { return Pages{}.With(from*PageLen, to*PageLen) }
+
+// stage checks, once the last byte is written, that the folder is within its capacity.
+func (r *rig) stage(gen uint64) {
+	must.Get(r.store.Put(piece.Put{Name: piece.CopyName(gen, gen), Len: uploadLen}, bytes.NewReader(stored(gen))))
+	var size int64
+	must.Do(filepath.Walk(r.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			size += onDisk(info)
+		}
+		return err
+	}))
+	if size > capacity {
+		r.t.Fatalf("the folder holds %d bytes, over its capacity of %d", size, capacity)
+	}
+}
+
+func (r *rig) place(gens ...uint64) {
+	for _, gen := range gens {
+		r.stage(gen)
+		must.Do(r.store.Delete(piece.CopyName(gen, gen)))
+	}
+}
+
+func (r *rig) want(gens ...uint64) {
+	for _, gen := range gens {
+		r.Advise(r.t.Context(), []Advice{{Gen: gen, Wanted: AllPages}})
+	}
+}
+
+func (r *rig) fill(gen uint64, from, to int) {
+	r.Fill(r.t.Context(), refOf(gen), stored(gen)[bodyLen:], from*PageLen, stored(gen)[from*PageLen:to*PageLen])
+}
+
+func (r *rig) read(gen uint64, off, end int) error {
+	return r.Read(r.t.Context(), refOf(gen), off, end-off, func(stream io.Reader) error {
+		got, err := io.ReadAll(stream)
+		if err == nil && !bytes.Equal(got, stored(gen)[off:end]) {
+			r.t.Errorf("bytes %d to %d of generation %d are wrong", off, end, gen)
+		}
+		return err
+	})
+}
+
+func (r *rig) expect(gens ...uint64) {
+	r.t.Helper()
+	if got := slices.Sorted(slices.Values(r.shelf.Generations())); !slices.Equal(got, gens) {
+		r.t.Fatalf("the shelf has generations %v, want %v", got, gens)
+	}
+}
+
+func TestCopiesAreNoPiecesAndSurviveARestart(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 100)
+	r.fill(2, 1, 3)
+	for range 2 {
+		r.expect(1, 2)
+		if h := must.Get(r.store.Health()); h.Used != 0 || h.Capacity != capacity || len(must.Get(r.store.List(piece.Range{ToGen: 1000})).Pieces) > 0 {
+			t.Errorf("the store counts or lists kept copies: %+v", h)
+		}
+		must.Do(errors.Join(r.read(1, 0, uploadLen), r.read(2, PageLen+1, 3*PageLen), r.read(2, bodyLen, uploadLen)))
+		if held := r.Held(t.Context(), refOf(2)); held != pages(1, 3) || !errors.Is(r.read(2, PageLen, 3*PageLen+1), ErrMiss) {
+			t.Errorf("a copy with holes claims the pages %b", held)
+		}
+		must.Do(r.store.Delete(piece.CopyName(1, 1))) // as a sweep that comes late would
+		r.restart()
+	}
+	must.Get(Drop.Call(t.Context(), r.rpc, r.roster().Members[0].Peer(), struct{}{}))
+	r.restart()
+	r.expect()
+}
+
+func TestUploadsTakeSparePagesThenOneOffsThenWantedCopies(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3, 4)
+	r.want(2, 1)
+	r.Advise(t.Context(), []Advice{{Gen: 3, Wanted: pages(3, 5), Spare: pages(0, 3)}})
+	must.Do(errors.Join(r.read(2, 0, uploadLen), r.read(4, 0, uploadLen))) // reads change no rank
+
+	r.stage(101)
+	if r.expect(1, 2, 3, 4); r.Held(t.Context(), refOf(3)) != pages(3, 4) {
+		t.Error("the spare pages are still there")
+	}
+	must.Do(r.read(3, 3*PageLen, uploadLen))
+	r.stage(102)
+	r.expect(1, 2, 3)
+	r.stage(103)
+	r.expect(1, 3)
+}
+
+func TestFillsDisplaceNoCopyThatPushesBuildOn(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3, 4)
+	r.want(1, 2, 3)
+	r.fill(5, 0, 4)
+	r.expect(1, 2, 3, 5)
+	r.want(5)
+	r.fill(6, 0, 4)
+	r.expect(1, 2, 3, 5)
+
+	r.shelf.mu.Lock()
+	r.shelf.policy.copies[1].used = time.Now().Add(-2 * staleAfter)
+	r.shelf.mu.Unlock()
+	r.fill(6, 0, 4)
+	r.expect(2, 3, 5, 6)
+}
+
+func TestKeeperThatFailsIsPassedOverUntilItAnswers(t *testing.T) {
+	r := newRig(t)
+	r.place(1)
+	var reads atomic.Int64
+	silent := http.NewServeMux()
+	silent.HandleFunc("GET /", func(_ http.ResponseWriter, req *http.Request) {
+		reads.Add(1)
+		<-req.Context().Done()
+	})
+	silent.HandleFunc("POST /", func(w http.ResponseWriter, _ *http.Request) { rpc.WriteError(w, errors.New("not yet")) })
+	working := r.handler.Swap(silent)
+	for range 20 {
+		if r.read(1, 0, uploadLen) == nil {
+			t.Fatal("a silent keeper gave bytes")
+		}
+	}
+	if reads.Load() > 1 {
+		t.Errorf("%d reads waited for a silent keeper", reads.Load())
+	}
+	r.handler.Store(working)
+	for deadline := time.Now().Add(time.Minute); r.read(1, 0, uploadLen) != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the keeper was never asked again")
+		}
+	}
+}
