@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"granary/bench/checkpoint"
+	"granary/test/cluster"
+)
+
+// training is a run whose checkpoint is larger than all the gateways' caches together.
+type training struct {
+	t  *testing.T
+	c  *cluster.Cluster
+	cp *checkpoint.Checkpoint
+}
+
+func newTraining(t *testing.T, flags ...string) *training {
+	r := &training{t, start(t, append([]string{"--cache-size", "32MiB"}, flags...)...), newCheckpoint(t, 160*mib, 2)}
+	push(t, r.c, repo, r.cp)
+	await(t, r.c, cluster.Drained)
+	return r
+}
+
+// pushNext pushes an edit of every file. It returns what the hosts sent meanwhile, over the stored size of the checkpoint.
+func (r *training) pushNext() float64 {
+	r.t.Helper()
+	before, _, err := r.c.Stats()
+	must(r.t, err)
+	r.cp = r.cp.Next(checkpoint.Rows)
+	push(r.t, r.c, repo, r.cp)
+	after, _, err := r.c.Stats()
+	must(r.t, err)
+	await(r.t, r.c, cluster.Drained)
+	const compression = 0.86
+	return float64(after.BytesOut-before.BytesOut) / compression / float64(r.cp.Size())
+}
+
+// settles fails unless a push soon needs nothing from the hosts. On a loaded machine a keeper may be passed over once or twice.
+func (r *training) settles(when string) {
+	r.t.Helper()
+	for try := 0; r.pushNext() > 0.02; try++ {
+		if try == 2 {
+			r.t.Fatalf("%s, pushes go on reading from the hosts", when)
+		}
+	}
+}
+
+func (r *training) copies() []string {
+	paths, _ := filepath.Glob(filepath.Join(r.c.NodeDir("stager-*"), "kept", "*"))
+	return paths
+}
+
+func (r *training) until(what string, ok func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(cluster.Patience); !ok(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatal("never:", what)
+		}
+	}
+}
+
+func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
+	r := newTraining(t, "--gc-grace", "0s")
+	c := r.c
+	if st := status(t, c); st.Staging.Used != 0 {
+		t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
+	}
+	if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 0.8*160*mib || kept > 160*mib {
+		t.Errorf("the stagers keep %.0f bytes, which is not one copy", kept)
+	}
+	must(t, c.Restart())
+	await(t, c, cluster.Whole)
+	if read := r.pushNext(); read > 0.5 {
+		t.Errorf("after a restart, the hosts sent %.2f of the checkpoint", read)
+	}
+
+	must(t, c.Sim("drop-caches"))
+	if left := r.copies(); len(left) > 0 {
+		t.Errorf("drop-caches left %v", left)
+	}
+	// The margin above 1 is for hedged reads, which a loaded machine has many of.
+	if read := r.pushNext(); read < 0.9 || read > 1.3 {
+		t.Errorf("with nothing cached, the hosts sent %.2f of the checkpoint", read)
+	}
+	r.settles("after a cold push")
+	pull(t, c, repo, r.cp)
+
+	_, err := c.Client(cluster.Current).Python("import huggingface_hub, sys; huggingface_hub.delete_repo(sys.argv[1])", repo)
+	must(t, err)
+	r.until("the copies go with their generations", func() bool {
+		granary(t, c, "gc")
+		return len(r.copies()) == 0
+	})
+}
+
+func TestCopiesThatABacklogDisplacesComeBack(t *testing.T) {
+	// Each of three stagers holds the whole backlog, and a third of the kept copies.
+	r := newTraining(t, "--stagers", "3", "--staging-size", "320MiB")
+	c := r.c
+	push(t, c, "admin/placed", newCheckpoint(t, 160*mib, 2))
+	await(t, c, cluster.Drained)
+	watchDisks(t, c, 320*mib)
+	must(t, c.Partition(c.Names("stager"), c.Names("host"), false))
+	for i := range 9 {
+		push(t, c, fmt.Sprint("admin/backlog-", i), newCheckpoint(t, 30*mib, 1))
+	}
+	if metric(t, c.Nodes("stager"), "granary_kept_evicted_bytes_total") == 0 {
+		t.Fatal("the backlog displaced nothing")
+	}
+	must(t, c.Heal())
+	await(t, c, cluster.Drained)
+	r.until("displaced copies are read back", func() bool { return metric(t, c.Nodes("stager"), "granary_kept_restocked_bytes_total") > 0 })
+	r.pushNext()
+}
+
+func TestCorruptKeptCopiesAreReadRoundAndWrittenAgain(t *testing.T) {
+	r := newTraining(t)
+	spoil := func() {
+		for _, path := range r.copies() {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			for at := 12345; at < len(data); at += 3 * mib {
+				data[at] ^= 4
+			}
+			data[len(data)-1] ^= 4 // in the chunk table
+			must(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+	spoil()
+	r.pushNext()
+	if metric(t, r.c.Nodes("gateway"), `granary_kept_read_bytes_total{result="corrupt"}`) == 0 {
+		t.Error("the check met no corrupt copy")
+	}
+	r.settles("after corrupt copies")
+	spoil()
+	pull(t, r.c, repo, r.cp)
+}
+
+func TestPushOutlivesAKeeperThatFailsDuringItsCheck(t *testing.T) {
+	for name, fail := range map[string]func(*cluster.Cluster, ...string) error{"killed": (*cluster.Cluster).Kill, "paused": (*cluster.Cluster).Pause} {
+		t.Run(name, func(t *testing.T) {
+			r := newTraining(t)
+			c, victim := r.c, r.c.Nodes("stager")[:1]
+			for _, n := range c.Nodes("stager") {
+				if metric(t, []cluster.Node{n}, "granary_kept_bytes") > metric(t, victim, "granary_kept_bytes") {
+					victim = []cluster.Node{n}
+				}
+			}
+			// The cap makes the check last long enough to be interrupted.
+			must(t, c.Sim("set", "stager", "--bandwidth", "40MB"))
+			r.cp = r.cp.Next(checkpoint.Rows)
+			pushed := make(chan error, 1)
+			go func() { pushed <- upload(c.Client(cluster.Current), repo, r.cp) }()
+			r.until("the check begins", func() bool {
+				return len(pushed) > 0 || metric(t, c.Nodes("gateway"), `granary_check_read_bytes_total{source="kept"}`) > 0
+			})
+			must(t, fail(c, victim[0].Name))
+			must(t, <-pushed)
+			if metric(t, c.Nodes("gateway"), `granary_check_read_bytes_total{source="elsewhere"}`) == 0 {
+				t.Error("the check had ended before its keeper failed")
+			}
+			pull(t, c, repo, r.cp)
+		})
+	}
+}
