@@ -113,7 +113,7 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 	var failure error
 	tried, ok := r.records.Get(ref.Gen)
 	if ok && tried.Ref == ref {
-		if failure = r.try(ctx, tried, t); failure == nil {
+		if failure = r.try(ctx, tried, t, stallRemembered); failure == nil {
 			return nil
 		}
 	}
@@ -128,7 +128,7 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) {
 			break
 		}
-		if failure = r.try(ctx, g, t); failure == nil {
+		if failure = r.try(ctx, g, t, stallAlone); failure == nil {
 			return nil
 		}
 		tried = g
@@ -160,14 +160,14 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation
 	return g, nil
 }
 
-// try reads from staging first, which is nearer and costs the hosts nothing.
-func (r *Reader) try(ctx context.Context, g storage.Generation, t *target) error {
+// try reads from staging first, which is nearer and costs the hosts nothing. It waits at most stall for silent copies.
+func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall time.Duration) error {
 	if t.end() == t.checked {
 		return nil
 	}
 	err := errors.New("it has no pieces")
 	if len(g.Copies) > 0 {
-		if err = r.fromCopies(ctx, g, t); err == nil {
+		if err = r.fromCopies(ctx, g, t, stall); err == nil {
 			return nil
 		}
 	}

@@ -165,6 +165,13 @@ func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
 	if table := must.Get(r.Table(r.ctx, r.ref)); !bytes.Equal(table, stored[r.ref.BodyLen:]) {
 		t.Fatal("the table from the hosts differs")
 	}
+
+	must.Do(r.holders[staged.Copies[0].Node].Set(sim.Change{Stall: new(1.0)}))
+	r.records.Add(r.ref.Gen, staged)
+	began := time.Now()
+	if must.Do(r.read(0, len(r.body))); time.Since(began) >= stallAlone {
+		t.Error("the read waited for a silent stager whose copy had been freed")
+	}
 }
 
 func TestOneGoodCopyIsEnough(t *testing.T) {

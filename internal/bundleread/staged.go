@@ -28,6 +28,8 @@ const (
 	// A read from copies fails when nothing arrives for this long. It gives up sooner if there are shards to turn to.
 	stallAlone      = 20 * time.Second
 	stallWithShards = time.Second
+	// A remembered record may list copies that placement has freed since, so the catalog is soon asked again.
+	stallRemembered = 3 * hedgeAfter
 )
 
 var batches pool.Of[[batchLen]byte]
@@ -62,11 +64,11 @@ type stagedCopy struct {
 var errNoStager = errors.New("no stager of its copies is known")
 
 // fromCopies fills the rest of the target from the stagers.
-func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target) error {
-	c := &race{Reader: r, target: t, stall: stallAlone, results: make(chan error, len(g.Copies)),
+func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target, stall time.Duration) error {
+	c := &race{Reader: r, target: t, stall: stall, results: make(chan error, len(g.Copies)),
 		untried: r.copiesOf(g), wanted: 1, failure: errNoStager, last: t.checked, moved: time.Now()}
 	if g.Placed {
-		c.stall = stallWithShards
+		c.stall = min(stall, stallWithShards)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.runners.Wait()
