@@ -26,14 +26,8 @@ import (
 	"granary/internal/format/erasure"
 )
 
-// tryGatewayCaches turns kept copies off, to measure weighted gateway caches alone.
-const tryGatewayCaches = true
-
 // Keeper returns the stager that keeps a generation, by rendezvous hashing. It reports false if no stager is up.
 func Keeper(roster *remote.Roster, gen uint64) (keeper remote.Member, ok bool) {
-	if tryGatewayCaches {
-		return keeper, false
-	}
 	var best uint64
 	for _, m := range roster.Members {
 		if m.Role != storage.Stager || !m.Up || m.Lost || m.Draining {

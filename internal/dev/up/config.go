@@ -29,7 +29,6 @@ type Options struct {
 
 	StagingSize   node.Size     `default:"16GiB" help:"Cap of each stager."`
 	CacheSize     node.Size     `default:"8GiB" help:"Cap of each gateway's cache, memory and disk together."`
-	ExtraCache    node.Size     `placeholder:"SIZE" help:"Further cache for gateway-0 alone."`
 	GatewayMemory node.Size     `placeholder:"SIZE" help:"Memory for each gateway to stay within (default: its part of a third of the machine's, up to 8GiB)."`
 	StagerMemory  node.Size     `placeholder:"SIZE" help:"The same for each stager (up to 4GiB)."`
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
@@ -91,9 +90,7 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["memory"] = size(cmp.Or(s.StagerMemory, s.memoryShare(m.Role, 4<<30)))
 	case "gateway":
 		flags["public-listen"] = loopback(m.Public)
-		if flags["cache-size"] = size(s.CacheSize); m.Name == "gateway-0" {
-			flags["cache-size"] = size(s.CacheSize + s.ExtraCache)
-		}
+		flags["cache-size"] = size(s.CacheSize)
 		flags["memory"] = size(cmp.Or(s.GatewayMemory, s.memoryShare(m.Role, 8<<30)))
 		flags["placement-wait"] = s.PlacementWait.String()
 		flags["anonymous-read"] = s.AnonymousRead

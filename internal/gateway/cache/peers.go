@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,23 +61,17 @@ type view struct {
 
 type gateway struct {
 	rpc.Peer
-	seed   uint64
-	weight float64 // the size of its cache
+	seed uint64
 }
 
-// gatewayOf takes the weight from the roster, also for this gateway, so that all agree on it.
-func gatewayOf(roster *remote.Roster, n storage.Node) gateway {
-	m, _ := roster.Member(n.ID)
-	return gateway{n.Peer(), xxhash.Sum64String(n.Name), float64(max(m.Capacity, MinSize))}
-}
+func gatewayOf(n storage.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
 
-func (g gateway) score(s share) float64 {
+func (g gateway) score(s share) uint64 {
 	var b [24]byte
 	binary.LittleEndian.PutUint64(b[:], g.seed)
 	binary.LittleEndian.PutUint64(b[8:], s.gen)
 	binary.LittleEndian.PutUint64(b[16:], uint64(s.number))
-	// Each gateway ranks first for a part of the shares that is in proportion to its weight.
-	return -g.weight / math.Log((float64(xxhash.Sum64(b[:])>>11)+0.5)/(1<<53))
+	return xxhash.Sum64(b[:])
 }
 
 func newPeers(client *rpc.Client, members membership) *peers {
@@ -90,10 +83,10 @@ func (p *peers) current() *view {
 	if v := p.view.Load(); v != nil && v.roster == roster {
 		return v
 	}
-	v := &view{roster: roster, self: gatewayOf(roster, p.members.Self())}
+	v := &view{roster: roster, self: gatewayOf(p.members.Self())}
 	for _, m := range roster.WithRole(storage.Gateway) {
 		if m.Up && !m.Draining && m.Name != v.self.Name {
-			v.others = append(v.others, gatewayOf(roster, m.Node))
+			v.others = append(v.others, gatewayOf(m.Node))
 		}
 	}
 	p.view.Store(v)
