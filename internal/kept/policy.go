@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"granary/internal/format/xet"
 	"granary/internal/must"
 )
 
@@ -22,36 +23,72 @@ const staleAfter = 6 * time.Hour
 // Reads change nothing, so pulls have no say. Only an upload displaces the last kind. If a fill
 // could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
 //
-// A copy that an upload displaces is remembered as owed, to be read back once the backlog has drained.
+// A copy that an upload displaces is owed, and is read back when there is room. One that no push has
+// built on is read back only into free room, after the backlog has drained, and only once.
 type policy struct {
-	copies             map[uint64]*entry             // by generation
-	spare, once, again list.List                     // of entries, oldest first
-	owed               *simplelru.LRU[uint64, Pages] // by generation
+	copies              map[uint64]*entry             // by generation
+	spare, once, again  list.List                     // of entries, oldest first
+	owedOnce, owedAgain *simplelru.LRU[uint64, Pages] // by generation
 }
 
 type entry struct {
-	gen    uint64
-	size   int64 // on disk
-	length int
-	spare  Pages
-	used   time.Time
+	gen      uint64
+	size     int64 // on disk
+	readBack bool  // it has been displaced before
+	length   int
+	spare    Pages
+	used     time.Time
 
 	queue          *list.List // once or again
 	place, inSpare *list.Element
 }
 
 func newPolicy() *policy {
-	return &policy{copies: map[uint64]*entry{}, owed: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies, nil))}
+	return &policy{copies: map[uint64]*entry{},
+		owedOnce:  must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil)),
+		owedAgain: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
 }
 
-// owe changes the pages that are owed of a generation.
-func (p *policy) owe(gen uint64, more, fewer Pages) {
-	pages, _ := p.owed.Peek(gen)
-	if pages = pages.Plus(more).Minus(fewer); pages == (Pages{}) {
-		p.owed.Remove(gen)
-	} else {
-		p.owed.Add(gen, pages)
+// owe notes that an upload is displacing these pages of a copy.
+func (p *policy) owe(e *entry, pages Pages, now time.Time) {
+	owed := p.owedAgain
+	if e.queue == &p.once {
+		owed = p.owedOnce
 	}
+	if now.Sub(e.used) < staleAfter && (owed == p.owedAgain || !e.readBack) {
+		before, _ := owed.Peek(e.gen)
+		owed.Add(e.gen, before.Plus(pages))
+	}
+}
+
+// settle notes that pages are back, or are not needed any more.
+func (p *policy) settle(gen uint64, pages Pages) {
+	for _, owed := range []*simplelru.LRU[uint64, Pages]{p.owedOnce, p.owedAgain} {
+		if left, _ := owed.Peek(gen); left.Minus(pages) == (Pages{}) {
+			owed.Remove(gen)
+		} else {
+			owed.Add(gen, left.Minus(pages))
+		}
+	}
+}
+
+// nextOwed returns pages to read back, and makes their entry. size is what the copies take, of the room.
+func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen uint64, pages Pages, ok bool) {
+	room -= xet.MaxBundleLen + room/16 // with less to spare, the next upload would displace them again
+	switch {
+	case p.owedAgain.Len() > 0:
+		for at := p.once.Front(); at != nil && size > room; at = at.Next() {
+			size -= at.Value.(*entry).size
+		}
+		if ok = size <= room; ok {
+			gen, pages, _ = p.owedAgain.RemoveOldest()
+			p.want(p.add(gen, now), now)
+		}
+	case p.owedOnce.Len() > 0 && size <= room && !backlog:
+		gen, pages, ok = p.owedOnce.RemoveOldest()
+		p.add(gen, now).readBack = true
+	}
+	return gen, pages, ok
 }
 
 // add returns the generation's entry, which it makes if there is none.

@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
-	"granary/internal/format/xet"
 	"granary/internal/linux"
 	"granary/internal/piece"
 )
@@ -109,7 +108,7 @@ func (s *Shelf) advise(advice []Advice) error {
 	return s.change(func() error {
 		now := time.Now()
 		for _, a := range advice {
-			s.policy.owe(a.Gen, Pages{}, a.Spare)
+			s.policy.settle(a.Gen, a.Spare)
 			e := s.policy.copies[a.Gen]
 			if e == nil {
 				continue
@@ -126,20 +125,21 @@ func (s *Shelf) advise(advice []Advice) error {
 // drop deletes every copy, and owes none.
 func (s *Shelf) drop() error {
 	s.mu.Lock()
-	s.policy.owed.Purge()
+	s.policy.owedOnce.Purge()
+	s.policy.owedAgain.Purge()
 	s.mu.Unlock()
 	return s.Forget(s.Generations()...)
 }
 
-// Owed returns pages that an upload has displaced, for the caller to Fill, and forgets them. It
-// reports false if there are none, or if less than a bundle and a sixteenth of the idle room is unused.
+// Owed returns pages that an upload has displaced and for which there is room again, for the caller to Fill.
 func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if room := s.store.IdleRoom(); s.Size()+xet.MaxBundleLen+room/16 > room {
+	health, err := s.store.Health()
+	if err != nil {
 		return 0, pages, false
 	}
-	return s.policy.owed.RemoveOldest()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), health.Used > health.Capacity/16, time.Now())
 }
 
 // Fill writes whole pages of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
@@ -158,7 +158,7 @@ func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		e := s.policy.add(gen, time.Now())
 		defer s.measure(e)
 		filled := Pages{}.With(off, off+len(body))
-		s.policy.owe(gen, Pages{}, filled)
+		s.policy.settle(gen, filled)
 		s.policy.setSpare(e, e.spare.Minus(filled.With(bodyLen, bodyLen+len(table))))
 		_, bodyErr := f.WriteAt(body, int64(off))
 		_, tableErr := f.WriteAt(table, int64(bodyLen))
@@ -256,8 +256,8 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 		kind, before := "wanted", s.Size()
 		if pages == e.spare {
 			kind = "spare"
-		} else if forUpload && time.Since(e.used) < staleAfter {
-			s.policy.owe(e.gen, s.held(e.gen, e.length), Pages{})
+		} else if forUpload {
+			s.policy.owe(e, s.held(e.gen, e.length), time.Now())
 		}
 		if err := s.trim(e, pages); err != nil {
 			slog.Warn("cannot delete a kept copy", "generation", e.gen, "error", err)

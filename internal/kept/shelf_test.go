@@ -173,6 +173,33 @@ func TestFillsDisplaceNoCopyThatPushesBuildOn(t *testing.T) {
 	r.expect(2, 3, 5, 6)
 }
 
+func TestDisplacedCopiesAreOwedByRank(t *testing.T) {
+	const gib = 1 << 30
+	p, now := newPolicy(), time.Now()
+	displace := func(e *entry) {
+		p.owe(e, pages(0, 4), now)
+		p.remove(e)
+	}
+	next := func(size int64, backlog bool, want uint64, wantPages Pages) {
+		t.Helper()
+		if gen, got, _ := p.nextOwed(size, 10*gib, backlog, now); gen != want || got != wantPages {
+			t.Fatalf("generation %d is read back, with pages %b, want %d with %b", gen, got, want, wantPages)
+		}
+	}
+	displace(p.add(1, now))
+	p.want(p.add(2, now), now)
+	displace(p.copies[2])
+	p.settle(2, pages(0, 1))
+	next(10*gib, false, 0, Pages{})
+	p.add(3, now).size = 2 * gib // a one-off, which a wanted copy may displace
+	next(10*gib, true, 2, pages(1, 4))
+	next(10*gib, false, 0, Pages{})
+	next(gib, true, 0, Pages{})
+	next(gib, false, 1, pages(0, 4))
+	displace(p.copies[1])
+	next(gib, false, 0, Pages{})
+}
+
 func TestKeeperThatFailsIsPassedOverUntilItAnswers(t *testing.T) {
 	r := newRig(t)
 	r.place(1)
