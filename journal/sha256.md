@@ -57,7 +57,7 @@ One file of 4 GB, two gateways:
 The first and last rows ran side by side, and the middle two together at a quieter time. Saved states skipped
 under 1% of that file, so their 3.58 s against 5.58 s is the machine's load and not a gain.
 
-All five are kept, because each covers a case that the others miss: prefetch the cold cache, homes the many
+Prefetching bytes has since given way to [kept copies](previous-versions.md). All five were kept at first, because each covers a case that the others miss: prefetch the cold cache, homes the many
 files, saved states an append or a late edit, and following the one large file.
 
 **Answering before the check** would save exactly the stage. On a quiet machine that is 0.18 to 0.25 s of a 2.2 s

@@ -12,7 +12,7 @@ import (
 type Stager struct {
 	Common
 	Member
-	StagingSize Size `placeholder:"SIZE" help:"The most that staged bundles may take (default: the whole disk)."`
+	StagingSize Size `placeholder:"SIZE" help:"The most that staged bundles may take (default: the whole disk). Idle room caches previous versions."`
 	Memory      Size `default:"4GiB" help:"Memory to stay within. More places more bundles at once."`
 }
 
