@@ -11,3 +11,5 @@ func (s *Hasher) Following() int {
 }
 
 func Hashed(when string) int64 { return int64(testutil.ToFloat64(sumBytes.WithLabelValues(when))) }
+
+var Compare = (*Hasher).compare
