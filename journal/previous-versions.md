@@ -39,7 +39,7 @@ With 32 pushes, p99 is the slowest.
 The last misses the goal of 1.25. The slow pushes are the first 16, each its repository's first since the hosts were lost. The later ones take about
 the calm time. Hosts sent next to nothing, so the likely cause is the wait for rebuilt shards; that was not isolated.
 
-With nothing cached anywhere, hosts sent 1.02 times the changed files' stored size (512 MB in 8 files, one run).
+With nothing cached anywhere, hosts sent 1.02 times the changed files' stored size for files of 64 MB, and 1.08 times for files of 16 MB (one run each).
 
 ## Choices within it
 
