@@ -152,13 +152,18 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			}
 			g, _ := storage.GenerationByID(v, t.Gen)
 			job, ok := p.plan(&g, t.Kind)
+			if t.topUp {
+				job, ok = p.planTopUp(&g)
+			}
 			for at := range g.Pieces() {
 				if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
 					job.Check, ok = append(job.Check, at), true
 				}
 			}
 			if !ok {
-				l.queue.end(t, t.ID)
+				if l.queue.end(t, t.ID); t.lane() == leaderapi.Repair {
+					l.queue.credit += float64(t.traffic) // it has moved nothing
+				}
 				if dropped = true; t.report != nil {
 					t.report(leaderapi.Result{})
 				}

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/must"
 )
 
 const (
@@ -24,6 +27,15 @@ const (
 
 // kinds is the number of kinds of job.
 const kinds = leaderapi.Audit + 1
+
+// Tasks wait in lanes. Each kind of job has one, and top-ups have another.
+const (
+	topUps = kinds
+	lanes  = kinds + 1
+)
+
+// laneOrder is the order in which lanes get a stager's room.
+var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Place, leaderapi.Repair, leaderapi.Recheck, leaderapi.Audit}
 
 // depth is how thoroughly a task checks its pieces.
 type depth uint8
@@ -41,6 +53,9 @@ type task struct {
 	traffic int64            // bytes to and from hosts
 	holders []catalog.NodeID // stagers with a copy
 
+	topUp bool  // it is a repair that a push needs; see topup.go
+	turn  int64 // orders top-ups
+
 	// These three are set only for a check of given pieces. Other jobs are planned afresh when they are handed out.
 	check  []storage.Location
 	depth  depth
@@ -54,7 +69,16 @@ type task struct {
 	lives     map[catalog.NodeID]uint32 // the Starts of each node to be checked, when the task was sent
 }
 
-func byUrgency(a, b *task) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Gen, b.Gen)) }
+func byUrgency(a, b *task) int {
+	return cmp.Or(cmp.Compare(a.turn, b.turn), a.rank-b.rank, cmp.Compare(a.Gen, b.Gen))
+}
+
+func (t *task) lane() leaderapi.Kind {
+	if t.topUp {
+		return topUps
+	}
+	return t.Kind
+}
 
 type taskKey struct {
 	kind leaderapi.Kind
@@ -66,7 +90,7 @@ type worker struct {
 	id       catalog.NodeID
 	memory   int64
 	tasks    map[uint64]*task
-	used     [kinds]int64
+	used     [lanes]int64
 	lapses   time.Time
 	hungUp   bool
 	cutOff   bool
@@ -84,29 +108,38 @@ type limits struct {
 
 // queue decides which stager runs which job, and when.
 type queue struct {
-	waiting    [kinds][]*task
-	unsorted   [kinds]bool
+	waiting    [lanes][]*task
+	unsorted   [lanes]bool
 	unique     map[taskKey]*task // every waiting or running task, except audits
-	running    [kinds]int
-	used       [kinds]int64
+	running    [lanes]int
+	used       [lanes]int64
 	workers    map[catalog.NodeID]*worker
 	someReach  bool // a stager has been reaching the hosts for a while
 	maxBackoff time.Duration
 	credit     float64 // bytes; a job may start if it is not negative
 	creditAt   time.Time
 
+	turn     int64                        // of the top-up that started last
+	nextTurn map[catalog.UserID]int64     // of each user's next top-up
+	pushed   *lru.Cache[uint64, struct{}] // generations that recent pushes built on; it has its own lock
+
 	writes recentWrites // shards that are due a spot check later
 }
 
 func newQueue(maxBackoff time.Duration) *queue {
-	return &queue{unique: map[taskKey]*task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff}
+	return &queue{unique: map[taskKey]*task{}, workers: map[catalog.NodeID]*worker{}, maxBackoff: maxBackoff,
+		nextTurn: map[catalog.UserID]int64{}, pushed: must.Get(lru.New[uint64, struct{}](maxPushed))}
 }
 
 // offer adds a task if there is room, or updates the one of the same kind and generation.
 // It reports whether the queue has the task now.
 func (q *queue) offer(t *task) bool {
+	early := q.isEarly(t)
+	if early {
+		t.rank = min(t.rank, urgentRank+1)
+	}
 	if old := q.unique[taskKey{t.Kind, t.Gen}]; old != nil {
-		if old.worker == nil {
+		if old.worker == nil && !old.topUp {
 			q.unsorted[t.Kind] = q.unsorted[t.Kind] || old.rank != t.rank
 			old.rank, old.traffic, old.Memory, old.holders = t.rank, t.traffic, t.Memory, t.holders
 			for _, at := range t.check {
@@ -117,12 +150,15 @@ func (q *queue) offer(t *task) bool {
 		}
 		return true
 	}
-	if len(q.waiting[t.Kind]) >= maxWaiting {
+	if len(q.waiting[t.Kind]) >= maxWaiting && !early {
 		return false
 	}
 	q.wait(t)
 	return true
 }
+
+// isEarly reports whether a task repairs a bundle that the next push is likely to need. Only urgent repairs go before it.
+func (q *queue) isEarly(t *task) bool { return t.Kind == leaderapi.Repair && q.pushed.Contains(t.Gen) }
 
 // replace makes these the waiting tasks of their kind, so that urgent ones displace the rest.
 func (q *queue) replace(kind leaderapi.Kind, tasks []*task) {
@@ -131,10 +167,11 @@ func (q *queue) replace(kind leaderapi.Kind, tasks []*task) {
 		keep[t.Gen] = true
 	}
 	q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool {
-		if !keep[t.Gen] {
+		drop := !keep[t.Gen] && !q.isEarly(t)
+		if drop {
 			delete(q.unique, taskKey{kind, t.Gen})
 		}
-		return !keep[t.Gen]
+		return drop
 	})
 	for _, t := range tasks {
 		q.offer(t)
@@ -145,14 +182,15 @@ func (q *queue) wait(t *task) {
 	if t.Kind != leaderapi.Audit {
 		q.unique[taskKey{t.Kind, t.Gen}] = t
 	}
-	q.waiting[t.Kind], q.unsorted[t.Kind] = append(q.waiting[t.Kind], t), true
+	q.waiting[t.lane()], q.unsorted[t.lane()] = append(q.waiting[t.lane()], t), true
 }
 
 func (q *queue) start(t *task, w *worker) {
 	t.worker, w.tasks[t.ID] = w, t
-	w.used[t.Kind] += t.Memory
-	q.used[t.Kind] += t.Memory
-	q.running[t.Kind]++
+	w.used[t.lane()] += t.Memory
+	q.used[t.lane()] += t.Memory
+	q.running[t.lane()]++
+	q.turn = max(q.turn, t.turn)
 }
 
 // end takes a task from its stager and forgets it. It reports false if that has happened already.
@@ -163,9 +201,9 @@ func (q *queue) end(t *task, id uint64) bool {
 	}
 	delete(w.tasks, t.ID)
 	delete(q.unique, taskKey{t.Kind, t.Gen})
-	w.used[t.Kind] -= t.Memory
-	q.used[t.Kind] -= t.Memory
-	q.running[t.Kind]--
+	w.used[t.lane()] -= t.Memory
+	q.used[t.lane()] -= t.Memory
+	q.running[t.lane()]--
 	t.worker, t.sent = nil, false
 	return true
 }
@@ -223,7 +261,9 @@ func (q *queue) adopt(ticket leaderapi.Ticket, w *worker) {
 	if !ticket.Kind.Writes() || old != nil && old.worker != nil {
 		return
 	}
-	q.waiting[key.kind] = slices.DeleteFunc(q.waiting[key.kind], func(t *task) bool { return t == old })
+	if old != nil {
+		q.waiting[old.lane()] = slices.DeleteFunc(q.waiting[old.lane()], func(t *task) bool { return t == old })
+	}
 	q.unique[key] = &task{Ticket: ticket, sent: true}
 	q.start(q.unique[key], w)
 }
@@ -265,23 +305,27 @@ func (q *queue) assign(lim limits, now time.Time) {
 	q.reclaim(now)
 	q.credit = min(q.credit+now.Sub(q.creditAt).Seconds()*float64(lim.rate), float64(lim.rate))
 	q.creditAt = now
-	for kind := range kinds {
-		if q.unsorted[kind] {
-			q.unsorted[kind] = false
-			slices.SortFunc(q.waiting[kind], byUrgency)
+	for _, lane := range laneOrder {
+		if q.unsorted[lane] {
+			q.unsorted[lane] = false
+			slices.SortFunc(q.waiting[lane], byUrgency)
 		}
-		if q.assignKind(kind, lim, now) {
-			q.waiting[kind] = slices.DeleteFunc(q.waiting[kind], func(t *task) bool { return t.worker != nil })
+		if q.assignLane(lane, lim, now) {
+			q.waiting[lane] = slices.DeleteFunc(q.waiting[lane], func(t *task) bool { return t.worker != nil })
 		}
 	}
 }
 
-func (q *queue) assignKind(kind leaderapi.Kind, lim limits, now time.Time) (any bool) {
-	for _, t := range q.waiting[kind] {
+func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any bool) {
+	kind := lane
+	if lane == topUps {
+		kind = leaderapi.Place // top-ups may take as much as placement, and spend no credit either
+	}
+	for _, t := range q.waiting[lane] {
 		if now.Before(t.notBefore) {
 			continue
 		}
-		if q.running[kind] > 0 && q.used[kind]+t.Memory > lim.memory[kind] || kind > leaderapi.Place && q.credit < 0 {
+		if q.running[lane] > 0 && q.used[lane]+t.Memory > lim.memory[kind] || kind > leaderapi.Place && q.credit < 0 {
 			break
 		}
 		w := q.choose(t, lim, now)
@@ -310,8 +354,8 @@ func (q *queue) choose(t *task, lim limits, now time.Time) (best *worker) {
 			used += n
 		}
 		holds := slices.Contains(t.holders, w.id)
-		// No kind may take a whole stager, or stalled hosts would hold up every other.
-		full := used+t.Memory > w.memory || w.used[t.Kind] > 0 && w.used[t.Kind]+t.Memory > w.memory*3/4
+		// No lane may take a whole stager, or stalled hosts would hold up every other.
+		full := used+t.Memory > w.memory || w.used[t.lane()] > 0 && w.used[t.lane()]+t.Memory > w.memory*3/4
 		if w.hungUp || q.stranded(w, t) || !lim.suits(w.id, t.Kind) || used > 0 && full || t.Kind == leaderapi.Copy && holds {
 			continue
 		}

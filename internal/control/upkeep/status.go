@@ -84,7 +84,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	defer l.mu.Unlock()
 	out.Staging.Placing = l.queue.running[leaderapi.Place]
 	out.Repair = leaderapi.RepairStatus{Waiting: c.waiting, WaitingBytes: c.bytes,
-		Running: l.queue.running[leaderapi.Repair], Checking: l.queue.running[leaderapi.Recheck] + l.queue.running[leaderapi.Audit],
+		Running: l.queue.running[leaderapi.Repair] + l.queue.running[topUps], Checking: l.queue.running[leaderapi.Recheck] + l.queue.running[leaderapi.Audit],
 		ShardsRebuilt: l.rebuilt.Load(), BundlesAudited: l.audited.Load(), BadPieces: l.badPieces.Load(), BytesPerSecond: l.limits(now).rate}
 	for _, st := range p.nodes {
 		n := l.live.nodes[st.ID]

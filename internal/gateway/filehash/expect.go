@@ -76,9 +76,16 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 		if err != nil {
 			return err
 		}
+		previous := predecessors(head, sizes)
+		if s.BuildsOn != nil {
+			var refs []bundle.Ref
+			for _, f := range previous {
+				refs = append(refs, f.Refs...)
+			}
+			s.BuildsOn(ctx, to.User, refs)
+		}
 		// The tables go first, because the client is about to wait for them, and on the hosts they would
 		// queue behind the data.
-		previous := predecessors(head, sizes)
 		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@
 package filehash
 
 import (
+	"context"
 	"net/http"
 	"runtime"
 
@@ -23,6 +24,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
+	"granary/internal/format/bundle"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
@@ -45,6 +47,8 @@ type Config struct {
 	CacheSize int64
 	// Memory sizes the work that is done on a guess, which takes half of it at most.
 	Memory int64
+	// BuildsOn, if set, is told which stored bundles an announced upload is likely to reuse.
+	BuildsOn func(context.Context, catalog.UserID, []bundle.Ref)
 }
 
 // Hasher is one gateway's part in hashing files.

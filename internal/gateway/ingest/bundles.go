@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -17,7 +15,6 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
-	"granary/internal/parallel"
 )
 
 // PutBundle checks, stages and caches a bundle. See upload.Upload for received, and for the
@@ -49,39 +46,11 @@ func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, 
 	}
 }
 
-// restage gives bundles three staged copies again, so that a commit may rest on them.
-func (s *Store) restage(ctx context.Context, to upload.Target, short []storage.Bundle) error {
-	const atOnce = 8
-	return parallel.For(ctx, len(short), atOnce, func(ctx context.Context, i int) error {
-		ref := short[i].Ref
-		table, err := s.Cache.Table(ctx, ref)
-		if err != nil {
-			return err
-		}
-		return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
-			return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
-				body = body[copy(body, frames):]
-				return nil
-			})
-		})
-	})
-}
-
-// MakeDurable stages again those bundles of the repository's files that are
-// short of copies. Call it when a commit is refused with storage.NotDurable, then retry.
-func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
-	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
-			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
-		})
-		if err == nil {
-			err = s.restage(ctx, to, short)
-		}
-		if err != nil {
-			return err
-		}
+func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
+	for _, b := range bundles {
+		refs = append(refs, b.Ref)
 	}
-	return nil
+	return refs
 }
 
 func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {

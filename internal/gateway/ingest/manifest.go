@@ -66,7 +66,8 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Hasher.Sum(gctx, to, files) })
-	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
+	g.Go(func() error { s.announce(gctx, to.User, refsOf(bundles)); return nil })
+	g.Go(func() error { return s.strengthen(gctx, to, weak(bundles)) })
 	if err := g.Wait(); err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@
 // A Xet client sends bundles and then a manifest, which is checked against them (manifest.go). Other
 // clients send a file whole or in parts, and the hub chunks it (put.go). Either way a file is
 // recorded in the catalog only after the hub has computed its SHA-256 from the bytes (record.go).
-// Bundles that are short of copies are staged again, so that a commit can rest on them (bundles.go).
+// Bundles that lack shards are topped up, so that a commit can rest on them (durable.go).
 package ingest
 
 import (
@@ -52,9 +52,12 @@ type Store struct {
 func New(cfg Config) *Store {
 	reader := fileread.New(cfg.Cache, cfg.CacheSize)
 	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
-	return &Store{cfg, reader, finder, filehash.New(filehash.Config{
+	s := &Store{Config: cfg, Reader: reader, Dedup: finder}
+	s.Hasher = filehash.New(filehash.Config{
 		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
-	})}
+		BuildsOn: s.announce,
+	})
+	return s
 }
 
 func invalid(format string, args ...any) error {

@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
+	"granary/internal/rpc"
+)
+
+// topUpStall is how long a push waits without any of its top-ups finishing, before it gives up on the hosts.
+const topUpStall = 10 * time.Second
+
+var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_restaged_bytes_total",
+	Help: "Size of the bundles that were staged again, because the hosts could not make them durable for a push."})
+
+// MakeDurable strengthens those bundles of the repository's files that are short
+// of pieces. Call it when a commit is refused with storage.NotDurable, then retry.
+func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
+	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
+		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
+			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
+		})
+		if err == nil {
+			err = s.strengthen(ctx, to, short)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// strengthen returns once a commit may rest on the bundles. The leader has their missing shards
+// rebuilt. Those that the hosts cannot help are staged again, which writes thirty times as much.
+func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
+	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
+		refs, gens := map[uint64]bundle.Ref{}, make([]uint64, len(batch))
+		for i, b := range batch {
+			refs[b.Ref.Gen], gens[i] = b.Ref, b.Ref.Gen
+		}
+		stuck, err := s.topUp(ctx, to.User, gens)
+		if err != nil {
+			return err
+		}
+		const atOnce = 8
+		if err := parallel.For(ctx, len(stuck), atOnce, func(ctx context.Context, i int) error { return s.restage(ctx, to, refs[stuck[i]]) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// topUp waits for the generations' missing shards, and returns the generations that will not get them soon.
+func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
+	for moved := time.Now(); len(gens) > 0 && time.Since(moved) < topUpStall; {
+		left, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
+		if rpc.Status(err) == http.StatusNotFound {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if len(left.Pending)+len(left.Stuck) < len(gens) {
+			moved = time.Now()
+		}
+		gens, stuck = left.Pending, append(stuck, left.Stuck...)
+	}
+	return append(stuck, gens...), nil
+}
+
+// restage gives a bundle three staged copies again.
+func (s *Store) restage(ctx context.Context, to upload.Target, ref bundle.Ref) error {
+	table, err := s.Cache.Table(ctx, ref)
+	if err != nil {
+		return err
+	}
+	restagedBytes.Add(float64(ref.BodyLen))
+	return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
+		return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
+			body = body[copy(body, frames):]
+			return nil
+		})
+	})
+}
+
+// announce tells the leader that a user is building on these bundles. It starts to top them
+// up, and repairs them early from then on. If this fails, a later push waits a little longer.
+func (s *Store) announce(ctx context.Context, user catalog.UserID, refs []bundle.Ref) {
+	gens := make([]uint64, len(refs))
+	for i, ref := range refs {
+		gens[i] = ref.Gen
+	}
+	slices.Sort(gens)
+	for batch := range slices.Chunk(slices.Compact(gens), leaderapi.MaxTopUp) {
+		if _, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: batch}); err != nil {
+			return
+		}
+	}
+}
