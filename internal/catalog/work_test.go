@@ -181,7 +181,9 @@ func TestCopyOfWeakFilesStopsAtItsStep(t *testing.T) {
 	}
 	r.Commit(repo, changes...)
 	g := storage.CurrentGeneration(r.View(), hashes[len(hashes)-1])
-	catalogtest.Do(r, storage.MarkPieces{Missing: []storage.Location{{Node: g.Copies[0].Node, Gen: g.Ref.Gen, Attempt: g.Copies[0].Attempt, Index: storage.CopyIndex}}})
+	for at := range g.Pieces() {
+		catalogtest.Do(r, storage.MarkPieces{Missing: []storage.Location{at}})
+	}
 	step := repos.ContinueDuplicate{User: r.Admin, Repo: catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: repo, Name: "admin/copy"})}
 	if work := cost(r, step); work > catalog.StepWork+3*bundlesIn140GB || len(catalogtest.Do(r, step).Weak) == 0 {
 		t.Errorf("the step cost %d, or found nothing weak", work)

@@ -23,9 +23,26 @@ func IsCommitted(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool 
 	return ok
 }
 
-// Commit makes a file readable and takes references on its bundles. It refuses unless the file is
-// verified, the user's to use, and durable. The same command must go on to put it in a tree.
-func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256) (FileInfo, error) {
+// Origin is how a file comes to be in a commit.
+type Origin uint8
+
+const (
+	// Uploaded is a file that the user has sent, or would have sent had the hub lacked it. The user may
+	// delete the original next, so its bundles must be durable.
+	Uploaded Origin = iota
+	// Copied is a file that is committed already, under another name or in another repository. The
+	// copy is exactly as safe as that file, so its bundles need only be readable.
+	Copied
+)
+
+// accepts reports whether a file of this origin may rest on a bundle.
+func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
+	return h.Durable() || o == Copied && v.Version() >= catalog.V2 && h.Readable()
+}
+
+// Commit makes a file readable and takes references on its bundles. It refuses unless the file is verified,
+// the user's to use, and as safe as its origin demands. The same command must go on to put it in a tree.
+func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256, origin Origin) (FileInfo, error) {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)
 	if !row.Committed && !slices.Contains(row.Uploaders, user) {
@@ -40,7 +57,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 	for _, hash := range recipe.Bundles {
 		if g := storage.CurrentGeneration(tx.View, hash); g.Ref.Gen == 0 {
 			return FileInfo{}, catalog.Refuse(FileMissing, "part of file %s was cleaned up before its commit: upload it again", sum)
-		} else if !storage.HealthOf(tx.View, g).Durable() {
+		} else if !origin.accepts(tx.View, storage.HealthOf(tx.View, g)) {
 			return FileInfo{}, catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
 		}
 	}
@@ -90,11 +107,11 @@ func Copy(tx *catalog.Tx, user catalog.UserID, from, to catalog.RepoID, sum cata
 		return false, nil
 	}
 	recipe, _ := recipes.Get(tx.View, Key(from, sum))
-	if !storage.AllBundles(tx.View, recipe.Bundles, storage.Health.Durable) {
+	if !storage.AllBundles(tx.View, recipe.Bundles, func(h storage.Health) bool { return Copied.accepts(tx.View, h) }) {
 		return false, catalog.Refuse(storage.NotDurable, "file %s is short of copies", sum)
 	}
 	info.NewBytes = 0
 	recordFile(tx, to, user, File{info, recipe})
-	_, err := Commit(tx, user, to, sum)
+	_, err := Commit(tx, user, to, sum, Copied)
 	return true, err
 }

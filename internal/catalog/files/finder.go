@@ -71,6 +71,23 @@ func (f *Finder) MayUseSingle(hash xet.Hash) bool {
 	return false
 }
 
+// IsCopy reports whether a repository's file is committed there already, or
+// with the same bundles in another repository that the user can read.
+func (f *Finder) IsCopy(repo catalog.RepoID, sum catalog.SHA256) bool {
+	if IsCommitted(f.v, repo, sum) {
+		return true
+	}
+	recipe, _ := recipes.Get(f.v, Key(repo, sum))
+	for k := range atMost(maxHolders, filesBySHA.Scan(f.v, sum[:], nil)) {
+		if from := catalog.RepoID(k.U64At(32)); IsCommitted(f.v, from, sum) && f.canRead(from) {
+			if source, _ := recipes.Get(f.v, Key(from, sum)); slices.Equal(source.Bundles, recipe.Bundles) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // visible finds a file that the user can read, or has uploaded and cleanup has not retired.
 func (f *Finder) visible(repo catalog.RepoID, sum catalog.SHA256) (FileInfo, bool) {
 	k := Key(repo, sum)

@@ -43,7 +43,7 @@ func (w *world) recordFile(repo catalog.RepoID, f file) error {
 // commit adds a file, and holds the catalog to its promise if it succeeds.
 func (w *world) commit(i int, f file) error {
 	_, err := do(w, repos.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: "add",
-		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: -1}}})
+		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: 1}}})
 	if err == nil && !w.saved[i][f] {
 		w.saved[i][f] = true
 		for _, letter := range f {

@@ -58,7 +58,7 @@ type Change struct {
 	Content []byte // if Inline, unless SHA256 names a blob that the repository has
 	SHA256  catalog.SHA256
 	Oid     gitobj.Oid // if Stored: BlobOid of the content
-	Size    int64      // if Large: the size the client expects, or -1
+	Size    int64      // if Large: the size the client expects. It is -1 for a file that is copied inside the hub
 }
 
 // A pendingFolder is a folder with changes that are not yet stored. They are noted in order and stored
@@ -81,14 +81,20 @@ type editor struct {
 	user    catalog.UserID
 	seq     uint64
 	ref     string
-	folders int                               // how many folders have changes so far
-	judged  map[catalog.SHA256]files.FileInfo // the files that files.Commit has accepted
+	folders int                      // how many folders have changes so far
+	judged  map[claim]files.FileInfo // the files that files.Commit has accepted
+}
+
+// claim is a file, and whether a change says that it is a copy.
+type claim struct {
+	sum    catalog.SHA256
+	copied bool
 }
 
 // apply returns the new root folder, whose page the same command must go on to hold.
 func (e *editor) apply(base PageID, changes []Change) (TreeEntry, error) {
 	root, inline := newPendingFolder(base), 0
-	e.judged = map[catalog.SHA256]files.FileInfo{}
+	e.judged = map[claim]files.FileInfo{}
 	if len(changes) > MaxChanges {
 		return TreeEntry{}, catalog.Refuse(catalog.Invalid, "a commit can change at most %d paths", MaxChanges)
 	}
@@ -198,13 +204,18 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 		putBlob(e.tx, e.repo, sum, content)
 		return TreeEntry{Kind: Inline, Oid: gitobj.BlobOid(content), Size: int64(len(content)), SHA256: sum}, nil
 	}
-	info, judged := e.judged[c.SHA256]
+	claimed := claim{c.SHA256, c.Size < 0 && e.tx.Version() >= catalog.V2}
+	info, judged := e.judged[claimed]
 	if !judged {
+		origin := files.Uploaded
+		if claimed.copied && finderFor(e.v, e.user).IsCopy(e.repo, c.SHA256) {
+			origin = files.Copied
+		}
 		var err error
-		if info, err = files.Commit(e.tx, e.user, e.repo, c.SHA256); err != nil {
+		if info, err = files.Commit(e.tx, e.user, e.repo, c.SHA256, origin); err != nil {
 			return TreeEntry{}, catalog.Refuse(catalog.CodeOf(err), "%s: %v", c.Path, err)
 		}
-		e.judged[c.SHA256] = info
+		e.judged[claimed] = info
 	}
 	entry := TreeEntry{Kind: c.Kind, Oid: c.Oid, Size: info.Size, SHA256: info.SHA256, Xet: info.Hash}
 	if c.Kind == Large {

@@ -140,7 +140,7 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	f := newForest(tx.View, c.Repo)
 	for _, diff := range diffs {
 		if e := diff.New; e.Kind != NoEntry {
-			additions = append(additions, Change{Path: diff.Path, Kind: e.Kind, SHA256: e.SHA256, Oid: e.Oid, Size: e.Size})
+			additions = append(additions, Change{Path: diff.Path, Kind: e.Kind, SHA256: e.SHA256, Oid: e.Oid, Size: -1})
 		} else if f.file(head.Root, diff.Path).Kind != NoEntry {
 			deletions = append(deletions, Change{Path: diff.Path})
 		}

@@ -184,8 +184,10 @@ func TestCommitWaitsForDurableBundles(t *testing.T) {
 	var holder catalog.NodeID
 	r.Control.View(func(v *catalog.View) { g, _ := storage.GenerationByID(v, f.Refs[0].Gen); holder = g.Copies[0].Node })
 	ingesttest.Do(r.Rig, storage.NodesLost{IDs: []catalog.NodeID{holder}})
-	add := line("lfsFile", object{"path": "copy", "oid": f.SHA256.String()})
+	add := line("lfsFile", object{"path": "again", "oid": f.SHA256.String(), "size": f.Size})
 	r.hub.Files = incurable{r.Store}
+	r.commit(line("lfsFile", object{"path": "renamed", "oid": f.SHA256.String()})) // only an upload states a size
+	r.want(200, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
 	r.want(503, "ann", "POST "+model+"/commit/main", header+add)
 	r.hub.Files = r.Store
 	r.commit(add)
