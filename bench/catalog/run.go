@@ -21,6 +21,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/ingest"
+	staging "granary/internal/gateway/upload"
 )
 
 type runCmd struct {
@@ -34,8 +36,9 @@ type runCmd struct {
 	catalog  *remote.Client
 	hosts    *standIns
 
-	mu      sync.Mutex
-	commits map[int][]time.Duration // by the number of bundles
+	mu           sync.Mutex
+	commits      map[int][]time.Duration // by the number of bundles
+	preparations map[int][]time.Duration // the same, for all the steps before each commit
 }
 
 // Checkpoints of 4 GB and 140 GB. Together they add about 70 bundles a second, or 17 TB/h.
@@ -48,6 +51,7 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		defer os.RemoveAll(dir)
 	}
 	c.hosts, c.commits = &standIns{loaded: uint64(c.Repos * bundlesPerRepo)}, map[int][]time.Duration{}
+	c.preparations = map[int][]time.Duration{}
 	server := httptest.NewServer(c.hosts.handler())
 	defer server.Close()
 	start := time.Now()
@@ -108,17 +112,27 @@ func (c *runCmd) write(ctx context.Context, bundles int, every time.Duration) er
 		if err == nil {
 			_, err = remote.Do(ctx, c.catalog, record)
 		}
+		var sums []catalog.SHA256
+		for _, f := range record.Files {
+			sums = append(sums, f.SHA256)
+		}
+		began := time.Now()
+		if err == nil {
+			err = ingest.Prepare(ctx, c.catalog, staging.Target{User: admin, Repo: repo.ID}, sums)
+		}
 		start := time.Now()
 		if err == nil {
 			_, err = remote.Do(ctx, c.catalog, commit)
 		}
-		// While a host is out, a gateway would stage its bundles again. Here the refusal is only counted.
+		// While a host is out, a gateway would have its bundles topped up. Here the refusal is only counted.
 		if e, ok := errors.AsType[*catalog.Error](err); err != nil && (!ok || e.Code != storage.NotDurable) {
 			return err
 		}
 		c.mu.Lock()
 		if err == nil {
 			c.commits[bundles] = append(c.commits[bundles], time.Since(start))
+			c.preparations[bundles] = append(c.preparations[bundles], start.Sub(began))
+			ingest.Index(c.catalog, repo.ID, sums)
 		} else {
 			c.commits[0] = append(c.commits[0], 0)
 		}
@@ -148,6 +162,7 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	leader, term := c.controls.settle(ctx)
 	c.mu.Lock()
 	clear(c.commits)
+	clear(c.preparations)
 	c.mu.Unlock()
 	start, probing := time.Now(), make(chan time.Duration)
 	during, stop := context.WithCancel(ctx)
@@ -162,12 +177,18 @@ func (c *runCmd) measure(ctx context.Context, event string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, bundles := range []int{64, 2200} {
-		if t := slices.Sorted(slices.Values(c.commits[bundles])); len(t) > 0 {
-			line += fmt.Sprintf(" commit%d_ms(n,p50,p99)=%d,%d,%d", bundles, len(t), t[len(t)/2].Milliseconds(), t[len(t)*99/100].Milliseconds())
-		}
+		line += percentiles(fmt.Sprint("prepare", bundles), c.preparations[bundles]) + percentiles(fmt.Sprint("commit", bundles), c.commits[bundles])
 	}
 	fmt.Println(line, fmt.Sprintf("refused=%d elections=%d", len(c.commits[0]), now-term))
 	return errors.Join(err, ctx.Err())
+}
+
+func percentiles(name string, times []time.Duration) string {
+	t := slices.Sorted(slices.Values(times))
+	if len(t) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" %s_ms(n,p50,p99)=%d,%d,%d", name, len(t), t[len(t)/2].Milliseconds(), t[len(t)*99/100].Milliseconds())
 }
 
 // longestPause is the slowest of a stream of commands that do nothing.

@@ -25,6 +25,9 @@ func TestLargestFileFitsEveryStep(t *testing.T) {
 	change := record(r, repo, "weights", hashes)
 	cost(r, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "weights", Changes: []repos.Change{change}})
 	r.Commit(repo, change)
+	abandoned := []catalog.SHA256{record(r, repo, "abandoned", hashes).SHA256} // prepared, and left to cleanup
+	prepare(r, repo, abandoned, func(files.PrepareFiles) {})
+	cost(r, files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{bigFile("abandoned", hashes)}})
 	catalogtest.Ask(r, files.GetFile{Repo: repo, SHA256: change.SHA256})
 	catalogtest.Ask(r, repos.FindFiles{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})
 	catalogtest.Ask(r, files.WeakBundles{Repo: repo, SHA256s: []catalog.SHA256{change.SHA256}})

@@ -13,6 +13,9 @@ type Meta struct {
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
 	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch
 
+	// Losses rises whenever some bundle may have stopped being durable, or readable.
+	Losses uint64 `cbor:",omitzero" since:"2"`
+
 	Bundles      int64
 	Staged       int64 // bundles that have staged copies
 	StagedBytes  int64 // their size, counting each once

@@ -114,6 +114,76 @@ func TestOneFileUnderManyPathsIsJudgedOnce(t *testing.T) {
 	}
 }
 
+// prepare runs the steps, and calls between after each.
+func prepare(r *catalogtest.Rig, repo catalog.RepoID, sums []catalog.SHA256, between func(files.PrepareFiles)) {
+	for step := (files.PrepareFiles{User: r.Admin, Repo: repo, SHA256s: sums}); len(step.SHA256s) > 0; {
+		between(step)
+		last := catalogtest.Do(r, step)
+		step.SHA256s, step.Resume = step.SHA256s[last.Done:], last.Resume
+	}
+}
+
+func TestAPreparedCommitOnlyConfirms(t *testing.T) {
+	r := catalogtest.New(t)
+	repo, hashes := r.NewRepo("admin/model"), storeBundles(r, bundlesIn140GB)
+	r.Commit(repo, record(r, repo, "old", hashes))
+	a, b := record(r, repo, "a", hashes[:2000]), record(r, repo, "b", hashes[2000:])
+	a.Size, b.Size = 2000<<26, 200<<26
+	sums := []catalog.SHA256{a.SHA256, b.SHA256}
+	prepare(r, repo, sums, func(step files.PrepareFiles) {
+		if work := cost(r, step); work > 2000 {
+			t.Errorf("a step cost %d", work)
+		}
+	})
+	commit := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "new", Changes: []repos.Change{a, b}}
+	if work := cost(r, commit); work > 500 {
+		t.Errorf("the commit cost %d", work)
+	}
+	catalogtest.Do(r, commit)
+	for len(sums) > 0 {
+		sums = sums[catalogtest.Do(r, files.IndexFiles{Repo: repo, SHA256s: sums}).Done:]
+	}
+	for i, want := range map[int]repos.Change{0: a, 1999: a, 2000: b, 2199: b} {
+		if found := catalogtest.Ask(r, repos.FindChunk{User: r.Admin, Repo: repo, Chunk: hashes[i]}); found.SHA256 != want.SHA256 {
+			t.Errorf("chunk %d leads to the old file", i)
+		}
+	}
+	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: repo})
+	if cleanUp(r); r.View().Meta().Bundles != 0 {
+		t.Errorf("%d bundles are left", r.View().Meta().Bundles)
+	}
+}
+
+// Whatever comes between two steps of a preparation, it ends, and the commit sees a loss in a bundle that it had passed.
+func TestEventsBetweenTheStepsOfAPreparation(t *testing.T) {
+	for name, event := range map[string]func(*catalogtest.Rig, catalog.RepoID, []xet.Hash){
+		"nothing else":   func(*catalogtest.Rig, catalog.RepoID, []xet.Hash) {},
+		"recorded again": func(r *catalogtest.Rig, repo catalog.RepoID, hashes []xet.Hash) { record(r, repo, "a", hashes) },
+		"retired":        func(r *catalogtest.Rig, _ catalog.RepoID, _ []xet.Hash) { catalogtest.Do(r, files.Sweep{}) },
+		"another begins": func(r *catalogtest.Rig, repo catalog.RepoID, hashes []xet.Hash) {
+			catalogtest.Do(r, files.PrepareFiles{User: r.Admin, Repo: repo, SHA256s: []catalog.SHA256{bigFile("a", hashes).SHA256}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := catalogtest.New(t)
+			repo, hashes := r.NewRepo("admin/model"), storeBundles(r, 500)
+			change, steps := record(r, repo, "a", hashes), 0
+			prepare(r, repo, []catalog.SHA256{change.SHA256}, func(files.PrepareFiles) {
+				if steps++; steps == 3 {
+					g := storage.CurrentGeneration(r.View(), hashes[0])
+					catalogtest.Do(r, storage.MarkPieces{Missing: []storage.Location{{Node: g.Copies[0].Node, Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: storage.CopyIndex}}})
+					event(r, repo, hashes)
+				}
+			})
+			catalogtest.Refuses(r, storage.NotDurable, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "a", Changes: []repos.Change{change}})
+			cleanUp(r)
+			if cleanUp(r); r.View().Meta().Bundles != 0 {
+				t.Errorf("%d bundles are left", r.View().Meta().Bundles)
+			}
+		})
+	}
+}
+
 func TestCommandOverBudgetChangesNothingAndFitsInParts(t *testing.T) {
 	t.Parallel()
 	r := catalogtest.New(t)

@@ -66,7 +66,9 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 				mark.LastID = tx.Meta().LastID
 			}
 			marks.Put(tx, k, mark)
-			*retired++
+			if *retired++; !c.Bundles {
+				releaseHeld(tx, k) // so that this same pass retires its bundles
+			}
 		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace:
 			continue
 		case c.Bundles:
@@ -99,6 +101,7 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 		panic("catalog: committed file " + sum.String() + " is marked idle")
 	}
 	recipe, _ := recipes.Get(tx.View, k)
+	unprepare(tx, &row, recipe)
 	unindexFile(tx, repo, File{row.FileInfo, recipe})
 	fileRows.Delete(tx, k)
 	recipes.Delete(tx, k)

@@ -49,30 +49,43 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.Get(tx.View, k)
-	if row.Committed {
-		recipe.Samples = nil // they are indexed already
+	vouched, now := row.Prepared.vouches(tx.View, recipe, origin), recipe.Samples
+	if row.Committed || vouched {
+		now = nil // they are indexed already, or IndexFiles will do it
 	}
-	prefetchRecipe(tx, repo, recipe)
-	storage.PrefetchGenerations(tx, recipe.Bundles)
-	for _, hash := range recipe.Bundles {
-		if g := storage.CurrentGeneration(tx.View, hash); g.Ref.Gen == 0 {
-			return FileInfo{}, catalog.Refuse(FileMissing, "part of file %s was cleaned up before its commit: upload it again", sum)
-		} else if !origin.accepts(tx.View, storage.HealthOf(tx.View, g)) {
-			return FileInfo{}, catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
+	if !vouched {
+		prefetchRecipe(tx, repo, Recipe{Bundles: recipe.Bundles, Samples: now})
+		if err := judge(tx, sum, recipe, origin); err != nil {
+			return FileInfo{}, err
 		}
 	}
 	if !row.Committed {
-		row.Committed, row.Uploaders = true, nil
+		storage.RefBundles(tx, recipe.Bundles[row.Prepared.Held:], +1)
+		indexSamples(tx, repo, sum, now)
+		row.Committed, row.Uploaders, row.Prepared.Held, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
 		fileRows.Put(tx, k, row)
 		idleFiles.Delete(tx, k)
-		storage.RefBundles(tx, recipe.Bundles, +1)
-		for _, s := range recipe.Samples {
-			samples.Put(tx, sampleKey(s, repo), sum)
-		}
 		tx.Meta().LogicalBytes += row.Size
 		tx.NamesChanged()
 	}
 	return row.FileInfo, nil
+}
+
+// judge refuses unless a file of this origin may rest on every bundle of the recipe.
+func judge(tx *catalog.Tx, sum catalog.SHA256, r Recipe, origin Origin) error {
+	storage.PrefetchGenerations(tx, r.Bundles)
+	for _, hash := range r.Bundles {
+		if g := storage.CurrentGeneration(tx.View, hash); g.Ref.Gen == 0 {
+			return errCleanedUp(sum)
+		} else if !origin.accepts(tx.View, storage.HealthOf(tx.View, g)) {
+			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)
+		}
+	}
+	return nil
+}
+
+func errCleanedUp(sum catalog.SHA256) error {
+	return catalog.Refuse(FileMissing, "part of file %s was cleaned up before its commit: upload it again", sum)
 }
 
 // Purge makes a file unreadable and leaves it to cleanup, whatever still
@@ -83,10 +96,11 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	if !row.Committed {
 		return 0
 	}
+	recipe, _ := recipes.Get(tx.View, k)
+	unprepare(tx, &row, recipe)
 	row.Committed = false
 	fileRows.Put(tx, k, row)
 	idleFiles.Put(tx, k, storage.Idle{})
-	recipe, _ := recipes.Get(tx.View, k)
 	storage.RefBundles(tx, recipe.Bundles, -1)
 	for _, hash := range recipe.Bundles {
 		if storage.IdleBundles.Has(tx.View, hash[:]) {

@@ -2,7 +2,8 @@
 // are put together from bundles, and finds files and chunks for deduplication.
 //
 // An upload records a file. The record holds no reference until a commit names it,
-// which is allowed only while all its bundles are durable. Purging the file gives
+// which is allowed only while all its bundles are durable. A large file's commit is
+// prepared in small steps beforehand (prepare.go). Purging the file gives
 // the references up. Sweep then deletes what nothing references, in two passes.
 package files
 
@@ -57,12 +58,14 @@ type File struct {
 // Sample shortens a chunk hash for the dedup index. A collision costs only a useless answer.
 func Sample(chunk xet.Hash) uint64 { return catalog.Key(chunk[:]).U64At(0) }
 
-// fileRow belongs to one repository. Only a committed file holds references on
-// its bundles and can be read; until then it is its uploaders' to commit.
+// fileRow belongs to one repository. Only a committed file can be read; until then it is its
+// uploaders' to commit. It holds references on its bundles once it is committed, or is prepared for that.
 type fileRow struct {
 	FileInfo
 	Committed bool
 	Uploaders []catalog.UserID
+	Prepared  preparation `cbor:",omitzero" since:"2"`
+	Unindexed int         `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
 }
 
 const maxUploaders = 64
@@ -182,6 +185,7 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 		f.NewBytes = max(f.NewBytes, row.NewBytes)
 		unindexFile(tx, repo, File{row.FileInfo, old})
 	}
+	unprepare(tx, &row, old)
 	row.FileInfo = f.FileInfo
 	fileRows.Put(tx, k, row)
 	recipes.Put(tx, k, f.Recipe)

@@ -75,7 +75,7 @@ func randomOrders(t *testing.T, version catalog.Version) {
 	})
 	t.Logf("%d orders: %v", *orders, seen)
 	for _, what := range []string{"committed", "commit NotDurable", "commit FileMissing", "upload lost a race", "upload AttemptClosed",
-		"placed", "repaired", "result refused", "collected", "stray", "disk lost", "disk back", "restored"} {
+		"prepared commit ", "prepared commit NotDurable", "prepared commit FileMissing", "placed", "repaired", "result refused", "collected", "stray", "disk lost", "disk back", "restored"} {
 		if seen[what] == 0 && *orders >= 500 && !t.Failed() {
 			t.Errorf("no order reached %q", what)
 		}
@@ -167,8 +167,13 @@ func (s *simulation) push(pause func()) {
 		s.later(out.Condemned)
 	}
 	if pause(); s.recordFile(s.repos[i], f) == nil {
-		pause()
-		err := s.commit(i, f)
+		prepared := false
+		for pause(); s.rng.IntN(2) == 0; pause() {
+			prepared = s.prepare(i, f) == nil
+		}
+		commit := pick(s, []func(int, file) error{s.commit, s.commit, s.copy})
+		err := commit(i, f)
+		s.note("prepared commit "+string(catalog.CodeOf(err)), prepared)
 		s.note("committed", err == nil)
 		s.note("commit "+string(catalog.CodeOf(err)), err != nil)
 	}

@@ -1,6 +1,7 @@
 package interleave
 
 import (
+	"fmt"
 	"slices"
 
 	"granary/internal/catalog"
@@ -31,24 +32,48 @@ func (w *world) recordUpload(ref bundle.Ref, receipts []storage.Receipt) (storag
 	return out, err
 }
 
-func (w *world) recordFile(repo catalog.RepoID, f file) error {
+func (w *world) recordFile(repo catalog.RepoID, f file) error { return w.recordAs(repo, f, f) }
+
+// recordAs records f as made of the bundles of another file.
+func (w *world) recordAs(repo catalog.RepoID, f, bundles file) error {
 	record := files.File{FileInfo: files.FileInfo{SHA256: f.sum(), Hash: [32]byte(f.sum()), Size: 1}}
-	for _, letter := range f {
+	for _, letter := range bundles {
 		record.Bundles = append(record.Bundles, hashOf(letter))
 	}
 	_, err := do(w, files.RecordFiles{Repo: repo, User: w.user, Files: []files.File{record}})
 	return err
 }
 
-// commit adds a file, and holds the catalog to its promise if it succeeds.
+// prepare does nothing before version 2. The files are so small that it takes one step.
+func (w *world) prepare(i int, f file) (err error) {
+	if w.version >= catalog.V2 {
+		_, err = do(w, files.PrepareFiles{User: w.user, Repo: w.repos[i], SHA256s: []catalog.SHA256{f.sum()}})
+	}
+	return err
+}
+
+// commit adds an uploaded file, and holds the catalog to its promise if it succeeds.
 func (w *world) commit(i int, f file) error {
-	_, err := do(w, repos.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: "add",
-		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: 1}}})
-	if err == nil && !w.saved[i][f] {
+	return w.add(i, f, 1, func(h storage.Health) bool { return h.Copies >= 3 || h.Shards == 30 })
+}
+
+// copy adds a file as a rename or copy does. If it is saved already, it need only be readable.
+func (w *world) copy(i int, f file) error {
+	saved := w.version >= catalog.V2 && (w.saved[0][f] || w.saved[1][f])
+	return w.add(i, f, -1, func(h storage.Health) bool {
+		return h.Copies >= 3 || h.Shards == 30 || saved && (h.Copies > 0 || h.Shards >= 10)
+	})
+}
+
+// add commits the file under a new message each time, so that the command is never taken for a resent one.
+func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) error {
+	_, err := do(w, repos.MakeCommit{User: w.user, Repo: w.repos[i], Rev: "main", Summary: fmt.Sprint("add ", len(w.trace)),
+		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: size}}})
+	if err == nil {
 		w.saved[i][f] = true
 		for _, letter := range f {
 			h := storage.HealthOf(w.view, w.generation(letter))
-			w.expect(h.Copies >= 3 || h.Shards == 30, "file %q was committed on %+v", f, h)
+			w.expect(safe(h), "file %q was committed on %+v", f, h)
 		}
 	}
 	return err
@@ -69,7 +94,7 @@ func (w *world) place(o storage.Opened, nth, limit int) (receipts []storage.Rece
 	var free []nodeID
 	for i := range hosts {
 		n := storage.NodeByID(w.view, nodeID(1+stagers+(nth+i)%hosts))
-		if !n.Draining && !slices.ContainsFunc(g.Shards, func(p storage.Piece) bool { return p.Node == n.ID }) {
+		if n.ID != 0 && !n.Draining && !slices.ContainsFunc(g.Shards, func(p storage.Piece) bool { return p.Node == n.ID }) {
 			free = append(free, n.ID)
 		}
 	}

@@ -57,6 +57,9 @@ type world struct {
 	version catalog.Version
 	// counted holds the pieces that counted before the last command, each with the disk that the catalog then knew.
 	counted map[location]uint64
+	// These two are also from before the last command.
+	health    map[uint64]storage.Health
+	lossCount uint64
 
 	user      catalog.UserID
 	repos     [2]catalog.RepoID
@@ -244,6 +247,19 @@ func (w *world) checkStep(cmd any) {
 		}
 	}
 	w.counted = counted
+	w.checkLosses()
+}
+
+// checkLosses requires that Meta.Losses has risen if the last command left any generation less safe.
+func (w *world) checkLosses() {
+	health, losses := map[uint64]storage.Health{}, w.view.Meta().Losses
+	for g := range storage.Generations(w.view, 0) {
+		was, is := w.health[g.Ref.Gen], storage.HealthOf(w.view, g)
+		worse := was.Durable() && !is.Durable() || was.Readable() && !is.Readable()
+		w.expect(!worse || losses > w.lossCount || w.version < catalog.V2, "generation %d went from %+v to %+v, and no loss was counted", g.Ref.Gen, was, is)
+		health[g.Ref.Gen] = is
+	}
+	w.health, w.lossCount = health, losses
 }
 
 // onDisk counts the pieces that g lists and that are really there.

@@ -20,12 +20,12 @@ import (
 // bundleRow ties a hash to its current generation.
 type bundleRow struct {
 	Gen    uint64 `cbor:"1,keyasint"`
-	Refs   int64  `cbor:"2,keyasint"`           // committed files that use it
+	Refs   int64  `cbor:"2,keyasint"`           // committed or prepared files that use it
 	Single bool   `cbor:"3,keyasint,omitempty"` // it has one chunk
 }
 
-// NotDurable refuses a step that would rest on too few pieces. Staging the
-// bundles again cures it.
+// NotDurable refuses a step that would rest on too few pieces. Topping the
+// bundles up, or staging them again, cures it.
 const NotDurable catalog.Code = "NotDurable"
 
 var (
@@ -51,7 +51,7 @@ func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
 	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(HealthOf(v, CurrentGeneration(v, h))) })
 }
 
-// IsReferenced reports whether a committed file uses the bundle.
+// IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
 func IsReferenced(v *catalog.View, hash xet.Hash) bool {
 	b, _ := bundles.Get(v, hash[:])
 	return b.Refs > 0

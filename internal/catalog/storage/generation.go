@@ -214,6 +214,7 @@ func changeGeneration(tx *catalog.Tx, old, now Generation) (condemned []Location
 	for _, p := range now.Pieces() {
 		p.Missing = p.Missing || p.Wrong
 	}
+	noteGenerationChange(tx, old, now)
 	tally(tx, old, -1)
 	tally(tx, now, +1)
 	k := catalog.IDKey(max(old.Ref.Gen, now.Ref.Gen))

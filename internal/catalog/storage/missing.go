@@ -1,6 +1,10 @@
 package storage
 
-import "granary/internal/catalog"
+import (
+	"slices"
+
+	"granary/internal/catalog"
+)
 
 func init() {
 	catalog.RegisterCommand(catalog.V1, "MarkPieces", MarkPieces{})
@@ -12,11 +16,13 @@ func init() {
 // changePieces calls change on each of the pieces that is still listed, and stores those that it altered.
 func changePieces(tx *catalog.Tx, pieces []Location, change func(*Piece)) {
 	for _, at := range pieces {
-		g, _ := GenerationByID(tx.View, at.Gen)
+		old, _ := GenerationByID(tx.View, at.Gen)
+		g := old
+		g.Copies, g.Shards = slices.Clone(g.Copies), slices.Clone(g.Shards)
 		if p := g.piece(at); p != nil {
 			before := *p
 			if change(p); *p != before {
-				changeGeneration(tx, g, g)
+				changeGeneration(tx, old, g)
 			}
 		}
 	}

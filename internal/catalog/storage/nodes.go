@@ -88,6 +88,7 @@ func nodeNamed(v *catalog.View, name string) (Node, error) {
 }
 
 func putNode(tx *catalog.Tx, n Node) {
+	noteNodeChange(tx, NodeByID(tx.View, n.ID), n)
 	catalog.Memo[catalog.NodeID, Node](tx.View)[n.ID] = n
 	nodes.Put(tx, catalog.IDKey(n.ID), n)
 }
@@ -231,6 +232,7 @@ func (c RemoveNode) Apply(tx *catalog.Tx) (struct{}, error) {
 	if err != nil {
 		return struct{}{}, err
 	}
+	noteNodeChange(tx, n, Node{})
 	nodes.Delete(tx, catalog.IDKey(n.ID))
 	nodesByName.Delete(tx, catalog.Key(n.Name))
 	updateDomainCap(tx)

@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/memory"
 )
 
@@ -25,12 +26,17 @@ func (c *call) commit() error {
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
+	large := body.worthPreparing()
+	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
+		return err
+	}
 	made, err := withFiles(c, body.cmd, body.sums())
 	if catalog.CodeOf(err) == files.FileMissing {
 		return api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil {
 		return err
 	}
+	ingest.Index(c.Cluster, c.repo.ID, large)
 	page := c.url(c.repo.Path())
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {
@@ -60,8 +66,21 @@ func (b *commitBody) sums() (sums []catalog.SHA256) {
 	return sums
 }
 
+// prepareFrom is the size from which a file's commit is prepared. A smaller file has too few bundles to gain by it.
+const prepareFrom = 64 << 20
+
+// worthPreparing lists the commit's files that are that large, or are copies, whose size is not stated.
+func (b *commitBody) worthPreparing() (sums []catalog.SHA256) {
+	for _, change := range b.cmd.Changes {
+		if change.Kind == repos.Large && (change.Size < 0 || change.Size >= prepareFrom) {
+			sums = append(sums, change.SHA256)
+		}
+	}
+	return sums
+}
+
 // withFiles runs a command that commits files, and tries again after two kinds of refusal. It
-// stages bundles again if they are short of copies, and copies in missing files that the caller
+// strengthens bundles that are short of pieces, and copies in missing files that the caller
 // can read in other repositories.
 func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
 	for try, searched := 1, false; ; try++ {

@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
 )
 
 // num returns the number of the discussion that the URL names, or zero, which no discussion has.
@@ -139,11 +140,17 @@ func (c *call) merge(req struct{ Comment string }) error {
 	if err != nil {
 		return err
 	}
-	var sums []catalog.SHA256
+	var sums, large []catalog.SHA256
 	for _, d := range t.Changes {
+		if d.New.Size >= prepareFrom {
+			large = append(large, d.New.SHA256)
+		}
 		if inBundles(d.New.Kind) {
 			sums = append(sums, d.New.SHA256)
 		}
+	}
+	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
+		return err
 	}
 	id, err := withFiles(c, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
 	if err != nil {

@@ -1,0 +1,143 @@
+package files
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V2, "PrepareFiles", PrepareFiles{})
+	catalog.RegisterCommand(catalog.V2, "IndexFiles", IndexFiles{})
+}
+
+// preparation is the part of a file's commit that has been done beforehand, in small steps.
+//
+// Its judgement holds while Meta.Losses stands still, since nothing else can make a referenced
+// bundle less safe. Commit does whatever is not done or no longer holds. So a preparation
+// saves only time, and however often pieces are lost, no commit has to wait for a quiet moment.
+type preparation struct {
+	Held   int            // the first this many bundles have a reference, though the file is not committed
+	Judged int            // the first this many have been judged
+	Losses uint64         // Meta.Losses when the first was
+	Worst  storage.Health // an unreadable one if there was any, or else one that was not durable
+}
+
+// vouches reports whether a file of this origin may rest on all its bundles.
+func (p preparation) vouches(v *catalog.View, r Recipe, origin Origin) bool {
+	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && origin.accepts(v, p.Worst)
+}
+
+// One step handles this many bundles or samples, which keeps it within the leader's smallest allowance.
+const (
+	stepBundles = 128
+	stepSamples = 384
+	// StepFiles is the most files that one step looks at.
+	StepFiles = 64
+)
+
+// PrepareFiles is one step of taking references on files' bundles and judging their health, so that
+// their commit need only confirm. It passes over a file that is not the user's to commit. If no commit
+// follows, the next cleanup pass gives the references up.
+type PrepareFiles struct {
+	User    catalog.UserID
+	Repo    catalog.RepoID
+	SHA256s []catalog.SHA256
+	Resume  bool // the last step stopped inside the first file
+}
+
+// Stepped says how far a step got. The caller sends the files from Done on again.
+type Stepped struct {
+	Done   int
+	Resume bool
+}
+
+// Apply implements Command.
+func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
+	for room := stepBundles; out.Done < min(len(c.SHA256s), StepFiles) && room > 0; out.Done++ {
+		k := Key(c.Repo, c.SHA256s[out.Done])
+		row, _ := fileRows.Get(tx.View, k)
+		if !row.Committed && !slices.Contains(row.Uploaders, c.User) {
+			continue
+		}
+		recipe, _ := recipes.Get(tx.View, k)
+		p := &row.Prepared
+		if p.vouches(tx.View, recipe, Uploaded) {
+			room -= len(recipe.Bundles) / stepBundles // for reading the recipe
+			continue
+		}
+		if p.Judged == 0 || !c.Resume || out.Done > 0 {
+			p.Judged, p.Losses, p.Worst = 0, tx.Meta().Losses, storage.Health{Shards: storage.Shards}
+		}
+		next := recipe.Bundles[p.Judged:min(p.Judged+room, len(recipe.Bundles))]
+		room -= len(next)
+		prefetchRecipe(tx, c.Repo, Recipe{Bundles: next})
+		storage.PrefetchGenerations(tx, next)
+		for _, hash := range next {
+			g := storage.CurrentGeneration(tx.View, hash)
+			if g.Ref.Gen == 0 {
+				return out, errCleanedUp(row.SHA256)
+			}
+			if h := storage.HealthOf(tx.View, g); !h.Durable() && p.Worst.Readable() {
+				p.Worst = h
+			}
+		}
+		if p.Judged += len(next); !row.Committed && p.Judged > p.Held {
+			storage.RefBundles(tx, recipe.Bundles[p.Held:p.Judged], +1)
+			p.Held = p.Judged
+		}
+		if fileRows.Put(tx, k, row); p.Judged < len(recipe.Bundles) {
+			return Stepped{out.Done, true}, nil
+		}
+	}
+	return out, nil
+}
+
+// unprepare undoes a file's preparation. The caller stores the row.
+func unprepare(tx *catalog.Tx, row *fileRow, r Recipe) {
+	storage.RefBundles(tx, r.Bundles[:row.Prepared.Held], -1)
+	row.Prepared, row.Unindexed = preparation{}, 0
+}
+
+// releaseHeld gives up the references of a file that was prepared and never committed.
+func releaseHeld(tx *catalog.Tx, k catalog.Key) {
+	if row, _ := fileRows.Get(tx.View, k); row.Prepared.Held > 0 {
+		recipe, _ := recipes.Get(tx.View, k)
+		unprepare(tx, &row, recipe)
+		fileRows.Put(tx, k, row)
+	}
+}
+
+// IndexFiles is one step of what a prepared commit leaves for afterwards: making its files the
+// ones that dedup queries find. Until then a query finds an older file with the same chunk.
+type IndexFiles struct {
+	Repo    catalog.RepoID
+	SHA256s []catalog.SHA256
+}
+
+// Apply implements Command.
+func (c IndexFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
+	for room := stepSamples; out.Done < min(len(c.SHA256s), StepFiles) && room > 0; out.Done++ {
+		k := Key(c.Repo, c.SHA256s[out.Done])
+		row, _ := fileRows.Get(tx.View, k)
+		if row.Unindexed == 0 {
+			continue
+		}
+		recipe, _ := recipes.Get(tx.View, k)
+		next := recipe.Samples[max(row.Unindexed-room, 0):row.Unindexed]
+		room, row.Unindexed = room-len(next), row.Unindexed-len(next)
+		prefetchRecipe(tx, c.Repo, Recipe{Samples: next})
+		indexSamples(tx, c.Repo, row.SHA256, next)
+		if fileRows.Put(tx, k, row); row.Unindexed > 0 {
+			return Stepped{out.Done, true}, nil
+		}
+	}
+	return out, nil
+}
+
+func indexSamples(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, sampled []uint64) {
+	for _, s := range sampled {
+		samples.Put(tx, sampleKey(s, repo), sum)
+	}
+}

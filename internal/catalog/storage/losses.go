@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"math"
+
+	"granary/internal/catalog"
+)
+
+// Meta.Losses lets a command tell at a glance that no bundle has become less safe since an earlier one.
+// Health follows only from nodes and generations, so the two functions that store those do the counting.
+
+func countLoss(tx *catalog.Tx) {
+	if tx.Version() >= catalog.V2 {
+		tx.Meta().Losses++
+	}
+}
+
+// countsFrom is the least NodeStarts of a piece that counts on the node. A restart on the same disk leaves it as it was.
+func (n Node) countsFrom() uint32 {
+	switch {
+	case n.ID == 0 || n.Lost:
+		return math.MaxUint32
+	case n.Verified:
+		return 0
+	}
+	return n.Starts - min(n.Carried, n.Starts)
+}
+
+// noteNodeChange counts a loss if some piece on the node may have stopped counting.
+func noteNodeChange(tx *catalog.Tx, old, now Node) {
+	if old.Role != Gateway && now.countsFrom() > old.countsFrom() {
+		countLoss(tx)
+	}
+}
+
+// noteGenerationChange counts a loss if a generation has stopped being durable, or readable.
+func noteGenerationChange(tx *catalog.Tx, old, now Generation) {
+	if tx.Version() < catalog.V2 || old.Ref.Gen == 0 || now.Ref.Gen == 0 {
+		return
+	}
+	if was, is := HealthOf(tx.View, old), HealthOf(tx.View, now); was.Durable() && !is.Durable() || was.Readable() && !is.Readable() {
+		countLoss(tx)
+	}
+}
