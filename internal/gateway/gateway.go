@@ -33,7 +33,7 @@ import (
 )
 
 // DefaultPlacementWait is the default of --placement-wait.
-const DefaultPlacementWait = 0 * time.Second
+const DefaultPlacementWait = 2 * time.Second
 
 // DropCache makes a gateway forget its cached data.
 const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"

@@ -29,7 +29,7 @@ type Gateway struct {
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
 	CacheSize     Size          `default:"32GiB" help:"The most that the cache may take, in memory and on disk together."`
 	Memory        Size          `default:"8GiB" help:"Memory to stay within: up to half for the cache, a quarter for uploads, and at least 512MiB for the rest."`
-	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
+	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts. The wait never adds more than 2% to its time."`
 	StopNotice    time.Duration `default:"10s" help:"On SIGTERM, how long /readyz fails before the gateway may stop, for a load balancer to notice."`
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
 }

@@ -31,7 +31,7 @@ type Options struct {
 	CacheSize     node.Size     `default:"8GiB" help:"Cap of each gateway's cache, memory and disk together."`
 	GatewayMemory node.Size     `placeholder:"SIZE" help:"Memory for each gateway to stay within (default: its part of a third of the machine's, up to 8GiB)."`
 	StagerMemory  node.Size     `placeholder:"SIZE" help:"The same for each stager (up to 4GiB)."`
-	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
+	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts. The wait never adds more than 2% to its time."`
 	GCGrace       time.Duration `name:"gc-grace" default:"168h" help:"How long unreferenced data is kept before cleanup may take it."`
 	HostLatency   time.Duration `placeholder:"TIME" help:"Delay added to each request to a host."`
 	HostBandwidth node.Size     `placeholder:"SIZE" help:"Bytes a second for each host, each way (default: no cap)."`

@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"time"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 )
 
@@ -60,35 +56,4 @@ func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {
 		}
 	}
 	return short
-}
-
-func unplaced(bundles map[xet.Hash]storage.Bundle) (hashes []xet.Hash) {
-	for hash, b := range bundles {
-		if !b.Placed {
-			hashes = append(hashes, hash)
-		}
-	}
-	return hashes
-}
-
-// awaitPlacement returns a channel that closes once the bundles are on the
-// hosts or PlacementWait has passed. Staging keeps them safe either way.
-func (s *Store) awaitPlacement(ctx context.Context, hashes []xet.Hash) <-chan struct{} {
-	const pollEvery = 25 * time.Millisecond
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		ctx, cancel := context.WithTimeout(ctx, s.PlacementWait)
-		defer cancel()
-		for len(hashes) > 0 && ctx.Err() == nil {
-			batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
-			found, err := remote.Read(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
-			if err == nil && !slices.ContainsFunc(found, func(b storage.Bundle) bool { return !b.Placed }) {
-				hashes = hashes[len(batch):]
-				continue
-			}
-			clock.Sleep(ctx, pollEvery)
-		}
-	}()
-	return done
 }

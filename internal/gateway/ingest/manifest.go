@@ -51,13 +51,10 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())
 		since = time.Now()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	bundles, err := s.lookUp(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	placed := s.awaitPlacement(ctx, unplaced(bundles))
 	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
 	if err != nil {
 		return err
@@ -82,8 +79,6 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		return err
 	}
 	stageDone("record")
-	<-placed
-	stageDone("placement")
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -135,6 +136,25 @@ func TestAManifestRestagesWeakBundles(t *testing.T) {
 	loseACopy(r, CommitManifest(r, ann, first))
 	second, _ := b.file(0, 9)
 	CommitManifest(r, ann, second)
+}
+
+func TestTheWaitForPlacementIsShort(t *testing.T) {
+	r := New(t) // it has no hosts
+	ann := r.User("ann")
+	f, _ := send(r, ann, 1, 10).file(0, 10)
+	f.Terms[0].Listed = true
+	CommitManifest(r, ann, f)
+	r.PlacementWait = time.Minute
+	for name, c := range map[string]struct{ upload, check time.Duration }{
+		"a share of the upload":   {10 * time.Second, 0},
+		"what the check has left": {time.Hour, time.Minute - 200*time.Millisecond},
+	} {
+		now := time.Now()
+		r.AwaitPlacement(t.Context(), []xet.File{f}, now.Add(-c.upload), now.Add(-c.check))
+		if took := time.Since(now); took < 200*time.Millisecond || took > 5*time.Second {
+			t.Errorf("%s: waited %v", name, took)
+		}
+	}
 }
 
 // offered lists the chunks of b that a query reveals.

@@ -125,6 +125,10 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	defer cancel()
 	began := time.Now()
 	err := s.files.AddManifest(ctx, g.Pass.Target(g.Rev), manifest)
+	if err == nil {
+		// The upload has lasted at least since its token was issued, and any gateway can tell when that was.
+		s.files.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
+	}
 	if catalog.CodeOf(err) != files.BundleMissing {
 		return err
 	}
