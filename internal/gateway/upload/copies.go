@@ -23,6 +23,8 @@ const (
 	copyLate = 100 * time.Millisecond
 	// copyFor bounds the wait for copies once the body is whole.
 	copyFor = 2 * time.Minute
+	// watchEvery is how often the stagers of unfinished copies are looked up in the roster.
+	watchEvery = 200 * time.Millisecond
 
 	// pollRoom is about how often the bundle at the front of the line asks for room.
 	pollRoom = 40 * time.Millisecond
@@ -80,9 +82,15 @@ type race struct {
 	send   chan struct{} // closed once three stagers have reserved room
 	wait   sync.WaitGroup
 
-	running  map[catalog.NodeID]bool
+	running  map[catalog.NodeID]*running
 	reserved map[catalog.NodeID]bool
 	receipts []storage.Receipt
+}
+
+// running is a copy under way.
+type running struct {
+	to     remote.Member // as the roster last had it
+	cancel context.CancelFunc
 }
 
 // event says that a stager has reserved room, or else that its copy has ended.
@@ -96,7 +104,7 @@ type event struct {
 // race returns errNoRoom, or calls reserved and sends the copies.
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
 	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(), send: make(chan struct{}),
-		running: map[catalog.NodeID]bool{}, reserved: map[catalog.NodeID]bool{}}
+		running: map[catalog.NodeID]*running{}, reserved: map[catalog.NodeID]bool{}}
 	r.events = make(chan event, 2*len(r.spares))
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.wait.Wait() // nothing may read the buffer after this returns
@@ -140,6 +148,8 @@ func (r *race) reserve(ctx context.Context) error {
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
 	var late, overdue, limit <-chan time.Time
+	watch := time.NewTicker(watchEvery)
+	defer watch.Stop()
 	for whole := r.in.whole; len(r.receipts) < storage.Copies; {
 		if !r.fill(ctx) {
 			return errSpoilt
@@ -161,6 +171,8 @@ func (r *race) finish(ctx context.Context) error {
 				r.startSpare(ctx)
 			}
 			overdue = time.After(time.Since(began))
+		case <-watch.C:
+			r.watch(ctx)
 		case <-limit:
 			for id := range r.running {
 				r.stagers.shun(id)
@@ -175,6 +187,25 @@ func (r *race) finish(ctx context.Context) error {
 	}
 	r.stagers.budget.Earn(1)
 	return nil
+}
+
+// watch acts on what the leader knows of the stagers. A machine that loses power closes no connection,
+// and if all three do, no copy lags behind another. A copy whose stager has started again can never
+// finish, so it is ended. One whose stager has gone silent may yet, so it gets a spare.
+func (r *race) watch(ctx context.Context) {
+	roster, silent := r.cluster.Roster(), 0
+	for id, c := range r.running {
+		now, _ := roster.Member(id)
+		if now.BootID != c.to.BootID {
+			c.cancel()
+		} else if c.to.Up && !now.Up {
+			silent++
+		}
+		c.to = now
+	}
+	for range silent {
+		r.startSpare(ctx)
+	}
 }
 
 func (r *race) startSpare(ctx context.Context) {
@@ -213,9 +244,14 @@ func (r *race) start(ctx context.Context) bool {
 	}
 	m := r.spares[0]
 	r.spares = r.spares[1:]
-	r.running[m.ID] = true
+	if now, ok := r.cluster.Roster().Member(m.ID); ok {
+		m = now // it may have started again since the race began
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	r.running[m.ID] = &running{m, cancel}
 	r.stagers.load(m.ID, r.put.Len)
 	r.wait.Go(func() {
+		defer cancel()
 		receipt, err := r.copy(ctx, m)
 		r.stagers.load(m.ID, -r.put.Len)
 		r.events <- event{node: m.ID, boot: receipt.Boot, err: err}
