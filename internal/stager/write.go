@@ -102,10 +102,6 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	if err := s.load(ctx, g, stored, result); err != nil {
 		return shardio.Placement{}, err
 	}
-	if job.Hold {
-		spare, _ := s.hold(ctx, g, stored, indexes) // if this fails, the push waits for the hosts
-		defer s.delete(context.WithoutCancel(ctx), spare)
-	}
 	if job.Kind != leaderapi.Copy {
 		return s.fleet.Place(ctx, g, attempt, stored, indexes)
 	}

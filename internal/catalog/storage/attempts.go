@@ -175,7 +175,7 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		case r.BootID == 0 || n.BootID != r.BootID || n.Lost:
 		case n.Role == Stager && r.Index == CopyIndex:
 			g.Copies = append(slices.DeleteFunc(g.Copies, func(q Piece) bool { return q.Node == n.ID }), p)
-		case n.Role != Gateway && r.Index < Shards:
+		case n.Role == Host && r.Index < Shards:
 			if len(g.Shards) == 0 {
 				g.Shards = make(Pieces, Shards)
 			}
@@ -205,7 +205,7 @@ func putShard(v *catalog.View, slots Pieces, i int, p Piece) {
 		}
 		return n >= v.Meta().DomainCap
 	}
-	if old := slots[i]; pieceProves(v, old) && NodeByID(v, old.Node).Role == Host && !NodeByID(v, old.Node).Draining && !full(old.Node) || full(p.Node) {
+	if old := slots[i]; pieceProves(v, old) && !NodeByID(v, old.Node).Draining && !full(old.Node) || full(p.Node) {
 		return
 	}
 	if j := slices.IndexFunc(slots, func(q Piece) bool { return q.Node == p.Node }); j >= 0 && j != i {

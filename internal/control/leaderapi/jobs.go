@@ -45,7 +45,6 @@ type Job struct {
 	Write      []uint8            // shards to code and place
 	Move       []uint8            // shards to copy to other hosts
 	Check      []storage.Location // pieces to read in full
-	Hold       bool               // first hold the shards in Write on three stagers
 	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
 	Spot       bool               // read only the last block of each, and report only the Bad
 }

@@ -154,7 +154,6 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			job, ok := p.plan(&g, t.Kind)
 			if t.topUp {
 				job, ok = p.planTopUp(&g)
-				job.Hold = true
 			}
 			for at := range g.Pieces() {
 				if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
