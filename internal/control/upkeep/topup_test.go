@@ -4,8 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/must"
 )
 
 func repairsOf(from, to uint64) (tasks []*task) {
@@ -73,5 +76,42 @@ func TestPushedBundlesAreRepairedAfterUrgentOnesAndBeforeTheRest(t *testing.T) {
 	}
 	if !slices.Equal(order, []uint64{3, 9, 2, 1}) {
 		t.Fatalf("the order is %v", order)
+	}
+}
+
+func TestLeaderTopsUpWhatAPushLacksAndRemembersTheRest(t *testing.T) {
+	r := newRig(t, 36, 1)
+	// on places a bundle on host 4, and on the 29 that follow another.
+	on := func(after catalog.NodeID) uint64 {
+		return r.place(func(i int) catalog.NodeID {
+			if i == 0 {
+				return 4
+			}
+			return after + catalog.NodeID(i)
+		})[0].Gen
+	}
+	lose := func(from, to catalog.NodeID) {
+		for id := from; id <= to; id++ {
+			must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: []catalog.NodeID{id}}))
+		}
+		must.Do(r.refresh())
+	}
+	weak, whole, cold := on(4), on(6), on(6)
+	early := r.pushedRepairs()
+	r.hear(0)
+	lose(5, 5)
+	got := must.Get(r.topUp(r.ctx, leaderapi.TopUp{User: 1, Gens: []uint64{weak, whole}}))
+	if must.Do(early()); !slices.Equal(got.Pending, []uint64{weak}) || got.Stuck != nil || len(r.queue.waiting[topUps]) != 1 || len(r.queue.unique) != 1 {
+		t.Fatalf("the answer is %+v, and %d tasks wait", got, len(r.queue.unique))
+	}
+
+	lose(35, 35)
+	if must.Do(early()); r.queue.unique[taskKey{leaderapi.Repair, whole}] == nil || r.queue.unique[taskKey{leaderapi.Repair, cold}] != nil {
+		t.Error("only the pushed bundle should be queued before a census")
+	}
+
+	lose(6, 14) // which leaves fewer than 30 hosts
+	if got := must.Get(r.topUp(r.ctx, leaderapi.TopUp{User: 1, Gens: []uint64{weak}, Wait: true})); len(got.Stuck) != 1 {
+		t.Errorf("the answer is %+v", got)
 	}
 }

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
+	"granary/test/cluster"
+)
+
+func restaged(t *testing.T, c *cluster.Cluster) float64 {
+	return metric(t, c.Nodes("gateway"), "granary_restaged_bytes_total")
+}
+
+func TestPushWaitsForMissingShardsAndStagesNothingAgain(t *testing.T) {
+	c := start(t)
+	cp, hosts := placed(t, c)
+	next := cp.Next(checkpoint.Rows)
+	must(t, c.Sim("set", "host", "--latency", "1s")) // so that the push arrives before any repair has ended
+	must(t, c.Wipe(hosts[0]))
+	granary(t, c, "remove", "--force", hosts[0])
+	push(t, c, repo, next)
+	if bytes := restaged(t, c); bytes > 0 {
+		t.Errorf("%.0f bytes were staged again", bytes)
+	}
+	must(t, c.Sim("reset", "host"))
+	await(t, c, cluster.Whole)
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, next)
+}
+
+func TestPushStagesAgainIfNoHostCanTakeAShard(t *testing.T) {
+	c := start(t, "--hosts=30")
+	cp, hosts := placed(t, c)
+	must(t, c.Wipe(hosts[0]))
+	granary(t, c, "remove", "--force", hosts[0])
+	next := cp.Next(checkpoint.Rows)
+	push(t, c, repo, next)
+	if slices.ContainsFunc(whereabouts(t, c, next), func(b leaderapi.BundleInfo) bool { return len(b.Stagers) < 3 }) || restaged(t, c) == 0 {
+		t.Error("the commit rests on a bundle with 29 shards")
+	}
+}
+
+func TestRestartedHostsCostAPushNothing(t *testing.T) {
+	c := start(t)
+	cp, hosts := placed(t, c)
+	before := whereabouts(t, c, cp)
+	must(t, c.Kill(hosts[:4]...))
+	must(t, c.Revive(hosts[:4]...))
+	push(t, c, repo+"-fork", cp.Next(checkpoint.Rows))
+	await(t, c, cluster.Whole)
+	same := slices.EqualFunc(before, whereabouts(t, c, cp), func(a, b leaderapi.BundleInfo) bool { return slices.Equal(a.Hosts, b.Hosts) })
+	if rebuilt := fullStatus(t, c).Repair.ShardsRebuilt; !same || rebuilt > 0 || restaged(t, c) > 0 {
+		t.Errorf("%d shards were rebuilt, and %.0f bytes staged again", rebuilt, restaged(t, c))
+	}
+}
