@@ -3,6 +3,7 @@ package hub
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
@@ -89,6 +90,8 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 		switch code := catalog.CodeOf(err); {
 		case try == commitTries:
 			return out, err
+		case code == storage.NotDurable && try == 1:
+			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), withoutCopies(cmd, sums))
 		case code == storage.NotDurable:
 			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), sums)
 		case code == files.FileMissing && !searched:
@@ -101,4 +104,14 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 			return out, cure
 		}
 	}
+}
+
+// withoutCopies keeps the files that a command uploads. Its copies seldom need strengthening.
+func withoutCopies(cmd any, sums []catalog.SHA256) []catalog.SHA256 {
+	commit, ok := cmd.(repos.MakeCommit)
+	if !ok {
+		return sums
+	}
+	commit.Changes = slices.DeleteFunc(slices.Clone(commit.Changes), func(c repos.Change) bool { return c.Size < 0 })
+	return (&commitBody{cmd: commit}).sums()
 }

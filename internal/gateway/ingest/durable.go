@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -21,8 +20,9 @@ import (
 	"granary/internal/rpc"
 )
 
-// topUpStall is how long a push waits without any of its top-ups finishing, before it gives up on the hosts.
-const topUpStall = 10 * time.Second
+// A push gives up on the hosts after this many answers in a row, a second apart, in which none of its top-ups has
+// finished. Answers are counted and not seconds, so that time without a leader is not held against the hosts.
+const topUpStall = 10
 
 var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_restaged_bytes_total",
 	Help: "Size of the bundles that were staged again, because the hosts could not make them durable for a push."})
@@ -66,15 +66,15 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 
 // topUp waits for the generations' missing shards, and returns the generations that will not get them soon.
 func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
-	for moved := time.Now(); len(gens) > 0 && time.Since(moved) < topUpStall; {
+	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
 		left, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
 		if rpc.Status(err) == http.StatusNotFound {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		if len(left.Pending)+len(left.Stuck) < len(gens) {
-			moved = time.Now()
+		if stalled++; len(left.Pending) < len(gens) {
+			stalled = 0
 		}
 		gens, stuck = left.Pending, append(stuck, left.Stuck...)
 	}
