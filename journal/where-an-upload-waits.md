@@ -41,6 +41,9 @@ Stage first, with a default `--placement-wait` of 0. It is the fastest in every 
 and the only setting under which no host can touch a push. A wait buys no promise, since three
 copies already keep the first one, and it shortens the time in staging by less than a second.
 
+The default later became 2 s, in a form that the table does not cover: the SHA-256 check counts towards it, and it adds at
+most 2% to the upload's time, which is less than the noise above. That time is taken from the age of the write token, which every gateway can read.
+
 Place first with a short deadline is the worst of both: a full bundle needs at least 0.5 s on these
 links, so nearly every one pays for the deadline and is then staged anyway.
 
