@@ -30,9 +30,16 @@ type Entry struct {
 	Time  time.Time
 	// Fence is set on a change that a client asked for.
 	Fence Fence `cbor:",omitzero" since:"2"`
+	// Token, if set, is the hash of the token that the client sent. It must still be valid when the command runs.
+	Token [32]byte `cbor:",omitzero" since:"2"`
 	// Allowance, if set, is the part of CommandBudget that this try may use. The leader sets it.
 	Allowance Work `cbor:",omitzero" since:"2"`
 }
+
+var checkToken func(*Tx, [32]byte) error
+
+// RegisterTokenCheck says how to check an Entry's Token.
+func RegisterTokenCheck(check func(*Tx, [32]byte) error) { checkToken = check }
 
 // Versions tells a cache whether anything it holds may be out of date.
 type Versions struct {
@@ -112,12 +119,21 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	if errors.Is(err, ErrUnknown) {
 		check(err)
 	}
-	return applyOnce(b, e, func(tx *Tx) (any, error) {
+	var scopes []uint64
+	if err == nil && e.Fence != (Fence{}) {
+		scopes = scopesOf(args)
+	}
+	return applyOnce(b, e, scopes, func(tx *Tx) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := tx.passFence(e.Fence, args); err != nil {
+		if err := tx.checkFence(e.Fence, scopes); err != nil {
 			return nil, err
+		}
+		if e.Token != [32]byte{} {
+			if err := checkToken(tx, e.Token); err != nil {
+				return nil, err
+			}
 		}
 		return op.apply(tx, args)
 	})
@@ -127,13 +143,13 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	var e Entry
 	_ = Unmarshal(raw, &e) // the entry may have failed because it cannot be decoded
-	return applyOnce(b, e, func(*Tx) (any, error) {
+	return applyOnce(b, e, nil, func(*Tx) (any, error) {
 		return nil, Refuse(Invalid, "this change failed inside the hub, and the operator has skipped it")
 	})
 }
 
-// applyOnce runs a command once, however often its entry is sent.
-func applyOnce(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
+// applyOnce runs a command once, however often its entry is sent. scopes are those of its fence.
+func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx := newTx(b, e.Time)
 	meta := tx.Meta()
 	if first, ok := results.Get(tx.View, e.ID[:]); ok {
@@ -151,6 +167,7 @@ func applyOnce(b *pebble.Batch, e Entry, run func(*Tx) (any, error)) []byte {
 	} else {
 		tx.noteWithdrawals()
 	}
+	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {
 		return Marshal(tx.Reply(nil, err)) // not remembered, since the same entry is to come again
 	}

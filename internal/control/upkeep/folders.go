@@ -122,10 +122,10 @@ func (l *leader) judgeFolder(ctx context.Context, n storage.Node) (why string, e
 		return "", err
 	}
 	// A piece that its listed holder has too is a spare, which a placement sent to two nodes.
-	ours, misplaced, silent := e.own+e.replaced, map[string]int{}, map[catalog.NodeID]bool{}
+	ours, misplaced, witnesses := e.own+e.replaced, map[string]int{}, l.newWitnesses()
 	against := e.alien
 	for _, d := range e.elsewhere[:min(len(e.elsewhere), samplePieces)] {
-		if e.own > len(e.elsewhere)+e.alien || l.twinsInPlace(ctx, d, silent) {
+		if e.own > len(e.elsewhere)+e.alien || witnesses.haveTwins(ctx, d) {
 			ours++
 		} else {
 			against++
@@ -189,7 +189,7 @@ func (l *leader) anyGenuine(ctx context.Context, n storage.Node, pieces []storag
 // authenticate opens a shard with its generation's key, or checks the chunk table of a staged copy.
 func (l *leader) authenticate(ctx context.Context, n storage.Node, g storage.Generation, at storage.Location) error {
 	if at.Index < storage.Shards {
-		return l.shardReader(l.picture.Load()).SpotCheck(ctx, withOnly(g, at), int(at.Index))
+		return l.shardReader(l.picture.Load()).SpotCheck(ctx, g.WithOnly(at), int(at.Index))
 	}
 	body, err := l.stores.Get(ctx, n.Peer(), piece.NameAt(at), int64(g.Ref.BodyLen), int64(g.Ref.TableLen))
 	if err != nil {

@@ -41,6 +41,7 @@ type orphans struct {
 type search struct {
 	compared   bool                        // it has had an inventory, so what it lacks is marked
 	life       uint32                      // the node's Starts at that inventory
+	round      uint64                      // the storage.SearchRound of that inventory
 	overflowed bool                        // since then, an orphan was dropped because waiting was full
 	waiting    map[storage.Location]bool   // orphans that have yet to be adopted or found spare
 	damaged    map[storage.Location]uint32 // the life in which each was read
@@ -105,7 +106,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	var due, fresh []storage.Node
 	var done storage.NodesSearched
 	if err := l.read(func(v *catalog.View) {
-		if done.Gap = storage.LastGap(v).To; done.Gap != 0 {
+		if done.Gap = storage.SearchRound(v); done.Gap != 0 {
 			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n storage.Node) bool { return storage.IsSearched(v, n.ID) })
 		}
 	}); err != nil {
@@ -115,7 +116,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	o.mu.Lock()
 	for _, node := range due {
 		switch n := o.on(node.ID); {
-		case !n.compared || n.life != node.Starts || n.overflowed && len(n.waiting) < orphansPerNode/2:
+		case !n.compared || n.round != done.Gap || n.life != node.Starts || n.overflowed && len(n.waiting) < orphansPerNode/2:
 			fresh, n.overflowed = append(fresh, node), false
 		case len(n.waiting) == 0:
 			done.IDs = append(done.IDs, node.ID)
@@ -126,7 +127,7 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	o.mu.Lock()
 	for _, node := range fresh {
 		n := o.on(node.ID)
-		n.compared, n.life = err == nil && found.failed[node.ID] == nil, node.Starts
+		n.compared, n.life, n.round = err == nil && found.failed[node.ID] == nil, node.Starts, done.Gap
 	}
 	o.mu.Unlock()
 	if err == nil && len(done.IDs) > 0 {
@@ -234,19 +235,26 @@ func (l *leader) goodOrphans(ctx context.Context, pieces map[storage.Location]st
 // checkOrphan reads a whole piece, and checks it against the generation's key or chunk table.
 func (l *leader) checkOrphan(ctx context.Context, hosts *shardio.Fleet, g storage.Generation, at storage.Location) error {
 	if at.Index != storage.CopyIndex {
-		_, err := hosts.Check(ctx, withOnly(g, at), int(at.Index))
+		_, err := hosts.Check(ctx, g.WithOnly(at), int(at.Index))
 		return err
 	}
 	l.orphans.copying.Lock()
 	defer l.orphans.copying.Unlock()
+	_, err := l.readCopy(ctx, g.Ref, at)
+	return err
+}
+
+// readCopy reads a staged copy, listed or not, and checks it against its chunk table.
+func (l *leader) readCopy(ctx context.Context, ref bundle.Ref, at storage.Location) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, g.Ref.Len())
+	body, err := l.stores.Get(ctx, l.picture.Load().node(at.Node).Peer(), piece.NameAt(at), 0, ref.Len())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer body.Close()
-	return bundle.ReadStored(g.Ref, body, make([]byte, g.Ref.Len()))
+	stored := make([]byte, ref.Len())
+	return stored, bundle.ReadStored(ref, body, stored)
 }
 
 // orphanWarnings tells the operator that bundles which look lost may yet be found.
