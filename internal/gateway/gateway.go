@@ -2,8 +2,8 @@
 // them.
 //
 // A client's request passes api.Accept, then the log and metrics (observe), then waits until the
-// gateway has joined the cluster (onceJoined). The Xet, LFS and operator APIs have paths of their
-// own. The Hub API gets the rest, and hands what is not its own to the web pages.
+// gateway has joined the cluster (onceJoined). The Xet, LFS, pull and operator APIs have paths of
+// their own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
 
 import (
@@ -25,6 +25,7 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
@@ -107,6 +108,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
+	pullapi.New(auth, g.cache, store.Reader).Register(mux)
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
@@ -139,7 +141,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
-		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize}, nil
+		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		g.files.Hasher.Drop()
