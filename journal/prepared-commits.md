@@ -25,3 +25,16 @@ stamp, so each of its restarts is a loss.
 
 References without a commit would have doubled the time before cleanup deletes an abandoned upload. The pass that retires the file
 gives them up, and retires its bundles too.
+
+## Measured
+
+`bench/catalog run --events steady --steady 20s` on 900,000 bundles, three runs in turn, with and without preparing. **The machine's load average
+was about 100,** so the times only indicate. The goal, a p99 of 50 ms on 27 million bundles, has not been measured.
+
+| 140 GB, ms | Unprepared | Prepared |
+|---|---|---|
+| The commit's step, p50 | 85, 168, 126 | 5, 12, 5 |
+| The slowest of about 10 | 114, 255, 303 | 165, 21, 11 |
+| All steps before it, p50 | | 294, 434, 220 |
+
+The committer itself waits longer than before, since 18 steps each take a round of the log. Recording the files is still one long step.
