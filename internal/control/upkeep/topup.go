@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/kept"
 	"granary/internal/rpc"
 )
 
@@ -68,7 +69,11 @@ func (l *leader) startTopUps(user catalog.UserID, gens []uint64) (out leaderapi.
 				continue
 			}
 			if job, ok := p.planTopUp(&g); ok {
-				tasks = append(tasks, p.task(job))
+				t := p.task(job)
+				if keeper, ok := kept.Keeper(p.roster, gen); ok {
+					t.holders = append(t.holders, keeper.ID) // it is likely to have the bundle on its own disk
+				}
+				tasks = append(tasks, t)
 			} else if len(job.Write) == 0 && len(g.Copies) == 0 {
 				out.Pending = append(out.Pending, gen) // the next picture will show what it lacks
 			} else {
@@ -103,6 +108,7 @@ func (q *queue) want(user catalog.UserID, repairs []*task, now time.Time) (pendi
 			continue
 		}
 		if old != nil {
+			old.holders = t.holders
 			t, promoted = old, true
 		}
 		t.topUp, t.turn = true, max(q.nextTurn[user], q.turn)
