@@ -38,7 +38,7 @@ type Config struct {
 // Node is one control node.
 type Node struct {
 	Raft    *consensus.Node
-	keeper  *upkeep.Keeper
+	upkeep  *upkeep.Service
 	backups *backup.Writer
 	client  *remote.Client
 	turns   *turns
@@ -56,7 +56,7 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{Raft: raft, client: client, turns: newTurns()}
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
-	n.keeper = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
+	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
 		View: n.view, Applied: raft.Applied, Backups: n.backups, Settings: cfg.Upkeep})
 	return n, nil
 }
@@ -81,7 +81,7 @@ func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 func (n *Node) Routes() http.Handler {
 	mux := http.NewServeMux()
 	n.Raft.Register(mux)
-	n.keeper.Register(mux)
+	n.upkeep.Register(mux)
 	n.backups.Register(mux)
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
@@ -96,7 +96,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.client.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
-	g.Go(func() error { n.Raft.Lead(ctx, n.keeper.Lead); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.upkeep.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
 	return g.Wait()
@@ -128,7 +128,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
 	era := n.Raft.Era()
-	if err := n.keeper.ConfirmPieces(ctx, e.Decoded()); err != nil {
+	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
 		return reply, elsewhere(err)
 	}
 	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {

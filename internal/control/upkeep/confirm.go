@@ -3,8 +3,10 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +26,11 @@ type resting interface {
 	RestsOn(*catalog.View) []xet.Hash
 }
 
-// ConfirmPieces marks those of the pieces under a command that turn out to be gone.
-// A node that does not answer keeps its pieces, as any absent node does.
-func (k *Keeper) ConfirmPieces(ctx context.Context, command any) error {
+var errUnconfirmed = errors.New("too few hosts have answered since the control nodes started again to show that a bundle is still there")
+
+// ConfirmPieces marks those of the pieces under a command that turn out to be gone. A node that does not
+// answer keeps its pieces, as any absent node does. But the command has to wait if a bundle could not be read without those.
+func (k *Service) ConfirmPieces(ctx context.Context, command any) error {
 	cmd, ok := command.(resting)
 	if !ok {
 		return nil
@@ -46,19 +50,56 @@ func (l *leader) confirmPieces(ctx context.Context, cmd resting) error {
 	asking, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
 	var answers atomic.Int64
+	var answered sync.Map
 	absent := rpc.Each(slices.Collect(maps.Keys(doubtful)), func(id catalog.NodeID) []storage.Location {
-		lacks, err := l.lacking(asking, l.picture.Load().node(id).Node, doubtful[id])
-		if err == nil && answers.Add(1) == int64(len(doubtful)/2+1) {
+		n := l.picture.Load().node(id)
+		if !n.up {
+			return nil
+		}
+		lacks, err := l.lacking(asking, n.Node, doubtful[id])
+		if answered.Store(id, err == nil); err == nil && answers.Add(1) == int64(len(doubtful)/2+1) {
 			time.AfterFunc(hubPatience, cancel) // a few slow nodes must not hold up every push
 		}
 		return locate(id, lacks...)
 	})
-	_, err := l.markAbsent(ctx, slices.Concat(absent...))
-	return cmp.Or(err, ctx.Err())
+	if _, err := l.markAbsent(ctx, slices.Concat(absent...)); err != nil || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	}
+	silent := map[storage.Location]bool{}
+	for id, pieces := range doubtful {
+		if ok, _ := answered.Load(id); ok != true {
+			for _, p := range pieces {
+				silent[p.name.On(id)] = true
+			}
+		}
+	}
+	return l.checkReadableWithout(silent)
+}
+
+// checkReadableWithout fails if some generation is readable only by counting the given pieces.
+func (l *leader) checkReadableWithout(pieces map[storage.Location]bool) (unconfirmed error) {
+	err := l.read(func(v *catalog.View) {
+		checked := map[uint64]bool{}
+		for at := range pieces {
+			if checked[at.Gen] {
+				continue
+			}
+			checked[at.Gen] = true
+			g, _ := storage.GenerationByID(v, at.Gen)
+			listed := storage.HealthOf(v, g)
+			for at, p := range g.Pieces() {
+				p.Missing = p.Missing || pieces[at] // only in this copy of the record
+			}
+			if listed.Readable() && !storage.HealthOf(v, g).Readable() {
+				unconfirmed = errUnconfirmed
+			}
+		}
+	})
+	return cmp.Or(err, unconfirmed)
 }
 
 // doubtfulPieces lists the pieces under a command that count, are from before the last
-// gap, and lie on a node that answers and has not been listed since.
+// gap, and lie on a node that has not been listed since.
 func (l *leader) doubtfulPieces(v *catalog.View, cmd resting) map[catalog.NodeID][]expected {
 	marked := storage.MarkedGapEnd(v)
 	gap := max(storage.LastGap(v).To, marked)
@@ -67,7 +108,7 @@ func (l *leader) doubtfulPieces(v *catalog.View, cmd resting) map[catalog.NodeID
 	}
 	p, unlisted := l.picture.Load(), map[catalog.NodeID]bool{}
 	for _, m := range p.members {
-		if _, listed := l.listed.Load(m.ID); listed || m.Role == storage.Gateway || m.Lost || !p.node(m.ID).up {
+		if _, listed := l.listed.Load(m.ID); listed || m.Role == storage.Gateway || m.Lost {
 			continue
 		}
 		if marked == 0 && storage.IsSearched(v, m.ID) {

@@ -1,6 +1,8 @@
 package upkeep
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"granary/internal/catalog"
@@ -47,5 +49,24 @@ func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
 				t.Errorf("at version %d, %d hosts are still asked after their inventory", version, len(left))
 			}
 		}))
+	}
+}
+
+func TestUploadAfterAGapWaitsUntilEnoughHostsAnswer(t *testing.T) {
+	for answering, want := range map[int]error{9: errUnconfirmed, 10: nil} {
+		r := newRigAt(t, catalog.Latest, 30, 30)
+		shards := r.place(func(i int) catalog.NodeID { return catalog.NodeID(4 + i) })
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+		p := *r.picture.Load()
+		p.nodes = slices.Clone(p.nodes)
+		for _, at := range shards[answering:] {
+			p.node(at.Node).up = false
+		}
+		r.picture.Store(&p)
+		var cmd storage.OpenUpload
+		must.Do(r.read(func(v *catalog.View) { g, _ := storage.GenerationByID(v, shards[0].Gen); cmd.Hash = g.Ref.Hash }))
+		if err := r.confirmPieces(r.ctx, cmd); !errors.Is(err, want) {
+			t.Errorf("with %d hosts answering: %v", answering, err)
+		}
 	}
 }

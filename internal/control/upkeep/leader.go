@@ -18,7 +18,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// Config connects a Keeper to its control node.
+// Config connects a Service to its control node.
 type Config struct {
 	Name    string // of this control node
 	Cluster *remote.Client
@@ -30,16 +30,16 @@ type Config struct {
 	Settings
 }
 
-// Keeper does a control node's upkeep while that node leads.
-type Keeper struct {
+// Service does a control node's upkeep while that node leads.
+type Service struct {
 	cfg     Config
 	current atomic.Pointer[leader]
 }
 
-// New returns a Keeper that does not lead yet.
-func New(cfg Config) *Keeper {
+// New returns a Service that does not lead yet.
+func New(cfg Config) *Service {
 	cfg.Settings = cfg.withDefaults()
-	return &Keeper{cfg: cfg}
+	return &Service{cfg: cfg}
 }
 
 // leader is the working state of one tenure: one unbroken time as leader.
@@ -78,7 +78,7 @@ func newLeader(ctx context.Context, cfg Config) *leader {
 }
 
 // Register adds the leader's routes.
-func (k *Keeper) Register(mux *http.ServeMux) {
+func (k *Service) Register(mux *http.ServeMux) {
 	handle(k, mux, remote.HeartbeatMethod, (*leader).heartbeat)
 	handle(k, mux, leaderapi.PollMethod, (*leader).poll)
 	handle(k, mux, leaderapi.DoneMethod, (*leader).done)
@@ -91,7 +91,7 @@ func (k *Keeper) Register(mux *http.ServeMux) {
 }
 
 // handle serves m during a tenure, and sends the caller elsewhere if the tenure ends first.
-func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp], serve func(*leader, context.Context, Req) (Resp, error)) {
+func handle[Req, Resp any](k *Service, mux *http.ServeMux, m rpc.Method[Req, Resp], serve func(*leader, context.Context, Req) (Resp, error)) {
 	m.Handle(mux, func(ctx context.Context, in Req) (out Resp, err error) {
 		l := k.current.Load()
 		if l == nil {
@@ -108,7 +108,7 @@ func handle[Req, Resp any](k *Keeper, mux *http.ServeMux, m rpc.Method[Req, Resp
 }
 
 // Lead does the leader's work until ctx ends.
-func (k *Keeper) Lead(ctx context.Context) {
+func (k *Service) Lead(ctx context.Context) {
 	l := newLeader(ctx, k.cfg)
 	if clock.Retry(ctx, clock.Forever, clock.Steady(tick), l.refresh) != nil {
 		return

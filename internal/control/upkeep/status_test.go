@@ -33,7 +33,7 @@ func TestStatusOutlivesAHostThatAnswersWithNoise(t *testing.T) {
 	host := must.Get(remote.Do(r.ctx, r.Cluster, storage.AddNodes{Nodes: []storage.Node{{Name: noisy.Name, Role: storage.Host, URL: noisy.URL}}}))[0]
 	r.probe(r.ctx, host, time.Minute)
 
-	k := &Keeper{}
+	k := &Service{}
 	k.current.Store(r.leader)
 	handle(k, r.control.Mux, leaderapi.StatusMethod, (*leader).status)
 	st, err := leaderapi.StatusMethod.Call(r.ctx, r.Cluster.RPC, r.Cluster.Leader(), struct{}{})
