@@ -85,3 +85,13 @@ func TestRestoringTwiceReusesNoNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreTakesTheNewestBackupWhateverItsNumber(t *testing.T) {
+	s, now := &survey{indexes: map[uint64]index{}}, time.Now()
+	for id, age := range map[uint64]time.Duration{4: 0, 5: 0, 9: time.Hour} {
+		s.indexes[id] = index{Backup: storage.Backup{ID: id, Time: now.Add(-age)}}
+	}
+	if x, err := (Restore{Progress: func(string, ...any) {}}).choose(s); err != nil || x.ID != 5 {
+		t.Errorf("it chose backup %d: %v", x.ID, err)
+	}
+}

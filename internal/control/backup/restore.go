@@ -133,7 +133,11 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 	for _, id := range ids {
 		r.Progress("The hosts have backup %d, taken at %s.", id, s.indexes[id].Time.Format(time.RFC3339))
 	}
-	x, ok := s.indexes[cmp.Or(r.ID, ids[len(ids)-1])]
+	// The highest id need not be the newest: a cluster that is founded soon after a restore has lower numbers.
+	newest := slices.MaxFunc(ids, func(a, b uint64) int {
+		return cmp.Or(s.indexes[a].Time.Compare(s.indexes[b].Time), cmp.Compare(a, b))
+	})
+	x, ok := s.indexes[cmp.Or(r.ID, newest)]
 	if !ok {
 		return x, fmt.Errorf("there is no backup %d; the hosts have %v", r.ID, ids)
 	}
