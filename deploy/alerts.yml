@@ -103,6 +103,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Repair is not catching up. Raise --repair-bandwidth, or add stagers or hosts.
+      - alert: GranaryAuditLate
+        expr: max(granary_unaudited_age_seconds) > 95 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Some bundles have had no audit for {{ $value | humanizeDuration }}. Raise --repair-bandwidth, or add stagers or hosts.
       - alert: GranaryCleanupLate
         expr: time() - granary_last_cleanup_timestamp_seconds > 3 * 86400
         for: 1h

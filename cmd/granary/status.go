@@ -66,6 +66,11 @@ func printData(t *table, st admin.Status) {
 		repair = fmt.Sprintf("%s (%s) to go, %d under way, at up to %s/s", count(r.Waiting, "bundle"), size(r.WaitingBytes), r.Running, size(r.BytesPerSecond))
 	}
 	line("Repair", "%s; %s rebuilt and %s found under this leader", repair, count(st.Repair.ShardsRebuilt, "shard"), count(st.Repair.BadPieces, "bad piece"))
+	if age := st.UnauditedAgeSeconds; age >= 2*86400 {
+		line("Audit", "the oldest unaudited bundle has waited %.0f days", math.Ceil(age/86400))
+	} else if age > 0 {
+		line("Audit", "the oldest unaudited bundle has waited %v", seconds(age))
+	}
 	line("Cache", "%s in memory and %s on disk, of %s; %s served%s", size(st.Cache.Memory), size(st.Cache.Disk), size(st.Cache.Size),
 		size(st.Cache.Served), share(st.Cache.Served-st.Cache.FromOrigin, st.Cache.Served, ", %.0f%% from cache"))
 	line("Upkeep", "last cleanup: %s; last catalog backup: %s", when(st.LastCleanup), when(st.LastBackup))

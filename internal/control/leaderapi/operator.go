@@ -45,6 +45,8 @@ type Status struct {
 	Repair           RepairStatus `json:"repair"`
 	LastCleanup      time.Time    `json:"last_cleanup,omitzero"`
 	LastBackup       time.Time    `json:"last_backup,omitzero"`
+	// UnauditedAgeSeconds is the longest that a bundle may have gone without an audit. It is zero before version 2.
+	UnauditedAgeSeconds float64 `json:"unaudited_age_seconds,omitzero"`
 	// Backups lists the kept backups that this leader has looked for, oldest first.
 	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -64,47 +66,92 @@ func (p *picture) readable(g *storage.Generation, only catalog.NodeID) (pieces [
 	return pieces
 }
 
-// auditor returns a step that compares every shard with its bundle once in AuditEvery. It starts at a random
-// generation, since leaders may change before a round is done. It goes faster than the default pace only while no
-// user is being served.
+// auditor returns a step that compares every shard with its bundle once in AuditEvery. It goes on where the last
+// leader stopped. Before V2 the catalog cannot say where that was, so it starts at a random generation.
 func (l *leader) auditor() func() error {
-	var next uint64
-	var owed float64 // bundles
+	var at storage.AuditPosition // its Round is 0 before V2
+	var owed float64             // bundles
+	var noted time.Time
 	last := time.Now()
 	return func() error {
-		m, err := l.meta()
-		if err != nil || m.Bundles == 0 {
+		var m catalog.Meta
+		var stored storage.AuditPosition
+		var age time.Duration
+		now, p := time.Now(), l.picture.Load()
+		if err := l.read(func(v *catalog.View) {
+			m, age = *v.Meta(), unauditedAge(v, now)
+			if stored, _ = storage.AuditProgress(v); m.Version >= catalog.V2 && at.Round == 0 {
+				at = cmp.Or(stored, storage.AuditPosition{Round: 1, Next: 1})
+			} else if at.Next == 0 {
+				at.Next = max(storage.IssuedID(v, rand.Float64()), 1)
+			}
+		}); err != nil || m.Bundles == 0 || p.cutOff {
 			return err
 		}
-		l.mu.Lock()
-		period, now := l.AuditEvery, time.Now()
-		if now.Sub(l.busyAt) < quietAfter {
-			period = max(period, defaultAuditEvery)
+		if grain := l.AuditEvery / 64; at.Round > 0 && at != stored && now.Sub(noted) >= min(grain, time.Minute) {
+			if _, err := remote.Do(l.ctx, l.Cluster, storage.NoteAudit{Position: at, Grain: grain}); err != nil {
+				return err
+			}
+			noted = now
 		}
-		l.mu.Unlock()
-		owed = min(owed+float64(m.Bundles)*now.Sub(last).Seconds()/period.Seconds(), auditsAtOnce)
+		owed = min(owed+auditPace(m.Bundles, l.auditPeriod(now), age)*now.Sub(last).Seconds(), auditBatch)
 		if last = now; owed < 1 {
 			return nil
 		}
-		if next == 0 {
-			if err := l.read(func(v *catalog.View) { next = storage.IssuedID(v, rand.Float64()) }); err != nil {
-				return err
-			}
-		}
 		var tasks []*task
-		p, due := l.picture.Load(), int(owed)
-		next, err = l.walk(next, due, func(_ *catalog.View, g *storage.Generation) {
-			if pieces := p.readable(g, 0); len(pieces) > 0 && !p.cutOff {
+		due := int(owed)
+		next, err := l.walk(at.Next, due, func(_ *catalog.View, g *storage.Generation) {
+			if pieces := p.readable(g, 0); len(pieces) > 0 {
 				tasks = append(tasks, p.check(g, leaderapi.Audit, pieces, rebuilt))
 			}
 		})
-		owed, next = owed-float64(due), max(next, 1)
+		if err != nil {
+			return err
+		}
 		l.auditAll(l.ctx, tasks, forRoutine, func(*task, leaderapi.Result) {})
-		return err
+		if l.ctx.Err() != nil || l.picture.Load().cutOff {
+			return nil // the batch may not have been read
+		}
+		if owed, at.Next = owed-float64(due), max(next, 1); next == 0 && at.Round > 0 {
+			at.Round++
+		}
+		return nil
 	}
 }
 
-const auditsAtOnce = 64
+// auditPeriod is AuditEvery, but no shorter than the default while users are being served.
+func (l *leader) auditPeriod(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.busyAt) < quietAfter {
+		return max(l.AuditEvery, defaultAuditEvery)
+	}
+	return l.AuditEvery
+}
+
+// auditPace is how many bundles to audit each second. It doubles when the oldest is nearly due, which makes up for
+// growth and for lost time.
+func auditPace(bundles int64, period, oldest time.Duration) float64 {
+	pace := float64(bundles) / period.Seconds()
+	if oldest > period-period/20 {
+		return 2 * pace
+	}
+	return pace
+}
+
+// unauditedAge is the longest that a bundle may have gone without an audit, or zero if the catalog has no record.
+func unauditedAge(v *catalog.View, now time.Time) time.Duration {
+	_, since := storage.AuditProgress(v)
+	if since.IsZero() || v.Meta().Bundles == 0 {
+		return 0
+	}
+	return max(now.Sub(since), 0)
+}
+
+const (
+	auditsAtOnce = 64
+	auditBatch   = 8 * auditsAtOnce // large enough that little time goes in waiting for a batch's slowest host
+)
 
 // auditAll runs the tasks, a bounded number at once. It passes their results to each, one at a time.
 func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each func(*task, leaderapi.Result)) {

@@ -2,12 +2,14 @@ package upkeep
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/must"
@@ -75,6 +77,54 @@ func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
 	}
 	if reads, missing := read(), r.missing(); len(reads) != 20*30 || !slices.Equal(missing, shards[11:12]) {
 		t.Fatalf("%d shards were read, and %v are missing", len(reads), missing)
+	}
+}
+
+func TestNewLeaderGoesOnWhereTheAuditStopped(t *testing.T) {
+	r := newRig(t, 30, 1)
+	var gens []uint64
+	for range 20 {
+		gens = append(gens, r.place(inOrder)[0].Gen)
+	}
+	began := time.Now()
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.NoteAudit{Position: storage.AuditPosition{Round: 1, Next: gens[15]}}))
+	read := r.check(t, func(storage.Location) bool { return false })
+	r.AuditEvery, r.busyAt = time.Nanosecond, time.Time{}
+	step := r.auditor()
+	must.Do(step())
+	reads := read()
+	for at := range reads {
+		if at.Gen < gens[15] || len(reads) != 5*30 {
+			t.Fatalf("%d shards were read, among them %v", len(reads), at)
+		}
+	}
+	r.noteBusy()
+	must.Do(step())
+	r.control.View(func(v *catalog.View) {
+		if at, _ := storage.AuditProgress(v); at != (storage.AuditPosition{Round: 2, Next: 1}) {
+			t.Errorf("the next leader would start at %+v", at)
+		}
+	})
+	if age := must.Get(r.describe()).UnauditedAgeSeconds; age <= 0 || age > time.Since(began).Seconds() {
+		t.Errorf("the oldest unaudited age is %v s", age)
+	}
+}
+
+func TestUnauditedAgeFollowsTheOldestBundle(t *testing.T) {
+	r, rng := newRig(t, 0, 0), rand.New(rand.NewPCG(1, 1))
+	var times []time.Time // before each note
+	for step := range 35 {
+		at := storage.AuditPosition{Round: uint64(1 + step/10), Next: uint64(1 + step%10)}
+		times = append(times, time.Now())
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.NoteAudit{Position: at}))
+		stale := storage.AuditPosition{Round: at.Round, Next: rng.Uint64N(at.Next)} // from a deposed leader
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.NoteAudit{Position: stale}))
+		r.control.View(func(v *catalog.View) {
+			oldest := append(times, time.Now())[max(step-10, 0):] // the next bundle was last read a round ago
+			if got, since := storage.AuditProgress(v); got != at || since.Before(oldest[0]) || since.After(oldest[1]) {
+				t.Errorf("at %+v the catalog has %+v, and all audited since %v, not %v", at, got, since, oldest[0])
+			}
+		})
 	}
 }
 

@@ -24,6 +24,7 @@ var (
 	nodesGauge   = gauge("granary_nodes", "Nodes by role and state.", "role", "state")
 	bytesGauge   = gauge("granary_hub_bytes", "Sizes over the whole hub.", "of")
 	backlogGauge = gauge("granary_backlog_age_seconds", "How long the oldest staged bundle has waited.")
+	auditGauge   = gauge("granary_unaudited_age_seconds", "The longest that a bundle may have gone without an audit.")
 	cleanupGauge = gauge("granary_last_cleanup_timestamp_seconds", "When the last cleanup pass ended.")
 )
 
@@ -63,12 +64,13 @@ func (l *leader) publishMetrics() error {
 		nodesGauge.WithLabelValues(labels[:]...).Set(n)
 	}
 	backlogGauge.WithLabelValues().Set(st.Staging.BacklogAgeSeconds)
+	auditGauge.WithLabelValues().Set(st.UnauditedAgeSeconds)
 	cleanupGauge.WithLabelValues().Set(float64(max(st.LastCleanup.Unix(), 0)))
 	return nil
 }
 
 func clearMetrics() {
-	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, bytesGauge, backlogGauge, cleanupGauge} {
+	for _, g := range []*prometheus.GaugeVec{bundlesGauge, shardsGauge, nodesGauge, bytesGauge, backlogGauge, auditGauge, cleanupGauge} {
 		g.Reset()
 	}
 }

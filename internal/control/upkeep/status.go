@@ -61,6 +61,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup = files.LastCleanup(v)
+		out.UnauditedAgeSeconds = unauditedAge(v, now).Seconds()
 		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
