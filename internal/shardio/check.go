@@ -17,9 +17,14 @@ import (
 
 // Check reads one whole shard from its host, authenticates it, and returns its fingerprints.
 // Damaged tells whether an error is the shard's fault.
-func (f *Fleet) Check(ctx context.Context, g storage.Generation, index int) (got erasure.Fingerprints, err error) {
+func (f *Fleet) Check(ctx context.Context, g storage.Generation, index int) (erasure.Fingerprints, error) {
+	return f.Gather(ctx, g, index, nil)
+}
+
+// Gather is Check, but also copies a data shard's bytes to their places in the stored bundle, if one is given.
+func (f *Fleet) Gather(ctx context.Context, g storage.Generation, index int, stored []byte) (got erasure.Fingerprints, err error) {
 	err = f.fetch(ctx, g, index, func(r io.Reader) (err error) {
-		got, err = erasure.NewCoder(g.Ref, g.Key).CheckShard(r, shardOf(shardName(g, index)))
+		got, err = erasure.NewCoder(g.Ref, g.Key).Gather(stored, r, shardOf(shardName(g, index)))
 		return err
 	})
 	return got, err

@@ -24,9 +24,15 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 	var mu sync.Mutex
 	var reads sync.WaitGroup
 	shards := map[storage.Location]erasure.Fingerprints{} // those that authenticate
+	var stored []byte                                     // the bundle, as its data shards give it
+	if job.Rebuild && leaderapi.HasData(job.Check) {
+		var release func()
+		stored, release = pool.Bytes(job.Generation.Ref.Len())
+		defer release()
+	}
 	for _, at := range job.Check {
 		read := func() {
-			got, err := s.judge(ctx, job, at)
+			got, err := s.judge(ctx, job, at, stored)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -51,26 +57,39 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 	if !job.Rebuild || len(shards) == 0 {
 		return nil
 	}
-	err := s.compare(ctx, job, shards, result)
+	err := s.compare(ctx, job, stored, shards, result)
 	result.Good = slices.DeleteFunc(result.Good, func(at storage.Location) bool { return slices.Contains(result.Wrong, at) })
 	return err
 }
 
-// compare rebuilds the bundle, checked against its table, and judges each shard by what it would hold if it were coded now.
-func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[storage.Location]erasure.Fingerprints, result *leaderapi.Result) error {
+// expect says what each shard would hold if the bundle were coded now. It uses the bytes that the data shards gave,
+// if they were all read and match the table. Otherwise it reads the bundle from any shards that do.
+func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, read []storage.Location) (want [erasure.Shards]erasure.Fingerprints, err error) {
 	g := job.Generation
+	coder := erasure.NewCoder(g.Ref, g.Key)
+	if stored == nil {
+		var release func()
+		stored, release = pool.Bytes(g.Ref.Len())
+		defer release()
+	} else if leaderapi.HasData(read) {
+		if want, err = coder.Expect(stored); err == nil {
+			return want, nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience(job))
 	defer cancel()
-	stored, release := pool.Bytes(g.Ref.Len())
-	defer release()
-	err := s.bundles.Stored(ctx, g.Ref, stored)
+	if err := s.bundles.Stored(ctx, g.Ref, stored); err != nil {
+		return want, err
+	}
+	return coder.Expect(stored)
+}
+
+// compare judges each shard by the bundle, which is checked against its table.
+func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, shards map[storage.Location]erasure.Fingerprints, result *leaderapi.Result) error {
+	want, err := s.expect(ctx, job, stored, result.Good)
 	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
-		result.Wrong = append(result.Wrong, shardio.Locations(g)...)
+		result.Wrong = append(result.Wrong, shardio.Locations(job.Generation)...)
 	}
-	if err != nil {
-		return err
-	}
-	want, err := erasure.NewCoder(g.Ref, g.Key).Expect(stored)
 	if err != nil {
 		return err
 	}
@@ -86,10 +105,10 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, shards map[stor
 
 // judge reads a piece until it is good, has been bad twice, or has had four
 // tries. So a byte flipped on the way condemns nothing.
-func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location) (got erasure.Fingerprints, err error) {
+func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (got erasure.Fingerprints, err error) {
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
-		if got, err = s.readPiece(ctx, job, at); shardio.Damaged(err) {
+		if got, err = s.readPiece(ctx, job, at, stored); shardio.Damaged(err) {
 			if bad++; bad == 2 {
 				return got, err
 			}
@@ -100,14 +119,14 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Locati
 	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
 }
 
-func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at storage.Location) (erasure.Fingerprints, error) {
+func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (erasure.Fingerprints, error) {
 	switch {
 	case at.Index == storage.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
 	case job.Spot:
 		return nil, s.fleet.SpotCheck(ctx, job.Generation, int(at.Index))
 	}
-	return s.fleet.Check(ctx, job.Generation, int(at.Index))
+	return s.fleet.Gather(ctx, job.Generation, int(at.Index), stored)
 }
 
 func (s *Stager) checkCopy(ctx context.Context, job leaderapi.Job, at storage.Location) error {

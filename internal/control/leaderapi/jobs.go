@@ -76,3 +76,17 @@ type Result struct {
 	Written []storage.Location // the shards among the Stored
 	Unkept  []storage.Location // shards that were acknowledged and could not be read back, and so were not recorded
 }
+
+// HasData reports whether pieces of one generation include every data shard and no staged copy.
+// A check of such pieces reads the whole bundle, so comparing shards with it takes no second read.
+func HasData(pieces []storage.Location) bool {
+	data := 0
+	for _, at := range pieces {
+		if at.Index == storage.CopyIndex {
+			return false
+		} else if at.Index < storage.ShardsNeeded {
+			data++
+		}
+	}
+	return data == storage.ShardsNeeded
+}

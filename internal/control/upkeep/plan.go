@@ -151,7 +151,7 @@ func (p *picture) task(job leaderapi.Job) *task {
 	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
 		t.Memory = g.Ref.Len()
 	}
-	if len(job.Write) > 0 || job.Rebuild {
+	if len(job.Write) > 0 || job.Rebuild && !leaderapi.HasData(job.Check) {
 		t.traffic += g.Ref.Len()
 	}
 	t.Memory = max(t.Memory, t.traffic/4, leastMemory) // a check needs little memory, but is charged so that checks cannot crowd the hosts

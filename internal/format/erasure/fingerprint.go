@@ -94,13 +94,22 @@ func (c *Coder) Expect(stored []byte) (want [Shards]Fingerprints, err error) {
 
 // CheckShard authenticates the whole shard in r, and returns its fingerprints.
 func (c *Coder) CheckShard(r io.Reader, shard Shard) (Fingerprints, error) {
+	return c.Gather(nil, r, shard)
+}
+
+// Gather is CheckShard, but also copies a data shard's bytes to their places in the stored bundle, if one is given.
+// Only Expect can tell whether they are the right bytes.
+func (c *Coder) Gather(stored []byte, r io.Reader, shard Shard) (Fingerprints, error) {
 	got := make(Fingerprints, c.Stripes())
 	for s := range got {
 		b, err := c.ReadBlock(r, shard, s)
 		if err != nil {
 			return nil, err
 		}
-		got[s] = fingerprint(b.plain(c.Stripe(s)))
+		st := c.Stripe(s)
+		if got[s] = fingerprint(b.plain(st)); stored != nil && shard.Index < Data {
+			copy(st.block(stored, shard.Index), b.plain(st))
+		}
 		b.Free()
 	}
 	return got, nil
