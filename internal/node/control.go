@@ -40,7 +40,7 @@ type Control struct {
 	HostLostAfter   time.Duration `placeholder:"TIME" help:"How long a host is silent before its shards are rebuilt (default: 1h)."`
 	StagerLostAfter time.Duration `placeholder:"TIME" help:"The same for stagers and gateways (default: 15s)."`
 	AuditEvery      time.Duration `placeholder:"TIME" help:"Time in which every shard is read once (default: 2160h)."`
-	RepairBandwidth Size          `placeholder:"SIZE" help:"Bytes a second for repair and audits (default: 3MB for each host)."`
+	RepairBandwidth Size          `placeholder:"SIZE" help:"Bytes a second for repair and audits (default: 6MB for each host)."`
 }
 
 // Run serves until ctx ends.

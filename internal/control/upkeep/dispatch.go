@@ -17,13 +17,12 @@ import (
 
 const (
 	fullBundle    = 64 << 20
-	hostBudget    = 3e6             // bytes a second that repair may take of each host
 	busyFor       = 2 * time.Second // how long the hub counts as busy after a push or a pull
 	gatherPollFor = 2 * tick        // a new leader waits this long, to hear which jobs are running already
 )
 
 // limits keeps about seven shards in flight to each host. That covers a round trip and a slow tail, and is not so
-// many that every shard looks late. Repair gets half as much, and a quarter of that while users are being served.
+// many that every shard looks late. Repair gets half as much, and less while users are being served.
 // The caller holds l.mu.
 func (l *leader) limits(now time.Time) limits {
 	p := l.picture.Load()
@@ -31,7 +30,7 @@ func (l *leader) limits(now time.Time) limits {
 	place := max(hosts/4, 8) * fullBundle
 	repair, rate := place/2, cmp.Or(l.RepairBandwidth, max(hosts, 1)*hostBudget)
 	if now.Sub(l.busyAt) < busyFor && !l.queue.urgent() {
-		repair, rate = repair/4, rate/4
+		repair, rate = repair*busyThirds/3, rate*busyThirds/3
 	}
 	return limits{[kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair, leaderapi.Recheck: repair / 2, leaderapi.Audit: repair}, rate, p.suits}
 }

@@ -116,8 +116,7 @@ type queue struct {
 	workers    map[catalog.NodeID]*worker
 	someReach  bool // a stager has been reaching the hosts for a while
 	maxBackoff time.Duration
-	credit     float64 // bytes; a job may start if it is not negative
-	creditAt   time.Time
+	budget
 
 	turn     int64                        // of the top-up that started last
 	nextTurn map[catalog.UserID]int64     // of each user's next top-up
@@ -303,8 +302,7 @@ func (q *queue) stranded(w *worker, t *task) bool {
 // assign gives out all the jobs that the limits allow.
 func (q *queue) assign(lim limits, now time.Time) {
 	q.reclaim(now)
-	q.credit = min(q.credit+now.Sub(q.creditAt).Seconds()*float64(lim.rate), float64(lim.rate))
-	q.creditAt = now
+	q.earn(lim.rate, now)
 	for _, lane := range laneOrder {
 		if q.unsorted[lane] {
 			q.unsorted[lane] = false
@@ -325,7 +323,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any 
 		if now.Before(t.notBefore) {
 			continue
 		}
-		if q.running[lane] > 0 && q.used[lane]+t.Memory > lim.memory[kind] || kind > leaderapi.Place && q.credit < 0 {
+		if q.running[lane] > 0 && q.used[lane]+t.Memory > lim.memory[kind] || !q.allows(kind) {
 			break
 		}
 		w := q.choose(t, lim, now)
@@ -334,9 +332,7 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any 
 		} else if w == nil {
 			break
 		}
-		if kind > leaderapi.Place {
-			q.credit -= float64(t.traffic)
-		}
+		q.spend(kind, t.traffic)
 		t.ID, any = rand.Uint64(), true
 		q.start(t, w)
 		w.signal()

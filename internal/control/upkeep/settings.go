@@ -23,7 +23,7 @@ type Settings struct {
 	// AuditEvery is the time in which every shard is read once. The default is 90 days.
 	AuditEvery time.Duration
 	// RepairBandwidth caps repair and audits, in bytes a second over all hosts.
-	// The default is 3 MB/s for each host that is up.
+	// The default is 6 MB/s for each host that is up.
 	RepairBandwidth int64
 }
 

@@ -46,7 +46,7 @@ func TestRepairYieldsToUsersUnlessABundleIsNearLoss(t *testing.T) {
 	r := newRig(t, 40, 0)
 	r.noteBusy()
 	idle, busy := r.limits(r.busyAt.Add(busyFor)), r.limits(r.busyAt)
-	if busy.rate*4 != idle.rate || busy.memory[leaderapi.Repair]*4 != idle.memory[leaderapi.Repair] || busy.memory[leaderapi.Place] != idle.memory[leaderapi.Place] {
+	if busy.rate != idle.rate*2/3 || busy.memory[leaderapi.Repair] != idle.memory[leaderapi.Repair]*2/3 || busy.memory[leaderapi.Place] != idle.memory[leaderapi.Place] {
 		t.Errorf("beside users the limits are %+v, and without them %+v", busy, idle)
 	}
 	r.queue.offer(&task{Ticket: leaderapi.Ticket{Kind: leaderapi.Repair, Gen: 1}, rank: urgentRank})
