@@ -70,8 +70,8 @@ func (t *target) stopControls() (err error) {
 	return err
 }
 
-// A deployment with 1.8 PB has a repair budget of 1.8 GB/s, so it reads all that it holds in this many seconds.
-const secondsToRepairAll = 1_000_000
+// A deployment with 1.8 PB has a repair budget of 3.6 GB/s, so it reads all that it holds in this many seconds.
+const secondsToRepairAll = 500_000
 
 // deploy gives a cluster that holds data a deployment's delays, and a repair budget in proportion
 // to that data. It also loses some hosts for good, and returns the bytes of shards that are then missing.
