@@ -88,8 +88,8 @@ func TestNewLeaderGoesOnWhereTheAuditStopped(t *testing.T) {
 	}
 	began := time.Now()
 	must.Get(remote.Do(r.ctx, r.Cluster, storage.NoteAudit{Position: storage.AuditPosition{Round: 1, Next: gens[15]}}))
-	read := r.check(t, func(storage.Location) bool { return false })
 	r.AuditEvery, r.busyAt = time.Nanosecond, time.Time{}
+	read := r.check(t, func(storage.Location) bool { return false })
 	step := r.auditor()
 	must.Do(step())
 	reads := read()
