@@ -91,7 +91,7 @@ func (l *leader) recognised(ctx context.Context, nodes []storage.Node, failed ma
 // checkFolder judges a node's folder if it has neither a stamp nor an inventory in this life, and notes the outcome.
 func (l *leader) checkFolder(ctx context.Context, n storage.Node) (err error) {
 	var why string
-	if !n.Verified && l.healthOf(n).Disk == 0 {
+	if !n.Verified && n.Disk == 0 && l.healthOf(n).Disk == 0 {
 		why, err = l.judgeFolder(ctx, n)
 	}
 	if err == nil {

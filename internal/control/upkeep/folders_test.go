@@ -211,3 +211,18 @@ func TestSpellingsThatWereStoredAreOneDomain(t *testing.T) {
 		}
 	})
 }
+
+// A stager tells the catalog of its stamp when it joins, and may be listed before any probe has reached it.
+func TestStampedFolderIsSweptBeforeItsFirstProbe(t *testing.T) {
+	const id = 4
+	r := newRig(t, 30, 1)
+	attempt := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{attempt}}))
+	r.put(storage.Location{Node: id, Gen: attempt, Attempt: attempt}, 10)
+	boot := r.restart(id).BootID
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesBooted{BootIDs: map[catalog.NodeID]uint64{id: boot}, Disks: map[catalog.NodeID]uint64{id: 7}}))
+	must.Do(r.refresh())
+	if found := must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{r.picture.Load().node(id).Node})); found.strays != 1 {
+		t.Errorf("the inventory found %+v", found)
+	}
+}
