@@ -59,7 +59,7 @@ func (in installation) startTourist(endpoint string, env ...string) *tourist {
 	client := in.Client(cluster.Current)
 	client.Endpoint, client.Env = endpoint, append(env, "HF_HUB_DISABLE_PROGRESS_BARS=1")
 	tr := &tourist{record: filepath.Join(in.t.TempDir(), "record"), ended: make(chan struct{})}
-	cmd := client.Command(in.t.Context(), "python", "-c", tour, "make", tr.record)
+	cmd := client.Command(in.t.Context(), "python", "-c", tour, "make-during-upgrade", tr.record)
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
 	var err error
@@ -161,6 +161,7 @@ func upgradeInOrder(t *testing.T, roles []string) {
 	for _, tr := range tourists {
 		in.tour(in.Token, "check", tr.record)
 	}
+	in.tour(in.Token, "make", filepath.Join(in.t.TempDir(), "after")) // nothing may be refused any more
 	in.expectNoWayBack()
 }
 

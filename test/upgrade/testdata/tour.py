@@ -54,7 +54,7 @@ def throw_away(source: str, name: str) -> None:
         api.permanently_delete_lfs_files(name, old)
     except HfHubHTTPError as e:
         # An upgraded gateway purges nothing until it can see what protects a file.
-        if "the upgrade is not finished" not in str(e):
+        if sys.argv[1] != "make-during-upgrade" or "the upgrade is not finished" not in str(e):
             raise
         assert "old.bin" in [f.filename for f in api.list_lfs_files(name)]
     api.super_squash_history(name)
