@@ -109,10 +109,12 @@ var (
 
 // Machine applies log entries. It panics if the disk fails or an entry comes
 // from a newer release: a replica that passed over an entry would differ for ever.
-type Machine struct{}
+type Machine struct {
+	Feed *Feed // may be nil
+}
 
 // Apply runs one encoded Entry on an indexed batch and returns its encoded Reply.
-func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
+func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 	var e Entry
 	check(Unmarshal(raw, &e))
 	op, args, err := e.decode()
@@ -135,6 +137,7 @@ func (Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 				return nil, err
 			}
 		}
+		tx.feed = m.Feed
 		return op.apply(tx, args)
 	})
 }
@@ -181,6 +184,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	resultRing.Put(tx, slot, e.ID)
 	results.Put(tx, e.ID[:], reply)
 	metas.Put(tx, nil, *meta)
+	tx.feed.publish(tx)
 	return Marshal(reply)
 }
 

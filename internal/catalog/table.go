@@ -38,6 +38,7 @@ type Table[V any] struct {
 type tableInfo struct {
 	row       reflect.Type
 	since     Version
+	followed  bool
 	withdrawn func(v *View, k Key, before []byte) bool // nil unless the table grants access
 }
 

@@ -61,6 +61,7 @@ type Tx struct {
 	// Now is the leader's clock. Safety never depends on it.
 	Now   time.Time
 	batch *pebble.Batch
+	feed  *Feed
 	undo  [][2][]byte // key and earlier value, nil if it had none
 }
 

@@ -160,8 +160,8 @@ func countPieces(v *catalog.View, ps Pieces) (n int) {
 func pieceCounts(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Counts(p) }
 
 var (
-	generations = catalog.NewTable[generationRow](0x15) // generation
-	staged      = catalog.NewTable[time.Time](0x16)     // generation that has copies: since when
+	generations = catalog.NewTable[generationRow](0x15).Followed() // generation
+	staged      = catalog.NewTable[time.Time](0x16)                // generation that has copies: since when
 )
 
 func init() { catalog.RegisterQuery(catalog.V1, "GetGenerations", GetGenerations{}) }

@@ -6,7 +6,7 @@ import (
 )
 
 // generationRow is a Generation as stored. It is packed by hand because every
-// census and inventory decodes all of them: fixed fields, the length of the
+// new leader decodes all of them: fixed fields, the length of the
 // list of copies, that list, and the list of shards.
 type generationRow Generation
 

@@ -19,7 +19,7 @@ type supersession struct {
 	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
 }
 
-var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2) // generation
+var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2).Followed() // generation
 
 // IsSuperseded reports whether a generation is kept only for backups and downloads under way.
 func IsSuperseded(v *catalog.View, gen uint64) bool { return superseded.Has(v, catalog.IDKey(gen)) }

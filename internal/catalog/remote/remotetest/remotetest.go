@@ -25,6 +25,7 @@ import (
 type Control struct {
 	Secret rpc.Secret
 	Mux    *http.ServeMux
+	Feed   catalog.Feed
 	// Behind is how many nanoseconds the leader's clock is behind.
 	Behind atomic.Int64
 
@@ -114,7 +115,7 @@ func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Rep
 	}
 	e.Time = time.Now().Add(-time.Duration(c.Behind.Load()))
 	b := c.db.NewIndexedBatch()
-	raw := catalog.Machine{}.Apply(b, 0, catalog.Marshal(e))
+	raw := catalog.Machine{Feed: &c.Feed}.Apply(b, 0, catalog.Marshal(e))
 	err = errors.Join(b.Commit(nil), catalog.Unmarshal(raw, &reply))
 	return reply, err
 }

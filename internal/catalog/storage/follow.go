@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"iter"
+
+	"granary/internal/catalog"
+)
+
+// GenerationChange decodes c if it is about a generation. The side on which that does not exist is nil.
+func GenerationChange(c catalog.RowChange) (gen uint64, old, now *Generation) {
+	k, before, after := generations.Change(c)
+	if k == nil {
+		return 0, nil, nil
+	}
+	return k.U64At(0), (*Generation)(before), (*Generation)(after)
+}
+
+// Supersession returns the generation that c supersedes, or zero. It follows any change that
+// the same command makes to the generation itself, and lasts until the generation is gone.
+func Supersession(c catalog.RowChange) (gen uint64) {
+	if k, _, now := superseded.Change(c); now != nil {
+		return k.U64At(0)
+	}
+	return 0
+}
+
+// Superseded yields the superseded generations from the given one up.
+func Superseded(v *catalog.View, from uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for k := range superseded.Raw().Scan(v, nil, catalog.IDKey(from)) {
+			if !yield(k.U64At(0)) {
+				return
+			}
+		}
+	}
+}
