@@ -17,6 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// scansAtOnce is how many buckets are read side by side.
+const scansAtOnce = 16
+
 // load starts an incarnation: it removes unfinished pieces and counts the others.
 func (s *Store) load() (err error) {
 	var disk uint64
@@ -34,7 +37,7 @@ func (s *Store) load() (err error) {
 	}
 	var held atomic.Int64
 	var group errgroup.Group
-	group.SetLimit(16)
+	group.SetLimit(scansAtOnce)
 	buckets := map[uint64]bool{}
 	for _, entry := range entries {
 		b, err := strconv.ParseUint(entry, 16, 64)
@@ -124,36 +127,47 @@ func (s *Store) prepare() error {
 }
 
 // List returns the first page of r.
-func (s *Store) List(r Range) (ListPage, error) {
-	s.mu.Lock()
-	h, err := s.health()
-	buckets := slices.Sorted(maps.Keys(s.buckets))
-	s.mu.Unlock()
-	if err != nil {
-		return ListPage{}, err
-	}
+func (s *Store) List(r Range) (page ListPage, _ error) {
 	from := r.FromGen
 	if r.After != nil {
 		from = max(from, r.After.Gen)
 	}
-	page := ListPage{Boot: h.Boot}
-	for _, b := range buckets {
-		if b < from>>bucketBits || b > r.ToGen>>bucketBits {
-			continue
+	boot, err := s.inOneIncarnation(func(buckets []uint64) error {
+		for _, b := range buckets {
+			if b < from>>bucketBits || b > r.ToGen>>bucketBits {
+				continue
+			}
+			pieces, err := s.scan(b, r, r.limit()+1-len(page.Pieces))
+			if err != nil {
+				return err
+			}
+			if page.Pieces = append(page.Pieces, pieces...); len(page.Pieces) > r.limit() {
+				page.Pieces, page.More = page.Pieces[:r.limit()], true
+				break
+			}
 		}
-		pieces, err := s.scan(b, r, r.limit()+1-len(page.Pieces))
-		if err != nil {
-			return ListPage{}, err
-		}
-		if page.Pieces = append(page.Pieces, pieces...); len(page.Pieces) > r.limit() {
-			page.Pieces, page.More = page.Pieces[:r.limit()], true
-			break
-		}
+		return nil
+	})
+	if err != nil {
+		return ListPage{}, err
 	}
-	if s.lacks(s.tmp(h.Boot)) {
-		return ListPage{}, errors.New("the folder changed while it was being listed")
-	}
+	page.Boot = boot
 	return page, nil
+}
+
+// inOneIncarnation gives read the buckets in order. It fails if the incarnation ends before read has returned.
+func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64, _ error) {
+	s.mu.Lock()
+	h, err := s.health()
+	buckets := slices.Sorted(maps.Keys(s.buckets))
+	s.mu.Unlock()
+	if err == nil {
+		err = read(buckets)
+	}
+	if err == nil && s.lacks(s.tmp(h.Boot)) {
+		err = errors.New("the folder changed while it was being listed")
+	}
+	return h.Boot, err
 }
 
 // scan returns the first pieces of r in bucket b. It ignores files that are not pieces.

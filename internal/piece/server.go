@@ -30,6 +30,7 @@ func (s *Store) Register(mux *http.ServeMux) {
 	mux.HandleFunc("PUT "+PiecePath+"{name}", route(s.servePut))
 	mux.HandleFunc("GET "+PiecePath+"{name}", route(s.serveGet))
 	listMethod.Handle(mux, func(_ context.Context, r Range) (ListPage, error) { return s.List(r) })
+	DigestMethod.Handle(mux, s.Digests)
 	deleteMethod.Handle(mux, func(_ context.Context, names []Name) (struct{}, error) {
 		return struct{}{}, s.Delete(names...)
 	})
