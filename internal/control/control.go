@@ -47,7 +47,8 @@ type Node struct {
 
 // Open opens the node's folder.
 func Open(cfg Config) (*Node, error) {
-	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{}, leaveGap
+	feed := &catalog.Feed{}
+	cfg.Raft.Machine, cfg.Raft.AfterRollCall = catalog.Machine{Feed: feed}, leaveGap
 	raft, err := consensus.Open(cfg.Raft)
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func Open(cfg Config) (*Node, error) {
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Backups: n.backups, Settings: cfg.Upkeep})
+		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Settings: cfg.Upkeep})
 	return n, nil
 }
 

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,6 +19,7 @@ import (
 const (
 	maxSuspects = 1 << 12 // the most pieces that one report may name
 	cleanRun    = 64      // good pieces in a row that end the search of a host for more bad ones
+	maxSearches = 8       // hosts that are searched at once
 	quietAfter  = 30 * time.Second
 )
 
@@ -188,7 +190,7 @@ func (l *leader) auditSuspects() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for id, n := range l.live.nodes {
-		if from := n.badGen; from != 0 && n.Role == storage.Host && !n.searching && l.searches < inventories {
+		if from := n.badGen; from != 0 && n.Role == storage.Host && !n.searching && l.searches < maxSearches {
 			n.badGen, n.searching = 0, true
 			l.searches++
 			l.work.Go(func() {
@@ -205,33 +207,34 @@ func (l *leader) auditSuspects() error {
 
 // searchHost reads each of a host's shards, starting at the given generation and wrapping around. It stops early
 // after cleanRun good shards in a row.
-func (l *leader) searchHost(id catalog.NodeID, start uint64) (err error) {
-	good, wrapped := 0, false
-	for from := start; !wrapped || from < start; {
-		var tasks []*task
-		p := l.picture.Load()
-		if from, err = l.walk(from, walkGens, func(_ *catalog.View, g *storage.Generation) {
-			sound := slices.ContainsFunc(g.Shards, func(piece storage.Piece) bool { return piece.Node == id && p.reaches(piece) })
-			if sound && (!wrapped || g.Ref.Gen < start) {
-				tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, id), wholePiece))
-			}
-		}); err != nil {
-			return err
-		}
-		for batch := range slices.Chunk(tasks, 4) { // few at a time, since every read goes to one host
-			l.auditAll(l.ctx, batch, forSickHost, func(_ *task, r leaderapi.Result) {
-				if good++; len(r.Bad) > 0 {
-					good = 0
+func (l *leader) searchHost(id catalog.NodeID, start uint64) error {
+	x, err := l.currentIndex(l.ctx)
+	if err != nil {
+		return err
+	}
+	good, firsts := 0, x.firsts()
+	for _, part := range [][2]uint64{{start, math.MaxUint64}, {0, start}} {
+		for _, first := range firsts {
+			gens := slices.DeleteFunc(x.gensOn(id, first), func(gen uint64) bool { return gen < part[0] || gen >= part[1] })
+			for batch := range slices.Chunk(gens, 4) { // few at a time, since every read goes to one host
+				var tasks []*task
+				p := l.picture.Load()
+				if err := l.readGens(l.ctx, batch, func(_ *catalog.View, g *storage.Generation) {
+					if slices.ContainsFunc(g.Shards, func(piece storage.Piece) bool { return piece.Node == id && p.reaches(piece) }) {
+						tasks = append(tasks, p.check(g, leaderapi.Audit, p.readable(g, id), wholePiece))
+					}
+				}); err != nil {
+					return err
 				}
-			})
-			if good >= cleanRun || l.ctx.Err() != nil {
-				return nil
+				l.auditAll(l.ctx, tasks, forSickHost, func(_ *task, r leaderapi.Result) {
+					if good++; len(r.Bad) > 0 {
+						good = 0
+					}
+				})
+				if good >= cleanRun {
+					return nil
+				}
 			}
-		}
-		if from == 0 && wrapped {
-			break
-		} else if from == 0 {
-			from, wrapped = 1, true
 		}
 	}
 	return nil

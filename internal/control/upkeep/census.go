@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"granary/internal/control/leaderapi"
 )
 
-// census is one walk over every generation, judged by one picture.
+// census is the state of every generation, judged by one picture.
 type census struct {
 	step  uint64
 	by    *picture
@@ -160,6 +159,9 @@ const quickCensus = 200 * time.Millisecond
 // recount takes a census if the last one may be out of date, and refills the repair queue from it. A healthy hub
 // needs none, because a new bundle has all its shards when it is placed.
 func (l *leader) recount(ctx context.Context) (*census, error) {
+	if _, err := l.currentIndex(ctx); err != nil { // the picture must not grow old during the build
+		return nil, err
+	}
 	if err := acquire(ctx, l.counting); err != nil {
 		return nil, err
 	}
@@ -181,15 +183,12 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 			return old, nil
 		}
 	}
-	c := newTally(p)
-	c.step, c.marks, c.began = meta.LastCommand, marks, time.Now()
-	for from := uint64(1); from != 0; {
-		if from, err = l.walk(from, walkGens, c.add); err != nil || ctx.Err() != nil {
-			return nil, cmp.Or(err, ctx.Err())
-		}
+	began := time.Now()
+	c, err := l.survey(ctx, p)
+	if err != nil {
+		return nil, err
 	}
-	c.trim()
-	c.took = time.Since(c.began)
+	c.step, c.marks, c.began, c.took = meta.LastCommand, marks, began, time.Since(began)
 	l.mu.Lock()
 	l.queue.replace(leaderapi.Repair, c.repairs)
 	l.mu.Unlock()

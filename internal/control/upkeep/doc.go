@@ -8,7 +8,9 @@
 // queue gives jobs to the stagers that poll for them, and a job is planned again as it is handed
 // out. The decisions are in liveness.go, plan.go and queue.go, which do no I/O.
 //
-// An inventory compares a node's listing with the catalog. It marks the pieces that the node lacks.
+// The index says which shards lie on each host, so that neither a census nor an inventory reads the whole catalog.
+//
+// An inventory compares a node's listing with the catalog, where their digests differ. It marks the pieces that the node lacks.
 // Of those that the catalog does not list there, it deletes the strays and keeps the orphans, which
 // lost commands wrote. Audits and spot checks read pieces, to find damage that a listing cannot show.
 //

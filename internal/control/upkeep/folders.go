@@ -78,16 +78,6 @@ func (e *evidence) add(v *catalog.View, n storage.Node, have piece.Info) {
 	}
 }
 
-// recognised returns the nodes whose folders are their own, and adds the others to failed.
-func (l *leader) recognised(ctx context.Context, nodes []storage.Node, failed map[catalog.NodeID]error) []storage.Node {
-	for i, err := range rpc.Each(nodes, func(n storage.Node) error { return l.checkFolder(ctx, n) }) {
-		if err != nil {
-			failed[nodes[i].ID] = err
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(nodes), func(n storage.Node) bool { return failed[n.ID] != nil })
-}
-
 // checkFolder judges a node's folder if it has neither a stamp nor an inventory in this life, and notes the outcome.
 func (l *leader) checkFolder(ctx context.Context, n storage.Node) (err error) {
 	var why string

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,29 +13,27 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/parallel"
 	"granary/internal/piece"
 )
 
-// A window holds at most this many pieces and generations, which bounds an inventory's memory.
-var windowPieces, windowGens = 1 << 20, 1 << 17
-
 const (
-	windowTime   = 2 * time.Minute // for one node's part of a window, so that a host cannot list for ever
+	windowPieces = 1 << 20         // the most locations that a pass holds in memory
+	windowTime   = 2 * time.Minute // for one window, so that a host cannot list for ever
 	callTime     = 15 * time.Second
 	callTries    = 4
 	nodesAtOnce  = 256
 	stepPieces   = 512 // in one catalog step, or one call to delete
-	inventories  = 8   // the most that run at once for one role
 	stagersEvery = 2 * time.Second
 )
 
 var errRestarted = errors.New("the node restarted during its inventory")
 
-// window is what the catalog lists on some nodes, for generations [from, to).
+// window is what the catalog lists on one node in a range of generations. It is in order, as a node has at most
+// one piece of a generation. It is read before the node is asked, so a piece that the listing lacks is truly absent.
 type window struct {
-	from, to uint64
-	last     bool
-	pieces   map[catalog.NodeID][]expected
+	piece.Range
+	pieces []expected
 }
 
 // inventoried is the outcome of an inventory.
@@ -51,97 +49,98 @@ type findings struct {
 	spared  int // unlisted pieces left alone
 }
 
-// inventory compares what nodes of one role hold with the catalog. It marks
-// what they lack, deletes their strays, and lets their pieces count again.
-//
-// The catalog has no index by host: that would be 30 more rows for each bundle.
-// Instead generations and listings are both in order, so one walk serves any
-// number of nodes, a window at a time. Each window is read before its nodes are
-// asked, so a piece that is in it but not in a listing is truly absent.
+// inventory compares what nodes of one role hold with the catalog. It marks what they lack,
+// deletes their strays, and lets their pieces count again. No node waits for another.
 func (l *leader) inventory(ctx context.Context, role storage.Role, nodes []storage.Node) (inventoried, error) {
 	out := inventoried{failed: map[catalog.NodeID]error{}}
-	var mu sync.Mutex
-	nodes = l.recognised(ctx, nodes, out.failed)
-	places, spared := make(chan struct{}, nodesAtOnce), map[catalog.NodeID]int{}
-	defer l.noteSpared(spared, out.failed)
-	for w := (window{}); !w.last && len(nodes) > 0; {
-		from := w.to
-		if err := l.read(func(v *catalog.View) { w = readWindow(v, role, nodes, from) }); err != nil {
+	if len(nodes) == 0 {
+		return out, nil
+	}
+	windowsOf := l.differingWindows
+	if role == storage.Stager {
+		var err error
+		if windowsOf, err = l.stagedWindows(); err != nil {
 			return out, err
 		}
-		var calls sync.WaitGroup
-		for _, n := range nodes {
-			if acquire(ctx, places) != nil {
-				break
-			}
-			calls.Go(func() {
-				defer func() { <-places }()
-				found, err := l.compare(ctx, n, w)
-				if err == nil && w.last {
-					l.listed.Store(n.ID, true)
-				}
-				if err == nil && w.last && !n.Verified {
-					_, err = remote.Do(ctx, l.Cluster, storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{n.ID: n.Starts}})
-				}
-				mu.Lock()
-				spared[n.ID] += found.spared
-				matches := w.last && spared[n.ID] == 0
-				mu.Unlock()
-				if err == nil && matches && l.healthOf(n).WantsStamp {
-					err = l.call(ctx, n, func(ctx context.Context) error { return l.stores.Stamp(ctx, n.Peer(), n.BootID) })
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				out.missing += found.missing
-				out.strays += found.strays
-				if err != nil {
-					out.failed[n.ID] = err
-				}
-			})
-		}
-		calls.Wait()
-		if ctx.Err() != nil {
-			return out, ctx.Err()
-		}
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n storage.Node) bool { return out.failed[n.ID] != nil })
 	}
-	return out, nil
+	var mu sync.Mutex
+	err := parallel.For(ctx, len(nodes), nodesAtOnce, func(ctx context.Context, i int) error {
+		found, err := l.inventoryOne(ctx, nodes[i], windowsOf(ctx, nodes[i]))
+		mu.Lock()
+		defer mu.Unlock()
+		if out.add(found); err != nil {
+			out.failed[nodes[i].ID] = err
+		}
+		return nil
+	})
+	return out, err
 }
 
-func readWindow(v *catalog.View, role storage.Role, nodes []storage.Node, from uint64) window {
-	w := window{from: from, to: v.Meta().LastID + 1, last: true, pieces: make(map[catalog.NodeID][]expected, len(nodes))}
-	for _, n := range nodes {
-		w.pieces[n.ID] = nil
-	}
-	walk := storage.Generations(v, from)
-	if role == storage.Stager {
-		walk = storage.StagedGenerations(v, from)
-	}
-	pieces, gens := 0, 0
-	for g := range walk {
-		if gens++; gens > windowGens || pieces >= windowPieces {
-			w.to, w.last = g.Ref.Gen, false
-			break
-		}
-		for at, listed := range g.Pieces() {
-			if list, ok := w.pieces[at.Node]; ok {
-				w.pieces[at.Node] = append(list, expected{piece.NameAt(at), pieceLen(g.Ref, at), listed.Missing})
-				pieces++
-			}
-		}
-	}
-	return w
+func (f *findings) add(more findings) {
+	*f = findings{f.missing + more.missing, f.strays + more.strays, f.spared + more.spared}
 }
 
-// compare does one node's part of a window: it marks what the node lacks, and deletes its strays.
+func (l *leader) inventoryOne(ctx context.Context, n storage.Node, windows iter.Seq2[window, error]) (all findings, _ error) {
+	if err := l.checkFolder(ctx, n); err != nil {
+		return all, err
+	}
+	for w, err := range windows {
+		if err != nil {
+			return all, err
+		}
+		found, err := l.compare(ctx, n, w)
+		if all.add(found); err != nil {
+			return all, err
+		}
+	}
+	l.listed.Store(n.ID, true)
+	if !n.Verified {
+		if err := l.recordVerified(ctx, n); err != nil {
+			return all, err
+		}
+	}
+	if all.spared == 0 && l.healthOf(n).WantsStamp {
+		if err := l.call(ctx, n, func(ctx context.Context) error { return l.stores.Stamp(ctx, n.Peer(), n.BootID) }); err != nil {
+			return all, err
+		}
+	}
+	l.noteSpared(n.ID, all.spared)
+	return all, nil
+}
+
+func (l *leader) recordVerified(ctx context.Context, n storage.Node) error {
+	_, err := remote.Do(ctx, l.Cluster, storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{n.ID: n.Starts}})
+	return err
+}
+
+// stagedWindows reads the staged bundles, and gives each stager one window with all its copies.
+func (l *leader) stagedWindows() (func(context.Context, storage.Node) iter.Seq2[window, error], error) {
+	var all piece.Range
+	copies := map[catalog.NodeID][]expected{}
+	err := l.read(func(v *catalog.View) {
+		all.ToGen = v.Meta().LastID + 1
+		for g := range storage.StagedGenerations(v, 0) {
+			for at, listed := range g.Pieces() {
+				if at.Index == storage.CopyIndex {
+					copies[at.Node] = append(copies[at.Node], expect(&g, at, listed))
+				}
+			}
+		}
+	})
+	return func(_ context.Context, n storage.Node) iter.Seq2[window, error] {
+		return func(yield func(window, error) bool) { yield(window{all, copies[n.ID]}, nil) }
+	}, err
+}
+
+// compare lists one window of a node: it marks what the node lacks, and deletes its strays.
 func (l *leader) compare(ctx context.Context, n storage.Node, w window) (found findings, err error) {
-	want := w.pieces[n.ID] // in order, as a node has at most one piece of a generation
+	want := w.pieces
 	var absent, back []storage.Location
 	strays := &straySweep{leader: l, node: n}
 	defer func() { found.strays, found.spared = strays.deleted, strays.spared }()
 	listing, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
-	for page, err := range l.pages(listing, n, piece.Range{FromGen: w.from, ToGen: w.to}) {
+	for page, err := range l.pages(listing, n, w.Range) {
 		if err != nil {
 			return found, err
 		}
@@ -167,25 +166,9 @@ func (l *leader) startInventories() func() error {
 	// A stray on a stager takes room from uploads, so those are looked for often.
 	l.sweepStrays(storage.Stager, stagersEvery)
 	l.sweepStrays(storage.Host, 4*l.HostLostAfter)
-	places := map[storage.Role]chan struct{}{}
-	for _, role := range []storage.Role{storage.Stager, storage.Gateway, storage.Host} {
-		places[role] = make(chan struct{}, inventories)
-	}
 	return func() error {
-		for role, places := range places {
-			// In a large catalog an inventory of hosts takes a core for a minute. So only two run at once, and hosts that
-			// return meanwhile share the next.
-			long := role == storage.Host && l.picture.Load().bundles > int64(windowGens)
-			if len(places) == cap(places) || long && len(places) >= 2 {
-				continue
-			}
-			if nodes := l.returned(role); len(nodes) > 0 {
-				places <- struct{}{}
-				l.work.Go(func() {
-					defer func() { <-places }()
-					l.verify(role, nodes)
-				})
-			}
+		for _, n := range l.returned() {
+			l.work.Go(func() { l.verify(n) })
 		}
 		return nil
 	}
@@ -203,14 +186,13 @@ func (l *leader) sweepStrays(role storage.Role, pause time.Duration) {
 }
 
 // returned lists the nodes that are due an inventory of their own, and notes that they are having one.
-func (l *leader) returned(role storage.Role) (nodes []storage.Node) {
+func (l *leader) returned() (nodes []storage.Node) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, n := range l.live.nodes {
-		// A node that was away but did not restart waits for the regular inventory, unless the catalog is small.
-		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Starts || n.owesList && l.picture.Load().bundles <= int64(windowGens)
-		if n.Role == role && owes && !n.listing && !n.Lost && n.up() && n.BootID != 0 && n.health.Boot == n.BootID && !now.Before(n.listAt) {
+		owes := !n.Verified || n.health.WantsStamp && n.listedIn != n.Starts || n.owesList
+		if owes && !n.listing && !n.Lost && n.up() && n.BootID != 0 && n.health.Boot == n.BootID && !now.Before(n.listAt) {
 			n.listing, n.owesList = true, false
 			nodes = append(nodes, n.Node)
 		}
@@ -218,35 +200,24 @@ func (l *leader) returned(role storage.Role) (nodes []storage.Node) {
 	return nodes
 }
 
-func (l *leader) verify(role storage.Role, nodes []storage.Node) {
+func (l *leader) verify(node storage.Node) {
 	var found inventoried
 	var err error
-	if role == storage.Gateway { // it holds no pieces
-		lives := map[catalog.NodeID]uint32{}
-		for _, n := range nodes {
-			lives[n.ID] = n.Starts
-		}
-		_, err = remote.Do(l.ctx, l.Cluster, storage.NodesVerified{NodeStarts: lives})
+	if node.Role == storage.Gateway { // it holds no pieces
+		err = l.recordVerified(l.ctx, node)
 	} else {
-		found, err = l.inventory(l.ctx, role, nodes)
+		found, err = l.inventory(l.ctx, node.Role, []storage.Node{node})
 	}
 	l.failed("an inventory", errors.Join(err, l.refresh()))
 	if found.missing > 0 {
-		slog.Warn("nodes came back without some of their pieces", "pieces", found.missing)
+		slog.Warn("a node came back without some of its pieces", "name", node.Name, "pieces", found.missing)
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	for _, node := range nodes {
-		n := l.live.nodes[node.ID]
-		if n == nil {
-			continue
-		}
+	l.withVitals(node.ID, func(n *vitals) {
+		now, failure := time.Now(), found.failed[n.ID]
 		n.listing = false
-		if err == nil && found.failed[n.ID] == nil {
+		if err == nil && failure == nil {
 			n.listedIn = node.Starts // a node that asks for a stamp gets at most one inventory in each life
-		}
-		if failure := found.failed[n.ID]; (err != nil || failure != nil) && n.Starts == node.Starts {
+		} else if n.Starts == node.Starts {
 			n.listAt = now.Add(time.Second)
 			if n.whyWrong != "" {
 				n.listAt = now.Add(min(l.live.delay(n)/4, time.Minute)) // a restart or another folder ends the wait
@@ -255,5 +226,5 @@ func (l *leader) verify(role storage.Role, nodes []storage.Node) {
 				l.failed("an inventory", fmt.Errorf("%s: %w", n.Name, failure))
 			}
 		}
-	}
+	})
 }

@@ -34,7 +34,7 @@ func newRig(t testing.TB, hosts, real int) *rig { return newRigAt(t, catalog.Lat
 
 func newRigAt(t testing.TB, version catalog.Version, hosts, real int) *rig {
 	r := &rig{control: remotetest.NewAt(t, version), disks: map[catalog.NodeID]*piece.Store{}, dirs: map[catalog.NodeID]string{}, boots: map[catalog.NodeID]uint64{}}
-	r.leader = newLeader(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Settings: Settings{}.withDefaults(),
+	r.leader = newLeader(t.Context(), Config{Cluster: r.control.Client(t, "control-0"), Feed: &r.control.Feed, Settings: Settings{}.withDefaults(),
 		View: func(f func(*catalog.View) error) (err error) {
 			r.control.View(func(v *catalog.View) { err = f(v) })
 			return err
@@ -94,8 +94,7 @@ func (r *rig) restart(id catalog.NodeID) storage.Node {
 }
 
 func TestInventoryOverManyWindows(t *testing.T) {
-	defer func(n int) { windowPieces = n }(windowPieces)
-	windowPieces = 7
+	smallBuckets(t)
 	r, rng := newRig(t, 30, 3), rand.New(rand.NewPCG(1, 1))
 	good, kept, strays := map[storage.Location]bool{}, 0, 0
 	for range 40 {
@@ -153,41 +152,4 @@ func TestInventoryOfAnotherIncarnationVerifiesNothing(t *testing.T) {
 	if !errors.Is(found.failed[4], errRestarted) || r.picture.Load().node(4).Verified {
 		t.Fatalf("found %+v", found)
 	}
-}
-
-// BenchmarkWalks times the leader's walks for each bundle, with 2,000 hosts of which a tenth are lost.
-func BenchmarkWalks(b *testing.B) {
-	const bundles, hosts = 50_000, 2000
-	r := newRig(b, hosts, 0)
-	for range bundles {
-		first, stride := rand.IntN(hosts), 1+rand.IntN(60)
-		r.place(func(i int) catalog.NodeID { return catalog.NodeID(4 + (first+i*stride)%hosts) })
-	}
-	run := func(name string, walk func()) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				walk()
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/bundles, "ns/bundle")
-		})
-	}
-	count := func() { r.marks.Add(1); r.census.Store(nil); must.Get(r.recount(r.ctx)) }
-	window := func(nodes []storage.Node) func() {
-		return func() {
-			for w := (window{}); !w.last; {
-				r.control.View(func(v *catalog.View) { w = readWindow(v, storage.Host, nodes, w.to) })
-			}
-		}
-	}
-	all := r.picture.Load().reachable(storage.Host)
-	run("census", count)
-	run("inventory-of-one", window(all[:1]))
-	run("inventory-of-all", window(all))
-	var lost storage.NodesLost
-	for _, i := range rand.Perm(hosts)[:hosts/10] {
-		lost.IDs = append(lost.IDs, all[i].ID)
-	}
-	must.Get(remote.Do(r.ctx, r.Cluster, lost))
-	must.Do(r.refresh())
-	run("census-after-loss", count)
 }

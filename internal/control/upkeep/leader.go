@@ -26,6 +26,8 @@ type Config struct {
 	View func(func(*catalog.View) error) error
 	// Applied returns a channel that is closed once a further entry has been applied.
 	Applied func() <-chan struct{}
+	// Feed tells of the changes that the local catalog applies.
+	Feed    *catalog.Feed
 	Backups *backup.Writer
 	Settings
 }
@@ -49,6 +51,7 @@ type leader struct {
 	work   sync.WaitGroup
 	stores piece.Client
 	began  time.Time
+	index  *index
 
 	picture    atomic.Pointer[picture]
 	refreshing sync.Mutex // held while a picture is made, so that they are published in order
@@ -74,7 +77,8 @@ func newLeader(ctx context.Context, cfg Config) *leader {
 	now := time.Now()
 	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
 		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), rescuing: make(chan struct{}, 1), orphans: newOrphans(),
-		live: newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
+		index: &index{built: make(chan struct{}), buckets: map[uint64]*bucket{}},
+		live:  newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
 }
 
 // Register adds the leader's routes.
@@ -116,6 +120,7 @@ func (k *Service) Lead(ctx context.Context) {
 	k.current.Store(l)
 	defer k.current.CompareAndSwap(l, nil)
 
+	l.every(tick, "indexing shards", l.keepIndex)
 	l.every(tick, "probing", l.startProbes)
 	l.every(tick, "recording nodes", l.recordNodes)
 	l.every(tick, "handing out jobs", func() error { l.dispatch(); return nil })

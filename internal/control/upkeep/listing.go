@@ -54,6 +54,10 @@ type expected struct {
 	missing bool
 }
 
+func expect(g *storage.Generation, at storage.Location, listed *storage.Piece) expected {
+	return expected{piece.NameAt(at), pieceLen(g.Ref, at), listed.Missing}
+}
+
 // difference is how one page of a node's listing differs from the catalog.
 type difference struct {
 	lacks []piece.Name // absent or of the wrong size, and not yet marked as missing

@@ -97,14 +97,10 @@ func (s *straySweep) delete(ctx context.Context, pieces []storage.Location) erro
 	return err
 }
 
-// noteSpared keeps, for the operator and for rescues, how many pieces an inventory left alone on each node.
-func (l *leader) noteSpared(spared map[catalog.NodeID]int, failed map[catalog.NodeID]error) {
-	for id, pieces := range spared {
-		if failed[id] == nil {
-			l.withVitals(id, func(v *vitals) { v.spared, v.swept = pieces, true })
-			l.spares.Add(int64(pieces))
-		}
-	}
+// noteSpared keeps, for the operator and for rescues, how many pieces a whole inventory left alone on a node.
+func (l *leader) noteSpared(id catalog.NodeID, pieces int) {
+	l.withVitals(id, func(v *vitals) { v.spared, v.swept = pieces, true })
+	l.spares.Add(int64(pieces))
 }
 
 // deleteCondemned deletes those of the pieces that the catalog has condemned. Nothing else in this package deletes

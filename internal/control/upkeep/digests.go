@@ -1,0 +1,134 @@
+package upkeep
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/piece"
+	"granary/internal/rpc"
+)
+
+// digestsAtOnce is how many buckets a host reads for one call: about 100,000 files on a full host.
+const digestsAtOnce = 32
+
+// differingWindows yields the parts of a host that do not match the index.
+//
+// A part is a bucket and the numbers between it and the bucket before, and a last part takes the rest. So a
+// stray shows wherever it lies, and the number of parts is not the host's to choose.
+func (l *leader) differingWindows(ctx context.Context, n storage.Node) iter.Seq2[window, error] {
+	return func(yield func(window, error) bool) {
+		meta, err := l.meta()
+		var x *index
+		if err == nil {
+			x, err = l.currentIndex(ctx)
+		}
+		if err != nil {
+			yield(window{}, err)
+			return
+		}
+		for parts := range slices.Chunk(x.parts(meta.LastID+1), digestsAtOnce) {
+			differing, err := l.differing(ctx, n, parts)
+			if err != nil {
+				yield(window{}, err)
+				return
+			}
+			for _, part := range differing {
+				if !yield(l.hostWindow(ctx, n.ID, part)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// parts divides the numbers below end, so that all of a part's generations are in the bucket of its last number.
+func (x *index) parts(end uint64) (parts []piece.Range) {
+	var from uint64
+	for _, first := range append(x.firsts(), end) {
+		if to := min(first+bucketGens, end); from < to {
+			parts, from = append(parts, piece.Range{FromGen: from, ToGen: to}), to
+		}
+	}
+	return parts
+}
+
+func bucketOf(part piece.Range) uint64 { return firstInBucket(part.ToGen - 1) }
+
+// differing returns those of the parts in which the host holds something else than the index says.
+func (l *leader) differing(ctx context.Context, n storage.Node, parts []piece.Range) (differing []piece.Range, _ error) {
+	x, err := l.currentIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	want := make([]piece.Digest, len(parts))
+	for i, part := range parts {
+		want[i] = x.digest(n.ID, bucketOf(part))
+	}
+	have, err := l.digests(ctx, n, parts)
+	for i, sum := range have {
+		if sum != want[i] {
+			differing = append(differing, parts[i])
+		}
+	}
+	return differing, err
+}
+
+// digests asks the incarnation of the host that n describes.
+func (l *leader) digests(ctx context.Context, n storage.Node, parts []piece.Range) ([]piece.Digest, error) {
+	var answer piece.Digests
+	var unknown bool
+	err := l.call(ctx, n, func(ctx context.Context) (err error) {
+		answer, err = l.stores.Digests(ctx, n.Peer(), parts)
+		if unknown = rpc.Status(err) == http.StatusNotFound; unknown {
+			return nil
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case unknown:
+		return l.digestListings(ctx, n, parts)
+	case answer.Boot != n.BootID:
+		return nil, errRestarted
+	}
+	return answer.Sums, nil
+}
+
+// digestListings makes the digests for a host of the first release. Comparing all
+// its listings with the catalog would read each row once for each of its 30 hosts.
+func (l *leader) digestListings(ctx context.Context, n storage.Node, parts []piece.Range) ([]piece.Digest, error) {
+	ctx, cancel := context.WithTimeout(ctx, windowTime)
+	defer cancel()
+	sums := make([]piece.Digest, len(parts))
+	for i, part := range parts {
+		for page, err := range l.pages(ctx, n, part) {
+			if err != nil {
+				return nil, err
+			}
+			sums[i] += piece.DigestOf(page.Pieces)
+		}
+	}
+	return sums, nil
+}
+
+// hostWindow reads what the catalog lists on a host in one part.
+func (l *leader) hostWindow(ctx context.Context, host catalog.NodeID, part piece.Range) (window, error) {
+	w := window{Range: part}
+	x, err := l.currentIndex(ctx)
+	if err != nil {
+		return w, err
+	}
+	err = l.readGens(ctx, x.gensOn(host, bucketOf(part)), func(_ *catalog.View, g *storage.Generation) {
+		for at, listed := range g.Pieces() {
+			if at.Node == host && at.Gen < part.ToGen {
+				w.pieces = append(w.pieces, expect(g, at, listed))
+			}
+		}
+	})
+	return w, err
+}
