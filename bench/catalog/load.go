@@ -38,7 +38,7 @@ const reposPerPart = 30
 func (c *loadCmd) Run(ctx context.Context) error {
 	debug.SetGCPercent(800)
 	start := time.Now()
-	g, ctx := errgroup.WithContext(ctx)
+	g, loading := errgroup.WithContext(ctx)
 	g.SetLimit(c.Workers)
 	var parts []string
 	for from := 0; from < c.Repos; from += reposPerPart {
@@ -46,17 +46,17 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		dir := filepath.Join(c.Dir, "parts", fmt.Sprint(from, "-", to))
 		parts = append(parts, dir)
 		if _, err := os.Stat(dir); err != nil {
-			g.Go(func() error { return loadPart(ctx, dir, from, to) })
+			g.Go(func() error { return loadPart(loading, dir, from, to) })
 		}
 	}
 	if err := g.Wait(); err != nil {
 		return err
 	}
 	fmt.Printf("applied in %.0f s\n", time.Since(start).Seconds())
-	if err := merge(parts, filepath.Join(c.Dir, "seed")); err != nil {
+	if err := errors.Join(c.merge(parts, filepath.Join(c.Dir, "seed")), c.fillDisk(ctx)); err != nil {
 		return err
 	}
-	fmt.Printf("bundles=%d load_s=%.0f\n", c.Repos*bundlesPerRepo, time.Since(start).Seconds())
+	fmt.Printf("bundles=%d load_s=%.0f\n", c.bundles(), time.Since(start).Seconds())
 	return os.RemoveAll(filepath.Join(c.Dir, "parts"))
 }
 
@@ -116,7 +116,7 @@ func (quiet) Infof(string, ...any) {}
 
 // merge writes the union of the parts as a restored node's folder. Where they
 // share a key they agree, except for the counters, which add up.
-func merge(parts []string, dir string) error {
+func (s shape) merge(parts []string, dir string) error {
 	var total catalog.Meta
 	var iters []*pebble.Iterator
 	for _, part := range parts {
@@ -134,6 +134,8 @@ func merge(parts []string, dir string) error {
 		it.First()
 		iters = append(iters, it)
 	}
+	total.Bundles, total.Placed, total.LastID = total.Bundles+int64(s.Bare), total.Placed+int64(s.Bare), max(total.LastID, firstGen+s.bundles())
+	beforeBare, _ := storage.RowOfGeneration(storage.Generation{Ref: ref(uint64(firstGen+s.Repos*bundlesPerRepo-1), xet.Hash{})})
 	byKey := func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key(), b.Key()) }
 	rows := func(visit func(key, value []byte) error) error {
 		var last []byte
@@ -143,7 +145,11 @@ func merge(parts []string, dir string) error {
 				if last = append(last[:0], it.Key()...); bytes.Equal(last, metaKey) {
 					value = catalog.Marshal(total)
 				}
-				if err := visit(last, value); err != nil {
+				err := visit(last, value)
+				if err == nil && bytes.Equal(last, beforeBare) {
+					err = s.bareRows(visit)
+				}
+				if err != nil {
 					return err
 				}
 			}

@@ -46,7 +46,10 @@ const (
 type shape struct {
 	Dir   string `required:"" type:"path" help:"Folder of the catalog."`
 	Repos int    `default:"900" help:"Repositories, of 3,000 full bundles each. 9000 is 1.8 PB."`
+	Bare  int    `help:"Further bundles that have only a generation's row. They load in a tenth of the time, and suit the events about hosts."`
 }
+
+func (s shape) bundles() uint64 { return uint64(s.Repos*bundlesPerRepo + s.Bare) }
 
 func digest(kind byte, n uint64) [32]byte {
 	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte{kind}, n))

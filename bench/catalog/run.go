@@ -28,7 +28,7 @@ import (
 type runCmd struct {
 	shape
 	Binary string        `default:"bin/granary" type:"existingfile"`
-	Events []string      `default:"steady,kill,freeze,wipe,lose-host,restart-host,cleanup" enum:"steady,kill,freeze,wipe,lose-host,restart-host,cleanup" help:"Any of ${enum}."`
+	Events []string      `default:"census,steady,kill,freeze,wipe,census,lose-host,restart-host,cleanup" enum:"census,steady,kill,freeze,wipe,lose-host,restart-host,cleanup" help:"Any of ${enum}."`
 	Steady time.Duration `default:"30s" help:"How long the steady event lasts."`
 	Keep   bool          `help:"Keep the nodes' folders and logs."`
 
@@ -50,7 +50,10 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 	if !c.Keep {
 		defer os.RemoveAll(dir)
 	}
-	c.hosts, c.commits = &standIns{loaded: uint64(c.Repos * bundlesPerRepo)}, map[int][]time.Duration{}
+	if c.hosts, err = newStandIns(ctx, c.shape); err != nil {
+		return err
+	}
+	c.commits = map[int][]time.Duration{}
 	c.preparations = map[int][]time.Duration{}
 	server := httptest.NewServer(c.hosts.handler())
 	defer server.Close()
@@ -202,10 +205,16 @@ func (c *runCmd) longestPause(ctx context.Context) (longest time.Duration) {
 }
 
 func (c *runCmd) cause(ctx context.Context, event string, leader int) (note string, err error) {
-	hostIs := func(state leaderapi.NodeState) func(leaderapi.Status) bool {
-		return func(st leaderapi.Status) bool { return st.Nodes[0].State == state }
+	awaitHost := func(ok func(storage.Node) bool) {
+		until(ctx, func() bool {
+			nodes, err := remote.Read(ctx, c.catalog, storage.ListNodes{})
+			return err == nil && ok(nodes[0])
+		})
 	}
+	verified := func(n storage.Node) bool { return !n.Lost && n.Verified }
 	switch event {
+	case "census": // a new leader's first, for which it builds its index
+		c.awaitStatus(ctx, func(st leaderapi.Status) bool { return !st.Pending.Census })
 	case "steady":
 		end := time.Now().Add(c.Steady)
 		until(ctx, func() bool { return time.Now().After(end) })
@@ -234,15 +243,17 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 		c.controls.settle(ctx)
 	case "lose-host":
 		boot := c.hosts.boots[0].Swap(0)
+		awaitHost(func(n storage.Node) bool { return n.Lost })
+		lost := time.Now()
 		c.awaitStatus(ctx, func(st leaderapi.Status) bool {
-			note = fmt.Sprint(" to_repair=", st.Repair.Waiting)
-			return st.Repair.Waiting > 0
+			note = fmt.Sprintf(" to_repair=%d planned_after_s=%.1f", st.Repair.Waiting, time.Since(lost).Seconds())
+			return st.Repair.Waiting > int64(c.bundles()/hosts) // far more than the bundles that were written without the host
 		})
 		c.hosts.boots[0].Store(boot)
+		awaitHost(verified)
 	case "restart-host":
 		_, err = remote.Do(ctx, c.catalog, storage.NodesLost{IDs: []catalog.NodeID{1}}) // so that it starts a new life under the same boot
-		c.awaitStatus(ctx, hostIs(leaderapi.Verifying))
-		c.awaitStatus(ctx, hostIs(leaderapi.Up))
+		awaitHost(verified)
 	case "cleanup":
 		return c.cleanUp(ctx)
 	}

@@ -22,6 +22,11 @@ func GenerationInRow(key, value []byte) (_ Generation, past bool, err error) {
 	return Generation{Ref: row.Ref, Key: row.Key, Placed: row.Placed}, false, err
 }
 
+// RowOfGeneration is a generation as a catalog stores it.
+func RowOfGeneration(g Generation) (key, value []byte) {
+	return generations.RowKey(catalog.IDKey(g.Ref.Gen)), catalog.Marshal(generationRow(g))
+}
+
 // MayInherit reports whether a generation is one that only lost commands can have recorded.
 func MayInherit(v *catalog.View, gen uint64) bool {
 	return resultMayBeLost(v, gen) && !generations.Has(v, catalog.IDKey(gen))
