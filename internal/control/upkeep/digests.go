@@ -4,16 +4,17 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"slices"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/parallel"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
-// digestsAtOnce is how many buckets a host reads for one call: about 100,000 files on a full host.
-const digestsAtOnce = 32
+// One call for digests takes parts until it has this many, or until they should hold this many files.
+const digestParts, digestFiles = 1 << 10, 1 << 17
 
 // differingWindows yields the parts of a host that do not match the index.
 //
@@ -30,8 +31,9 @@ func (l *leader) differingWindows(ctx context.Context, n storage.Node) iter.Seq2
 			yield(window{}, err)
 			return
 		}
-		for parts := range slices.Chunk(x.parts(meta.LastID+1), digestsAtOnce) {
-			differing, err := l.differing(ctx, n, parts)
+		for parts := x.parts(meta.LastID + 1); len(parts) > 0; {
+			var differing []piece.Range
+			differing, parts, err = l.differing(ctx, n, parts)
 			if err != nil {
 				yield(window{}, err)
 				return
@@ -58,30 +60,32 @@ func (x *index) parts(end uint64) (parts []piece.Range) {
 
 func bucketOf(part piece.Range) uint64 { return firstInBucket(part.ToGen - 1) }
 
-// differing returns those of the parts in which the host holds something else than the index says.
-func (l *leader) differing(ctx context.Context, n storage.Node, parts []piece.Range) (differing []piece.Range, _ error) {
+// differing checks the first of the parts, and returns those in which the host holds something else than the index says.
+func (l *leader) differing(ctx context.Context, n storage.Node, parts []piece.Range) (differing, unchecked []piece.Range, _ error) {
 	x, err := l.currentIndex(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	want := make([]piece.Digest, len(parts))
-	for i, part := range parts {
-		want[i] = x.digest(n.ID, bucketOf(part))
+	var want []piece.Digest
+	files := 0
+	for len(want) < min(len(parts), digestParts) && files < digestFiles {
+		sum, shards := x.digest(n.ID, bucketOf(parts[len(want)]))
+		want, files = append(want, sum), files+shards
 	}
-	have, err := l.digests(ctx, n, parts)
+	have, err := l.digests(ctx, n, parts[:len(want)], 1+files/piece.MaxBatch)
 	for i, sum := range have {
 		if sum != want[i] {
 			differing = append(differing, parts[i])
 		}
 	}
-	return differing, err
+	return differing, parts[len(want):], err
 }
 
-// digests asks the incarnation of the host that n describes.
-func (l *leader) digests(ctx context.Context, n storage.Node, parts []piece.Range) ([]piece.Digest, error) {
+// digests asks the incarnation of the host that n describes. Its disk gets as long as for a listing of that many pages.
+func (l *leader) digests(ctx context.Context, n storage.Node, parts []piece.Range, pages int) ([]piece.Digest, error) {
 	var answer piece.Digests
 	var unknown bool
-	err := l.call(ctx, n, func(ctx context.Context) (err error) {
+	err := l.callWithin(ctx, n, time.Duration(pages)*callTime, func(ctx context.Context) (err error) {
 		answer, err = l.stores.Digests(ctx, n.Peer(), parts)
 		if unknown = rpc.Status(err) == http.StatusNotFound; unknown {
 			return nil
@@ -102,18 +106,18 @@ func (l *leader) digests(ctx context.Context, n storage.Node, parts []piece.Rang
 // digestListings makes the digests for a host of the first release. Comparing all
 // its listings with the catalog would read each row once for each of its 30 hosts.
 func (l *leader) digestListings(ctx context.Context, n storage.Node, parts []piece.Range) ([]piece.Digest, error) {
-	ctx, cancel := context.WithTimeout(ctx, windowTime)
-	defer cancel()
 	sums := make([]piece.Digest, len(parts))
-	for i, part := range parts {
-		for page, err := range l.pages(ctx, n, part) {
+	return sums, parallel.For(ctx, len(parts), 4, func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, windowTime)
+		defer cancel()
+		for page, err := range l.pages(ctx, n, parts[i]) {
 			if err != nil {
-				return nil, err
+				return err
 			}
 			sums[i] += piece.DigestOf(page.Pieces)
 		}
-	}
-	return sums, nil
+		return nil
+	})
 }
 
 // hostWindow reads what the catalog lists on a host in one part.

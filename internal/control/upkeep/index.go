@@ -119,8 +119,9 @@ func (x *index) apply(c catalog.RowChange) {
 	case gen != 0:
 		b.change(old, now)
 	}
-	if x.buckets[first] = b; len(b.bundles) == 0 {
-		b.hosts = map[catalog.NodeID]*holding{} // the bucket stays, since changes from before asOf may yet come
+	x.buckets[first] = b
+	if len(b.bundles) == 0 {
+		b.hosts = map[catalog.NodeID]*holding{} // gives back the memory
 	}
 }
 
@@ -140,14 +141,14 @@ func (x *index) with(first uint64, f func(*bucket)) {
 	}
 }
 
-// digest is what a host should answer for a bucket. It leaves out the shards that are marked as missing.
-func (x *index) digest(host catalog.NodeID, first uint64) (sum piece.Digest) {
+// digest is what a host should answer for a bucket, and for how many shards. It leaves out those that are marked as missing.
+func (x *index) digest(host catalog.NodeID, first uint64) (sum piece.Digest, shards int) {
 	x.with(first, func(b *bucket) {
 		if h := b.hosts[host]; h != nil {
-			sum = h.digest
+			sum, shards = h.digest, len(h.sound)
 		}
 	})
-	return sum
+	return sum, shards
 }
 
 // gensOn lists the generations of a bucket that have a shard on the host, missing or not, in order.

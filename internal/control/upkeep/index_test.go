@@ -193,9 +193,14 @@ func (r *rig) checkIndex(t *testing.T, p *picture) {
 	if !reflect.DeepEqual(surveyed, walked) {
 		t.Fatalf("the index gives\n%+v with %d repairs, and a walk\n%+v with %d", surveyed.census, len(surveyed.repairs), walked.census, len(walked.repairs))
 	}
-	for first := uint64(0); first <= must.Get(r.meta()).LastID; first += bucketGens {
+	firsts := r.index.firsts()
+	for k := range gens {
+		firsts = append(firsts, k.first)
+	}
+	for _, first := range slices.Compact(slices.Sorted(slices.Values(firsts))) {
 		for host := range catalog.NodeID(len(p.nodes)) {
-			if k := (place{host, first}); !slices.Equal(r.index.gensOn(host, first), gens[k]) || r.index.digest(host, first) != digests[k] {
+			sum, _ := r.index.digest(host, first)
+			if k := (place{host, first}); !slices.Equal(r.index.gensOn(host, first), gens[k]) || sum != digests[k] {
 				t.Fatalf("the index has %v for %+v, and a walk %v; or their digests differ", r.index.gensOn(host, first), k, gens[k])
 			}
 		}
@@ -214,7 +219,7 @@ func TestSurveyReadsNoPlainBundle(t *testing.T) {
 	must.Do(r.refresh())
 	p := r.picture.Load()
 	s := &survey{tally: newTally(p), roomy: p.roomy(), lacks: make([]lack, bucketGens)}
-	if unread := s.count(x.buckets[0]); len(unread) > 0 || s.short[28] != 20 || s.draining[6] != 20 || len(s.weakest[28]) != 20 {
+	if unread := s.count(x.buckets[x.firsts()[0]]); len(unread) > 0 || s.short[28] != 20 || s.draining[6] != 20 || len(s.weakest[28]) != 20 {
 		t.Fatalf("%d rows are to be read, and the census is %+v", len(unread), s.census)
 	}
 }

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"context"
 	"iter"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -16,6 +17,11 @@ import (
 
 // call tries a call to a node a few times, and gives up as soon as probes find the node down.
 func (l *leader) call(ctx context.Context, n storage.Node, do func(context.Context) error) error {
+	return l.callWithin(ctx, n, callTime, do)
+}
+
+// callWithin is call with another limit on each try.
+func (l *leader) callWithin(ctx context.Context, n storage.Node, limit time.Duration, do func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -24,7 +30,7 @@ func (l *leader) call(ctx context.Context, n storage.Node, do func(context.Conte
 		cancel()
 	}()
 	return clock.Retry(ctx, callTries, clock.Steady(tick), func() error {
-		ctx, stop := context.WithTimeout(ctx, callTime)
+		ctx, stop := context.WithTimeout(ctx, limit)
 		defer stop()
 		return do(ctx)
 	})
