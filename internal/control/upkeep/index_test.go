@@ -107,11 +107,11 @@ func (h history) step() {
 			}
 		}
 	case 11, 12, 13, 14: // a repair
-		for _, at := range h.pieces() {
+		if some := h.pieces(); len(some) > 0 {
+			at := some[h.IntN(len(some))]
 			for _, opened := range try(h, storage.OpenAttempts{Gens: []uint64{at.Gen}}) {
 				try(h, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: opened.Attempt, Gen: at.Gen, Receipts: h.receipts(h.Perm(storage.Shards)[:h.IntN(31)])}}})
 			}
-			break
 		}
 	default: // an upload, at times of a bundle that is stored already
 		hash := xet.ChunkHash(fmt.Append(nil, h.IntN(60)))
