@@ -35,4 +35,4 @@ The commit's cost follows the size of the files, not of the change. Counting ref
 and bundle would not help, as the durability check reads every bundle too. That check could move to a
 confirmed read before the step, if the step could tell cheaply that no piece had stopped counting since.
 
-Hosts need an index, or a cheap digest of what each should hold, before the hub grows tenfold.
+Hosts have since got [an index and digests](index-by-host.md).

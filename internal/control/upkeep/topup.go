@@ -122,7 +122,7 @@ func (q *queue) want(user catalog.UserID, repairs []*task, now time.Time) (pendi
 }
 
 // pushedRepairs returns a step that queues the repairs of recently pushed bundles whenever pieces
-// have stopped counting. A census would find them too, but in a large catalog it takes minutes.
+// have stopped counting. A census would find them too, but it queues only the weakest.
 func (l *leader) pushedRepairs() func() error {
 	var seen *picture
 	var marks int64
