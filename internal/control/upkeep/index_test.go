@@ -113,15 +113,20 @@ func (h history) step() {
 				try(h, storage.RecordPieces{Outcomes: []storage.Outcome{{Attempt: opened.Attempt, Gen: at.Gen, Receipts: h.receipts(h.Perm(storage.Shards)[:h.IntN(31)])}}})
 			}
 		}
-	default: // an upload, at times of a bundle that is stored already
-		hash := xet.ChunkHash(fmt.Append(nil, h.IntN(60)))
-		ref := bundle.Ref{Gen: try(h, storage.OpenUpload{Hash: hash}).Gen, Hash: hash, BodyLen: 100 + h.Uint32N(1000), TableLen: 48}
-		receipts := h.receipts(h.Perm(storage.Shards)[:storage.Shards-h.IntN(6)/5])
-		for id := range catalog.NodeID(3) {
-			receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
-		}
-		try(h, storage.RecordUpload{Ref: ref, Receipts: receipts})
+	default:
+		h.upload()
 	}
+}
+
+// upload at times takes a bundle that is stored already, or leaves it a shard short.
+func (h history) upload() {
+	hash := xet.ChunkHash(fmt.Append(nil, h.IntN(60)))
+	ref := bundle.Ref{Gen: try(h, storage.OpenUpload{Hash: hash}).Gen, Hash: hash, BodyLen: 100 + h.Uint32N(1000), TableLen: 48}
+	receipts := h.receipts(h.Perm(storage.Shards)[:storage.Shards-h.IntN(6)/5])
+	for id := range catalog.NodeID(3) {
+		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
+	}
+	try(h, storage.RecordUpload{Ref: ref, Receipts: receipts})
 }
 
 // someSilent is the leader's picture with some hosts silent, and some that fail their inventories.
@@ -144,11 +149,14 @@ func (h history) someSilent() *picture {
 
 func TestIndexAgreesWithAWalk(t *testing.T) {
 	smallBuckets(t)
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := history{Rand: rand.New(rand.NewPCG(seed, 0)), hosts: []int{32, 45, 70}[seed%3], domains: []int{0, 1, 2, 5}[seed%4]}
 			h.rig = newRig(t, h.hosts, 0)
+			for range 20 * (seed / 12) { // bundles from before the labels may be crowded
+				h.upload()
+			}
 			for _, n := range h.picture.Load().reachable(storage.Host) {
 				try(h, storage.AddNodes{Nodes: []storage.Node{h.label(n)}})
 			}
