@@ -4,13 +4,13 @@
 
 Repair, drains and inventories all ask "which shards are on this host?". The first release answered with a walk over
 every generation. With 27 million bundles on 600 hosts, a restarted host was verified after 118 s, and a lost host's repair
-had not been planned after 171 s. Some host restarts every couple of minutes, so the leader would never stop walking.
+had not been planned after 88 s (171 s on a busy machine). Some host restarts every couple of minutes, so the leader would never stop walking.
 
 ## Options
 
 Rows by host in the catalog were ruled out unmeasured: 810 million more rows in the log and in every snapshot.
 
-The other two were modelled at full size by `bench/groups`, in commit fb4502b ("Model placement groups against an index
+The other two were modelled at full size by `bench/groups`, in commit 700d7d9 ("Model placement groups against an index
 by host"). It was run once on an idle 32-core AMD EPYC. A group is a fixed set of 30 hosts, and each bundle belongs to one.
 
 | | Index | 2,000 groups | 20,000 | 200,000 |
