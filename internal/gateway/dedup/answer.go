@@ -23,6 +23,8 @@ const (
 	bytesPerListedChunk = 48
 	// smallFile is the size below which a file is not worth a query of its own.
 	smallFile = 32 << 20
+	// hugeFile is the size above which a file may fill an answer by itself.
+	hugeFile = maxAnswerChunks * (32 << 10)
 	// answerWithin bounds a query, because the client stops work on the file until it has the answer.
 	// A query that times out only makes the client send chunks again.
 	answerWithin = 20 * time.Second
@@ -32,9 +34,9 @@ const (
 var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
 
 // Answer answers a query about a chunk by calling send. It describes the whole file that holds the
-// chunk, and for a small file also the head of that file's repository. If no file holds the chunk,
-// it describes the target's head. A head is included only if offerHead agrees, since a client
-// needs each head once.
+// chunk. If that file is small, or lies in another repository, of which the upload may be a fork, it
+// also describes the head of the file's repository. If no file holds the chunk, it describes the
+// target's head. A head is included only if offerHead agrees, since a client needs each head once.
 //
 // The chunks' hashes are keyed, and chunks of the same bundles that belong to other files are
 // blank.
@@ -50,7 +52,7 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	if err != nil {
 		return err
 	}
-	if len(likely) == 1 && likely[0].Size > maxAnswerChunks*(32<<10) {
+	if len(likely) == 1 && likely[0].Size > hugeFile {
 		if l, err = d.startingAt(ctx, l, chunk); err != nil {
 			return err
 		}
@@ -74,19 +76,20 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 
 func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []files.Located, _ error) {
 	f, err := d.FindChunk(ctx, to, chunk)
+	elsewhere := err == nil && f.Repo != to.Repo
 	if err == nil {
-		if likely = append(likely, f); f.Repo != to.Repo {
+		if likely = append(likely, f); elsewhere {
 			to.Repo, to.Rev = f.Repo, ""
 		}
 	} else if catalog.CodeOf(err) != catalog.NotFound {
 		return nil, err
 	}
-	if f.Size >= smallFile || !offerHead(to.Repo) {
+	if f.Size > hugeFile || f.Size >= smallFile && !elsewhere || !offerHead(to.Repo) {
 		return likely, nil
 	}
 	head, err := d.Head(ctx, to)
-	if slices.ContainsFunc(head, func(h files.Located) bool { return h.SHA256 == f.SHA256 }) {
-		return head, nil
+	if f.Size < smallFile && slices.ContainsFunc(head, func(h files.Located) bool { return h.SHA256 == f.SHA256 }) {
+		return head, nil // every small file then gets the same answer, which the client indexes once
 	}
 	if catalog.CodeOf(err) != "" {
 		err = nil

@@ -2,8 +2,8 @@
 //
 // It reveals only files that the user can read or has uploaded. A client asks about each file's
 // first chunk, and about one chunk in 1,024. The answer describes the file that holds the chunk.
-// For a small file or an unknown chunk it also describes a repository's head, which is the large
-// files of its newest commit, since the next version of a file mostly resembles the last.
+// For a small file, another repository's file or an unknown chunk it also describes a repository's head,
+// which is the large files of its newest commit, since the next version of a file mostly resembles the last.
 package dedup
 
 import (

@@ -204,3 +204,37 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkIsOfferedTheHeadOfItsSource(t *testing.T) {
+	r := New(t)
+	ann, bob := r.User("ann"), r.User("bob")
+	large, other := Noise(1, 33<<20), Noise(2, 1<<20)
+	stored := must.Get(r.PutBytes(t.Context(), ann, large, other))
+	must.Do(r.Commit(ann, stored[0].SHA256, stored[1].SHA256))
+	described := func(to upload.Target) (size int) {
+		first := xet.ChunkHash(large[:xet.Cut(large)])
+		err := r.Dedup.Answer(t.Context(), to, first, func(catalog.RepoID) bool { return true }, func(answer net.Buffers) error {
+			_, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
+			for _, l := range listings {
+				for _, c := range l.Chunks {
+					size += int(c.Size)
+				}
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, dedup.ErrNoMatch) {
+			t.Fatal(err)
+		}
+		return size
+	}
+	if got := described(bob); got != 0 {
+		t.Errorf("a stranger is told of %d private bytes", got)
+	}
+	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
+	if got, want := described(bob), len(large)+len(other); got != want {
+		t.Errorf("a fork is told of %d bytes, want the whole head's %d", got, want)
+	}
+	if got := described(ann); got != len(large) {
+		t.Errorf("the file's own repository is told of %d bytes, want the file's %d", got, len(large))
+	}
+}
