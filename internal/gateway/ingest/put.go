@@ -157,28 +157,36 @@ type chunk struct {
 	frame []byte // empty if the chunk is stored already
 }
 
-// write stores one file's chunks. Reading and SHA-256 run a window ahead of the rest.
+// write stores one file's chunks. Reading and cutting run a window ahead of the rest. The SHA-256
+// is the slowest step that cores cannot share, so nothing else waits in line with it.
 func (w *writer) write(ctx context.Context, in Input) (*files.Located, pendingTerms, error) {
 	d, f := &files.Located{}, &fileWriter{writer: w, in: in}
-	queue := make(chan []chunk, 1)
+	queue, sha := make(chan []chunk, 1), sha256.New()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
 		for chunks := range queue {
-			if err := f.store(ctx, chunks); err != nil {
+			var hashing sync.WaitGroup
+			hashing.Go(func() {
+				for i := range chunks {
+					sha.Write(chunks[i].data)
+				}
+			})
+			err := f.store(ctx, chunks)
+			if hashing.Wait(); err != nil {
 				return err
 			}
 			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
 		}
 		return nil
 	})
-	g.Go(func() (err error) {
+	g.Go(func() error {
 		defer close(queue)
-		d.SHA256, err = cutAll(ctx, in, queue)
-		return err
+		return cutAll(ctx, in, queue)
 	})
 	if err := g.Wait(); err != nil {
 		return nil, nil, err
 	}
+	d.SHA256 = catalog.SHA256(sha.Sum(nil))
 	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
 		return nil, nil, changed(in.SHA256, d.SHA256)
 	}
@@ -190,23 +198,19 @@ func (w *writer) write(ctx context.Context, in Input) (*files.Located, pendingTe
 	return d, f.pendingTerms, nil
 }
 
-// cutAll sends the input's chunks, a window at a time, and returns its SHA-256.
-func cutAll(ctx context.Context, in Input, queue chan<- []chunk) (sum catalog.SHA256, _ error) {
-	sha := sha256.New()
-	var hashing sync.WaitGroup
-	defer hashing.Wait()
+// cutAll sends the input's chunks, a window at a time.
+func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
 	for left := in.Size; left > 0; {
 		window := windows.Get()
 		fresh := window[copy(window[:], carry):]
 		fresh = fresh[:min(int64(len(fresh)), left)]
 		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return sum, wrongSize(in.Size)
+			return wrongSize(in.Size)
 		} else if err != nil {
-			return sum, err
+			return err
 		}
 		left -= int64(len(fresh))
-		hashing.Go(func() { sha.Write(fresh) })
 
 		var chunks []chunk
 		rest := window[:len(carry)+len(fresh)]
@@ -215,17 +219,16 @@ func cutAll(ctx context.Context, in Input, queue chan<- []chunk) (sum catalog.SH
 			chunks, rest = append(chunks, chunk{data: rest[:n]}), rest[n:]
 		}
 		carry = append(carry[:0], rest...)
-		hashing.Wait()
 		select {
 		case queue <- chunks:
 		case <-ctx.Done():
-			return sum, ctx.Err()
+			return ctx.Err()
 		}
 	}
 	if n, _ := io.ReadFull(in.Body, make([]byte, 1)); n > 0 {
-		return sum, wrongSize(in.Size)
+		return wrongSize(in.Size)
 	}
-	return catalog.SHA256(sha.Sum(nil)), nil
+	return nil
 }
 
 // fileWriter is a writer's progress through one file.

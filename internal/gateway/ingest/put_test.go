@@ -167,3 +167,18 @@ func loseACopy(r *Rig, f files.Located) {
 	must.Do(r.Cluster.Refresh(r.T.Context()))
 	r.Cache.Drop()
 }
+
+// BenchmarkJoin times the last step of an upload in parts, during which the client only waits.
+func BenchmarkJoin(b *testing.B) {
+	r := New(b)
+	ann, data := r.User("ann"), Noise(1, 48<<20)
+	for i := 1; i < len(data); i += 2 {
+		data[i] &= 0x83 // few exponents, as in bf16 weights
+	}
+	parts := must.Get(r.PutBytes(b.Context(), ann, data[:len(data)/2], data[len(data)/2:]))
+	sum := sha256.Sum256(data)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		must.Do(r.Join(b.Context(), ann, []catalog.SHA256{parts[0].SHA256, parts[1].SHA256}, sum, int64(len(data))))
+	}
+}
