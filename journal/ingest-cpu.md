@@ -75,3 +75,21 @@ the files' sizes, which every fine-tune of one model shares. That is not built.
 
 The client makes seven commits in turn. Each waits about 75 ms for its manifest and 40 ms for the commit, 0.8 s of a push of 2.5 s with 500 MB.
 On the control nodes the largest item is Pebble's point lookups, in `RecordFiles` and `MakeCommit`. Nothing was changed for it.
+
+## Beside the first release
+
+Three runs in turn on a quiet 32-core AMD EPYC, each with a new cluster on tmpfs. The median is given with its range.
+
+    bench stages --hosts 40 --host-bandwidth 31MB --pushes tensors --repeats 1 --size 2GB
+
+| | `7bc04b9` | With these changes |
+|---|---|---|
+| First push: hub CPU, s for each GB | 21.6 (21.2-40.7) | 21.8 (21.6-21.9) |
+| First push over the yardstick | 1.43 (1.41-1.67) | 1.40 (1.39-1.41) |
+| 1 GB in 2,000 files over the yardstick | 1.39 (1.37-1.52) | 1.55 (1.52-1.62) |
+| 2 GB in 8 files by LFS: first push, s | 8.9 (8.6-9.2) | 9.0 (8.7-9.5) |
+| The same with 5% of the tensors changed | 6.9 (6.7-7.0) | 6.9 (6.9-7.2) |
+
+So nothing has gained on the release, and small files are slower. The second column also has everything else that was added since, such as
+the end-to-end checks. A new cluster has no buffers to reuse, so this does not show the first change. It also costs twice what a third push did
+above, probably because all its memory is new. That was not profiled, nor was the LFS push, whose second row took 3 s on the busy machine.
