@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/format/peering"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/parallel"
@@ -146,6 +147,13 @@ func (s *Set) Local() (n int64) {
 func (s *Set) ID() [32]byte   { return s.id }
 func (s *Set) Len() int       { return len(s.parts) }
 func (s *Set) Has(i int) bool { return s.parts[i].have.Load() }
+
+func (s *Set) Files() (sums []string) {
+	for _, f := range s.files[:min(len(s.files), peering.MaxFiles)] {
+		sums = append(sums, f.SHA256)
+	}
+	return sums
+}
 
 func (s *Set) Size(i int) int {
 	return s.parts[i].span.Runs.Len() + int(s.parts[i].Chunks)*(xet.MaxFrameLen-xet.MaxChunkLen)

@@ -21,6 +21,10 @@ var ErrWrong = errors.New("the bytes do not match the hub's hash")
 type Set interface {
 	// ID is the same on every server that fetches these parts.
 	ID() [32]byte
+	// Files lists the SHA-256s of the files that the parts reveal, the same on every server. Peers
+	// serve only callers who can read the repository and all of these. A set may leave out files of
+	// the repository itself, and must if there are more than peering.MaxFiles.
+	Files() []string
 	// Len is the number of parts.
 	Len() int
 	// Size bounds the length of part i's wire form.

@@ -1,0 +1,111 @@
+// Package peering is what servers that pull the same parts and the hub's tracker say to each other.
+//
+// Such servers are a swarm. Its parts are dealt into stripes. In each rack, one server is the
+// importer of a stripe: it alone fetches those parts from other racks. One importer of each stripe
+// may fetch them from the hub. Everyone else takes them from servers of the same rack.
+package peering
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"net/netip"
+	"time"
+)
+
+const (
+	// NumStripes is how many servers share the work of bringing parts in.
+	NumStripes = 16
+	// MaxListed bounds each list of keys in a Report.
+	MaxListed = 48
+	// MaxFiles bounds the files that an Announce names.
+	MaxFiles = 1024
+	// MaxRackLen bounds a rack's name.
+	MaxRackLen = 64
+)
+
+// Stripes is a set of stripes.
+type Stripes uint16
+
+// AllStripes covers every part.
+const AllStripes Stripes = 1<<NumStripes - 1
+
+// StripeOf returns the stripe that a part is in.
+func StripeOf(part int) Stripes { return 1 << (part % NumStripes) }
+
+// Key names a server. It is an Ed25519 public key that is made for one pull.
+type Key [ed25519.PublicKeySize]byte
+
+func (k Key) MarshalText() ([]byte, error) { return base64.RawURLEncoding.AppendEncode(nil, k[:]), nil }
+
+func (k *Key) UnmarshalText(text []byte) error {
+	raw, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(k) {
+		return errors.New("malformed key")
+	}
+	*k = Key(raw)
+	return nil
+}
+
+// Announce is a server's regular call to the tracker.
+type Announce struct {
+	Key   Key    `json:"key"`
+	Proof []byte `json:"proof"` // the key's signature of ProofText, which no peer sees
+	Set   []byte `json:"set"`   // the id of the parts
+	// Files are the SHA-256s of the files that the parts reveal. They are sent only to get a ticket.
+	Files  []string `json:"files,omitempty"`
+	Ticket string   `json:"ticket,omitempty"` // the ticket that the server has, if Files is left out
+	Port   uint16   `json:"port,omitempty"`   // where it listens. The hub decides the rest of its address.
+	Rack   string   `json:"rack,omitempty"`
+	Report
+}
+
+// ProofText is what a server signs to show the hub that a key is its own.
+func ProofText(set []byte) []byte { return append([]byte("granary announce 1\n"), set...) }
+
+// Report is how a server is doing.
+type Report struct {
+	Using   []Key   `json:"using,omitempty"`   // sources that work
+	Avoid   []Key   `json:"avoid,omitempty"`   // sources that were unreachable, slow or wrong
+	Starved Stripes `json:"starved,omitempty"` // what it has been waiting for with nothing to do
+	Waiting Stripes `json:"waiting,omitempty"` // what it has asked the hub for and not yet received
+	// Duties are those of its last answer, or nil before the first. A new tracker learns from them.
+	Duties  *Duties `json:"duties,omitempty"`
+	Done    bool    `json:"done,omitempty"`
+	Leaving bool    `json:"leaving,omitempty"`
+}
+
+// Duties are the stripes that a server brings in.
+type Duties struct {
+	Import Stripes `json:"import,omitempty"` // into its rack
+	Hub    Stripes `json:"hub,omitempty"`    // those of Import that it may take from the hub
+}
+
+// Source is a server to fetch from.
+type Source struct {
+	Key     Key            `json:"key"`
+	Addr    netip.AddrPort `json:"addr"`
+	Outside bool           `json:"outside,omitempty"` // it is in another rack
+}
+
+// Orders are the tracker's answer to a Report.
+type Orders struct {
+	Duties
+	Sources []Source      `json:"sources,omitempty"`
+	Needy   int           `json:"needy,omitempty"` // how many servers of the swarm are not done
+	Again   time.Duration `json:"again"`           // when to announce next
+}
+
+// Answer is the hub's answer to an Announce.
+type Answer struct {
+	Orders
+	Grant *Grant `json:"grant,omitempty"` // if the Announce named its files
+}
+
+// Grant lets a server call its peers, and check theirs.
+type Grant struct {
+	Ticket string `json:"ticket"`
+	Signer Key    `json:"signer"`
+	// Hidden says why the hub gives this server's address to nobody, if it does not.
+	Hidden string `json:"hidden,omitempty"`
+}
