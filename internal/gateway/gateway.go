@@ -10,6 +10,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
 	"granary/internal/gateway/xetapi"
@@ -49,6 +51,8 @@ type Config struct {
 	CacheSize     int64
 	Memory        int64
 	PlacementWait time.Duration
+
+	TrustedProxies []netip.Prefix
 }
 
 // SplitMemory divides a gateway's memory between its cache, the bundles being
@@ -74,9 +78,10 @@ func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 // Gateway serves clients as an http.Handler, and other nodes through Register.
 type Gateway struct {
 	http.Handler
-	cfg   Config
-	cache *cache.Cache
-	files *ingest.Store
+	cfg     Config
+	cache   *cache.Cache
+	files   *ingest.Store
+	tracker *tracker.Tracker
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -107,7 +112,10 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pullapi.New(auth, g.cache, store.Reader).Register(mux)
+	pulls := pullapi.New(auth, g.cache, store.Reader)
+	pulls.Register(mux)
+	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
+	pulls.Track(mux, g.tracker)
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
@@ -138,6 +146,7 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 // Register adds the routes that other nodes call.
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
+	g.tracker.Register(mux)
 	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize}, nil

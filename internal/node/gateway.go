@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/signal"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type Gateway struct {
 	PlacementWait time.Duration `default:"${placement_wait}" help:"The longest that an upload waits for its bundles to reach the hosts."`
 	StopNotice    time.Duration `default:"10s" help:"On SIGTERM, how long /readyz fails before the gateway may stop, for a load balancer to notice."`
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
+
+	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For says where a server running granary pull is."`
 }
 
 // Run serves until ctx ends.
@@ -56,7 +59,8 @@ func (f *Gateway) build() (service, error) {
 		}
 	}
 	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client,
-		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait})
+		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
+		TrustedProxies: f.TrustedProxy})
 	if err != nil {
 		return service{}, err
 	}

@@ -3,6 +3,7 @@ package up
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -37,6 +38,8 @@ type Options struct {
 	HostBandwidth node.Size     `placeholder:"SIZE" help:"Bytes a second for each host, each way (default: no cap)."`
 	AnonymousRead bool          `help:"Let callers with no token read public repositories."`
 	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Of the nodes' logs. With debug they show every request."`
+
+	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For the gateways believe."`
 }
 
 // minStaging holds a full bundle, beside the share that is kept back for repair.
@@ -95,6 +98,9 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["placement-wait"] = s.PlacementWait.String()
 		flags["anonymous-read"] = s.AnonymousRead
 		flags["stop-notice"] = "0s"
+		if len(s.TrustedProxy) > 0 {
+			flags["trusted-proxy"] = s.TrustedProxy
+		}
 	case "host":
 		flags["key"] = s.hostKey(m)
 		flags["sim-latency"] = s.HostLatency.String()

@@ -1,0 +1,32 @@
+package pullapi
+
+import (
+	"context"
+	"net/http"
+
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/tracker"
+	"granary/internal/parallel"
+)
+
+// Track adds the route by which servers find each other.
+func (s *Server) Track(mux *http.ServeMux, t *tracker.Tracker) {
+	mux.Handle("POST "+Prefix+"/announce", s.route(func(c *call) error {
+		return t.Serve(c.w, c.Request, tracker.Reader{User: c.caller.ID, Repo: c.repo.ID, MayRead: c.mayRead})
+	}))
+}
+
+// mayRead refuses unless each file is in some repository that the caller can read.
+func (c *call) mayRead(files []string) error {
+	return parallel.For(c.Request.Context(), len(files), filesAtOnce, func(_ context.Context, i int) error {
+		sum, err := api.ParseSHA256(files[i])
+		if err != nil {
+			return err
+		}
+		f, err := c.held(sum)
+		if err == nil && f.Size == 0 {
+			return api.Errorf(http.StatusGone, "no repository that you can read has the file with SHA-256 %s", sum)
+		}
+		return err
+	})
+}

@@ -1,0 +1,104 @@
+package tracker
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/peering"
+	"granary/internal/gateway/api"
+)
+
+// maxAnnounce holds the longest lists of files and keys.
+const maxAnnounce = 128 << 10
+
+// Reader is a caller who may read a repository.
+type Reader struct {
+	User catalog.UserID
+	Repo catalog.RepoID
+	// MayRead refuses unless the caller may read all of these files.
+	MayRead func(files []string) error
+}
+
+// Serve answers an announce.
+func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) error {
+	var a peering.Announce
+	if err := api.ReadJSON(w, r, maxAnnounce, &a); err != nil {
+		return err
+	}
+	if err := validate(a); err != nil {
+		return err
+	}
+	v := Visit{Key: a.Key, User: who.User, Rack: a.Rack, Report: a.Report}
+	from, hidden := clientAddr(r, t.proxies)
+	if v.Local = from.IsLoopback(); hidden == "" && a.Port != 0 {
+		v.Addr = netip.AddrPortFrom(from, a.Port)
+	}
+	var answer peering.Answer
+	signer := peering.Key(t.signer.Public().(ed25519.PublicKey))
+	if a.Ticket == "" {
+		if err := who.MayRead(a.Files); err != nil {
+			return err
+		}
+		v.Swarm = sha256.Sum256(fmt.Appendf(nil, "%d %x %q", who.Repo, a.Set, a.Files))
+		ticket := peering.Ticket{Swarm: v.Swarm, Holder: a.Key, Issued: time.Now().UnixMilli()}
+		answer.Grant = &peering.Grant{Ticket: ticket.Sign(t.signer), Signer: signer, Hidden: hidden}
+	} else if ticket, ok := peering.OpenTicket(a.Ticket, signer); ok && ticket.Holder == a.Key && ticket.Left(time.Now()) > 0 {
+		v.Swarm = ticket.Swarm
+	} else {
+		return api.Errorf(http.StatusForbidden, "the ticket has expired, or is not for this key")
+	}
+	var err error
+	if answer.Orders, err = t.forward(r.Context(), v); errors.Is(err, ErrFull) {
+		return api.Errorf(http.StatusConflict, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	return api.JSON(w, http.StatusOK, answer)
+}
+
+func validate(a peering.Announce) error {
+	switch {
+	case len(a.Set) != sha256.Size:
+		return api.Invalid("a set's id has %d bytes", sha256.Size)
+	case len(a.Rack) > peering.MaxRackLen:
+		return api.Invalid("a rack's name has at most %d bytes", peering.MaxRackLen)
+	case max(len(a.Using), len(a.Avoid)) > peering.MaxListed || len(a.Files) > peering.MaxFiles:
+		return api.Invalid("an announce lists at most %d peers of each kind, and %d files", peering.MaxListed, peering.MaxFiles)
+	case !ed25519.Verify(a.Key[:], peering.ProofText(a.Set), a.Proof):
+		return api.Errorf(http.StatusForbidden, "the announce is not signed by its key")
+	}
+	return nil
+}
+
+// clientAddr returns where a request came from, or else why that is not known. Each trusted proxy
+// is believed about the one before it.
+func clientAddr(r *http.Request, proxies []netip.Prefix) (from netip.Addr, hidden string) {
+	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // a failure leaves an address that is refused below
+	from = remote.Addr().Unmap()
+	trusted := func() bool {
+		return slices.ContainsFunc(proxies, func(p netip.Prefix) bool { return p.Contains(from) })
+	}
+	var hops []string
+	for _, header := range r.Header.Values("X-Forwarded-For") {
+		hops = append(hops, strings.Split(header, ",")...)
+	}
+	for ; len(hops) > 0; hops = hops[:len(hops)-1] {
+		if !trusted() {
+			return netip.Addr{}, "the request came through a proxy that the gateway's --trusted-proxy does not name"
+		}
+		from, _ = netip.ParseAddr(strings.TrimSpace(hops[len(hops)-1]))
+		from = from.Unmap()
+	}
+	if !from.IsLoopback() && !from.IsGlobalUnicast() || from.Zone() != "" {
+		return netip.Addr{}, "the request came from an address that other machines cannot call"
+	}
+	return from, ""
+}

@@ -1,0 +1,198 @@
+package tracker
+
+import (
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/peering"
+	"granary/internal/rpc"
+)
+
+const (
+	// A member takes about 1 KB, and up to 3 KB if it is alone in its swarm.
+	maxMembers = 16_000
+	maxPerUser = 12_000
+
+	// Members announce often while they are new, since their swarm is then changing fast.
+	shortestGap = 400 * time.Millisecond
+	longestGap  = 10 * time.Second
+	importerGap = time.Second
+	// lateBy is how long after its announce was due a member is forgotten.
+	lateBy = 5 * time.Second
+)
+
+// ErrFull refuses a new member. It fetches from the hub.
+var ErrFull = rpc.Errorf(http.StatusConflict, "the hub is tracking too many servers")
+
+// Visit is an announce that a gateway has checked.
+type Visit struct {
+	Swarm  peering.SwarmID
+	Key    peering.Key
+	User   catalog.UserID
+	Addr   netip.AddrPort // zero if others cannot be sent to it
+	Local  bool           // it called from a loopback address
+	Rack   string
+	Report peering.Report
+}
+
+// Table is a tracker's state. It has no clock and no lock. All of it is rebuilt by one round of
+// announces. The zero value is ready.
+type Table struct {
+	swarms  map[peering.SwarmID]*swarm
+	byUser  map[catalog.UserID]int
+	members int
+	swept   time.Time
+}
+
+type swarm struct {
+	started time.Time
+	members map[peering.Key]*member
+	racks   map[string]*rack
+	ring    rings[*rack]
+	feeders posts[*rack] // the racks whose importers may fetch from the hub
+	needy   int
+}
+
+// rack holds the members that have an address. Those with no rack's name are a rack too.
+type rack struct {
+	name      string
+	ring      rings[*member]
+	importers posts[*member]
+}
+
+type member struct {
+	key             peering.Key
+	user            catalog.UserID
+	addr            netip.AddrPort
+	rack            string
+	joined, expires time.Time
+	done            bool
+	waiting         peering.Stripes
+	using, avoid    []*member
+	trust           int // how many members use it, less how many avoid it
+}
+
+// Announce records a visit and answers it.
+func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
+	t.sweep(now)
+	s := t.swarms[v.Swarm]
+	if v.Report.Leaving {
+		if s != nil && s.members[v.Key] != nil {
+			t.remove(v.Swarm, s.members[v.Key])
+		}
+		return peering.Orders{}, nil
+	}
+	if s == nil || s.members[v.Key] == nil {
+		if t.members >= maxMembers || t.byUser[v.User] >= maxPerUser {
+			return peering.Orders{}, ErrFull
+		}
+		s = t.add(now, v)
+	}
+	m := s.members[v.Key]
+	s.setDone(m, v.Report.Done)
+	s.vote(m, v.Report.Using, v.Report.Avoid)
+	orders := peering.Orders{Needy: s.needy, Again: min(max(now.Sub(m.joined)/2, shortestGap), longestGap)}
+	if m.addr.IsValid() {
+		orders.Duties = s.duties(now, m, v.Report)
+	}
+	if !m.done {
+		orders.Sources = s.sources(m, orders.Import, v.Local)
+	}
+	// An importer must hear soon that its stripes have moved, and a member that is done that it may go.
+	if orders.Import != 0 {
+		orders.Again = min(orders.Again, importerGap)
+	} else if m.done {
+		orders.Again = min(orders.Again, shortestGap+time.Duration(len(s.members))*2*time.Millisecond)
+	}
+	m.expires = now.Add(orders.Again + lateBy)
+	return orders, nil
+}
+
+func (t *Table) add(now time.Time, v Visit) *swarm {
+	if t.swarms == nil {
+		t.swarms, t.byUser = map[peering.SwarmID]*swarm{}, map[catalog.UserID]int{}
+	}
+	s := t.swarms[v.Swarm]
+	if s == nil {
+		s = &swarm{started: now, members: map[peering.Key]*member{}, racks: map[string]*rack{}}
+		t.swarms[v.Swarm] = s
+	}
+	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now}
+	s.members[m.key] = m
+	s.needy++
+	t.members++
+	t.byUser[m.user]++
+	if m.addr.IsValid() {
+		if s.racks[m.rack] == nil {
+			s.racks[m.rack] = &rack{name: m.rack}
+			s.ring.add([]byte(m.rack), s.racks[m.rack], outsideSources)
+		}
+		s.racks[m.rack].ring.add(m.key[:], m, insideSources)
+	}
+	return s
+}
+
+func (t *Table) remove(id peering.SwarmID, m *member) {
+	s := t.swarms[id]
+	s.setDone(m, true)
+	s.vote(m, nil, nil)
+	if r := s.racks[m.rack]; m.addr.IsValid() {
+		r.importers.vacate(m)
+		if r.ring.remove(m); r.ring.empty() {
+			s.feeders.vacate(r)
+			s.ring.remove(r)
+			delete(s.racks, r.name)
+		}
+	}
+	if delete(s.members, m.key); len(s.members) == 0 {
+		delete(t.swarms, id)
+	}
+	t.members--
+	if t.byUser[m.user]--; t.byUser[m.user] == 0 {
+		delete(t.byUser, m.user)
+	}
+}
+
+// sweep forgets members that have stopped announcing.
+func (t *Table) sweep(now time.Time) {
+	if now.Sub(t.swept) < time.Second {
+		return
+	}
+	t.swept = now
+	for id, s := range t.swarms {
+		for _, m := range s.members {
+			if now.After(m.expires) {
+				t.remove(id, m)
+			}
+		}
+	}
+}
+
+func (s *swarm) setDone(m *member, done bool) {
+	if done && !m.done {
+		s.needy--
+	} else if m.done && !done {
+		s.needy++
+	}
+	m.done = done
+}
+
+// vote replaces what m says of other members. It has one vote on each.
+func (s *swarm) vote(m *member, using, avoid []peering.Key) {
+	recount := func(old []*member, keys []peering.Key, vote int) (list []*member) {
+		for _, other := range old {
+			other.trust -= vote
+		}
+		for _, key := range keys {
+			if other := s.members[key]; other != nil && other != m && !slices.Contains(list, other) {
+				other.trust += vote
+				list = append(list, other)
+			}
+		}
+		return list
+	}
+	m.using, m.avoid = recount(m.using, using, 1), recount(m.avoid, avoid, -1)
+}

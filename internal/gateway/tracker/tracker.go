@@ -1,0 +1,103 @@
+// Package tracker tells servers that pull the same parts whom to fetch from, and which of them may
+// fetch from the hub.
+//
+// Each swarm is tracked by one gateway, chosen by rendezvous hashing, and the others pass announces
+// on to it. Its state is in memory only. If it dies, the next gateway learns everything from the
+// next round of announces, while the servers go on fetching from each other.
+//
+// The hub never calls a server. It hands on only the address that a server called from.
+package tracker
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/peering"
+	"granary/internal/rpc"
+)
+
+const (
+	// A gateway that does not answer in forwardTime is passed over for passOverFor.
+	forwardTime = 2 * time.Second
+	passOverFor = 10 * time.Second
+)
+
+const announceMethod rpc.Method[Visit, peering.Orders] = "/v1/gateway/announce"
+
+var tracked = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_gateway_tracked_servers",
+	Help: "Servers running granary pull that this gateway tracks, as of the last announce."})
+
+// Tracker is one gateway's part in tracking swarms.
+type Tracker struct {
+	cluster *remote.Client
+	signer  ed25519.PrivateKey
+	proxies []netip.Prefix
+	failed  sync.Map // a gateway's name to when it last failed
+
+	mu    sync.Mutex
+	table Table
+}
+
+// New returns a Tracker that believes these proxies about their clients' addresses.
+func New(cluster *remote.Client, secret rpc.Secret, proxies []netip.Prefix) *Tracker {
+	seed := secret.Derive("peer tickets")
+	return &Tracker{cluster: cluster, signer: ed25519.NewKeyFromSeed(seed[:]), proxies: proxies}
+}
+
+// Register adds the route that other gateways call.
+func (t *Tracker) Register(mux *http.ServeMux) {
+	announceMethod.Handle(mux, func(_ context.Context, v Visit) (peering.Orders, error) { return t.record(v) })
+}
+
+func (t *Tracker) record(v Visit) (peering.Orders, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	orders, err := t.table.Announce(time.Now(), v)
+	tracked.Set(float64(t.table.members))
+	return orders, err
+}
+
+// forward takes a visit to the gateway that tracks its swarm.
+func (t *Tracker) forward(ctx context.Context, v Visit) (peering.Orders, error) {
+	for _, g := range t.above(v.Swarm) {
+		if at, ok := t.failed.Load(g.Name); ok && time.Since(at.(time.Time)) < passOverFor {
+			continue
+		}
+		try, cancel := context.WithTimeout(ctx, forwardTime)
+		orders, err := announceMethod.Call(try, t.cluster.RPC, g, v)
+		cancel()
+		if rpc.Status(err) == rpc.Status(ErrFull) {
+			return orders, ErrFull
+		}
+		if err == nil || ctx.Err() != nil {
+			return orders, err
+		}
+		t.failed.Store(g.Name, time.Now())
+	}
+	return t.record(v)
+}
+
+// above lists the gateways that outrank this one for a swarm, best first.
+func (t *Tracker) above(id peering.SwarmID) (list []rpc.Peer) {
+	score := func(name string) uint64 { return xxhash.Sum64(append(id[:], name...)) }
+	own := score(t.cluster.Self().Name)
+	for _, g := range t.cluster.Roster().WithRole(storage.Gateway) {
+		if g.Up && score(g.Name) > own {
+			list = append(list, g.Peer())
+		}
+	}
+	slices.SortFunc(list, func(a, b rpc.Peer) int { return cmp.Compare(score(b.Name), score(a.Name)) })
+	return list
+}
