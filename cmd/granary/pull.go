@@ -18,11 +18,12 @@ func init() {
 
 type pullCmd struct {
 	revision
-	LocalDir string   `placeholder:"DIR" help:"Fill this folder and not the cache."`
-	Include  []string `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
-	Exclude  []string `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
-	Follow   bool     `help:"Keep running, and pull again whenever the revision moves."`
-	JSON     bool     `help:"Print a line of JSON for each pull."`
+	LocalDir string    `placeholder:"DIR" help:"Fill this folder and not the cache."`
+	Include  []string  `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
+	Exclude  []string  `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
+	Peers    peerFlags `embed:""`
+	Follow   bool      `help:"Keep running, and pull again whenever the revision moves."`
+	JSON     bool      `help:"Print a line of JSON for each pull."`
 }
 
 func (*pullCmd) Help() string {
@@ -38,14 +39,30 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	}
 	p := &pull.Puller{Hub: hub, Revision: c.Revision, CacheDir: cacheDir, LocalDir: c.LocalDir, Include: c.Include, Exclude: c.Exclude,
 		Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }, Watch: watchPull}
+	release := func() (wait func(context.Context)) { return func(context.Context) {} }
+	if !c.Peers.NoPeers {
+		node, err := c.Peers.join(p)
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		release = node.Release
+	}
 	result, err := p.Pull(ctx)
 	if err != nil {
 		return errors.New(printable(err.Error()))
 	}
-	if err := c.print(result); err != nil || !c.Follow {
+	if err := c.print(result); err != nil {
 		return err
 	}
-	return p.Follow(ctx, result.Commit, c.print)
+	if linger := release(); !c.Follow {
+		linger(ctx)
+		return nil
+	}
+	return p.Follow(ctx, result.Commit, func(r pull.Result) error {
+		release()
+		return c.print(r)
+	})
 }
 
 func (c *pullCmd) print(r pull.Result) error {

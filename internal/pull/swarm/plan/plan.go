@@ -1,0 +1,360 @@
+// Package plan decides what one server of a swarm fetches, from whom, and when it goes to the hub.
+// It has no clock, socket or lock: it is told what happened, and Next says what to do.
+//
+// A server watches the sources that the tracker names, and so knows which parts each has. It keeps a
+// few requests under way, for the rarest of the next parts, to the sources that have been quickest.
+// It fetches from the hub only the stripes that the tracker gave it, and only parts that no source
+// has, unless it is left with no source at all.
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"granary/internal/format/peering"
+)
+
+const (
+	// restFor is how long a source that failed is left alone. One that lied is never used again.
+	restFor = 20 * time.Second
+	// starvedAfter is how long a server has nothing to do before it tells the tracker.
+	starvedAfter = time.Second
+	// abandonAfter is how long it has nothing to do before it goes to the hub, if no tracker answers.
+	abandonAfter = 10 * time.Second
+	// urgentGap is the least time between announces.
+	urgentGap = 400 * time.Millisecond
+	// maxAvoided keeps the list short. The sources that failed last are on it.
+	maxAvoided = 24
+)
+
+// Source is a peer that is being watched.
+type Source struct {
+	peering.Source
+	has      bitset
+	since    time.Time
+	up       bool // it has said what it has
+	dropped  bool
+	underWay int
+	late     int           // requests under way that are late
+	strikes  int           // requests in a row for parts that it offered and lacks
+	takes    time.Duration // for a part, lately
+}
+
+// Fetch is one request for a part.
+type Fetch struct {
+	Part    int
+	From    *Source // nil for the hub
+	started time.Time
+	after   int // how many requests had ended by then
+	late    bool
+}
+
+// Outcome is how a request to a peer ended.
+type Outcome int
+
+const (
+	Stored  Outcome = iota
+	Lacking         // the source does not have the part after all
+	Failed
+	Wrong
+)
+
+// Steps are what to do now.
+type Steps struct {
+	Watch, Unwatch []*Source
+	Start, Cancel  []*Fetch
+	Announce       *peering.Report
+}
+
+type avoided struct {
+	key   peering.Key
+	until time.Time // zero for ever
+}
+
+// Plan is one server's state.
+type Plan struct {
+	rng     *rand.Rand
+	wanted  bitset
+	open    bitset // wanted, with no request under way that is on time
+	left    int
+	nearby  []uint8 // for each part, how many sources in the rack have it
+	outside []uint8
+
+	sources  []*Source
+	avoided  []avoided
+	failures int // sources that have failed since one last worked
+	fetches  []*Fetch
+	times    recent
+	fromHub  int       // parts so far
+	busy     time.Time // when a request was last under way
+
+	duties     *peering.Duties // nil until the tracker has answered
+	untracked  bool
+	announcing bool
+	saidDone   bool // in the last announce
+	announced  time.Time
+	due        time.Time
+	steps      Steps
+}
+
+// New returns the plan for a set of n parts. It wants nothing yet.
+func New(n int, seed uint64) *Plan {
+	return &Plan{rng: rand.New(rand.NewPCG(seed, 0)), wanted: newBitset(n), open: newBitset(n),
+		nearby: make([]uint8, n), outside: make([]uint8, n)}
+}
+
+// Want adds parts to fetch.
+func (p *Plan) Want(now time.Time, parts []int) {
+	if p.left == 0 {
+		p.busy, p.due = now, now
+	}
+	for _, i := range parts {
+		if !p.wanted.has(i) {
+			p.wanted.set(i)
+			p.open.set(i)
+			p.left++
+		}
+	}
+}
+
+// Wants reports whether a part is still to be fetched.
+func (p *Plan) Wants(part int) bool { return p.wanted.has(part) }
+
+// Done reports whether every wanted part is stored.
+func (p *Plan) Done() bool { return p.left == 0 }
+
+// Ordered takes the tracker's answer to the last announce.
+func (p *Plan) Ordered(now time.Time, o peering.Orders) {
+	p.duties, p.untracked, p.announcing = &o.Duties, false, false
+	p.due = now.Add(o.Again - time.Duration(p.rng.Int64N(int64(max(o.Again, 0))/4+1)))
+	p.avoided = slices.DeleteFunc(p.avoided, func(a avoided) bool { return !a.until.IsZero() && now.After(a.until) })
+	if p.saidDone != p.Done() {
+		p.due = now
+	}
+	if p.Done() {
+		return
+	}
+	// Sources that are no longer named go only as new ones come, since a new tracker knows few.
+	before := len(p.sources)
+	for _, named := range o.Sources[:min(len(o.Sources), peering.MaxListed)] {
+		if !slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Key == named.Key }) &&
+			!slices.ContainsFunc(p.avoided, func(a avoided) bool { return a.key == named.Key }) {
+			s := &Source{Source: named, has: newBitset(len(p.nearby)), since: now}
+			p.sources, p.steps.Watch = append(p.sources, s), append(p.steps.Watch, s)
+		}
+	}
+	for _, s := range slices.Clone(p.sources) {
+		if len(p.sources) > max(len(o.Sources), min(before, peersAtOnce)) && !slices.Contains(o.Sources, s.Source) &&
+			(s.underWay == 0 || len(p.sources) > 2*peering.MaxListed) {
+			p.drop(s)
+		}
+	}
+}
+
+// Unanswered says that the last announce failed. Sources that work stay in use.
+func (p *Plan) Unanswered(now time.Time) {
+	p.untracked, p.announcing = true, false
+	p.due = now.Add(time.Second + time.Duration(p.rng.Int64N(int64(time.Second))))
+}
+
+// Refused says that the tracker has turned this server away. It then uses only the hub.
+func (p *Plan) Refused(now time.Time) {
+	p.dropAll()
+	p.Unanswered(now)
+	p.due = now.Add(restFor)
+}
+
+func (p *Plan) dropAll() {
+	for len(p.sources) > 0 {
+		p.drop(p.sources[0])
+	}
+}
+
+// Offered says that a source has these parts, besides those that it offered before.
+func (p *Plan) Offered(s *Source, parts []int) {
+	if s.dropped {
+		return
+	}
+	s.up, p.failures = true, 0
+	for _, i := range parts {
+		if !s.has.has(i) {
+			s.has.set(i)
+			p.counts(s)[i]++
+		}
+	}
+}
+
+// Lost says that a source cannot be watched.
+func (p *Plan) Lost(now time.Time, s *Source) {
+	if !s.dropped {
+		p.failures++
+	}
+	p.rest(now, s)
+}
+
+func (p *Plan) rest(now time.Time, s *Source) { p.avoid(s, now.Add(restFor)) }
+
+// Ended says how a request ended. A request to the hub can fail only if it was cancelled.
+func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
+	current := p.forget(f)
+	s := f.From
+	if outcome == Stored && p.wanted.has(f.Part) {
+		p.wanted.clear(f.Part)
+		p.open.clear(f.Part)
+		p.left--
+		p.overtake(now, f.Part)
+		if p.Done() {
+			p.due = now
+			p.dropAll()
+		}
+	}
+	switch {
+	case outcome == Wrong:
+		p.avoid(s, time.Time{})
+	case !current:
+	case s == nil:
+		p.fromHub++
+	case outcome == Stored:
+		took := now.Sub(f.started)
+		p.times.add(took)
+		s.takes, s.strikes = (p.expected(s)+took)/2, 0
+	case outcome == Lacking && s.has.has(f.Part):
+		s.has.clear(f.Part)
+		p.counts(s)[f.Part]--
+		p.strike(now, s)
+	default:
+		p.Lost(now, s)
+	}
+}
+
+// overtake cancels the other requests for a part that has arrived.
+func (p *Plan) overtake(now time.Time, part int) {
+	for _, f := range slices.Clone(p.fetches) {
+		if f.Part == part && p.cancel(f) && f.late {
+			p.rest(now, f.From)
+		}
+	}
+}
+
+func (p *Plan) strike(now time.Time, s *Source) {
+	if s.strikes++; s.strikes == 2 {
+		p.Lost(now, s)
+	}
+}
+
+func (p *Plan) counts(s *Source) []uint8 {
+	if s.Outside {
+		return p.outside
+	}
+	return p.nearby
+}
+
+func (p *Plan) avoid(s *Source, until time.Time) {
+	if s.dropped && !until.IsZero() {
+		return
+	}
+	p.drop(s)
+	p.avoided = append(p.avoided[max(len(p.avoided)+1-maxAvoided, 0):], avoided{s.Key, until})
+	p.hurry()
+}
+
+// hurry brings the next announce forward.
+func (p *Plan) hurry() {
+	if soon := p.announced.Add(urgentGap); !p.untracked && soon.Before(p.due) {
+		p.due = soon
+	}
+}
+
+func (p *Plan) drop(s *Source) {
+	if s.dropped {
+		return
+	}
+	s.dropped = true
+	p.sources = slices.DeleteFunc(p.sources, func(other *Source) bool { return other == s })
+	p.steps.Unwatch = append(p.steps.Unwatch, s)
+	for i := range p.nearby {
+		if s.has.has(i) {
+			p.counts(s)[i]--
+		}
+	}
+	for _, f := range slices.Clone(p.fetches) {
+		if f.From == s {
+			p.cancel(f)
+		}
+	}
+}
+
+func (p *Plan) cancel(f *Fetch) bool {
+	if !p.forget(f) {
+		return false
+	}
+	p.steps.Cancel = append(p.steps.Cancel, f)
+	return true
+}
+
+// forget takes a request off the list, and reports whether it was on it.
+func (p *Plan) forget(f *Fetch) bool {
+	i := slices.Index(p.fetches, f)
+	if i < 0 {
+		return false
+	}
+	p.fetches = slices.Delete(p.fetches, i, i+1)
+	if f.From != nil {
+		f.From.underWay--
+	}
+	if f.late {
+		f.From.late--
+	} else if p.wanted.has(f.Part) {
+		p.open.set(f.Part)
+	}
+	return true
+}
+
+// Next returns what to do. Call it after every event, and a few times a second. Watch and Start
+// come first: a source or request may also be in Unwatch or Cancel.
+func (p *Plan) Next(now time.Time) Steps {
+	if !p.Done() {
+		p.findLate(now)
+		p.askPeers(now)
+		p.askHub(now)
+		if len(p.fetches) > 0 {
+			p.busy = now
+		} else if now.Sub(p.busy) > starvedAfter && now.Sub(p.announced) > starvedAfter {
+			p.hurry()
+		}
+	}
+	if !p.announcing && !now.Before(p.due) {
+		p.announcing, p.announced, p.saidDone = true, now, p.Done()
+		p.steps.Announce = p.report(now)
+	}
+	steps := p.steps
+	p.steps = Steps{}
+	return steps
+}
+
+func (p *Plan) report(now time.Time) *peering.Report {
+	r := &peering.Report{Duties: p.duties, Done: p.Done()}
+	if r.Done {
+		return r
+	}
+	for _, s := range p.sources {
+		if s.up && len(r.Using) < peering.MaxListed {
+			r.Using = append(r.Using, s.Key)
+		}
+	}
+	for _, f := range p.fetches {
+		if f.From == nil {
+			r.Waiting |= peering.StripeOf(f.Part)
+		}
+	}
+	for _, a := range p.avoided {
+		r.Avoid = append(r.Avoid, a.key)
+	}
+	if now.Sub(p.busy) > starvedAfter {
+		for _, word := range p.open {
+			r.Starved |= stripesOf(word)
+		}
+	}
+	return r
+}

@@ -1,0 +1,150 @@
+package swarm
+
+import (
+	"context"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"granary/internal/format/peering"
+)
+
+const (
+	ticketHeader = "Granary-Ticket"
+	// maxUploads bounds the memory that callers can take, at a part each.
+	maxUploads = 48
+	writeTime  = time.Minute
+)
+
+func (n *Node) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{set}/offers", n.guard((*session).serveOffers))
+	mux.Handle("GET /{set}/parts/{part}", n.guard((*session).servePart))
+	return mux
+}
+
+// guard admits a caller whose key has a ticket for the session's own swarm. Anyone else cannot even
+// tell whether there is such a session. The request's context ends when the ticket does.
+func (n *Node) guard(serve func(*session, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s, left := n.admit(r)
+		if left <= 0 {
+			http.Error(w, "this needs a ticket from the hub", http.StatusForbidden)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), left)
+		defer cancel()
+		defer context.AfterFunc(s.ctx, cancel)()
+		serve(s, w, r.WithContext(ctx))
+	}
+}
+
+// admit returns the session that a request names, and for how long its caller may use that.
+func (n *Node) admit(r *http.Request) (*session, time.Duration) {
+	id, _ := hex.DecodeString(r.PathValue("set"))
+	caller, ok := keyOf(r.TLS)
+	if !ok || len(id) != 32 {
+		return nil, 0
+	}
+	s := n.session([32]byte(id))
+	if s == nil || s.ctx.Err() != nil {
+		return nil, 0
+	}
+	// The hub may name this server to others before its own answer has arrived.
+	select {
+	case <-s.answered:
+	case <-s.ctx.Done():
+	}
+	g := s.grant.Load()
+	if g == nil {
+		return nil, 0
+	}
+	ticket, ok := peering.OpenTicket(r.Header.Get(ticketHeader), g.Signer)
+	if !ok || ticket.Swarm != g.own.Swarm || ticket.Holder != caller {
+		return nil, 0
+	}
+	return s, ticket.Left(g.hubTime())
+}
+
+func (s *session) serveOffers(w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	for sent := 0; ; {
+		batch, more := s.offers.since(sent)
+		sent += len(batch)
+		_ = control.SetWriteDeadline(time.Now().Add(peering.TicketLife + writeTime)) // it fails only if the write will
+		if _, err := w.Write(appendBatch(nil, batch)); err != nil || control.Flush() != nil {
+			return
+		}
+		select {
+		case <-more:
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+func (s *session) servePart(w http.ResponseWriter, r *http.Request) {
+	i, err := strconv.Atoi(r.PathValue("part"))
+	if err != nil || i < 0 || i >= s.set.Len() || !s.set.Has(i) {
+		http.NotFound(w, r)
+		return
+	}
+	defer s.turns.take(r.Context(), i)()
+	select {
+	case s.node.uploads <- struct{}{}:
+		defer func() { <-s.node.uploads }()
+	case <-r.Context().Done():
+		panic(http.ErrAbortHandler)
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTime)) // it fails only if the write will
+	out := &startedWriter{Writer: w}
+	if err := s.set.Read(i, out); err != nil && out.started {
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
+		http.NotFound(w, r)
+	}
+}
+
+type startedWriter struct {
+	io.Writer
+	started bool
+}
+
+func (w *startedWriter) Write(p []byte) (int, error) {
+	w.started = true
+	return w.Writer.Write(p)
+}
+
+// offers lists the parts that a session has, in the order in which they came.
+type offers struct {
+	mu     sync.Mutex
+	listed []bool
+	list   []int
+	more   chan struct{} // closed when the list grows
+}
+
+func (o *offers) add(parts ...int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, i := range parts {
+		if !o.listed[i] {
+			o.listed[i], o.list = true, append(o.list, i)
+			if o.more != nil {
+				close(o.more)
+				o.more = nil
+			}
+		}
+	}
+}
+
+func (o *offers) since(n int) (batch []int, more <-chan struct{}) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.more == nil {
+		o.more = make(chan struct{})
+	}
+	return o.list[n:], o.more
+}
