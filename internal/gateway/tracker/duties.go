@@ -11,7 +11,7 @@ const (
 	// A starved member takes a stripe over only once its holder has had it for a tenure. The tenure
 	// doubles with each takeover, so that a slow hub is not asked for the same parts again and again.
 	firstTenure   = time.Second
-	mostDoublings = 4
+	mostDoublings = 3
 	// excusedTenure is for a holder that says that it is waiting too. It may be lying.
 	excusedTenure = 30 * time.Second
 	// handover is how long a new tracker keeps stripes for those who held them under the last.
@@ -89,7 +89,7 @@ func (ps *posts[T]) claim(now time.Time, b bid[T]) peering.Stripes {
 func (s *swarm) duties(now time.Time, m *member, report peering.Report) (d peering.Duties) {
 	r := s.racks[m.rack]
 	open := peering.Duties{Import: peering.AllStripes, Hub: peering.AllStripes}
-	if report.Duties != nil && now.Sub(s.started) < handover {
+	if report.Duties != nil && now.Before(s.settled) {
 		open = *report.Duties
 	}
 	// An importer that is starved shows that the stripe is not reaching its rack. Anyone else shows

@@ -48,7 +48,7 @@ type Table struct {
 }
 
 type swarm struct {
-	started time.Time
+	settled time.Time // when stripes are no longer kept for their holders under the last tracker
 	members map[peering.Key]*member
 	racks   map[string]*rack
 	ring    rings[*rack]
@@ -117,8 +117,11 @@ func (t *Table) add(now time.Time, v Visit) *swarm {
 	}
 	s := t.swarms[v.Swarm]
 	if s == nil {
-		s = &swarm{started: now, members: map[peering.Key]*member{}, racks: map[string]*rack{}}
+		s = &swarm{members: map[peering.Key]*member{}, racks: map[string]*rack{}}
 		t.swarms[v.Swarm] = s
+		if v.Report.Duties != nil {
+			s.settled = now.Add(handover)
+		}
 	}
 	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now}
 	s.members[m.key] = m

@@ -15,7 +15,7 @@ func TestX(t *testing.T) {
 		"racks mixed": {servers: 1000, rackSize: 40, flaws: mixed, gatewayDies: 2 * time.Second},
 		"racks 4x4":   {servers: 16, rackSize: 4}, "racks of 1": {servers: 200, rackSize: 1},
 
-		"leave":   {servers: 500, stay: step},
+		"q 200 p100": {servers: 200, parts: 100, speed: .25}, "q 20 p100": {servers: 20, parts: 100, speed: .25}, "q 1000": {servers: 1000, speed: .25}, "q mixed": {servers: 500, speed: .25, flaws: mixed}, "leave": {servers: 500, stay: step},
 		"holds":   {servers: 500, holds: []float64{0, .5, .95}},
 		"slow":    {servers: 500, flaws: []flaw{slow}},
 		"killed":  {servers: 500, flaws: []flaw{killed}},

@@ -44,6 +44,7 @@ type scenario struct {
 	flaws          []flaw        // of a fifth of the servers
 	holds          []float64     // the shares of the parts that different servers start with
 	gatewayDies    time.Duration // the one with the tracker
+	speed          float64       // of every link, in 100 MB/s
 	hubSpeed       float64       // of a gateway, in links
 }
 
@@ -63,6 +64,7 @@ type server struct {
 	watchers    []watch
 	start, ends time.Duration
 	took        time.Duration
+	received    float64
 	started     bool
 	gone, woken bool
 }
@@ -117,7 +119,7 @@ func (w *world) after(d time.Duration, s *server, event func()) {
 }
 
 func (w *world) addServer(i int) {
-	s := &server{plan: plan.New(w.parts, w.rng.Uint64()), up: link{speed: perStep}, down: link{speed: perStep}}
+	s := &server{plan: plan.New(w.parts, w.rng.Uint64()), up: link{speed: perStep * w.speed}, down: link{speed: perStep * w.speed}}
 	binary.LittleEndian.PutUint32(s.Key[:], uint32(i))
 	binary.LittleEndian.PutUint64(s.Key[4:], w.rng.Uint64())
 	s.Addr = netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(i+1))
@@ -147,8 +149,9 @@ func (w *world) addServer(i int) {
 func simulate(sc scenario, seed uint64) result {
 	w := &world{scenario: sc, rng: rand.New(rand.NewPCG(seed, 1)), byFetch: map[*plan.Fetch]*flow{},
 		later: map[time.Duration][]func(){}, unfilled: sc.servers}
+	w.speed = cmp.Or(sc.speed, 1)
 	for range gateways {
-		w.hub = append(w.hub, link{speed: perStep * cmp.Or(sc.hubSpeed, 1)})
+		w.hub = append(w.hub, link{speed: perStep * w.speed * cmp.Or(sc.hubSpeed, 1)})
 	}
 	for i := range sc.servers {
 		w.addServer(i)
@@ -165,21 +168,21 @@ func simulate(sc scenario, seed uint64) result {
 		}
 		delete(w.later, w.now)
 		w.carry()
-		for i, s := range w.servers {
-			w.run(s, (int(w.now/step)+i)%10 == 0)
+		for _, s := range w.servers {
+			w.run(s, (w.now-s.start)/step%10 == 0)
 		}
 	}
-	var wanted, most int
+	var most int
 	for _, s := range w.servers {
-		wanted, most = wanted+len(s.wanted), max(most, len(s.wanted))
+		most = max(most, len(s.wanted))
 	}
 	for _, s := range w.servers {
 		if s.flaw != cutOff {
-			w.last = max(w.last, float64(s.took)/float64(time.Duration(most)*partTime))
+			w.last = max(w.last, w.speed*float64(s.took)/float64(time.Duration(most)*partTime))
+			w.received = max(w.received, s.received/float64(max(len(s.wanted), most/2)))
 		}
 	}
 	w.hubCopies /= float64(most)
-	w.received /= float64(wanted)
 	w.crossings /= float64(most * sc.servers / cmp.Or(sc.rackSize, sc.servers))
 	return w.result
 }
@@ -310,7 +313,7 @@ func (w *world) carry() {
 }
 
 func (w *world) deliver(f *flow) {
-	w.received += f.share
+	f.to.received += f.share
 	if f.from == nil {
 		w.hubCopies += f.share
 	}
