@@ -35,6 +35,10 @@ var cli struct {
 	Minio    minioCmd    `cmd:"" help:"Put and get bundle-sized objects on MinIO, with and without a slow node."`
 	Slow     slowCmd     `cmd:"" help:"Keep a changing share of a running cluster's hosts slow."`
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
+
+	Fleet      fleetCmd      `cmd:"" help:"Release a checkpoint with granary pull to one server, then to many, over capped links."`
+	FleetCrowd fleetCrowdCmd `cmd:"" hidden:""`
+	FleetLiar  fleetLiarCmd  `cmd:"" hidden:""`
 }
 
 func main() {
