@@ -37,7 +37,6 @@ var cli struct {
 	Generate generateCmd `cmd:"" help:"Write a checkpoint into a folder."`
 
 	Fleet      fleetCmd      `cmd:"" help:"Release a checkpoint with granary pull to one server, then to many, over capped links."`
-	Torrent    torrentCmd    `cmd:"" help:"The same with anacrolix/torrent, on parts in memory."`
 	FleetCrowd fleetCrowdCmd `cmd:"" hidden:""`
 	FleetLiar  fleetLiarCmd  `cmd:"" hidden:""`
 }
