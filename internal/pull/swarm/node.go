@@ -140,6 +140,9 @@ func (n *Node) Close() {
 	}
 	n.server.Close()
 	n.running.Wait()
+	if n.hub != n.cfg.Hub {
+		n.hub.HTTP.CloseIdleConnections()
+	}
 }
 
 // keyOf returns the key that the other end of a connection has proved to hold.

@@ -1,37 +1,67 @@
 package plan_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
 
-func TestX(t *testing.T) {
-	mixed := []flaw{slow, killed, lying}
-	for name, sc := range map[string]scenario{
-		"1": {servers: 1}, "2": {servers: 2}, "3": {servers: 3}, "8": {servers: 8}, "200": {servers: 200}, "2500": {servers: 2500},
-		"2500 p64": {servers: 2500, parts: 64}, "200 p64": {servers: 200, parts: 64}, "200 p12": {servers: 200, parts: 12}, "500 p2000": {servers: 500, parts: 2000},
-		"2500 mixed":  {servers: 2500, flaws: mixed, gatewayDies: 2 * time.Second},
-		"2500 racks":  {servers: 2500, rackSize: 40},
-		"racks mixed": {servers: 1000, rackSize: 40, flaws: mixed, gatewayDies: 2 * time.Second},
-		"racks 4x4":   {servers: 16, rackSize: 4}, "racks of 1": {servers: 200, rackSize: 1},
+// A set is 1 GB and links carry 100 MB/s, unless a scenario says otherwise.
+const usualParts = 250
 
-		"q 200 p100": {servers: 200, parts: 100, speed: .25}, "q 20 p100": {servers: 20, parts: 100, speed: .25}, "q 1000": {servers: 1000, speed: .25}, "q mixed": {servers: 500, speed: .25, flaws: mixed}, "leave": {servers: 500, stay: step},
-		"holds":   {servers: 500, holds: []float64{0, .5, .95}},
-		"slow":    {servers: 500, flaws: []flaw{slow}},
-		"killed":  {servers: 500, flaws: []flaw{killed}},
-		"frozen":  {servers: 500, flaws: []flaw{frozen}},
-		"lying":   {servers: 500, flaws: []flaw{lying}},
-		"walled":  {servers: 500, flaws: []flaw{walled}},
-		"cutoff":  {servers: 20, flaws: []flaw{cutOff}},
-		"hoarder": {servers: 500, flaws: []flaw{hoarder}},
-		"slowhub": {servers: 50, parts: 64, hubSpeed: .02},
+func TestSwarmsMeetTheGoals(t *testing.T) {
+	const disturbed = 1.5 * 1.25 // a calm swarm of 500 takes 1.25
+	for name, c := range map[string]struct {
+		scenario
+		hubCopies, last float64
+	}{
+		"alone":            {scenario{servers: 1}, 1.001, 1.01},
+		"two":              {scenario{servers: 2}, 1.2, 1.1},
+		"eight":            {scenario{servers: 8}, 1.5, 1.2},
+		"slow links":       {scenario{servers: 200, speed: .25}, 3, 1.5},
+		"racks":            {scenario{servers: 400, rackSize: 40}, 3, 1.5},
+		"racks of one":     {scenario{servers: 100, rackSize: 1}, 3, 1.5},
+		"old versions":     {scenario{servers: 300, holds: []float64{0, .5, .95}}, 1, 1.5},
+		"spread out":       {scenario{servers: 150, spread: 10 * time.Minute, stay: time.Minute}, 3, 1.5},
+		"leaving at once":  {scenario{servers: 300, stay: step}, 3, 1.5},
+		"slow":             {scenario{servers: 500, flaws: []flaw{slow}}, 3, disturbed},
+		"killed":           {scenario{servers: 500, flaws: []flaw{killed}}, 3, disturbed},
+		"frozen":           {scenario{servers: 500, flaws: []flaw{frozen}}, 3, disturbed},
+		"lying":            {scenario{servers: 500, flaws: []flaw{lying}}, 3, disturbed},
+		"behind firewalls": {scenario{servers: 500, flaws: []flaw{walled}}, 3, disturbed},
+		"four cut off":     {scenario{servers: 20, flaws: []flaw{cutOff}}, 3 + 4, 1.5},
+		"offering nothing": {scenario{servers: 500, flaws: []flaw{hoarder}}, 3, 3}, // only starving shows them
+		"a slow hub":       {scenario{servers: 50, parts: 64, hubSpeed: .02}, 3, 3 / (gateways * .02)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if sc.parts == 0 {
-				sc.parts = 250
+			c.parts = cmp.Or(c.parts, usualParts)
+			r := simulate(c.scenario, 1)
+			if t.Log(r); r.hubCopies > c.hubCopies || r.last > c.last || c.rackSize > 0 && r.crossings > 1.2 {
+				t.Errorf("want at most %v from the hub, %v for the last server, and 1.2 into a rack", c.hubCopies, c.last)
 			}
-			t.Log(name, ":", simulate(sc, 1))
 		})
+	}
+}
+
+func TestARelease(t *testing.T) {
+	t.Parallel()
+	sc := scenario{servers: 2500, parts: usualParts}
+	calm := simulate(sc, 1)
+	sc.flaws, sc.gatewayDies = []flaw{slow, killed, lying}, 2*time.Second
+	disturbed := simulate(sc, 1)
+	t.Logf("calm: %v\ndisturbed: %v", calm, disturbed)
+	if max(calm.hubCopies, disturbed.hubCopies) > 3 || calm.last > 1.5 || disturbed.last > 1.5*calm.last || max(calm.received, disturbed.received) > 1.1 {
+		t.Error("a goal is missed")
+	}
+	if calm.announces > sc.servers*sc.parts/10 {
+		t.Error("the tracker is called too often")
+	}
+}
+
+func TestASeedReplaysARun(t *testing.T) {
+	sc := scenario{servers: 40, parts: 64, rackSize: 10, flaws: []flaw{slow, killed, lying, frozen}}
+	if a, b := simulate(sc, 7), simulate(sc, 7); a != b {
+		t.Errorf("%v, then %v", a, b)
 	}
 }

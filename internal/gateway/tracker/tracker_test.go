@@ -1,0 +1,149 @@
+package tracker
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/peering"
+)
+
+var epoch = time.Unix(1e9, 0)
+
+func visit(i int) Visit {
+	v := Visit{Addr: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(i+1))}
+	binary.BigEndian.PutUint32(v.Key[:], uint32(i))
+	return v
+}
+
+func announce(t *testing.T, table *Table, at time.Duration, v Visit) peering.Orders {
+	t.Helper()
+	orders, err := table.Announce(epoch.Add(at), v)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return orders
+}
+
+func TestOnlyAConnectionOrATrustedProxyGivesAnAddress(t *testing.T) {
+	proxies := []netip.Prefix{netip.MustParsePrefix("192.0.2.0/28")}
+	for _, c := range []struct {
+		remote    string
+		forwarded []string
+		want      string
+	}{
+		{"198.51.100.7:1", nil, "198.51.100.7"},
+		{"[::ffff:198.51.100.7]:1", nil, "198.51.100.7"},
+		{"198.51.100.7:1", []string{"203.0.113.9"}, ""},
+		{"192.0.2.1:1", []string{"198.51.100.7"}, "198.51.100.7"},
+		{"192.0.2.1:1", []string{"198.51.100.7, 192.0.2.2"}, "198.51.100.7"},
+		{"192.0.2.1:1", []string{"203.0.113.9, 198.51.100.7"}, ""},
+		{"192.0.2.1:1", []string{"203.0.113.9", "198.51.100.7"}, ""},
+		{"192.0.2.1:1", []string{"not an address"}, ""},
+		{"192.0.2.1:1", []string{"0.0.0.0"}, ""},
+		{"[fe80::1%eth0]:1", nil, ""},
+	} {
+		got, hidden := clientAddr(&http.Request{RemoteAddr: c.remote, Header: http.Header{"X-Forwarded-For": c.forwarded}}, proxies)
+		if want, _ := netip.ParseAddr(c.want); got != want || (hidden == "") != want.IsValid() {
+			t.Errorf("%s for %q: got %v, %q", c.remote, c.forwarded, got, hidden)
+		}
+	}
+}
+
+func TestALoopbackAddressStaysOnItsMachine(t *testing.T) {
+	var table Table
+	first, remote, local := visit(0), visit(1), visit(2)
+	first.Addr, local.Addr, local.Local = netip.MustParseAddrPort("127.0.0.1:1234"), netip.AddrPort{}, true
+	announce(t, &table, 0, first)
+	if got := announce(t, &table, 0, local); len(got.Sources) != 1 || got.Import != 0 {
+		t.Errorf("a local server with no address got %+v", got)
+	}
+	if got := announce(t, &table, 0, remote).Sources; len(got) != 0 {
+		t.Errorf("a server elsewhere got %v", got)
+	}
+}
+
+func TestEachStripeHasOneFeederAndEachServerAsManyTakersAsSources(t *testing.T) {
+	const servers = 300
+	var table Table
+	for range 2 {
+		for i := range servers {
+			announce(t, &table, 0, visit(i))
+		}
+	}
+	var fed peering.Stripes
+	takers := map[peering.Key]int{}
+	for i := range servers {
+		orders := announce(t, &table, 0, visit(i))
+		if fed&orders.Hub != 0 || len(orders.Sources) != insideSources {
+			t.Errorf("server %d got %+v", i, orders)
+		}
+		fed |= orders.Hub
+		for _, s := range orders.Sources {
+			takers[s.Key]++
+		}
+	}
+	for i := range servers {
+		if n := takers[visit(i).Key]; n < insideSources-3 || n > insideSources+3 {
+			t.Errorf("server %d has %d takers", i, n)
+		}
+	}
+	if fed != peering.AllStripes {
+		t.Errorf("only %b are fed", fed)
+	}
+}
+
+func TestANewTrackerKeepsTheFeeders(t *testing.T) {
+	var table Table
+	for i, held := range []peering.Stripes{0, 0x00ff, 0xff00} {
+		v := visit(i)
+		v.Report.Duties = &peering.Duties{Import: held, Hub: held}
+		if got := announce(t, &table, 0, v).Duties; got != *v.Report.Duties {
+			t.Errorf("server %d held %b, and got %+v", i, held, got)
+		}
+	}
+}
+
+func TestOneServerHasOneVote(t *testing.T) {
+	var table Table
+	announce(t, &table, 0, visit(0))
+	v := visit(1)
+	v.Report.Avoid = slices.Repeat([]peering.Key{visit(0).Key}, peering.MaxListed)
+	for range 3 {
+		announce(t, &table, 0, v)
+	}
+	if got := table.swarms[v.Swarm].members[visit(0).Key].trust; got != -1 {
+		t.Errorf("trust is %d", got)
+	}
+}
+
+func TestStateIsBoundedAndExpires(t *testing.T) {
+	var table Table
+	join := func(i int, user catalog.UserID) error {
+		v := visit(i)
+		v.User = user
+		binary.BigEndian.PutUint32(v.Swarm[:], uint32(i/10))
+		_, err := table.Announce(epoch, v)
+		return err
+	}
+	for i := range maxMembers {
+		if i == maxPerUser && !errors.Is(join(i, 0), ErrFull) {
+			t.Fatal("one user took more than its share")
+		}
+		if err := join(i, catalog.UserID(i/maxPerUser)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !errors.Is(join(maxMembers, 2), ErrFull) || join(0, 0) != nil {
+		t.Error("a full table must refuse newcomers, and only them")
+	}
+	orders := announce(t, &table, longestGap+lateBy, visit(0))
+	if table.members != 1 || len(table.swarms) != 1 || len(table.byUser) != 1 || orders.Needy != 1 || orders.Hub != peering.AllStripes {
+		t.Errorf("%d members in %d swarms are left, and a newcomer got %+v", table.members, len(table.swarms), orders)
+	}
+}
