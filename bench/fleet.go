@@ -99,10 +99,6 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 			}
 			return times.quantile("", 1), err
 		}
-		// The first pull warms the gateways' caches.
-		if _, _, err := servers.run(ctx, []serverSpec{{}}, func() {}); err != nil {
-			return err
-		}
 		alone, err := measure("alone", []serverSpec{{}}, func() {})
 		if err != nil {
 			return err
@@ -145,6 +141,9 @@ func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *
 	p.files = cp.Files
 	if err == nil {
 		_, err = hub.drain()
+	}
+	if err == nil && hub.cluster != nil {
+		_, err = hub.cluster.Granary("warm", repo)
 	}
 	return p, newBytes, err
 }
