@@ -3,12 +3,14 @@ package hub
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
 )
 
 const commitTries = 4
@@ -22,12 +24,17 @@ func (c *call) commit() error {
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
+	large := body.worthPreparing()
+	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
+		return err
+	}
 	made, err := withFiles(c, body.cmd, body.sums())
 	if catalog.CodeOf(err) == files.FileMissing {
 		return api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
 	} else if err != nil {
 		return err
 	}
+	ingest.Index(c.Cluster, c.repo.ID, large)
 	page := c.url(c.repo.Path())
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {
@@ -57,8 +64,21 @@ func (b *commitBody) sums() (sums []catalog.SHA256) {
 	return sums
 }
 
+// prepareFrom is the size from which a file's commit is prepared. A smaller file has too few bundles to gain by it.
+const prepareFrom = 64 << 20
+
+// worthPreparing lists the commit's files that are that large, or are copies, whose size is not stated.
+func (b *commitBody) worthPreparing() (sums []catalog.SHA256) {
+	for _, change := range b.cmd.Changes {
+		if change.Kind == repos.Large && (change.Size < 0 || change.Size >= prepareFrom) {
+			sums = append(sums, change.SHA256)
+		}
+	}
+	return sums
+}
+
 // withFiles runs a command that commits files, and tries again after two kinds of refusal. It
-// stages bundles again if they are short of copies, and copies in missing files that the caller
+// strengthens bundles that are short of pieces, and copies in missing files that the caller
 // can read in other repositories.
 func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
 	for try, searched := 1, false; ; try++ {
@@ -67,6 +87,8 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 		switch code := catalog.CodeOf(err); {
 		case try == commitTries:
 			return out, err
+		case code == storage.NotDurable && try == 1:
+			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), withoutCopies(cmd, sums))
 		case code == storage.NotDurable:
 			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), sums)
 		case code == files.FileMissing && !searched:
@@ -79,4 +101,14 @@ func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (o
 			return out, cure
 		}
 	}
+}
+
+// withoutCopies keeps the files that a command uploads. Its copies seldom need strengthening.
+func withoutCopies(cmd any, sums []catalog.SHA256) []catalog.SHA256 {
+	commit, ok := cmd.(repos.MakeCommit)
+	if !ok {
+		return sums
+	}
+	commit.Changes = slices.DeleteFunc(slices.Clone(commit.Changes), func(c repos.Change) bool { return c.Size < 0 })
+	return (&commitBody{cmd: commit}).sums()
 }
