@@ -108,7 +108,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pullapi.New(auth, g.cache, store.Reader).Register(mux)
+	pullapi.New(auth, g.cache, store.Reader, int(heap/32)).Register(mux)
 	operators := admin.New(auth)
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)

@@ -1,4 +1,4 @@
-// Package pullapi serves `granary pull`: files' recipes, and the chunks that those name.
+// Package pullapi serves `granary pull`: files' recipes, the chunks that those name, and patches.
 //
 // Every request carries the caller's own token and is checked by itself, so a revocation holds at
 // once and any gateway can answer. A recipe depends on one file alone. It is therefore made once for
@@ -28,15 +28,16 @@ const keptRecipes = 16 << 20
 
 // Server is the pull API of one gateway.
 type Server struct {
-	auth   *api.Auth
-	cache  *cache.Cache
-	reader *fileread.Reader
-	kept   *answers.Cache
+	auth    *api.Auth
+	cache   *cache.Cache
+	reader  *fileread.Reader
+	kept    *answers.Cache
+	patches *patcher
 }
 
-// New returns a Server.
-func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader) *Server {
-	return &Server{auth, c, reader, answers.New(keptRecipes)}
+// New returns a Server, which keeps up to keptPatches bytes of the patches that it has made.
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, keptPatches int) *Server {
+	return &Server{auth, c, reader, answers.New(keptRecipes), newPatcher(reader, keptPatches)}
 }
 
 // Register adds the API to a gateway's public routes.
@@ -44,6 +45,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))
+	mux.Handle("GET "+Prefix+"/patch/{file}", s.route((*call).patch))
 }
 
 // call is a request by someone who may read the repository that it names.

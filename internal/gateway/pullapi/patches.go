@@ -1,0 +1,159 @@
+package pullapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog/files"
+	"granary/internal/fair"
+	"granary/internal/format/patch"
+	"granary/internal/gateway/answers"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
+	"granary/internal/parallel"
+)
+
+// patchTime bounds the making of a patch, which goes on if the caller who started it leaves.
+const patchTime = 30 * time.Second
+
+var (
+	errPatchBusy = &api.Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second, Message: "the gateway cannot make this patch now"}
+	patchesMade  = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_patches_made_total",
+		Help: "Patches that were computed for granary pull, and not found in the cache."})
+)
+
+// patcher makes patches on at most half of the cores. One user gets at most half of those.
+type patcher struct {
+	reader *fileread.Reader
+	cores  *fair.Pool
+	kept   *answers.Cache
+}
+
+func newPatcher(reader *fileread.Reader, keep int) *patcher {
+	return &patcher{reader, fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), answers.New(keep)}
+}
+
+// patch checks every file first, so a kept patch is out of reach once any of them is.
+func (c *call) patch() error {
+	req, err := patch.ParseRequest(c.Request.URL.Query())
+	if err != nil {
+		return api.Invalid("%v", err)
+	}
+	sum, err := api.ParseSHA256(c.Request.PathValue("file"))
+	if err != nil {
+		return err
+	}
+	target, err := c.file(c.repo.ID, sum)
+	if err != nil {
+		return err
+	}
+	bases := map[string]files.Located{}
+	for _, name := range req.Bases() {
+		if bases[name], err = c.readable(name); err != nil {
+			return err
+		}
+	}
+	var ranges []fileRange
+	at := 0
+	for _, s := range req {
+		ranges = append(ranges, fileRange{target, s.Offset, s.End(), req.Len() + at})
+		if s.Base != "" {
+			ranges = append(ranges, fileRange{bases[s.Base], s.BaseOffset, s.BaseOffset + int64(s.Len), at})
+		}
+		at += s.Len
+	}
+	for _, r := range ranges {
+		if r.to > r.file.Size {
+			return api.Invalid("a segment lies outside the file with SHA-256 %s", r.file.SHA256)
+		}
+	}
+	key := sha256.Sum256([]byte(sum.String() + req.Query()))
+	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID), string(key[:]), req, ranges)
+	if err != nil {
+		return err
+	}
+	return c.reply(wire)
+}
+
+// readable is held for a file that the caller cannot do without.
+func (c *call) readable(name string) (f files.Located, _ error) {
+	sum, err := api.ParseSHA256(name)
+	if err != nil {
+		return f, err
+	}
+	if f, err = c.held(sum); err == nil && f.Size == 0 {
+		err = api.Errorf(http.StatusGone, "no repository that you can read has the file with SHA-256 %s", sum)
+	}
+	return f, err
+}
+
+// fileRange is bytes [from, to) of a file, and where they go in a buffer that holds a patch's base and then its data.
+type fileRange struct {
+	file     files.Located
+	from, to int64
+	at       int
+}
+
+func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, ranges []fileRange) ([]byte, error) {
+	if wire, ok := p.kept.LookUp(key); ok {
+		return wire, memory.Use(ctx, int64(len(wire)))
+	}
+	// Reserving before joining others means that nobody waits for another user's memory.
+	used := map[string]files.Located{}
+	for _, r := range ranges {
+		used[r.file.SHA256.String()] = r.file
+	}
+	need := int64(2*req.Len() + patch.WorkMemory(req.Len()))
+	for _, f := range used {
+		need += fileread.TermsMemory([]files.Located{f})
+	}
+	if err := memory.Use(ctx, need); err != nil {
+		return nil, err
+	}
+	wire, err := p.kept.Get(key, func() ([]byte, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patchTime)
+		defer cancel()
+		wire, err := p.build(ctx, user, req, ranges)
+		if err != nil && ctx.Err() != nil || errors.Is(err, fair.ErrCrowded) {
+			err = errPatchBusy
+		}
+		return wire, err
+	})
+	memory.Done(ctx, need-int64(len(wire)))
+	memory.Trim(ctx)
+	return wire, err
+}
+
+// build waits for hosts first, and takes a core only when there is work for it.
+func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ranges []fileRange) ([]byte, error) {
+	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
+		l, err := p.reader.Layout(ctx, ranges[i].file)
+		if err != nil {
+			return err
+		}
+		return p.reader.Prefetch(ctx, l, ranges[i].from, ranges[i].to)
+	}); err != nil {
+		return nil, err
+	}
+	if err := p.cores.Acquire(ctx, user, 1); err != nil {
+		return nil, err
+	}
+	defer p.cores.Release(user, 1)
+	both := make([]byte, 2*req.Len())
+	for _, r := range ranges {
+		if err := p.reader.Read(ctx, bytes.NewBuffer(both[r.at:r.at]), r.file, r.from, r.to-r.from); err != nil {
+			return nil, err
+		}
+	}
+	patchesMade.Inc()
+	return bytes.Clone(patch.Encode(req, both[:req.Len()], both[req.Len():])), nil
+}
