@@ -231,7 +231,7 @@ func (j *job) makeFromParts(ctx context.Context, indexes []int) error {
 	if j.Fetcher != nil {
 		fetcher = j.Fetcher(j.rev.Commit)
 	}
-	received, err := set.Fill(ctx, fetcher)
+	received, err := set.Fill(ctx, j.withPatches(set, fetcher))
 	j.peers = received.Peers
 	j.local.Add(set.Local())
 	return err
