@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +64,9 @@ func (c *call) patch() error {
 			return err
 		}
 	}
+	if err := memory.Use(c.Request.Context(), fileread.TermsMemory(append(slices.Collect(maps.Values(bases)), target))); err != nil {
+		return err
+	}
 	var ranges []fileRange
 	at := 0
 	for _, s := range req {
@@ -103,22 +108,8 @@ type fileRange struct {
 	at       int
 }
 
+// get returns a patch. The caller who makes it pays for the memory and the core.
 func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, ranges []fileRange) ([]byte, error) {
-	if wire, ok := p.kept.LookUp(key); ok {
-		return wire, memory.Use(ctx, int64(len(wire)))
-	}
-	// Reserving before joining others means that nobody waits for another user's memory.
-	used := map[string]files.Located{}
-	for _, r := range ranges {
-		used[r.file.SHA256.String()] = r.file
-	}
-	need := int64(2*req.Len() + patch.WorkMemory(req.Len()))
-	for _, f := range used {
-		need += fileread.TermsMemory([]files.Located{f})
-	}
-	if err := memory.Use(ctx, need); err != nil {
-		return nil, err
-	}
 	wire, err := p.kept.Get(key, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patchTime)
 		defer cancel()
@@ -128,12 +119,14 @@ func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Re
 		}
 		return wire, err
 	})
-	memory.Done(ctx, need-int64(len(wire)))
-	memory.Trim(ctx)
-	return wire, err
+	if err != nil {
+		return nil, err
+	}
+	return wire, memory.Use(ctx, int64(len(wire)))
 }
 
-// build waits for hosts first, and takes a core only when there is work for it.
+// build waits for hosts, then for a core, and only then takes room for the data. So requests that
+// are queued leave their user's memory to its pushes and downloads.
 func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ranges []fileRange) ([]byte, error) {
 	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
 		l, err := p.reader.Layout(ctx, ranges[i].file)
@@ -148,6 +141,11 @@ func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ran
 		return nil, err
 	}
 	defer p.cores.Release(user, 1)
+	need := int64(2*req.Len() + patch.WorkMemory(req.Len()))
+	if err := memory.Use(ctx, need); err != nil {
+		return nil, err
+	}
+	defer memory.Done(ctx, need)
 	both := make([]byte, 2*req.Len())
 	for _, r := range ranges {
 		if err := p.reader.Read(ctx, bytes.NewBuffer(both[r.at:r.at]), r.file, r.from, r.to-r.from); err != nil {
