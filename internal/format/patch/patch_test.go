@@ -115,7 +115,9 @@ func fileOf(header string) []byte {
 	return slices.Concat(le.AppendUint64(nil, uint64(len(header))), []byte(header), make([]byte, 100))
 }
 
-func tensorsOf(file []byte) ([]Tensor, error) { return ReadTensors(bytes.NewReader(file), int64(len(file))) }
+func tensorsOf(file []byte) ([]Tensor, error) {
+	return ReadTensors(bytes.NewReader(file), int64(len(file)))
+}
 
 func entry(name, dtype string, elements, from, to int) string {
 	return fmt.Sprintf(`%q:{"dtype":%q,"shape":[%d],"data_offsets":[%d,%d]}`, name, dtype, elements, from, to)
