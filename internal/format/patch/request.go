@@ -97,12 +97,10 @@ func ParseRequest(query url.Values) (r Request, _ error) {
 	bases := strings.SplitN(","+query.Get("bases"), ",", MaxBases+2)
 	for _, text := range strings.SplitN(query.Get("segments"), ",", MaxSegments+1) {
 		var n [6]uint64
-		for i := range n {
-			field, err := text, error(nil)
-			if i < len(n)-1 {
-				field, text, _ = strings.Cut(text, "-")
-			}
-			if n[i], err = strconv.ParseUint(field, 10, 62); err != nil {
+		fields := strings.SplitN(text, "-", len(n))
+		for i, field := range fields {
+			var err error
+			if n[i], err = strconv.ParseUint(field, 10, 62); err != nil || len(fields) < len(n) {
 				return nil, malformed("a segment is six numbers")
 			}
 		}
