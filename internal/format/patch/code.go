@@ -40,6 +40,7 @@ type coder struct {
 	entropy fse.Scratch
 	room    []byte
 	streams [numStreams][]byte
+	taken   [numStreams]int // how much of each add has used
 }
 
 var coders pool.Of[coder]
@@ -157,6 +158,7 @@ func Decode(r Request, base, data, wire []byte) error {
 	c := coders.Get()
 	defer coders.Put(c)
 	c.layOut(r, base)
+	clear(c.taken[:])
 	rest := bytes.NewBuffer(wire[sumLen:])
 	for i, room := range c.streams {
 		n, err := binary.ReadUvarint(rest)
@@ -177,7 +179,7 @@ func Decode(r Request, base, data, wire []byte) error {
 			return malformed("it has too few far floats")
 		}
 	}
-	if rest.Len() > 0 || len(c.streams[farHigh]) > 0 {
+	if rest.Len() > 0 || c.taken[farHigh] < len(c.streams[farHigh]) {
 		return malformed("it has bytes left over")
 	}
 	return nil
@@ -208,9 +210,10 @@ func (c *coder) unpack(stream []byte, wire *bytes.Buffer) error {
 
 // add undoes subtract. It reports whether there were enough far floats.
 func (c *coder) add(base, data []byte, width int) bool {
-	take := func(stream int) (b byte) {
-		b, c.streams[stream] = c.streams[stream][0], c.streams[stream][1:]
-		return b
+	take := func(stream int) byte {
+		at := c.taken[stream]
+		c.taken[stream]++
+		return c.streams[stream][at]
 	}
 	if width == 1 {
 		for i := range data {
@@ -226,7 +229,7 @@ func (c *coder) add(base, data []byte, width int) bool {
 		old := le.Uint16(base[i:])
 		if code := uint16(take(int(exponent(old)))); code != far {
 			le.PutUint16(data[i:], rank(rank(old)+(code>>1^-(code&1))))
-		} else if len(c.streams[farHigh]) > 0 {
+		} else if c.taken[farHigh] < len(c.streams[farHigh]) {
 			data[i+1], data[i] = take(farHigh), take(farLow)
 		} else {
 			return false
