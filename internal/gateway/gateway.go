@@ -34,7 +34,7 @@ import (
 )
 
 // DefaultPlacementWait is the default of --placement-wait.
-const DefaultPlacementWait = 0 * time.Second
+const DefaultPlacementWait = 2 * time.Second
 
 // DropCache makes a gateway forget its cached data.
 const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"
@@ -98,7 +98,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
-	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
+	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache, Kept: reader.Kept,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
 	xet := xetapi.New(store)

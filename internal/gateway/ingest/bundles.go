@@ -5,19 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"time"
 
-	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
-	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
-	"granary/internal/parallel"
 )
 
 // PutBundle checks, stages and caches a bundle. See upload.Upload for received, and for the
@@ -49,39 +42,11 @@ func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, 
 	}
 }
 
-// restage gives bundles three staged copies again, so that a commit may rest on them.
-func (s *Store) restage(ctx context.Context, to upload.Target, short []storage.Bundle) error {
-	const atOnce = 8
-	return parallel.For(ctx, len(short), atOnce, func(ctx context.Context, i int) error {
-		ref := short[i].Ref
-		table, err := s.Cache.Table(ctx, ref)
-		if err != nil {
-			return err
-		}
-		return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
-			return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
-				body = body[copy(body, frames):]
-				return nil
-			})
-		})
-	})
-}
-
-// MakeDurable stages again those bundles of the repository's files that are
-// short of copies. Call it when a commit is refused with storage.NotDurable, then retry.
-func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
-	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
-			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
-		})
-		if err == nil {
-			err = s.restage(ctx, to, short)
-		}
-		if err != nil {
-			return err
-		}
+func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
+	for _, b := range bundles {
+		refs = append(refs, b.Ref)
 	}
-	return nil
+	return refs
 }
 
 func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {
@@ -91,35 +56,4 @@ func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {
 		}
 	}
 	return short
-}
-
-func unplaced(bundles map[xet.Hash]storage.Bundle) (hashes []xet.Hash) {
-	for hash, b := range bundles {
-		if !b.Placed {
-			hashes = append(hashes, hash)
-		}
-	}
-	return hashes
-}
-
-// awaitPlacement returns a channel that closes once the bundles are on the
-// hosts or PlacementWait has passed. Staging keeps them safe either way.
-func (s *Store) awaitPlacement(ctx context.Context, hashes []xet.Hash) <-chan struct{} {
-	const pollEvery = 25 * time.Millisecond
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		ctx, cancel := context.WithTimeout(ctx, s.PlacementWait)
-		defer cancel()
-		for len(hashes) > 0 && ctx.Err() == nil {
-			batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
-			found, err := remote.Read(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
-			if err == nil && !slices.ContainsFunc(found, func(b storage.Bundle) bool { return !b.Placed }) {
-				hashes = hashes[len(batch):]
-				continue
-			}
-			clock.Sleep(ctx, pollEvery)
-		}
-	}()
-	return done
 }

@@ -51,13 +51,10 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		stageSeconds.WithLabelValues(stage).Observe(time.Since(since).Seconds())
 		since = time.Now()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	bundles, err := s.lookUp(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	placed := s.awaitPlacement(ctx, unplaced(bundles))
 	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
 	if err != nil {
 		return err
@@ -66,7 +63,8 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Hasher.Sum(gctx, to, files) })
-	g.Go(func() error { return s.restage(gctx, to, weak(bundles)) })
+	g.Go(func() error { s.announce(gctx, to.User, refsOf(bundles)); return nil })
+	g.Go(func() error { return s.strengthen(gctx, to, weak(bundles)) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
@@ -81,8 +79,6 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 		return err
 	}
 	stageDone("record")
-	<-placed
-	stageDone("placement")
 	return nil
 }
 

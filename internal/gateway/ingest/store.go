@@ -3,7 +3,7 @@
 // A Xet client sends bundles and then a manifest, which is checked against them (manifest.go). Other
 // clients send a file whole or in parts, and the hub chunks it (put.go). Either way a file is
 // recorded in the catalog only after the hub has computed its SHA-256 from the bytes (record.go).
-// Bundles that are short of copies are staged again, so that a commit can rest on them (bundles.go).
+// Bundles that lack shards are topped up, so that a commit can rest on them (durable.go).
 package ingest
 
 import (
@@ -17,6 +17,7 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
+	"granary/internal/kept"
 	"granary/internal/rpc"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	Cluster *remote.Client
 	Staging *upload.Writer
 	Cache   *cache.Cache
+	Kept    *kept.Client
 	Secret  rpc.Secret
 	// CacheSize is the size of Cache, which limits how much is read ahead.
 	CacheSize int64
@@ -52,9 +54,12 @@ type Store struct {
 func New(cfg Config) *Store {
 	reader := fileread.New(cfg.Cache, cfg.CacheSize)
 	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
-	return &Store{cfg, reader, finder, filehash.New(filehash.Config{
-		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
-	})}
+	s := &Store{Config: cfg, Reader: reader, Dedup: finder}
+	s.Hasher = filehash.New(filehash.Config{
+		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, Kept: cfg.Kept, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
+		BuildsOn: s.announce,
+	})
+	return s
 }
 
 func invalid(format string, args ...any) error {

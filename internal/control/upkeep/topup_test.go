@@ -1,0 +1,117 @@
+package upkeep
+
+import (
+	"slices"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/must"
+)
+
+func repairsOf(from, to uint64) (tasks []*task) {
+	for gen := from; gen <= to; gen++ {
+		t := newTask(leaderapi.Repair, gen)
+		t.rank, t.traffic = storage.Shards-1-storage.ShardsNeeded, 1<<40
+		tasks = append(tasks, t)
+	}
+	return tasks
+}
+
+func TestTopUpsPassRepairsAndSpendNoBudget(t *testing.T) {
+	q := queueOf(1)
+	q.replace(leaderapi.Repair, repairsOf(1, 20))
+	q.assign(roomy(), epoch) // the first repair uses up the budget
+	pending, stuck := q.want(1, slices.Concat(repairsOf(1, 1), repairsOf(19, 21)), epoch)
+	q.replace(leaderapi.Repair, nil) // a census does not undo it
+	q.assign(roomy(), epoch)
+	if want := []uint64{1, 19, 20, 21}; !slices.Equal(q.gens(1), want) || !slices.Equal(pending, want) || stuck != nil {
+		t.Fatalf("%v run, %v are pending and %v are stuck", q.gens(1), pending, stuck)
+	}
+}
+
+func TestASmallPushPassesALargeOne(t *testing.T) {
+	q := queueOf(1)
+	q.want(1, repairsOf(1, 100), epoch)
+	q.assign(roomy(), epoch)
+	q.want(2, repairsOf(201, 203), epoch)
+	for _, running := range q.workers[1].tasks {
+		q.end(running, running.ID)
+	}
+	if q.assign(roomy(), epoch); !slices.Equal(q.gens(1), []uint64{8, 9, 10, 11, 201, 202, 203}) {
+		t.Fatalf("%v run", q.gens(1))
+	}
+}
+
+func TestATopUpThatKeepsFailingIsStuck(t *testing.T) {
+	q := queueOf(1)
+	for try := range topUpTries {
+		now := at(float64(try))
+		if _, stuck := q.want(1, repairsOf(1, 1), now); stuck != nil {
+			t.Fatalf("it is stuck after %d failures", try)
+		}
+		q.assign(roomy(), now)
+		failed := q.unique[taskKey{leaderapi.Repair, 1}]
+		q.end(failed, failed.ID)
+		q.retry(failed, repairsOf(1, 1)[0], 1, false, now)
+	}
+	if pending, stuck := q.want(1, repairsOf(1, 1), at(topUpTries-1)); pending != nil || len(stuck) != 1 {
+		t.Fatalf("%v are pending and %v are stuck", pending, stuck)
+	}
+}
+
+func TestPushedBundlesAreRepairedAfterUrgentOnesAndBeforeTheRest(t *testing.T) {
+	q := queueOf(1)
+	q.pushed.Add(9, struct{}{})
+	q.offer(repairsOf(9, 9)[0])
+	census := repairsOf(1, 3)
+	census[1].rank, census[2].rank = urgentRank+3, urgentRank
+	q.replace(leaderapi.Repair, census)
+	slices.SortFunc(q.waiting[leaderapi.Repair], byUrgency)
+	var order []uint64
+	for _, waiting := range q.waiting[leaderapi.Repair] {
+		order = append(order, waiting.Gen)
+	}
+	if !slices.Equal(order, []uint64{3, 9, 2, 1}) {
+		t.Fatalf("the order is %v", order)
+	}
+}
+
+func TestLeaderTopsUpWhatAPushLacksAndRemembersTheRest(t *testing.T) {
+	r := newRig(t, 36, 1)
+	// on places a bundle on host 4, and on the 29 that follow another.
+	on := func(after catalog.NodeID) uint64 {
+		return r.place(func(i int) catalog.NodeID {
+			if i == 0 {
+				return 4
+			}
+			return after + catalog.NodeID(i)
+		})[0].Gen
+	}
+	lose := func(from, to catalog.NodeID) {
+		for id := from; id <= to; id++ {
+			must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: []catalog.NodeID{id}}))
+		}
+		must.Do(r.refresh())
+	}
+	weak, whole, cold := on(4), on(6), on(6)
+	early := r.pushedRepairs()
+	r.hear(0)
+	lose(5, 5)
+	got := must.Get(r.topUp(r.ctx, leaderapi.TopUp{User: 1, Gens: []uint64{weak, whole}}))
+	if must.Do(early()); !slices.Equal(got.Pending, []uint64{weak}) || got.Stuck != nil || len(r.queue.waiting[topUps]) != 1 || len(r.queue.unique) != 1 {
+		t.Fatalf("the answer is %+v, and %d tasks wait", got, len(r.queue.unique))
+	}
+
+	lose(35, 35)
+	if must.Do(early()); r.queue.unique[taskKey{leaderapi.Repair, whole}] == nil || r.queue.unique[taskKey{leaderapi.Repair, cold}] != nil {
+		t.Error("only the pushed bundle should be queued before a census")
+	}
+
+	lose(6, 14) // which leaves fewer than 30 hosts
+	if got := must.Get(r.topUp(r.ctx, leaderapi.TopUp{User: 1, Gens: []uint64{weak}, Wait: true})); len(got.Stuck) != 1 {
+		t.Errorf("the answer is %+v", got)
+	}
+}
