@@ -113,7 +113,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pulls := pullapi.New(auth, g.cache, store.Reader)
+	pulls := pullapi.New(auth, g.cache, store.Reader, int(heap/32))
 	pulls.Register(mux)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)

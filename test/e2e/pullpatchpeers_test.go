@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"granary/internal/format/recipe"
+	"granary/test/cluster"
+)
+
+func TestPatchesPassBetweenPeers(t *testing.T) {
+	c := start(t, trustLoopback)
+	w := newMaster(1, 12)
+	old, files := w.saved(t, 1), w.tuned(2).saved(t, 1)
+	old.publish(t, c, repo)
+	var servers []puller
+	var held string
+	for range 3 {
+		servers = append(servers, newPuller(t, c, cluster.Current))
+		held = servers[len(servers)-1].pull(old, anyAmount, repo, "--no-peers").Path
+	}
+	flipByte(t, filepath.Join(held, onlyShard), 9*mib)
+	files.publish(t, c, repo)
+
+	var namedBase atomic.Bool
+	first := servers[0].through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if a, ok := announceIn(r); ok && slices.Contains(a.Files, fmt.Sprintf("%x", sha256.Sum256(old[onlyShard]))) {
+			namedBase.Store(true)
+		}
+		hub.ServeHTTP(w, r)
+	})
+	size := files.size()
+	if got := first.stay().has(files); got.Hub > size/5 || !namedBase.Load() {
+		t.Errorf("the first server received %+v; its ticket covers the base: %v", got, namedBase.Load())
+	}
+	if got := servers[1].stay().has(files); got.Hub > 4*onlyLists || got.Peers > size/5 {
+		t.Errorf("the second server received %+v, want patches from the first", got)
+	}
+	if got := servers[2].stay().has(files); got.Hub > recipe.MaxPartLen/4 || got.Peers > size/5+recipe.MaxPartLen {
+		t.Errorf("the server with an altered base received %+v, want patches and one plain part from peers", got)
+	}
+	newPuller(t, c, cluster.Current).stay().hasFromPeers(files)
+}
