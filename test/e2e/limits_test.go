@@ -273,7 +273,7 @@ func manyPartFiles(cas sender, files, bundles int) (lines []string) {
 			manifest[n].Terms, content = append(manifest[n].Terms, terms[i]), append(content, chunks[i]...)
 		}
 		manifest[n].Hash = tree.FileHash()
-		lines = append(lines, fmt.Sprintf(`{"key":"lfsFile","value":{"path":"weights-%d.bin","oid":"%x"}}`+"\n", n, sha256.Sum256(content)))
+		lines = append(lines, fmt.Sprintf(`{"key":"lfsFile","value":{"path":"weights-%d.bin","oid":"%x","size":%d}}`+"\n", n, sha256.Sum256(content), len(content)))
 	}
 	cas.expect(http.StatusOK, "POST /v1/shards", string(xet.AppendManifest(nil, manifest, nil)))
 	return lines

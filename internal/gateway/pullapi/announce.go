@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"granary/internal/gateway/api"
 	"granary/internal/gateway/tracker"
 	"granary/internal/parallel"
 )
@@ -19,14 +18,7 @@ func (s *Server) Track(mux *http.ServeMux, t *tracker.Tracker) {
 // mayRead refuses unless each file is in some repository that the caller can read.
 func (c *call) mayRead(files []string) error {
 	return parallel.For(c.Request.Context(), len(files), filesAtOnce, func(_ context.Context, i int) error {
-		sum, err := api.ParseSHA256(files[i])
-		if err != nil {
-			return err
-		}
-		f, err := c.held(sum)
-		if err == nil && f.Size == 0 {
-			return api.Errorf(http.StatusGone, "no repository that you can read has the file with SHA-256 %s", sum)
-		}
+		_, err := c.readable(files[i])
 		return err
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,9 +29,10 @@ type local struct {
 	area
 	repo      string
 	hasCommit func(context.Context, string) (bool, error)
-	notes     map[string]note // by the file's path
-	stale     []string
-	inTheWay  []string // folders where files will be, which hold only stale files
+	notes     map[string]note        // by the file's path
+	unsettled []placed               // what interrupted pulls may have left without a note
+	stale     map[string]fs.FileInfo // by path, as each was when it was hashed
+	inTheWay  []string               // folders where files will be, which hold only stale files
 }
 
 // note is what a download recorded about a file that has not been changed since.
@@ -100,44 +100,12 @@ func (l *local) pulled(commit string) string {
 	return path.Join(l.work, "commits", strings.ReplaceAll(l.repo, "/", "--")+"--"+commit)
 }
 
-// findStale finds the files that came from another commit of this repository, have not been changed
-// since, and are not in the revision. Left beside it, an old shard or index could be loaded with it.
-func (l *local) findStale(ctx context.Context, rev Revision) error {
-	listed, ours := map[string]bool{}, map[string]bool{}
-	for _, e := range rev.All {
-		listed[e.Path] = true
-	}
-	for name, n := range l.notes {
-		if listed[name] {
-			continue
-		}
-		if _, known := ours[n.commit]; !known {
-			_, err := l.root.Lstat(l.pulled(n.commit))
-			if ours[n.commit] = err == nil; err != nil {
-				if ours[n.commit], err = l.hasCommit(ctx, n.commit); err != nil {
-					return err
-				}
-			}
-		}
-		if ours[n.commit] {
-			l.stale = append(l.stale, name)
-		}
-	}
-	slices.Sort(l.stale)
-	return nil
-}
-
-func (l *local) isStale(name string) bool {
-	_, found := slices.BinarySearch(l.stale, name)
-	return found
-}
-
 // checkRoom refuses files that could not be renamed into place, before any is.
 func (l *local) checkRoom(names []string) error {
 	gone := map[string]bool{} // stale files where folders will be
 	for _, dir := range foldersOf(names) {
 		info, err := l.root.Lstat(dir)
-		if gone[dir] = gone[path.Dir(dir)] || l.isStale(dir); gone[dir] || errors.Is(err, fs.ErrNotExist) {
+		if gone[dir] = gone[path.Dir(dir)] || l.stale[dir] != nil; gone[dir] || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err != nil || !info.IsDir() {
@@ -152,7 +120,7 @@ func (l *local) checkRoom(names []string) error {
 			if err := fs.WalkDir(l.root.FS(), name, func(at string, d fs.DirEntry, err error) error {
 				if err == nil && d.IsDir() {
 					l.inTheWay = append(l.inTheWay, at)
-				} else if err == nil && !l.isStale(at) {
+				} else if err == nil && l.stale[at] == nil {
 					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.outside(at))
 				}
 				return err
@@ -217,7 +185,7 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (st
 	}
 	l.prune(l.recipe(""), keep)
 	l.prune(path.Dir(l.pulled(rev.Commit)), keep)
-	return l.dir, nil
+	return l.dir, l.root.Remove(l.intentPath())
 }
 
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
@@ -227,20 +195,6 @@ func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Targ
 			return err
 		}
 	}
-	return cmp.Or(l.replace(ctx, l.pulled(rev.Commit), nil), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
+	return cmp.Or(l.recordIntent(ctx, targets), l.replace(ctx, l.pulled(rev.Commit), nil), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
 		l.replace(ctx, bookkeeping+"/trees/"+rev.Commit+".json", treeJSON(rev.All)))
-}
-
-// removeStale removes the stale files and their notes, and any folders where files will be.
-func (l *local) removeStale() error {
-	for _, name := range l.stale {
-		if err := cmp.Or(l.root.Remove(name), l.root.Remove(notePath(name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		delete(l.notes, name)
-	}
-	for _, dir := range slices.Backward(slices.Sorted(slices.Values(append(foldersOf(l.stale), l.inTheWay...)))) {
-		_ = l.root.Remove(dir) // it goes only if it is empty
-	}
-	return nil
 }

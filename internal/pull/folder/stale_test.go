@@ -1,0 +1,54 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/must"
+	"granary/internal/pull/hubcall"
+)
+
+// publish puts a commit in dir whose files hold their own names. It does not stage the one named by unstaged.
+func publish(t *testing.T, dir, commit, unstaged string, names ...string) error {
+	rev := Revision{Commit: strings.Repeat(commit, 40)}
+	for _, name := range names {
+		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(name)), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(name)))})
+	}
+	rev.Chosen = rev.All
+	f := Local(dir, "a/b", nil)
+	defer f.Close()
+	must.Do(f.Lock(t.Context(), nil))
+	targets := must.Get(f.Plan(t.Context(), rev))
+	for _, target := range targets {
+		if target.Path != unstaged {
+			must.Do(os.WriteFile(target.Staged, []byte(target.Path), 0o600))
+		}
+	}
+	_, err := f.Publish(t.Context(), rev, targets)
+	return err
+}
+
+func TestOnlyWhatAPullPutThereIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(publish(t, dir, "1", "", "old", "own"))
+	own := filepath.Join(dir, "own")
+	must.Do(os.WriteFile(own, []byte("new"), 0o600))
+	must.Do(os.Chtimes(own, time.Time{}, time.Now().Add(-time.Hour)))
+	if publish(t, dir, "2", "never", "old", "own-2", "moved", "never") == nil {
+		t.Fatal("the second pull did not stop among its renames")
+	}
+	must.Get(os.Stat(filepath.Join(dir, "moved")))
+	must.Do(publish(t, dir, "3", "", "last"))
+	var left []string
+	for _, e := range must.Get(os.ReadDir(dir)) {
+		left = append(left, e.Name())
+	}
+	if got := strings.Join(left, " "); got != ".cache last own" {
+		t.Errorf("the folder holds %s", got)
+	}
+}
