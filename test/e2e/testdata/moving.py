@@ -9,16 +9,24 @@ import os
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import huggingface_hub
-from huggingface_hub import CommitOperationAdd, HfApi, HfFileSystem, file_download, hf_hub_download, snapshot_download
+from huggingface_hub import (
+    CommitOperationAdd,
+    HfApi,
+    HfFileSystem,
+    file_download,
+    hf_hub_download,
+    snapshot_download,
+)
 from huggingface_hub.utils import HfHubHTTPError
 
 repo, xet = sys.argv[1], sys.argv[2] == "xet"
 version = huggingface_hub.__version__
 api = HfApi()
 SIZES = {"config.json": 64, "weights.bin": 300_000}
-contents = {}  # of each commit
+contents: dict[str, dict[str, bytes]] = {}  # of each commit
 
 
 def commit(revision="main", **options):
@@ -61,7 +69,8 @@ file_download._download_to_tmp_and_move = delayed_fetch
 
 
 def download(name, revision="main", place="cache_dir"):
-    return read(hf_hub_download(repo, name, revision=revision, **{place: tempfile.mkdtemp()}))
+    options: dict[str, Any] = {place: tempfile.mkdtemp()}
+    return read(hf_hub_download(repo, name, revision=revision, **options))
 
 
 def check_move(name, revision, place, move):
@@ -72,7 +81,7 @@ def check_move(name, revision, place, move):
     between.append(move)
     try:
         got = download(name, revision, place)
-    except Exception as e:
+    except Exception as e:  # noqa: BLE001 - each client release fails with its own types
         # Only 1.32 hides that it will fetch a large file without Xet. A recreated repository has lost the commit.
         assert move is recreate or (version.startswith("1.") and not xet and "412" in str(e)), (name, revision, e)
     else:

@@ -8,6 +8,7 @@ import os
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import huggingface_hub
 from huggingface_hub import HfApi, hf_hub_download, snapshot_download
@@ -24,7 +25,7 @@ def read(*path):
 
 def download(whole, place, revision=lambda: "main"):
     """Returns a download that has been run once, into a folder of its own."""
-    options = {place: tempfile.mkdtemp()}
+    options: dict[str, Any] = {place: tempfile.mkdtemp()}
 
     def run():
         if whole:
@@ -58,7 +59,7 @@ if outcome != "fail downloads":
 def verdict(check):
     try:
         return "succeed" if check() else "an old or false answer"
-    except Exception as e:
+    except Exception as e:  # noqa: BLE001 - each client release fails with its own types
         print(repr(e)[:300], file=sys.stderr)
         return "fail"
 
