@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/format/peering"
@@ -52,6 +53,8 @@ type Node struct {
 	server  *http.Server
 	uploads chan struct{}
 	running sync.WaitGroup
+
+	received atomic.Int64
 
 	mu       sync.Mutex
 	sessions map[[32]byte]*session
@@ -88,6 +91,9 @@ func (n *Node) Fetch(ctx context.Context, set parts.Set) (parts.Received, error)
 	}
 	return s.fetch(ctx)
 }
+
+// Received is the number of bytes that peers have sent so far.
+func (n *Node) Received() int64 { return n.received.Load() }
 
 func (n *Node) session(id [32]byte) *session {
 	n.mu.Lock()

@@ -243,6 +243,7 @@ func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, err
 	defer wires.Put(buffer)
 	err := l.part(ctx, part, buffer)
 	s.peers.Add(int64(buffer.Len()))
+	s.node.received.Add(int64(buffer.Len()))
 	switch {
 	case errors.Is(err, errLacking):
 		return plan.Lacking, nil
