@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ type pullCmd struct {
 	Include  []string  `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
 	Exclude  []string  `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
 	Peers    peerFlags `embed:""`
+	Name     string    `placeholder:"NAME" help:"What 'granary status' calls this server (default: its host name)."`
 	Follow   bool      `help:"Keep running, and pull again whenever the revision moves."`
 	JSON     bool      `help:"Print a line of JSON for each pull."`
 }
@@ -40,14 +42,17 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	p := &pull.Puller{Hub: hub, Revision: c.Revision, CacheDir: cacheDir, LocalDir: c.LocalDir, Include: c.Include, Exclude: c.Exclude,
 		Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }, Watch: watchPull}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
+	host, _ := os.Hostname() // a server needs no name
+	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.Rack, Follows: c.Follow}
 	if !c.Peers.NoPeers {
 		node, err := c.Peers.join(p)
 		if err != nil {
 			return err
 		}
 		defer node.Close()
-		release = node.Release
+		release, server.FromPeers = node.Release, node.Received
 	}
+	defer p.Report(server)()
 	result, err := p.Pull(ctx)
 	if err != nil {
 		return errors.New(printable(err.Error()))

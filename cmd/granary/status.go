@@ -11,14 +11,15 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
+	"granary/internal/gateway/rollout"
 )
 
 func init() {
 	addCommand(operating, "status", "Say whether the data is safe, and what is slow.", &statusCmd{})
 }
 
-// mostNotes keeps the status to about one screen.
-const mostNotes = 15
+// These keep the status to about one screen.
+const mostNotes, mostReleases = 15, 3
 
 type statusCmd struct{ report }
 
@@ -33,6 +34,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		t.row()
 		printData(t, st)
 		printNodes(t, st)
+		printReleases(t, st.Releases)
 	})
 }
 
@@ -139,5 +141,20 @@ func printNodes(t *table, st admin.Status) {
 	}
 	if len(notes) > mostNotes {
 		t.row(fmt.Sprintf("and %d more: see 'granary nodes'", len(notes)-mostNotes))
+	}
+}
+
+func printReleases(t *table, releases []rollout.Release) {
+	for _, r := range releases[:min(len(releases), mostReleases)] {
+		t.row()
+		t.row(fmt.Sprintf("Pulls of %s at %.7s by %s, since %s", r.Repo, r.Commit, cmp.Or(r.User, "callers with no token"), when(r.Started)))
+		t.row(fmt.Sprintf("  %s; %s from the hub, %s from peers", r.Counts(), size(r.HubBytes), size(r.PeerBytes)))
+		for _, s := range r.Stragglers {
+			t.row("  "+s.Name, cmp.Or(s.Rack, "-"), s.Note())
+		}
+	}
+	if len(releases) > mostReleases {
+		t.row()
+		t.row("More commits were pulled: see the status page, or --json")
 	}
 }

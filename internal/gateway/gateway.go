@@ -27,6 +27,7 @@ import (
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/pullapi"
+	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -83,6 +84,7 @@ type Gateway struct {
 	cache   *cache.Cache
 	files   *ingest.Store
 	tracker *tracker.Tracker
+	board   *rollout.Board
 
 	joined     context.Context // done once the gateway has joined
 	markJoined func()
@@ -91,7 +93,7 @@ type Gateway struct {
 // New opens the gateway's folder.
 func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.BootID = rand.Uint64() | 1
-	g = &Gateway{cfg: cfg}
+	g = &Gateway{cfg: cfg, board: rollout.New()}
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
@@ -117,7 +119,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	pulls.Register(mux)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
+	pulls.Watch(mux, g.board)
 	operators := admin.New(auth)
+	operators.Releases = g.board.Releases
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
@@ -148,6 +152,7 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
+	g.board.Register(mux)
 	g.files.Hasher.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
@@ -168,5 +173,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
+	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
 	return group.Wait()
 }

@@ -46,7 +46,8 @@ func observe(next http.Handler) http.Handler {
 			requestSeconds.WithLabelValues(route(r, status), strconv.Itoa(status)).Observe(took.Seconds())
 			sentBytes.Add(float64(rec.sent))
 			level := slog.LevelInfo
-			if (r.Method == http.MethodGet || r.Method == http.MethodHead) && status != 0 && status < 500 {
+			// Nothing under /api/pull is a change, and a fleet posts there hundreds of times a second.
+			if (r.Method == http.MethodGet || r.Method == http.MethodHead || strings.HasPrefix(r.URL.Path, "/api/pull/")) && status != 0 && status < 500 {
 				level = slog.LevelDebug
 			}
 			slog.LogAttrs(r.Context(), level, "request", slog.String("request", id), slog.String("client", r.RemoteAddr),

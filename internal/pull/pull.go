@@ -38,6 +38,8 @@ type Puller struct {
 	Say func(message string)
 	// Watch, if set, is called when work on files begins. What it returns is called when that ends.
 	Watch func(*Progress) (stop func())
+
+	reporter *reporter // nil unless Report was called
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -69,16 +71,21 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 	}
 	before := p.Hub.Received()
 	// Asking first means that a wrong name or token leaves nothing behind.
-	if _, err := p.commit(ctx); err != nil {
+	commit, err := p.commit(ctx)
+	if err != nil {
 		return out, err
 	}
 	const tries = 3
 	for range tries {
-		if out, err = p.attempt(ctx); !hubcall.StoredAnew(err) {
+		if out, err = p.attempt(ctx, before); !hubcall.StoredAnew(err) {
 			break
 		}
 	}
 	out.Bytes.Hub = p.Hub.Received() - before
+	if out.Commit == "" { // it failed before it had the folder
+		p.reporter.begin(commit, &Progress{}, before)
+	}
+	p.reporter.end(out.Bytes, err)
 	return out, err
 }
 
@@ -121,7 +128,8 @@ type job struct {
 	local    atomic.Int64
 }
 
-func (p *Puller) attempt(ctx context.Context) (out Result, err error) {
+// attempt is given what the hub had sent when the pull began.
+func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err error) {
 	j := &job{Puller: p, rev: folder.Revision{Name: p.Revision}, recipes: map[string]recipe.Recipe{}}
 	if j.folder, err = p.destination(); err != nil {
 		return out, err
@@ -133,6 +141,11 @@ func (p *Puller) attempt(ctx context.Context) (out Result, err error) {
 	if p.Watch != nil {
 		defer p.Watch(&j.progress)()
 	}
+	// The commit is found under the lock, so a pull never puts an older one in place of another pull's.
+	if j.rev.Commit, err = j.commit(ctx); err != nil {
+		return out, err
+	}
+	p.reporter.begin(j.rev.Commit, &j.progress, before)
 	dir, err := j.run(ctx)
 	if assemble.DiskFull(err) {
 		j.folder.Discard()
@@ -142,10 +155,6 @@ func (p *Puller) attempt(ctx context.Context) (out Result, err error) {
 }
 
 func (j *job) run(ctx context.Context) (dir string, err error) {
-	// The commit is found under the lock, so a pull never puts an older one in place of another pull's.
-	if j.rev.Commit, err = j.commit(ctx); err != nil {
-		return "", err
-	}
 	if j.rev.All, err = j.Hub.Files(ctx, j.rev.Commit); err != nil {
 		return "", err
 	}

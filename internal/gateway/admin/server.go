@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/control/consensus"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/rollout"
 	"granary/internal/rpc"
 )
 
@@ -18,6 +19,9 @@ const leaderWait = 15 * time.Second
 
 // Server serves every path under Prefix.
 type Server struct {
+	// Releases, if set, gives the status its pulls.
+	Releases func() []rollout.Release
+
 	auth    *api.Auth
 	cluster *remote.Client
 	mux     *http.ServeMux

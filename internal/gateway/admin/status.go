@@ -16,6 +16,7 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/cache"
+	"granary/internal/gateway/rollout"
 	"granary/internal/shardio"
 )
 
@@ -35,6 +36,7 @@ type Status struct {
 	Controls  []consensus.Member `json:"controls"`
 	Cache     cache.Stats        `json:"cache"`      // summed over the live gateways
 	SlowHosts []SlowHost         `json:"slow_hosts"` // the worst first
+	Releases  []rollout.Release  `json:"releases"`
 }
 
 // SlowHost is a host that stagers or gateways avoid, as measured by the node that finds it
@@ -62,6 +64,9 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	group, err := remote.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
 	st.Controls = group.Members
 	st.addReports()
+	if s.Releases != nil {
+		st.Releases = s.Releases()
+	}
 	return st, err
 }
 

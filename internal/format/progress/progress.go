@@ -1,0 +1,71 @@
+// Package progress is what a server tells the hub about its pull, so that an operator can watch a release.
+package progress
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// Every is the mean time between reports during a pull.
+	Every = 5 * time.Second
+	// IdleEvery is the mean time between reports of a server that follows a revision and is not pulling.
+	IdleEvery = time.Minute
+
+	// MaxName bounds the bytes of a server's id, name, rack and revision, and MaxError those of an error.
+	MaxName, MaxError = 128, 240
+	// maxCount is so small that a sum over all servers cannot overflow.
+	maxCount = 1 << 48
+)
+
+// State is how far a pull has come.
+type State string
+
+// The states that a server reports.
+const (
+	Pulling  State = "pulling"
+	Finished State = "finished"
+	Failed   State = "failed"
+)
+
+// Report is all that there is to say about one pull, so it replaces every earlier one.
+// The hub can check none of it.
+type Report struct {
+	Server   string `json:"server"` // stays the same when the pull is run again
+	Name     string `json:"name"`
+	Rack     string `json:"rack,omitempty"`
+	Revision string `json:"revision"`
+	Follows  bool   `json:"follows,omitempty"` // it will pull again when the revision moves
+	Commit   string `json:"commit"`
+
+	Try    uint64 `json:"try"`    // is drawn for each pull
+	Millis int64  `json:"millis"` // since that began
+	State  State  `json:"state"`
+	Error  string `json:"error,omitempty"`
+
+	Done  int64 `json:"done"` // bytes of files
+	Total int64 `json:"total"`
+	Hub   int64 `json:"hub"` // bytes received
+	Peers int64 `json:"peers"`
+}
+
+// Check refuses a report that is malformed or too large to keep.
+func (r Report) Check() error {
+	switch {
+	case max(len(r.Server), len(r.Name), len(r.Rack), len(r.Revision)) > MaxName || len(r.Error) > MaxError:
+		return fmt.Errorf("a report's names have at most %d bytes, and its error %d", MaxName, MaxError)
+	case len(r.Commit) != 40 || strings.Trim(r.Commit, "0123456789abcdef") != "":
+		return errors.New("a report needs a commit id")
+	case !slices.Contains([]State{Pulling, Finished, Failed}, r.State):
+		return errors.New("a report's state is pulling, finished or failed")
+	case min(r.Millis, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Millis, r.Done, r.Total, r.Hub, r.Peers) > maxCount:
+		return errors.New("a report has a count that is out of range")
+	}
+	return nil
+}
+
+// Clip shortens text to at most n bytes of whole characters.
+func Clip(text string, n int) string { return strings.ToValidUTF8(text[:min(len(text), n)], "") }

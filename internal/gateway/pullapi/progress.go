@@ -1,0 +1,29 @@
+package pullapi
+
+import (
+	"net/http"
+	"strings"
+
+	"granary/internal/format/progress"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/rollout"
+)
+
+// maxReport holds the longest texts, even if every byte is escaped.
+const maxReport = 8 << 10
+
+// Watch adds the route by which servers report their progress.
+func (s *Server) Watch(mux *http.ServeMux, board *rollout.Board) {
+	mux.Handle("POST "+Prefix+"/progress", s.route(func(c *call) error {
+		var report progress.Report
+		if err := api.ReadJSON(c.w, c.Request, maxReport, &report); err != nil {
+			return err
+		}
+		if err := report.Check(); err != nil {
+			return api.Invalid("%v", err)
+		}
+		board.Record(c.caller.Name, strings.TrimPrefix(c.repo.Path(), "/"), report)
+		c.w.WriteHeader(http.StatusNoContent)
+		return nil
+	}))
+}

@@ -1,0 +1,134 @@
+// Package rollout keeps what servers report about their pulls, and sums it up for the operator.
+//
+// Any gateway takes a report, and every gateway holds them all, in memory only. Once a second each
+// exchanges its changes with the first gateway, by name, that answers. When that is another than
+// before, the two exchange everything. So the reports last for as long as any gateway does, also
+// those of servers that have finished and exited.
+package rollout
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/clock"
+	"granary/internal/format/progress"
+	"granary/internal/rpc"
+)
+
+const (
+	exchangeEvery = time.Second
+	exchangeTime  = 2 * time.Second
+)
+
+const exchangeMethod rpc.Method[changes, changes] = "/v1/gateway/pulls"
+
+// changes is either half of an exchange.
+type changes struct {
+	Board uint64 // the sender's id
+	Rows  []row
+	// Since, in a request, is how far the caller has read the other's changes. In a reply it is how far it now has.
+	Since cursor
+}
+
+// cursor is a place in one board's changes.
+type cursor struct{ Board, Change uint64 }
+
+// link is how far this board has exchanged changes with another.
+type link struct {
+	read cursor
+	sent uint64
+}
+
+// Board is one gateway's copy of the reports.
+type Board struct {
+	id uint64 // is new after a restart
+
+	mu    sync.Mutex
+	table table
+}
+
+// New returns an empty Board.
+func New() *Board { return &Board{id: rand.Uint64() | 1} }
+
+// Record takes a checked report from a user who may read the repository.
+func (b *Board) Record(user, repo string, r progress.Report) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.table.put(row{User: user, Repo: repo, Heard: time.Now().UnixMilli(), Report: r}, b.id)
+}
+
+// Releases sums up the reports.
+func (b *Board) Releases() []Release {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.table.releases(time.Now())
+}
+
+// Register adds the route that other gateways call.
+func (b *Board) Register(mux *http.ServeMux) {
+	exchangeMethod.Handle(mux, func(_ context.Context, in changes) (changes, error) { return b.answer(in), nil })
+}
+
+// Run exchanges changes and forgets old reports, until ctx ends.
+func (b *Board) Run(ctx context.Context, cluster *remote.Client) error {
+	var l link
+	for clock.Sleep(ctx, exchangeEvery) == nil {
+		b.mu.Lock()
+		b.table.expire(time.Now())
+		b.mu.Unlock()
+		gateways := cluster.Roster().WithRole(storage.Gateway)
+		slices.SortFunc(gateways, func(a, b remote.Member) int { return strings.Compare(a.Name, b.Name) })
+		for _, g := range gateways {
+			if g.Name >= cluster.Self().Name || g.Up && b.exchange(&l, func(out changes) (changes, error) {
+				ctx, cancel := context.WithTimeout(ctx, exchangeTime)
+				defer cancel()
+				return exchangeMethod.Call(ctx, cluster.RPC, g.Peer(), out)
+			}) == nil {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Board) exchange(l *link, call func(changes) (changes, error)) error {
+	b.mu.Lock()
+	rows, sent := b.table.since(l.sent, l.read.Board)
+	b.mu.Unlock()
+	in, err := call(changes{Board: b.id, Rows: rows, Since: l.read})
+	if err != nil {
+		return err
+	}
+	if in.Board != l.read.Board {
+		sent = 0
+	}
+	*l = link{in.Since, sent}
+	b.take(in)
+	return nil
+}
+
+func (b *Board) answer(in changes) changes {
+	b.take(in)
+	if in.Since.Board != b.id {
+		in.Since.Change = 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	rows, last := b.table.since(in.Since.Change, in.Board)
+	return changes{Board: b.id, Rows: rows, Since: cursor{b.id, last}}
+}
+
+func (b *Board) take(in changes) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, r := range in.Rows {
+		b.table.put(r, in.Board)
+	}
+}

@@ -1,0 +1,163 @@
+package rollout
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"granary/internal/format/progress"
+	"granary/internal/must"
+	"granary/internal/rpc"
+)
+
+var start = time.UnixMilli(1e12)
+
+func commit(n int) string { return fmt.Sprintf("%040x", n) }
+
+// said is a report that a server made at a second, about a pull that began at second 100 times the commit.
+func said(server string, c, second int, state progress.State, done int64) row {
+	return row{User: "fleet", Repo: "admin/model", Heard: start.UnixMilli() + int64(second)*1000, Report: progress.Report{
+		Server: server, Name: server, Rack: "r1", Revision: "prod", Commit: commit(c), Try: uint64(c), Millis: int64(second-100*c) * 1000,
+		State: state, Done: done, Total: 100, Hub: 1, Peers: done}}
+}
+
+func following(r row) row {
+	r.Report.Follows = true
+	return r
+}
+
+func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
+	var tb table
+	failure, retry := said("full", 1, 110, progress.Failed, 30), said("retried", 1, 120, progress.Finished, 100)
+	failure.Report.Error, retry.Report.Try, retry.Report.Millis = "no space", 99, 1000
+	for _, r := range []row{
+		following(said("asleep", 0, 10, progress.Finished, 100)), said("once", 0, 10, progress.Finished, 100),
+		following(said("done", 0, 10, progress.Pulling, 1)), following(said("done", 1, 110, progress.Finished, 100)),
+		said("done", 1, 105, progress.Pulling, 50), // it was overtaken
+		said("retried", 1, 110, progress.Failed, 5), retry, failure,
+		said("killed", 1, 105, progress.Pulling, 20), said("quick", 1, 128, progress.Pulling, 90), said("slow", 1, 128, progress.Pulling, 10),
+	} {
+		tb.put(r, 1)
+	}
+	var got []string
+	for _, r := range tb.releases(start.Add(130 * time.Second)) {
+		got = append(got, fmt.Sprint(r.Counts(), "; ", r.HubBytes, r.PeerBytes))
+		for _, s := range r.Stragglers {
+			got = append(got, s.Name+": "+s.Note())
+		}
+	}
+	want := []string{"2 of 6 finished, 2 pulling, 1 failed, 1 silent, 1 more not begun; 6 350",
+		"full: failed at 30%: no space", "killed: silent for 25s, at 20%", "asleep: has not begun; last heard 2m0s ago, on commit 0000000",
+		"slow: at 10% after 28s", "quick: at 90% after 28s", "2 of 3 finished, 1 silent; 3 201"}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q\nwant %q", got, want)
+	}
+	if tb.expire(start.Add(keepFor + 100*time.Second)); tb.rows != 6 {
+		t.Errorf("%d rows are left of the second release", tb.rows)
+	}
+	if tb.expire(start.Add(2 * keepFor)); tb.rows != 0 || len(tb.accounts) != 0 {
+		t.Errorf("%d rows never expire", tb.rows)
+	}
+}
+
+func fleetOf(n int) (tb table) {
+	for i := range n {
+		tb.put(said(fmt.Sprint("server-", i), 0, 1, progress.Pulling, int64(i%100)), 1)
+	}
+	return tb
+}
+
+func heap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
+	for _, commits := range []int{1, 3, 1e6} {
+		before, tb := heap(), fleetOf(2500)
+		for i := range 3 * maxRows {
+			r := said(fmt.Sprintf("%0*d", progress.MaxName, i), i%commits, 2, progress.Pulling, 0)
+			r.User, r.Report.Error = fmt.Sprint("inventor-", i%2), strings.Repeat("e", progress.MaxError)
+			r.Report.Name, r.Report.Rack, r.Report.Revision = strings.Clone(r.Report.Server), strings.Clone(r.Report.Server), strings.Clone(r.Report.Server)
+			tb.put(r, 1)
+		}
+		if grown := heap() - before; tb.rows > maxRows || grown > 1200*maxRows {
+			t.Errorf("%d rows take %d bytes", tb.rows, grown)
+		}
+		if rows, _ := tb.since(0, 0); len(must.Get(cbor.Marshal(rows))) > rpc.MaxMessage {
+			t.Error("an exchange is too large to send")
+		}
+		all, found := tb.releases(start), false
+		for _, r := range all {
+			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == mostNamed
+		}
+		if !found || len(all) > mostReleases {
+			t.Errorf("with %d invented commits, %d releases are shown, the real one: %v", commits, len(all), found)
+		}
+	}
+}
+
+func TestReportsOutliveEveryGatewayInTurn(t *testing.T) {
+	boards, links := []*Board{New(), New(), New()}, make([]link, 3)
+	// settle has the others exchange with one board, and returns how many rows its last round moved.
+	settle := func(first int) (moved int) {
+		for range 8 {
+			moved = 0
+			for i, b := range boards {
+				if i != first {
+					must.Do(b.exchange(&links[i], func(out changes) (changes, error) {
+						in := boards[first].answer(out)
+						moved += len(in.Rows) + len(out.Rows)
+						return in, nil
+					}))
+				}
+			}
+		}
+		return moved
+	}
+	const servers = 2*rowsInExchange + 1
+	for second, state := range []progress.State{progress.Pulling, progress.Finished} {
+		for i := range servers {
+			boards[rand.N(3)].Record("fleet", "admin/model", said(fmt.Sprint(i), 0, second, state, 0).Report)
+		}
+	}
+	for step, first := range []int{0, 0, 0, 1} {
+		if moved := settle(first); moved != 0 {
+			t.Errorf("%d rows move for ever", moved)
+		}
+		for i, b := range boards {
+			if got := b.Releases(); len(got) != 1 || got[0].Begun != servers || got[0].Finished != servers {
+				t.Fatalf("after %d restarts, board %d has %+v", step, i, got)
+			}
+		}
+		boards[step%3], links[step%3] = New(), link{}
+	}
+}
+
+// BenchmarkSecondOf2500Servers is a gateway's work in one second of a release, if it takes every
+// report itself, passes them to three others, and is asked for the status.
+func BenchmarkSecondOf2500Servers(b *testing.B) {
+	tb, second, sent := fleetOf(2500), 1, 0
+	for b.Loop() {
+		second++
+		before := tb.changes
+		for i := range 500 {
+			tb.put(said(fmt.Sprint("server-", second%5*500+i), 0, second, progress.Pulling, int64(i%100)), 1)
+		}
+		for range 3 {
+			rows, _ := tb.since(before, 2)
+			sent = len(must.Get(cbor.Marshal(rows)))
+		}
+		tb.expire(start)
+		tb.releases(start)
+	}
+	b.ReportMetric(float64(sent), "B/gateway")
+}

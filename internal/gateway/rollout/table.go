@@ -1,0 +1,159 @@
+package rollout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"granary/internal/format/progress"
+)
+
+const (
+	// A row takes about 400 bytes, and 1.2 kB at most.
+	maxRows = 16_000
+	// maxReleases is for each user.
+	maxReleases = 100
+	// rowsInExchange bounds a message between gateways.
+	rowsInExchange = 2000
+	keepFor        = time.Hour
+)
+
+// row is a server's latest report about one commit.
+type row struct {
+	User, Repo string
+	Heard      int64 // Unix milliseconds, at the gateway that took the report
+	Report     progress.Report
+
+	change uint64 // its place among this table's changes
+	from   uint64 // the board that it came from
+}
+
+func (r *row) began() int64 { return r.Heard - r.Report.Millis }
+
+// replaces orders the reports of one pull by the server's clock, since gateways' clocks differ.
+func (r *row) replaces(old *row) bool {
+	if r.Report.Try == old.Report.Try {
+		return r.Report.Millis > old.Report.Millis
+	}
+	return r.Heard > old.Heard
+}
+
+type releaseKey struct{ repo, commit string }
+
+type release struct {
+	servers map[string]*row
+	heard   int64  // the latest of its rows'
+	change  uint64 // likewise
+}
+
+// account holds one user's rows, so that what a user invents is mixed with nobody else's.
+type account struct {
+	releases map[releaseKey]*release
+	rows     int
+}
+
+// table has no clock and no lock. The zero value is ready.
+type table struct {
+	accounts map[string]*account
+	rows     int
+	changes  uint64
+}
+
+func (t *table) put(r row, from uint64) {
+	if t.accounts == nil {
+		t.accounts = map[string]*account{}
+	}
+	if t.accounts[r.User] == nil {
+		t.accounts[r.User] = &account{releases: map[releaseKey]*release{}}
+	}
+	a, key := t.accounts[r.User], releaseKey{r.Repo, r.Report.Commit}
+	if a.releases[key] == nil {
+		if len(a.releases) == maxReleases {
+			t.drop(a, a.stalest())
+		}
+		a.releases[key] = &release{servers: map[string]*row{}, heard: r.Heard}
+	}
+	rel := a.releases[key]
+	if old := rel.servers[r.Report.Server]; old == nil {
+		if !t.makeRoom(rel) {
+			return
+		}
+		a.rows++
+		t.rows++
+	} else if !r.replaces(old) {
+		return
+	}
+	t.changes++
+	r.change, r.from = t.changes, from
+	rel.servers[r.Report.Server], rel.heard, rel.change = &r, max(rel.heard, r.Heard), r.change
+}
+
+// makeRoom takes from the user who has the most. It drops whole releases, so that the counts of
+// those that stay are right. It fails if the next to go is the one that needs the room.
+func (t *table) makeRoom(rel *release) bool {
+	for t.rows >= maxRows {
+		largest := slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
+		key := largest.stalest()
+		if largest.releases[key] == rel {
+			return false
+		}
+		t.drop(largest, key)
+	}
+	return true
+}
+
+func (a *account) stalest() releaseKey {
+	return slices.MinFunc(slices.Collect(maps.Keys(a.releases)), func(x, y releaseKey) int {
+		return cmp.Compare(a.releases[x].heard, a.releases[y].heard)
+	})
+}
+
+func (t *table) drop(a *account, key releaseKey) {
+	n := len(a.releases[key].servers)
+	a.rows, t.rows = a.rows-n, t.rows-n
+	delete(a.releases, key)
+}
+
+func (t *table) expire(now time.Time) {
+	oldest := now.Add(-keepFor).UnixMilli()
+	for user, a := range t.accounts {
+		for key, rel := range a.releases {
+			for server, r := range rel.servers {
+				if r.Heard < oldest {
+					delete(rel.servers, server)
+					a.rows--
+					t.rows--
+				}
+			}
+			if len(rel.servers) == 0 {
+				delete(a.releases, key)
+			}
+		}
+		if len(a.releases) == 0 {
+			delete(t.accounts, user)
+		}
+	}
+}
+
+// since returns the first rows that changed after a change, and the last change that they cover.
+// It leaves out those that came from the board that they are for.
+func (t *table) since(change, board uint64) (rows []row, last uint64) {
+	for _, a := range t.accounts {
+		for _, rel := range a.releases {
+			if rel.change <= change {
+				continue
+			}
+			for _, r := range rel.servers {
+				if r.change > change && r.from != board {
+					rows = append(rows, *r)
+				}
+			}
+		}
+	}
+	if len(rows) <= rowsInExchange {
+		return rows, t.changes
+	}
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.change, b.change) })
+	return rows[:rowsInExchange], rows[rowsInExchange-1].change
+}
