@@ -104,6 +104,25 @@ func (c *Checkpoint) Write(dir string, old *Checkpoint) error {
 	return g.Wait()
 }
 
+// Check fails unless dir holds each of the checkpoint's files, byte for byte.
+func (c *Checkpoint) Check(dir string) error {
+	for _, f := range c.Files {
+		in, err := os.Open(filepath.Join(dir, f.Name))
+		if err != nil {
+			return err
+		}
+		sum := sha256.New()
+		_, err = io.Copy(sum, in)
+		if err := errors.Join(err, in.Close()); err != nil {
+			return err
+		}
+		if got, want := hex.EncodeToString(sum.Sum(nil)), f.SHA256(); got != want {
+			return fmt.Errorf("%s has SHA-256 %s, want %s", in.Name(), got, want)
+		}
+	}
+	return nil
+}
+
 // quantiles holds the 65,536 quantiles of N(0, 0.02) as bf16, so that 16 random
 // bits make one weight and the bytes compress as trained weights do.
 var quantiles = sync.OnceValue(func() *[1 << 16]uint16 {

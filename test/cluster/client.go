@@ -27,6 +27,7 @@ type Client struct {
 	Token    string   // empty for an anonymous caller
 	Home     string   // HF_HOME, which holds its caches
 	Env      []string // further variables, such as "HF_HUB_DISABLE_XET=1"
+	Binary   string   // that runs `granary pull`; default: Binary()
 }
 
 // Client returns the admin's client on gateway-0, with empty caches.
@@ -65,7 +66,7 @@ func (cl *Client) Command(ctx context.Context, program string, args ...string) *
 func (cl *Client) run(program string, args []string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	return output(cl.Command(ctx, program, args...))
+	return Output(cl.Command(ctx, program, args...))
 }
 
 func cleanEnv() []string {

@@ -187,6 +187,9 @@ func (c *Cluster) Gateways() (urls []string) {
 	return urls
 }
 
+// Program is the binary that the cluster runs.
+func (c *Cluster) Program() string { return c.opts.Binary }
+
 // Log is the path of a node's log.
 func (c *Cluster) Log(name string) string { return filepath.Join(c.Dir, "logs", name+".log") }
 
@@ -239,16 +242,16 @@ var Root = sync.OnceValues(func() (string, error) {
 	return filepath.Dir(mod), err
 })
 
-// run returns the trimmed standard output. An error holds all the output.
 func run(program string, args, env []string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*Patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = env
-	return output(cmd)
+	return Output(cmd)
 }
 
-func output(cmd *exec.Cmd) (string, error) {
+// Output runs a command that dies with this process, and returns its trimmed standard output. An error holds all the output.
+func Output(cmd *exec.Cmd) (string, error) {
 	var stdout, stderr bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -21,5 +21,5 @@ func (cl *Client) JavaScript(module string) (string, error) {
 		return "", fmt.Errorf("run `make clients` first: %w", err)
 	}
 	cmd.Env = append(append(cleanEnv(), "HF_ENDPOINT="+cl.Endpoint, "HF_TOKEN="+cl.Token), cl.Env...)
-	return output(cmd)
+	return Output(cmd)
 }

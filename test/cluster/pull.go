@@ -7,7 +7,10 @@ import (
 
 // PullCommand prepares `granary pull` with the client's endpoint, token and cache.
 func (cl *Client) PullCommand(ctx context.Context, args ...string) *exec.Cmd {
-	binary, err := Binary()
+	binary, err := cl.Binary, error(nil)
+	if binary == "" {
+		binary, err = Binary()
+	}
 	cmd := exec.CommandContext(ctx, binary, append([]string{"pull"}, args...)...)
 	if cmd.Env = cl.Command(ctx, "hf").Env; err != nil {
 		cmd.Err = err
@@ -19,5 +22,5 @@ func (cl *Client) PullCommand(ctx context.Context, args ...string) *exec.Cmd {
 func (cl *Client) Pull(args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	return output(cl.PullCommand(ctx, args...))
+	return Output(cl.PullCommand(ctx, args...))
 }

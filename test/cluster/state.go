@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -66,7 +67,15 @@ func (c *Cluster) Stats() (sum HostStats, hosts []HostStats, err error) {
 
 // Await polls the status until it satisfies ok, for at most Patience.
 func (c *Cluster) Await(ok func(Status) bool) (Status, error) {
+	return c.AwaitWithin(context.Background(), ok)
+}
+
+// AwaitWithin is Await, and also gives up when ctx ends.
+func (c *Cluster) AwaitWithin(ctx context.Context, ok func(Status) bool) (Status, error) {
 	for deadline := time.Now().Add(Patience); ; time.Sleep(200 * time.Millisecond) {
+		if ctx.Err() != nil {
+			return Status{}, ctx.Err()
+		}
 		s, err := c.Status()
 		if err == nil && ok(s) {
 			return s, nil

@@ -2,16 +2,9 @@
 package e2e
 
 import (
-	"bufio"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -72,22 +65,7 @@ func download(client *cluster.Client, repo string, want *checkpoint.Checkpoint, 
 	if _, err := client.HF(append([]string{"download", repo, "--local-dir", dir}, flags...)...); err != nil {
 		return err
 	}
-	for _, file := range want.Files {
-		f, err := os.Open(filepath.Join(dir, file.Name))
-		if err != nil {
-			return err
-		}
-		sum := sha256.New()
-		_, err = io.Copy(sum, f)
-		f.Close()
-		if err != nil {
-			return err
-		}
-		if got := hex.EncodeToString(sum.Sum(nil)); got != file.SHA256() {
-			return fmt.Errorf("%s has SHA-256 %s, want %s", file.Name, got, file.SHA256())
-		}
-	}
-	return nil
+	return want.Check(dir)
 }
 
 func await(t *testing.T, c *cluster.Cluster, ok func(cluster.Status) bool) cluster.Status {
@@ -122,17 +100,7 @@ func refused(t *testing.T, err error, why string) {
 // metric sums the series whose names and labels start with prefix, over the nodes.
 func metric(t testing.TB, nodes []cluster.Node, prefix string) (sum float64) {
 	t.Helper()
-	for _, n := range nodes {
-		resp, err := http.Get(n.Ops + "/metrics")
-		must(t, err)
-		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
-			if line := lines.Text(); strings.HasPrefix(line, prefix) {
-				value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-				must(t, err)
-				sum += value
-			}
-		}
-		resp.Body.Close()
-	}
+	sum, err := cluster.Metric(nodes, prefix)
+	must(t, err)
 	return sum
 }
