@@ -70,4 +70,20 @@ var plantedBugs = []struct {
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
+	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
+		{"if sum.Sum() != p.Hash {", "if false {"},
+		{"hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {", `hex.EncodeToString(sum.Sum(nil)) == "" {`}}},
+	{name: "granary pull moves the ref before it has the files", breaks: AllOrNone, edits: []edit{
+		{"targets := c.targets(rev.Chosen, blob)", `_ = c.replace(context.Background(), "refs/"+rev.Name, []byte(rev.Commit))
+		targets := c.targets(rev.Chosen, blob)`}}},
+	{name: "granary pull trusts a ref that is under a second old", breaks: NeverOlder, edits: []edit{
+		{"(folder).\npackage pull\n", "(folder).\npackage pull\nimport (\"os\"; \"time\")\n"},
+		{"commit, err := p.Hub.Commit(ctx, p.Revision)", `refs, _ := filepath.Glob(p.CacheDir + "/*--" + filepath.Base(p.Hub.Repo) + "/refs/main")
+		for _, ref := range refs {
+			if info, err := os.Stat(ref); err == nil && time.Since(info.ModTime()) < time.Second {
+				commit, err := os.ReadFile(ref)
+				return string(commit), err
+			}
+		}
+		commit, err := p.Hub.Commit(ctx, p.Revision)`}}},
 }

@@ -129,7 +129,7 @@ func (c *checker) checkRefusal(e Event) {
 	case e.Kind == Head && e.Outcome == Refused && !c.deletions.between(e.ref(), e.Call, e.Return):
 		c.report(RightBytes, "a lookup was refused for good: %v", e)
 	case e.Kind == Download && !c.deletions.between(e.ref(), 0, e.Return):
-		c.report(RightBytes, "a stock client was told that a file does not exist: %v", e)
+		c.report(RightBytes, "a download was refused for good: %v", e)
 	case e.Kind != List && e.Kind != Fetch || !exists || c.deletions.between(e.ref(), after, e.Return):
 	case e.Kind == List:
 		c.report(Survives, "a commit is gone: %v", e)

@@ -64,6 +64,7 @@ func survive(t *testing.T, plan Plan) {
 	}
 	t.Logf("%d faults: %v", result.Injected(), result.Faults)
 	t.Logf("calls %v", result.Events)
+	t.Logf("servers %v", result.Pulls)
 	t.Logf("%d checks of the disks, %d cleanup passes, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
 		result.DiskChecks, result.Cleanups, result.Recovery, result.Staged>>20, result.Space>>20)
 	cluster.Must(t, err)

@@ -37,7 +37,7 @@ const (
 	List   Kind = "list"  // list a commit's files
 	Fetch  Kind = "fetch" // download from a commit
 
-	Download Kind = "download" // a stock client downloads from main, and its disk is read
+	Download Kind = "download" // a stock client or `granary pull` downloads from main, and its disk is read
 	Peek     Kind = "peek"     // a guest tries a private repository
 )
 
@@ -68,7 +68,7 @@ type Event struct {
 	Kind         Kind
 	Repo         string
 	Ref          string `json:",omitempty"` // a branch other than main, or a tag
-	Client       string `json:",omitempty"` // a stock client or a guest
+	Client       string `json:",omitempty"` // a stock client, a server or a guest
 	Gateway      string
 	Call, Return int64 // Unix nanoseconds
 	Outcome      Outcome

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"granary/internal/dev/hubclient"
 )
@@ -17,27 +19,41 @@ const (
 
 // model is a marker, and a large file that starts with it and follows from it. So either
 // file tells which commit it is of, and since all have one size, no length shows a mix of two.
-type model struct{ marker, weights []byte }
+type model struct {
+	marker, weights []byte
+	more            map[string][]byte // further large files that do the same
+}
 
 func modelOf(marker []byte) model {
 	weights := make([]byte, weightsSize)
 	_, _ = rand.NewChaCha8(sha256.Sum256(marker)).Read(weights) // it cannot fail
 	copy(weights, marker)
-	return model{marker, weights}
+	return model{marker: marker, weights: weights}
 }
 
-// modelIn returns the model that a downloaded file says it is of.
-func modelIn(file []byte) model { return modelOf(file[:bytes.IndexByte(file, '\n')+1]) }
+// markerIn returns the marker of the model that a downloaded file says it is of.
+func markerIn(name string, file []byte) []byte {
+	if name == tunedPath {
+		file = file[max(len(file)-markerRoom, 0):]
+	}
+	return file[:bytes.IndexByte(file, '\n')+1]
+}
 
 func (m model) files() map[string][]byte {
-	return map[string][]byte{markerPath: m.marker, weightsPath: m.weights}
+	files := map[string][]byte{markerPath: m.marker, weightsPath: m.weights}
+	maps.Copy(files, m.more)
+	return files
 }
 
 // commitEvent starts the Event of committing the model.
 func (m model) commitEvent(to ref) Event {
 	e := to.event(Commit)
 	e.Marker = hubclient.BlobID(m.marker)
-	e.Files = map[string]string{markerPath: e.Marker, weightsPath: fmt.Sprintf("%x", sha256.Sum256(m.weights))}
+	e.Files = map[string]string{}
+	for name, content := range m.files() {
+		e.Files[name] = fmt.Sprintf("%x", sha256.Sum256(content))
+	}
+	e.Files[markerPath] = e.Marker
 	return e
 }
 
@@ -49,7 +65,11 @@ func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event 
 func (u user) pushGivenModel(ctx context.Context, c *hubclient.Client, to ref, m model) Event {
 	commit := hubclient.Commit{Branch: to.name, Summary: "Push", Once: true}
 	e := u.History.record(c, to.event(Upload), func(*Event) (err error) {
-		commit.Add, err = c.Upload(ctx, to.repo, []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)})
+		sources := []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)}
+		for _, name := range slices.Sorted(maps.Keys(m.more)) {
+			sources = append(sources, hubclient.Bytes(name, m.more[name]))
+		}
+		commit.Add, err = c.Upload(ctx, to.repo, sources)
 		return err
 	})
 	if e.Outcome != OK {

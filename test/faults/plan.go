@@ -28,7 +28,7 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "releases" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "servers", "releases" and "guests". It is for finding the cause of a violation.
 	Only []string
 }
 
@@ -61,6 +61,7 @@ type Result struct {
 	Violations []Violation
 	Faults     map[string]int // by kind and role
 	Events     map[string]int // by kind and outcome
+	Pulls      map[string]int // what the servers that run `granary pull` did and suffered
 	DiskChecks int
 	Cleanups   int
 	Staged     int64 // the most bytes seen on one stager

@@ -52,7 +52,7 @@ func (r *run) backUpAndGoOn(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(longEnough)
-	pushWeights("bob", model{u.newMarker(), first.weights})
+	pushWeights("bob", model{marker: u.newMarker(), weights: first.weights})
 	push()
 	err := r.cluster.Heal()
 	r.recover(ctx)

@@ -25,6 +25,7 @@ const (
 	stockStream
 	releaserStream
 	guestStream
+	fleetStream
 )
 
 type run struct {
@@ -33,6 +34,7 @@ type run struct {
 	workload *Workload
 	nemesis  *nemesis
 	watcher  *watcher
+	fleet    *fleet
 	logf     func(format string, args ...any)
 
 	cold   atomic.Bool // while set, caches are dropped, so that most reads go to stagers and hosts
@@ -62,6 +64,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	r.nemesis = &nemesis{cluster: c, disks: d, outages: &outages{}, user: r.workload.newUser(probeStream), logf: r.logf,
 		rng: rand.New(rand.NewPCG(plan.Seed, nemesisStream)), harmed: map[string]bool{}, saved: map[string]bool{}, counts: map[string]int{}}
 	r.nemesis.shuffleDeck(plan)
+	r.fleet = newFleet(r)
 
 	stages := []func(context.Context) error{r.setUp, r.underLoad(r.rounds), r.settle, r.badDay, r.deleteAll}
 	if plan.Restore {
@@ -74,6 +77,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 		}
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
+	r.result.Pulls = r.fleet.summary()
 	return r.result, err
 }
 
@@ -129,7 +133,7 @@ func (r *run) underLoad(script func(context.Context) error) func(context.Context
 	}
 }
 
-// startClients returns once every stock client has worked, and so has a warm cache.
+// startClients returns once every stock client has worked, and so has a warm cache, and the servers have too.
 func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	w := r.workload
 	background.Go(func() { w.Run(ctx) })
@@ -143,8 +147,12 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 			})
 		}
 	}
+	if r.plan.has("servers") {
+		background.Go(func() { r.fleet.run(ctx) })
+		defer r.await(ctx, "the servers have pulled in every way", r.fleet.worked)
+	}
 	if r.plan.has("stock clients") {
-		m := &mover{user: w.newUser(moverStream)}
+		m := &mover{user: w.newUser(moverStream), name: "moving-", commits: commitsInRepo, pause: 100 * time.Millisecond, model: modelOf}
 		background.Go(func() { m.run(ctx) })
 		stock := newStockUsers(r.cluster, m, r.nemesis.outages)
 		for _, s := range stock {

@@ -100,19 +100,16 @@ func (s *stockUser) download(ctx context.Context, repo, file string) {
 			snapshot, names = filepath.Dir(snapshot), []string{file}
 		}
 		e.Commit, e.Outage = filepath.Base(snapshot), s.outages.since(s.gateway.Name, e.Call)
-		e.Marker, err = markerOnDisk(snapshot, names)
-		if errors.Is(err, fs.ErrNotExist) && !e.Outage && s.isCurrent(repo) {
+		e.Marker, err = markerOnDisk(snapshot, names, modelOf)
+		if errors.Is(err, fs.ErrNotExist) && !e.Outage && s.mover.isCurrent(repo) {
 			return fmt.Errorf("%w: the download succeeded, but %w", hubclient.ErrWrongBytes, err)
 		}
 		return err
 	})
 }
 
-// isCurrent reports whether the mover still uses the repository, and so has not deleted it.
-func (s *stockUser) isCurrent(repo string) bool { return *s.mover.current.Load() == repo }
-
 // markerOnDisk returns the id of the marker of the one model that these files must all be of.
-func markerOnDisk(dir string, names []string) (string, error) {
+func markerOnDisk(dir string, names []string, modelOf func(marker []byte) model) (string, error) {
 	var m model
 	for _, name := range names {
 		got, err := os.ReadFile(filepath.Join(dir, name))
@@ -120,7 +117,7 @@ func markerOnDisk(dir string, names []string) (string, error) {
 			return "", err
 		}
 		if m.marker == nil {
-			m = modelIn(got)
+			m = modelOf(markerIn(name, got))
 		}
 		if !bytes.Equal(got, m.files()[name]) {
 			return "", fmt.Errorf("%w: %s is not all of the commit marked %q", hubclient.ErrWrongBytes, filepath.Join(dir, name), m.marker)

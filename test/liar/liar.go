@@ -16,6 +16,9 @@ type Fetcher struct {
 	Lies *atomic.Int64 // counts them
 }
 
+// For is a pull.Puller's Fetcher.
+func (f Fetcher) For(string) parts.Fetcher { return f }
+
 // Fetch fetches as the inner fetcher does.
 func (f Fetcher) Fetch(ctx context.Context, s parts.Set) (parts.Received, error) {
 	return f.Fetcher.Fetch(ctx, set{s, f.Lies})
