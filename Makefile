@@ -14,10 +14,14 @@ ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
-.PHONY: build up clients test test-extra lint bench soak planted install dist clean
+.PHONY: build demo up clients test test-extra lint bench soak planted install dist clean
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
+
+demo: build $(GRANARY_VENVS)/current/bin/hf
+	@CGO_ENABLED=0 go build -o bin/demo ./demo
+	@exec bin/demo
 
 up: build
 	exec bin/granary up --dir .cluster $(ARGS)
@@ -42,7 +46,7 @@ test: clients
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 
 # transformers, datasets and the pages in a browser. It installs several GB, and needs chromium on PATH.
-test-extra: clients $(GRANARY_VENVS)/ml/bin/pip $(GRANARY_VENVS)/browser/bin/pip
+test-extra: clients $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt))
 	go test -tags extra -timeout 20m -count 1 ./test/extra
 
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt

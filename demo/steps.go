@@ -1,0 +1,206 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+
+	"granary/bench/checkpoint"
+	"granary/internal/parallel"
+	"granary/internal/pull"
+	"granary/test/cluster"
+)
+
+const (
+	repo           = "admin/model"
+	checkpointSize = 100e6
+	servers        = 6
+	// With no spare host, every bundle loses exactly as many shards as it may.
+	hosts, destroyed = 30, 20
+)
+
+var steps = []struct {
+	title string
+	run   func(*demo, context.Context) error
+}{
+	{"Start a cluster", (*demo).start},
+	{"Push a checkpoint with the stock Hugging Face client", (*demo).pushFirst},
+	{"Change one tensor in 20, and push again", (*demo).pushSecond},
+	{fmt.Sprintf("Destroy %d of the %d hosts", destroyed, hosts), (*demo).destroy},
+	{fmt.Sprintf("Pull the first version to %d servers at once", servers), (*demo).pullFirst},
+	{"Release the second version to them", (*demo).pullSecond},
+	{"For comparison, update one more server with the stock client", (*demo).download},
+}
+
+type demo struct {
+	binary, dir string
+	cluster     *cluster.Cluster
+	researcher  *cluster.Client
+	fleet       []*cluster.Client
+
+	versions          [2]version
+	stored, stockSent int64
+}
+
+// version is a checkpoint, and the bytes that it took to move.
+type version struct {
+	*checkpoint.Checkpoint
+	commit           string
+	uploaded, pulled int64
+}
+
+func (d *demo) start(context.Context) (err error) {
+	d.cluster, err = cluster.Start(cluster.Options{Dir: d.path("cluster"), Binary: d.binary, Hosts: hosts, Args: []string{"--cache-size=512MB"}})
+	if err != nil {
+		return err
+	}
+	count := func(role string) int { return len(d.cluster.Nodes(role)) }
+	say("%d processes are up: %d control nodes, %d stagers, %d gateways and %d storage hosts.",
+		count(""), count("control"), count("stager"), count("gateway"), count("host"))
+	d.researcher = d.client(0)
+	for i := range servers {
+		d.fleet = append(d.fleet, d.client(i))
+	}
+	return nil
+}
+
+func (d *demo) pushFirst(ctx context.Context) error {
+	v := &d.versions[0]
+	v.Checkpoint = checkpoint.New(rand.Uint64(), checkpointSize, 4)
+	say("It is %s of generated bf16 weights, in %d safetensors files.", size(v.Size()), len(v.Files))
+	return d.push(ctx, v)
+}
+
+func (d *demo) pushSecond(ctx context.Context) error {
+	v := &d.versions[1]
+	v.Checkpoint = d.versions[0].Next(checkpoint.Tensors)
+	say("%s of the weights are new.", size(v.Changed))
+	return d.push(ctx, v)
+}
+
+func (d *demo) push(ctx context.Context, v *version) (err error) {
+	dir := d.path("checkpoint")
+	if err := v.Write(dir, nil); err != nil {
+		return err
+	}
+	say("$ hf upload %s ./checkpoint", repo)
+	if v.uploaded, err = d.counted("received", func() error {
+		url, err := cluster.Output(d.researcher.Command(ctx, "hf", "upload", repo, dir, "--quiet"))
+		v.commit = url[strings.LastIndexByte(url, '/')+1:]
+		return err
+	}); err != nil {
+		return err
+	}
+	if _, err := d.cluster.AwaitWithin(ctx, cluster.Drained); err != nil {
+		return err
+	}
+	onHosts, _, err := d.cluster.Stats()
+	say("It sent %s, which the hosts keep as %s of encrypted shards. Any 10 of 30 rebuild it.", size(v.uploaded), size(onHosts.StoredBytes-d.stored))
+	d.stored = onHosts.StoredBytes
+	return err
+}
+
+func (d *demo) destroy(ctx context.Context) error {
+	names := d.cluster.Names("host")
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	if err := errors.Join(d.cluster.Wipe(names[:destroyed]...), d.cluster.Sim("drop-caches")); err != nil {
+		return err
+	}
+	var row strings.Builder
+	for _, name := range d.cluster.Names("host") {
+		row.WriteString(map[bool]string{true: "■ ", false: "· "}[d.cluster.Alive(name)])
+	}
+	say("%s", strings.TrimSpace(row.String()))
+	left, alive, err := d.cluster.Stats()
+	say("Killed, with their disks erased and every cache emptied. %d hosts and %s are left.", len(alive), size(left.StoredBytes))
+	return errors.Join(err, ctx.Err())
+}
+
+func (d *demo) pullFirst(ctx context.Context) error {
+	before, _, err := d.cluster.Stats()
+	if err != nil {
+		return err
+	}
+	if err := d.pull(ctx, &d.versions[0], "--revision", d.versions[0].commit[:12]); err != nil {
+		return err
+	}
+	after, alive, err := d.cluster.Stats()
+	say("The hub rebuilt the files from %s that the last %d hosts sent it.", size(after.BytesOut-before.BytesOut), len(alive))
+	return err
+}
+
+func (d *demo) pullSecond(ctx context.Context) error { return d.pull(ctx, &d.versions[1]) }
+
+func (d *demo) pull(ctx context.Context, v *version, flags ...string) (err error) {
+	args, results := append([]string{repo}, flags...), make([]pull.Result, servers)
+	say("$ granary pull %s", strings.Join(args, " "))
+	if v.pulled, err = d.counted("sent", func() error {
+		return parallel.For(ctx, servers, servers, func(ctx context.Context, i int) error {
+			out, err := cluster.Output(d.fleet[i].PullCommand(ctx, append([]string{"--json", "--listen=127.0.0.1:0"}, args...)...))
+			if err != nil {
+				return err
+			}
+			if err := json.Unmarshal([]byte(out), &results[i]); err != nil {
+				return err
+			}
+			return v.Check(results[i].Path)
+		})
+	}); err != nil {
+		return err
+	}
+	const columns = "%-10s%12s%12s%14s   %s"
+	say(columns, "", "from hub", "from peers", "already here", "files")
+	for i, r := range results {
+		say(columns, fmt.Sprint("server ", i+1), size(r.Bytes.Hub), size(r.Bytes.Peers), size(r.Bytes.Local), "exact")
+	}
+	say("The hub sent %s to put %s in place.", size(v.pulled), size(servers*v.Size()))
+	return nil
+}
+
+// download uses a server that holds the first version, as the fleet did.
+func (d *demo) download(ctx context.Context) (err error) {
+	c := d.client(0)
+	if _, err := cluster.Output(c.Command(ctx, "hf", "download", repo, "--quiet", "--revision", d.versions[0].commit)); err != nil {
+		return err
+	}
+	say("$ hf download %s", repo)
+	if d.stockSent, err = d.counted("sent", func() error {
+		dir, err := cluster.Output(c.Command(ctx, "hf", "download", repo, "--quiet"))
+		if err != nil {
+			return err
+		}
+		return d.versions[1].Check(dir)
+	}); err == nil {
+		say("It is exact too. It had the first version, but takes each changed file whole: %s.", size(d.stockSent))
+	}
+	return err
+}
+
+func (d *demo) summary(w io.Writer) {
+	first, second := d.versions[0], d.versions[1]
+	chart(w, "Storing both versions",
+		bar{"their files", first.Size() + second.Size()},
+		bar{"uploaded", first.uploaded + second.uploaded},
+		bar{fmt.Sprintf("on the hosts, fit to lose any %d", destroyed), d.stored})
+	chart(w, fmt.Sprintf("Releasing a change of %s: what the hub sent", size(second.Changed)),
+		bar{"hf download, to one server", d.stockSent},
+		bar{fmt.Sprintf("granary pull, to all %d servers", servers), second.pulled})
+}
+
+// counted returns the bytes that the gateways "sent" or "received" during a job.
+func (d *demo) counted(way string, job func() error) (int64, error) {
+	gateways, name := d.cluster.Nodes("gateway"), "granary_gateway_"+way+"_bytes_total"
+	before, err := cluster.Metric(gateways, name)
+	if err != nil {
+		return 0, err
+	}
+	if err := job(); err != nil {
+		return 0, err
+	}
+	after, err := cluster.Metric(gateways, name)
+	return int64(after - before), err
+}
