@@ -16,9 +16,10 @@ spec:
       initContainers:
         - name: first
           image: &image registry.example.com/granary:latest # any image with the binary and CA certificates
-          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json]
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, "--name=$(NODE)"]
           env: &env
             - {name: HF_ENDPOINT, value: "https://hub.example.com"}
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HF_HUB_CACHE, value: /models}
             - {name: HF_TOKEN_PATH, value: /secret/token} # a new token is taken up without a restart
           volumeMounts: &mounts
@@ -33,7 +34,7 @@ spec:
       containers:
         - name: follow
           image: *image
-          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, --follow]
+          command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, "--name=$(NODE)", --follow]
           env: *env
           volumeMounts: *mounts
           securityContext: *security

@@ -6,22 +6,30 @@ package extra
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"granary/internal/must"
 	"granary/test/cluster"
 )
 
-func run(t *testing.T, client *cluster.Client, args ...string) {
+func run(t *testing.T, client *cluster.Client, args ...string) string {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*cluster.Patience)
 	defer cancel()
-	if out, err := client.Command(ctx, "python", args...).CombinedOutput(); err != nil {
+	out, err := client.Command(ctx, "python", args...).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return string(out)
 }
 
 func TestTransformersAndDatasets(t *testing.T) {
@@ -30,15 +38,47 @@ func TestTransformersAndDatasets(t *testing.T) {
 	for i, step := range []string{"push", "load"} {
 		client := c.Client("ml")
 		client.Endpoint = c.Gateways()[i]
-		run(t, client, "libraries.py", step)
+		run(t, client, "model.py", step, "admin/tiny")
+		run(t, client, "rows.py", step)
 	}
+}
 
-	server := c.Client("ml")
-	_, err := server.Pull("admin/tiny")
-	cluster.Must(t, err)
-	for _, offline := range []string{"1", "0"} {
-		server.Env = []string{"HF_HUB_OFFLINE=" + offline}
-		run(t, server, "libraries.py", "load the model")
+func TestFromPretrainedAfterAPull(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{})
+	for version, venv := range map[string]string{"2.9": "ml", "1.32": "ml-1.32", "0.36": "ml-0.36"} {
+		t.Run(version, func(t *testing.T) {
+			packages, err := c.Client(venv).Python("import site; print(site.getsitepackages()[0])")
+			cluster.Must(t, err)
+			repo, researcher, server := "admin/tiny-"+version, c.Client("ml"), c.Client("ml")
+			researcher.Env = []string{"PYTHONPATH=" + packages}
+			if out := run(t, researcher, "model.py", "push", repo); !strings.Contains(out, "huggingface_hub "+version+".") {
+				t.Fatalf("another client ran: %s", out)
+			}
+			_, err = server.Pull(repo)
+			cluster.Must(t, err)
+
+			// The server now reaches the hub through a proxy that notes each request.
+			hub, asked := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(c.Endpoint))), make(chan string, 1000)
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				asked <- r.Method + " " + r.URL.Path
+				hub.ServeHTTP(w, r)
+			}))
+			defer proxy.Close()
+			server.Endpoint = proxy.URL
+			for _, offline := range []bool{true, false} {
+				server.Env = append(researcher.Env, fmt.Sprint("HF_HUB_OFFLINE=", offline))
+				if run(t, server, "model.py", "load", repo); offline != (len(asked) == 0) {
+					t.Errorf("with offline=%v it made %d requests", offline, len(asked))
+				}
+			}
+			for len(asked) > 0 {
+				request := <-asked
+				if t.Log(request); !regexp.MustCompile(`^HEAD |^GET /api/models/`).MatchString(request) || strings.Contains(request, "xet-read-token") {
+					t.Errorf("it asked for more than names: %s", request)
+				}
+			}
+		})
 	}
 }
 

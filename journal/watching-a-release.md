@@ -1,0 +1,21 @@
+# Where a release's progress is kept
+
+The operator must see how far 2,500 servers have come, and which are late. That is 500 reports a second, none of which is worth a step of the catalog.
+
+| Option | Why it lost |
+|---|---|
+| Add it to the tracker's announces | A pull with `--no-peers`, with only small files or with a full disk never announces. A swarm is a set of parts, and one pull may join two. The tracker forgets a server when it leaves |
+| One gateway for each release, as for a swarm | Servers that have finished and exited cannot report again, so that gateway's death would turn 2,400 finished into 0 |
+| Keep each report where it arrived, and ask every gateway for the status | The same loss, for a share of the servers. Behind a load balancer every gateway soon has an old row for every server |
+| Send them to the leader in heartbeats | An election loses them, and clients' input would reach the control nodes' memory |
+| **Every gateway holds all, and exchanges changes with the first by name** | Chosen. It needs no handover, and a status asks nobody |
+
+Only the last was built. One second of a release to 2,500 servers, with a status in it, costs a gateway 4.5 ms of CPU beside the 500 requests themselves, and 109 kB
+go to each other gateway (`go test ./internal/gateway/rollout -bench .`, one run on a busy AMD EPYC). The first gateway's share grows with the number of gateways:
+at 128 it would send 14 MB a second during a release.
+
+A report cannot be checked, so rows are kept by user. Whoever invents servers spoils only that user's own counts, and is the first to lose rows.
+Whole commits are dropped, because half of one would show counts that look true and are not.
+
+A follower that is dead when a release begins never reports on it, yet it is the straggler that matters most. So idle followers report once a minute,
+and one whose latest commit is not its revision's latest is shown as not begun. After an hour of silence it is forgotten.

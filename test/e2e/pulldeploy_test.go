@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"granary/test/cluster"
+)
+
+// service is a command line from deploy/, with no other environment than the file gives it.
+type service struct{ args, env []string }
+
+// start runs it with the machine's paths and the example's hub exchanged for the test's.
+func (s service) start(t *testing.T, c *cluster.Cluster, root string) peer {
+	here := strings.NewReplacer("/usr/local/bin/granary", c.Program(), "https://hub.example.com", c.Endpoint, "=/", "="+root+"/")
+	cmd := exec.CommandContext(t.Context(), here.Replace(s.args[0]), s.args[1:]...)
+	for _, setting := range s.env {
+		cmd.Env = append(cmd.Env, here.Replace(setting))
+	}
+	cmd.Dir, cmd.Stderr = "/", t.Output()
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
+	return peer{t, cmd, bufio.NewReader(out)}
+}
+
+func unitService(t *testing.T, settings ...string) (s service) {
+	unit, err := os.ReadFile("../../deploy/granary-pull@.service")
+	must(t, err)
+	field := func(name string) []string {
+		return strings.Fields(string(regexp.MustCompile(`(?m)^` + name + `=(.*)`).FindSubmatch(unit)[1]))
+	}
+	s.env = append(field("Environment"), settings...)
+	values := map[string]string{}
+	for _, setting := range s.env {
+		name, value, _ := strings.Cut(setting, "=")
+		values[name] = value
+	}
+	for _, word := range field("ExecStart") {
+		s.args = append(s.args, os.Expand(word, func(name string) string { return values[name] }))
+	}
+	return s
+}
+
+// podServices returns the init container's and then the main one's. The pod's node is called node-7.
+func podServices(t *testing.T) (all []service) {
+	type container struct {
+		Command []string
+		Env     []struct{ Name, Value string }
+	}
+	var set struct {
+		Spec struct {
+			Template struct {
+				Spec struct {
+					Init       []container `yaml:"initContainers"`
+					Containers []container
+				}
+			}
+		}
+	}
+	text, err := os.ReadFile("../../deploy/pull-daemonset.yaml")
+	must(t, err)
+	must(t, yaml.Unmarshal(text, &set))
+	for _, c := range append(set.Spec.Template.Spec.Init, set.Spec.Template.Spec.Containers...) {
+		var s service
+		for _, word := range c.Command {
+			s.args = append(s.args, strings.ReplaceAll(word, "$(NODE)", "node-7"))
+		}
+		for _, v := range c.Env {
+			s.env = append(s.env, v.Name+"="+v.Value)
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
+	c := start(t)
+	release := func(files contents) {
+		files.publish(t, c, repo, "--private")
+		_, err := c.Client(cluster.Current).Python(`import sys, huggingface_hub as h
+if h.list_repo_refs(sys.argv[1]).tags:
+    h.delete_tag(sys.argv[1], tag="prod")
+h.create_tag(sys.argv[1], tag="prod")`, repo)
+		must(t, err)
+	}
+	first, second := contents{"a.bin": noise(1, 2*mib)}, contents{"a.bin": noise(2, 2*mib)}
+	release(first)
+	root, token, pod := t.TempDir(), granary(t, c, "token", "create", c.User, "--read-only"), podServices(t)
+	contents{"secret/token": []byte(token)}.write(t, root)
+
+	initial := pod[0].start(t, c, root)
+	initial.has(first)
+	must(t, initial.cmd.Wait())
+	followers := map[string]peer{"models": pod[1].start(t, c, root),
+		"var/lib/granary-pull": unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo, "REVISION=prod").start(t, c, root)}
+	for _, f := range followers {
+		f.has(first)
+	}
+	release(second)
+	var snapshot string
+	for cache, f := range followers {
+		f.has(second)
+		server := c.Client(cluster.Current)
+		server.Env = []string{"HF_HUB_CACHE=" + filepath.Join(root, cache), "HF_HUB_OFFLINE=1"}
+		var err error
+		snapshot, err = server.HF("download", repo, "--revision=prod", "--quiet")
+		must(t, err)
+		second.areIn(t, snapshot)
+		must(t, f.cmd.Process.Signal(syscall.SIGTERM))
+		must(t, f.cmd.Wait())
+	}
+	awaitRelease(t, c, filepath.Base(snapshot), "2 of 2 finished")
+}
