@@ -26,7 +26,7 @@ repo, xet = sys.argv[1], sys.argv[2] == "xet"
 version = huggingface_hub.__version__
 api = HfApi()
 SIZES = {"config.json": 64, "weights.bin": 300_000}
-contents: dict[str, dict[str, bytes]] = {}  # of each commit
+contents: dict[str | None, dict[str, bytes]] = {}  # of each commit
 
 
 def commit(revision="main", **options):
