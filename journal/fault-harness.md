@@ -194,3 +194,12 @@ On the same machine, with a load average of up to 134.
 
 That soak had four of its five clusters, and no trial of bad memory. Its clients made 45,674 commits, and the stock
 clients 18,044 downloads.
+
+On machines of 8 cores, one cluster to each:
+
+| Product | Run | Faults | Result |
+|---|---|---|---|
+| `54cd7c3` | Soak 6001, 6002 and 6003 | 450 each | Passed |
+| `54cd7c3` | Soak 6004, with nine restores | 400 | Passed |
+| `54cd7c3` | Soak 6000, heavy | | **A stray copy was never swept.** A stamped folder was taken for unstamped before its first probe. Fixed in `2f804ef` |
+| `bfd60ed` | Soak 7000 and 7002; 7004 with restores | 180 each; 160 | Passed |
