@@ -115,3 +115,33 @@ The first two are fixed in `pull/folder/stale.go`, which goes by hashes. The pag
 
 **Not checked.** Power cuts, full disks, reflinks, datasets and merges; files large enough for a preparation of several steps (over 8 GiB);
 a loss aimed between a preparation and the commit of the same request; upgrades; fairness among top-ups; timings.
+
+## The index by host, peers, patches and forks (4cbe104)
+
+**Method.** Stock clients and real `granary pull` processes ran against clusters of 30 to 40 hosts, and what they sent and got was recorded.
+The checker caught wrong bytes, a mixed folder and an old revision planted in a record.
+
+| Promise | Runs | Result |
+|---|---|---|
+| A local folder keeps the user's files, and loses old shards after a kill | The two scenes that had failed: 4 changed files and 10 aimed kills. Then 15 variants | Both are fixed. **Two narrower cases keep old shards** |
+| Saved files survive faults | Storm seed 907: 199 pushes, 401 pulls, 45 faults; 2 pushes and 2 pulls lost their connections. Then 20 hosts and every control node were lost. 11 scenes that roll back, empty, swap or clone hosts | Held. All 199 commits read back |
+| `status`, `fsck` and `inspect` agree with the disks | Seeds 1 and 2: 28 comparisons over up to 43 bundles, with repair throttled and leaders killed. Seed 2 ran on a build with 8 generations to a bucket | Counts were exact within 2 s, or after 15 s for stopped hosts, when they count as lost |
+| A pull with peers and patches gives one whole commit, no older than its start | Seeds 1 and 2: six pullers, 109 commits, 319 finished pulls (201 used peers), about 3,000 patches, 47 altered bases. Killed: 98 pulling, 41 serving, 22 gateways | Held. Every pull that was not killed succeeded |
+| A patch needs access to the revision and its base, at the hub and at a peer | A private base, a private revision, and 1,101 files. Cached patches, borrowed tickets, and announces that leave out the base. 50 pulls by an outsider during faults | Held. A reader was served. A purge or a removal ended patches and new tickets at once |
+| A dedup hit in another repository reveals only what the caller can read | Files of 1 and 40 MiB; a repository made private; a removed member's own uploads; bundles shared with private files; a purge. About 10,000 queries during 12 changes of visibility, with paused or cut-off gateways and killed leaders | Held |
+
+**Findings.** Neither loses data.
+
+1. A local folder that was copied with `cp -r`, or a shard that was touched, keeps its old shards for good: 6 of 6. A newer modification time drops the file's note, so it is never hashed.
+2. If a pull is killed among its renames and the next one uses `--include`, the shards that were renamed in stay for good: 3 of 3. That pull removes the whole list of files being placed.
+
+**Changed tests.** The first was run; the others were judged by reading.
+
+- `manyPartFiles` states sizes, as stock uploads do. The assertions are the same, so it is as strict for uploads. Its old input, which means copies, is now prepared in steps and accepted whole, and the rest of the test passes on it.
+  This test no longer covers such a commit.
+- The tour's `make-during-upgrade` is stricter: a refused purge is tolerated only during the upgrade, and a strict tour follows it.
+- `TestInventoryOverManyWindows` keeps its assertions, with buckets of 8 generations in place of windows of 7 pieces. `TestRepairYieldsToUsersUnlessABundleIsNearLoss` still demands an exact ratio, now the new default.
+  `BenchmarkWalks`, which was removed, asserted nothing.
+
+**Not checked.** The index at full size, or across buckets of the real size; peers on separate machines, behind a balancer, or sending wrong bytes; a ticket's expiry;
+the catalog benchmark's polling; `test/upgrade` itself; power cuts; timings.

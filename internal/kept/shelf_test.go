@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -71,16 +72,19 @@ func pages(from, to int) Pages { return Pages{}.With(from*PageLen, to*PageLen) }
 // stage checks, once the last byte is written, that the folder is within its capacity.
 func (r *rig) stage(gen uint64) {
 	must.Get(r.store.Put(piece.Put{Name: piece.CopyName(gen, gen), Len: uploadLen}, bytes.NewReader(stored(gen))))
-	var size int64
+	if size := r.folderSize(); size > capacity {
+		r.t.Fatalf("the folder holds %d bytes, over its capacity of %d", size, capacity)
+	}
+}
+
+func (r *rig) folderSize() (size int64) {
 	must.Do(filepath.Walk(r.dir, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
 			size += onDisk(info)
 		}
 		return err
 	}))
-	if size > capacity {
-		r.t.Fatalf("the folder holds %d bytes, over its capacity of %d", size, capacity)
-	}
+	return size
 }
 
 func (r *rig) place(gens ...uint64) {
@@ -136,6 +140,21 @@ func TestCopiesAreNoPiecesAndSurviveARestart(t *testing.T) {
 	must.Get(Drop.Call(t.Context(), r.rpc, r.roster().Members[0].Peer(), struct{}{}))
 	r.restart()
 	r.expect()
+}
+
+func TestFolderWhoseHolesWereFilledIsTrimmedAtTheStart(t *testing.T) {
+	r := newRig(t)
+	for gen := uint64(1); gen <= 8; gen++ {
+		r.fill(gen, 0, 1)
+	}
+	copied := t.TempDir()
+	must.Do(os.CopyFS(copied, os.DirFS(r.dir)))
+	if r.dir = copied; r.folderSize() <= capacity {
+		t.Skip("this file system kept the holes")
+	}
+	if r.restart(); r.folderSize() > capacity {
+		t.Errorf("the folder holds %d bytes, over its capacity of %d", r.folderSize(), capacity)
+	}
 }
 
 func TestUploadsTakeSparePagesThenOneOffsThenWantedCopies(t *testing.T) {

@@ -153,13 +153,6 @@ func runs(n Node) bool {
 	return strings.Contains(string(args), filepath.Join(filepath.Dir(filepath.Dir(n.Dir)), "config", n.Name+".json"))
 }
 
-func replaceDir(dst, src string) error {
-	if err := os.RemoveAll(dst); err != nil {
-		return err
-	}
-	return os.CopyFS(dst, os.DirFS(src))
-}
-
 func flipByte(path string, rng *rand.Rand) (bool, error) {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {

@@ -100,7 +100,7 @@ func (c *Cluster) moveFolder(name string, changeDisk func(dir string) error) err
 	if err := changeDisk(dir); err != nil {
 		return err
 	}
-	return os.CopyFS(dir, os.DirFS(aside))
+	return copyDir(dir, aside)
 }
 
 // RefuseWrites makes every write of a running node to a file fail, its log included, until
