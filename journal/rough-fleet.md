@@ -25,7 +25,7 @@ every 1 to 2 s, 2% lost, caches of a third, staging of twice the checkpoints, an
 At 512 MiB, an earlier measurement of `7bc04b9` gave 7 to 9. Also, 2% of 100 hosts is the same share of bundles as 2% of 600, but a
 restart touches 30% of the bundles in place of 5%.
 
-## Figures
+## Figures before the work
 
 The quick preset, three runs of each binary in turn, on a 32-core EPYC virtual machine with everything in tmpfs. Each run had a
 new seed. Cells give the median and range. With 60 pushes, p99 is the slowest. `ab0e490` is the code before any work on these figures.
@@ -61,3 +61,24 @@ No push was refused, staging drained within 1 s, and every download was right.
   The ratio of 0.93 is one of them. The two undisturbed runs gave 1.60 and 1.86 for `7bc04b9`, and 2.01 and 2.58 for `ab0e490`.
   Read the seconds and the bytes beside any ratio.
 - The full preset and a half-full staging have no figures yet. The full preset's 13 minutes and 40 GB are projected from the quick one.
+
+## After the work
+
+`4cbe104` has [kept copies](previous-versions.md), [top-ups](top-up.md) and [the larger repair budget](background-budget.md). Its benchmark drove both
+binaries, in turn, on an idle 32-core EPYC. [The manual](../docs/performance/rough.md) has the medians. These are the single runs, in order, with seconds as rough / calm.
+
+    bench --binary BINARY --parts calm,rough --size 256MB --pushes 32 --pullers 0
+
+| Binary | Seed | Slowest of all | Slowest with 5% replaced | Hub CPU for first versions, s/GB | vCPU wait, s |
+|---|---|---|---|---|---|
+| `7bc04b9` | 188200680 | 3.43 / 2.03 = 1.69 | 3.43 / 1.24 = 2.75 | 53.9 | 49 |
+| `4cbe104` | 22520349 | 1.63 / 2.33 = 0.70 | 1.63 / 1.27 = **1.28** | 27.0 | 16 |
+| `7bc04b9` | 797225199 | 3.32 / 1.52 = 2.18 | 3.32 / 1.17 = 2.83 | 25.0 | 32 |
+| `4cbe104` | 340051126 | 1.65 / 1.61 = 1.02 | 1.58 / 1.14 = **1.39** | 25.3 | 1 |
+| `7bc04b9` | 627332281 | 3.28 / 1.44 = 2.27 | 3.28 / 1.07 = 3.06 | 23.8 | 12 |
+| `4cbe104` | 98813255 | 1.48 / 1.44 = 1.03 | 1.34 / 1.12 = 1.20 | 26.4 | 7 |
+
+- The slowest rough push takes half as long. The goal is met over all pushes at this size, and missed in two runs of three for the 5% pushes, worst in the quietest run.
+- The larger repair budget did no visible harm: before it, the slowest rough push took 1.71 s (1.64-1.77).
+- On the calm fleet, hosts now send 0.03 to 0.05 times the changed files' size, where they sent nothing. The cause was not traced.
+- A run took 77 to 95 s, so 512 MB is the next size to try. That is where `7bc04b9` once gave 7 to 9.
