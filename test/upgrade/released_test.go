@@ -15,7 +15,7 @@ import (
 )
 
 // releasedCommit wrote version 1 of every format.
-const releasedCommit = "7bc04b9"
+const releasedCommit = "7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa"
 
 //go:embed testdata/tour.py
 var tour string
