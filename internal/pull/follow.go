@@ -31,7 +31,10 @@ func (p *Puller) Follow(ctx context.Context, commit string, pulled func(Result) 
 			continue
 		}
 		if now == commit {
-			said = ""
+			if failed != "" { // the revision has moved back
+				p.reporter.finishedAlready(commit)
+			}
+			said, failed = "", ""
 			continue
 		}
 		if now == failed && time.Now().Before(again) {

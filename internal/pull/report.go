@@ -93,6 +93,12 @@ func (r *reporter) end(bytes Bytes, err error) {
 	})
 }
 
+// finishedAlready takes the place of a pull that has nothing to do.
+func (r *reporter) finishedAlready(commit string) {
+	r.begin(commit, &Progress{}, 0)
+	r.end(Bytes{}, nil)
+}
+
 // current returns a report that is later than every one before it.
 func (r *reporter) current() progress.Report {
 	r.mu.Lock()

@@ -15,6 +15,12 @@ import (
 	"granary/test/cluster"
 )
 
+// moveTag is a script that points a repository's tag prod at a revision.
+const moveTag = `import sys, huggingface_hub as h
+if h.list_repo_refs(sys.argv[1]).tags:
+    h.delete_tag(sys.argv[1], tag="prod")
+h.create_tag(sys.argv[1], tag="prod", revision=sys.argv[2])`
+
 // service is a command line from deploy/, with no other environment than the file gives it.
 type service struct{ args, env []string }
 
@@ -87,10 +93,7 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	c := start(t)
 	release := func(files contents) {
 		files.publish(t, c, repo, "--private")
-		_, err := c.Client(cluster.Current).Python(`import sys, huggingface_hub as h
-if h.list_repo_refs(sys.argv[1]).tags:
-    h.delete_tag(sys.argv[1], tag="prod")
-h.create_tag(sys.argv[1], tag="prod")`, repo)
+		_, err := c.Client(cluster.Current).Python(moveTag, repo, "main")
 		must(t, err)
 	}
 	first, second := contents{"a.bin": noise(1, 2*mib)}, contents{"a.bin": noise(2, 2*mib)}

@@ -112,6 +112,28 @@ func TestStatusShowsAReleaseAndItsStragglers(t *testing.T) {
 	awaitRelease(t, c, result.Commit, "5 of 7 finished, 1 pulling, 1 silent")
 }
 
+func TestAFollowerThatFailedIsNoStragglerOnceTheReleaseIsUndone(t *testing.T) {
+	c := start(t)
+	pointTag := func(commit string) {
+		_, err := c.Client(cluster.Current).Python(moveTag, repo, commit)
+		must(t, err)
+	}
+	old := contents{"a.bin": noise(1, mib)}
+	old.publish(t, c, repo)
+	pointTag("main")
+	other := newPuller(t, c, cluster.Current)
+	first := other.pull(old, anyAmount, repo, "--revision=prod", "--no-peers").Commit
+	newPuller(t, c, cluster.Current).stay("--revision=prod", "--follow", "--include=a.bin").has(old)
+
+	lacking := contents{"b.bin": noise(2, mib)}
+	lacking.publish(t, c, repo)
+	pointTag("main")
+	awaitRelease(t, c, other.pull(lacking, anyAmount, repo, "--revision=prod", "--no-peers").Commit, "1 of 2 finished, 1 failed")
+	pointTag(first)
+	other.pull(old, anyAmount, repo, "--revision=prod", "--no-peers")
+	awaitRelease(t, c, first, "2 of 2 finished")
+}
+
 func TestReportsNeedAccessAndBounds(t *testing.T) {
 	c := start(t)
 	contents{"a.txt": nil}.publish(t, c, repo, "--private")
