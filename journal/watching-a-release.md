@@ -12,7 +12,7 @@ The operator must see how far 2,500 servers have come, and which are late. That 
 
 Only the last was built. One second of a release to 2,500 servers, with a status in it, costs a gateway 4.5 ms of CPU beside the 500 requests themselves, and 109 kB
 go to each other gateway (`go test ./internal/gateway/rollout -bench .`, one run on a busy AMD EPYC). The first gateway's share grows with the number of gateways:
-at 128 it would send 14 MB a second during a release.
+at 128 it would send 14 MB a second during a release. With the requests, 2,500 scripted reporters took 0.28 cores of four real gateways together, in one run of 20 s.
 
 A report cannot be checked, so rows are kept by user. Whoever invents servers spoils only that user's own counts, and is the first to lose rows.
 Whole commits are dropped, because half of one would show counts that look true and are not.
