@@ -82,6 +82,7 @@ func (r *run) restore(ctx context.Context) error {
 	r.workload.History.rewind(r.backup)
 	r.watcher.forget()
 	r.await(ctx, "every node is ready", r.ready)
+	r.await(ctx, "the catalog knows every file of the backup", r.watcher.resolveAll)
 	r.found(r.watcher.checkDurable(ctx)...)
 	return nil
 }

@@ -84,6 +84,13 @@ func (w *watcher) resolveNew(ctx context.Context, files map[savedFile]bool) erro
 	return nil
 }
 
+// resolveAll makes the next checkDurable cover every saved file, and not only those that it can resolve soon.
+func (w *watcher) resolveAll(ctx context.Context) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.resolveNew(ctx, w.saved())
+}
+
 // checkDurable looks once for a saved file with neither 3 copies nor 30 shards,
 // counting the pieces that faults took.
 func (w *watcher) checkDurable(ctx context.Context) []Violation {
