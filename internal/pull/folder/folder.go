@@ -183,7 +183,9 @@ func (a *area) syncAbove(ctx context.Context, names ...string) error {
 	dirs := append(foldersOf(names), ".")
 	return parallel.For(context.WithoutCancel(ctx), len(dirs), 16, func(_ context.Context, i int) error {
 		dir, err := a.root.Open(dirs[i])
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // it went with its last file
+			return nil
+		} else if err != nil {
 			return err
 		}
 		return cmp.Or(dir.Sync(), dir.Close())

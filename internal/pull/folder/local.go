@@ -43,6 +43,14 @@ func Local(dir, repo string, hasCommit func(ctx context.Context, commit string) 
 	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, hasCommit: hasCommit}
 }
 
+// Lock also finishes or undoes a switch that was interrupted.
+func (l *local) Lock(ctx context.Context, waiting func()) error {
+	if err := l.area.Lock(ctx, waiting); err != nil {
+		return err
+	}
+	return l.settle(ctx)
+}
+
 func notePath(name string) string { return path.Join(notesDir, name+noteSuffix) }
 
 // readNotes finds the files that a download put here. Like the stock client, it disregards a note
@@ -86,10 +94,14 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 		return nil, err
 	}
 	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
+	intended := map[placed]bool{}
+	for _, p := range l.unsettled {
+		intended[p] = true
+	}
 	for i, t := range targets {
 		info, err := l.root.Lstat(t.final)
-		n, noted := l.notes[t.final]
-		targets[i].InPlace = err == nil && info.Mode().IsRegular() && info.Size() == t.Size && noted && n.etag == t.ETag()
+		known := l.notes[t.final].etag == t.ETag() || intended[placed{t.final, t.ETag()}]
+		targets[i].InPlace = err == nil && info.Mode().IsRegular() && info.Size() == t.Size && known
 	}
 	return targets, nil
 }
@@ -168,11 +180,16 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (st
 			}
 		}
 	}
-	if err := l.removeStale(); err != nil {
+	gone, err := l.makeRoom(targets)
+	if err == nil {
+		err = l.switchTo(ctx, targets, gone)
+	}
+	if err != nil {
 		return "", err
 	}
-	if err := l.moveIn(ctx, targets); err != nil {
-		return "", err
+	for name := range l.stale {
+		_ = l.root.Remove(notePath(name)) // a note without its file is disregarded
+		delete(l.notes, name)
 	}
 	keep := map[string]bool{}
 	for i, t := range targets {

@@ -4,7 +4,6 @@ package folder
 // revision, an old shard or index could be loaded with it. Only its hash shows that it is not the user's own.
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -104,21 +103,40 @@ func (l *local) holds(p placed) (fs.FileInfo, bool) {
 	return info, err == nil && hex.EncodeToString(sum.Sum(nil)) == p.ETag
 }
 
-// removeStale removes the stale files and their notes, and any folders where files will be. It spares a file that
-// has changed since it was hashed.
-func (l *local) removeStale() error {
+// makeRoom removes the stale files and the folders that stand where a target needs the other kind, and returns the
+// remaining stale files. It spares a file that has changed since it was hashed.
+func (l *local) makeRoom(targets []Target) (others []string, _ error) {
+	finals, needed := map[string]bool{}, map[string]bool{}
+	for _, t := range targets {
+		finals[t.final] = true
+	}
+	for _, dir := range foldersOf(slices.Collect(maps.Keys(finals))) {
+		needed[dir] = true
+	}
+	var blocking []string
 	for name, was := range l.stale {
-		if now, err := l.root.Lstat(name); err == nil && !(os.SameFile(was, now) && now.ModTime().Equal(was.ModTime())) {
-			continue
+		if now, err := l.root.Lstat(name); err != nil || !os.SameFile(was, now) || !now.ModTime().Equal(was.ModTime()) {
+			delete(l.stale, name)
+		} else if needed[name] || slices.ContainsFunc(foldersOf([]string{name}), func(dir string) bool { return finals[dir] }) {
+			blocking = append(blocking, name)
+		} else {
+			others = append(others, name)
 		}
-		if err := cmp.Or(l.root.Remove(name), l.root.Remove(notePath(name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	}
+	return others, l.remove(blocking, l.inTheWay...)
+}
+
+// remove removes files, and then those of their folders and of dirs that are empty.
+func (l *local) remove(names []string, dirs ...string) error {
+	for _, name := range names {
+		if err := l.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		delete(l.notes, name)
 	}
-	dirs := append(foldersOf(slices.Collect(maps.Keys(l.stale))), l.inTheWay...)
-	for _, dir := range slices.Backward(slices.Sorted(slices.Values(dirs))) {
-		_ = l.root.Remove(dir) // it goes only if it is empty
+	for _, dir := range slices.Backward(slices.Sorted(slices.Values(append(foldersOf(names), dirs...)))) {
+		if info, err := l.root.Lstat(dir); err == nil && info.IsDir() {
+			_ = l.root.Remove(dir) // it goes only if it is empty
+		}
 	}
 	return nil
 }

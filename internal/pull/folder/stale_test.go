@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,15 +35,26 @@ func publish(t *testing.T, dir, commit, unstaged string, names ...string) error 
 }
 
 func TestOnlyWhatAPullPutThereIsRemoved(t *testing.T) {
+	t.Run("with links", func(t *testing.T) { stopAPullAndPullAnother(t, false) })
+	t.Run("without links", func(t *testing.T) {
+		linkFile = func(*os.Root, string, string) error { return syscall.EPERM }
+		defer func() { linkFile = (*os.Root).Link }()
+		stopAPullAndPullAnother(t, true)
+	})
+}
+
+func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
 	dir := t.TempDir()
 	must.Do(publish(t, dir, "1", "", "old", "own"))
 	own := filepath.Join(dir, "own")
 	must.Do(os.WriteFile(own, []byte("new"), 0o600))
 	must.Do(os.Chtimes(own, time.Time{}, time.Now().Add(-time.Hour)))
 	if publish(t, dir, "2", "never", "old", "own-2", "moved", "never") == nil {
-		t.Fatal("the second pull did not stop among its renames")
+		t.Fatal("the second pull did not stop")
 	}
-	must.Get(os.Stat(filepath.Join(dir, "moved")))
+	if _, err := os.Lstat(filepath.Join(dir, "moved")); (err == nil) != stopsMidway {
+		t.Fatalf("looking for a file of the stopped pull gave %v", err)
+	}
 	must.Do(publish(t, dir, "3", "", "last"))
 	var left []string
 	for _, e := range must.Get(os.ReadDir(dir)) {

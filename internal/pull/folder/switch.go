@@ -1,0 +1,179 @@
+package folder
+
+// A local folder changes revision in one step, although it has many files and must itself stay where it is: it may be a
+// mount point or a working directory, and may hold the user's own files.
+//
+//  1. Both versions of each file that changes get hard links, under old/ and new/ in the work folder. The symbolic
+//     link "current" names old/.
+//  2. Each of these paths becomes a symbolic link through "current". It opens the same file as before, or none as before.
+//  3. One rename makes "current" name new/.
+//  4. Each path becomes the file that it leads to, or goes if it leads to none.
+//
+// Each step is synced before the next. After a crash the last step alone puts the folder in order, at whichever revision it shows.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const oldSide, newSide, currentSide = "old", "new", "current"
+
+// linkFile is a variable so that a test can be a file system without links.
+var linkFile = (*os.Root).Link
+
+// side returns a name within the folder that serves the switch.
+func (l *local) side(side, name string) string { return path.Join(l.work, "switch", side, name) }
+
+// detour is what the link at a path holds during a switch.
+func (l *local) detour(name string) string {
+	return strings.Repeat("../", strings.Count(name, "/")) + l.side(currentSide, name)
+}
+
+// switchTo puts the targets in place and removes the files named by gone.
+func (l *local) switchTo(ctx context.Context, targets []Target, gone []string) error {
+	names := slices.Clone(gone)
+	for _, t := range targets {
+		if !t.InPlace {
+			names = append(names, t.final)
+		}
+	}
+	if len(names) == 0 {
+		return l.moveIn(ctx, targets)
+	}
+	err := l.linkSides(ctx, targets, names)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) { // links cannot be made here
+		if err := cmp.Or(l.root.RemoveAll(l.side("", "")), l.remove(gone)); err != nil {
+			return err
+		}
+		return l.moveIn(ctx, targets)
+	}
+	if err == nil {
+		err = l.flip(ctx, names)
+	}
+	return cmp.Or(err, l.settle(ctx))
+}
+
+// linkSides is the first step.
+func (l *local) linkSides(ctx context.Context, targets []Target, names []string) error {
+	made := []string{l.side(currentSide, "")}
+	link := func(from, to string) error {
+		made = append(made, to)
+		return cmp.Or(l.root.MkdirAll(path.Dir(to), 0o777), l.hardLink(from, to))
+	}
+	for _, t := range targets {
+		if !t.InPlace {
+			if err := link(t.staged, l.side(newSide, t.final)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range names {
+		if _, err := l.root.Lstat(name); err == nil {
+			// Two of the names may be one to a file system that ignores case.
+			if err := link(name, l.side(oldSide, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
+		}
+	}
+	if err := cmp.Or(l.root.MkdirAll(l.side("", ""), 0o777), l.root.Symlink(oldSide, made[0])); err != nil {
+		return err
+	}
+	return l.syncAbove(ctx, made...)
+}
+
+// hardLink gives a file a second name. If from is a symbolic link, to leads to the same place.
+func (l *local) hardLink(from, to string) error {
+	leadsTo, err := l.root.Readlink(from)
+	if err != nil {
+		return linkFile(l.root, from, to)
+	}
+	if !filepath.IsAbs(leadsTo) {
+		leadsTo = l.outside(path.Dir(from)) + "/" + leadsTo
+	}
+	return l.root.Symlink(leadsTo, to)
+}
+
+// flip is the second and third steps.
+func (l *local) flip(ctx context.Context, names []string) error {
+	point := func(name, at string) error {
+		if err := l.root.Symlink(at, l.scratch("link")); err != nil {
+			return err
+		}
+		return l.rename(l.scratch("link"), name)
+	}
+	for _, name := range names {
+		if err := point(name, l.detour(name)); err != nil {
+			return err
+		}
+	}
+	if err := l.syncAbove(ctx, names...); err != nil {
+		return err
+	}
+	return point(l.side(currentSide, ""), newSide)
+}
+
+// settle is the last step. It does nothing unless a switch has begun.
+func (l *local) settle(ctx context.Context) error {
+	current, err := l.root.Readlink(l.side(currentSide, ""))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.root.RemoveAll(l.side("", ""))
+	} else if err != nil {
+		return err
+	}
+	if current == newSide {
+		l.Discard() // a staged name must not lead to a file that is in use
+	}
+	if err := l.syncAbove(ctx, l.side(currentSide, ""), l.incoming("any")); err != nil {
+		return err
+	}
+	names, err := l.switching()
+	if err != nil {
+		return err
+	}
+	var gone []string
+	for _, name := range names {
+		if at, _ := l.root.Readlink(name); at != l.detour(name) {
+			continue
+		}
+		if _, err := l.root.Lstat(l.side(current, name)); errors.Is(err, fs.ErrNotExist) {
+			gone = append(gone, name)
+		} else if err := l.putBack(l.side(current, name), name); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(l.remove(gone), l.syncAbove(ctx, names...)); err != nil {
+		return err
+	}
+	return l.root.RemoveAll(l.side("", ""))
+}
+
+// putBack replaces a detour with the file that it leads to. The file keeps its other name, for a reader that is following the link.
+func (l *local) putBack(file, name string) error {
+	if err := l.hardLink(file, l.scratch("file")); err != nil {
+		return err
+	}
+	return l.root.Rename(l.scratch("file"), name)
+}
+
+// switching lists the paths that are on either side.
+func (l *local) switching() (names []string, _ error) {
+	for _, side := range []string{oldSide, newSide} {
+		top := l.side(side, "")
+		if err := fs.WalkDir(l.root.FS(), top, func(at string, d fs.DirEntry, err error) error {
+			if err == nil && !d.IsDir() {
+				names = append(names, strings.TrimPrefix(at, top+"/"))
+			}
+			return err
+		}); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return names, nil
+}
