@@ -14,7 +14,7 @@ import (
 	"granary/internal/piece"
 )
 
-var _, _, _ resting = storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}
+var _ = []resting{storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}, repos.Merge{}, repos.BeginDuplicate{}, repos.ContinueDuplicate{}}
 
 func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
 	for version := catalog.V1; version <= catalog.Latest; version++ {
