@@ -154,6 +154,7 @@ func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 // applyOnce runs a command once, however often its entry is sent. scopes are those of its fence.
 func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx := newTx(b, e.Time)
+	tx.entry = e.ID
 	meta := tx.Meta()
 	if first, ok := results.Get(tx.View, e.ID[:]); ok {
 		return Marshal(first)

@@ -9,8 +9,8 @@ type Meta struct {
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
 
-	// Numbers up to EarlierIDs belong to catalogs that were founded earlier with the same key. Their pieces and
-	// backups are never swept or adopted. It is zero if this catalog stored anything at V1.
+	// This catalog's numbers begin above EarlierIDs, which is drawn by chance and so tells it from other catalogs with the
+	// same key. Pieces and backups with lower numbers are never swept or adopted. It is zero if anything was stored at V1.
 	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
 	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -60,6 +62,7 @@ type Tx struct {
 	*View
 	// Now is the leader's clock. Safety never depends on it.
 	Now   time.Time
+	entry [16]byte // the id of the log entry
 	batch *pebble.Batch
 	feed  *Feed
 	undo  [][2][]byte // key and earlier value, nil if it had none
@@ -67,6 +70,12 @@ type Tx struct {
 
 func newTx(b *pebble.Batch, now time.Time) *Tx {
 	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
+}
+
+// Random returns a number below n that the proposer drew by chance, and that is the same on every replica.
+func (tx *Tx) Random(n uint64) uint64 {
+	sum := sha256.Sum256(tx.entry[:])
+	return binary.BigEndian.Uint64(sum[:]) % n
 }
 
 func (tx *Tx) write(k, value []byte) {

@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"granary/bench/checkpoint"
 	"granary/test/cluster"
 )
 
@@ -24,10 +27,9 @@ func TestRestoreBesideIntactDisksLosesNothing(t *testing.T) {
 	})
 }
 
-func TestPushAfterARollbackDoesNotRestOnDeletedShards(t *testing.T) {
-	c := start(t, "--gc-grace="+grace.String())
-	controls, cp := c.Names("control"), newCheckpoint(t, 2*mib, 1)
-	push(t, c, repo, cp)
+// loseADeletion deletes repo and its shards, and starts the control nodes from disks that still have it.
+func loseADeletion(t *testing.T, c *cluster.Cluster) {
+	controls := c.Names("control")
 	await(t, c, cluster.Whole)
 	must(t, c.Pause(controls...))
 	for _, name := range controls {
@@ -37,12 +39,18 @@ func TestPushAfterARollbackDoesNotRestOnDeletedShards(t *testing.T) {
 	deleteRepo(t, c, repo)
 	collect(t, c)
 
-	must(t, c.Sim("set", "host", "--latency", "1500ms")) // so that the push comes before the inventories end
+	must(t, c.Sim("set", "host", "--latency", "1500ms")) // so that the next request comes before the inventories end
 	must(t, c.Kill(controls...))
 	for _, name := range controls {
 		must(t, c.Rollback(name))
 	}
 	must(t, c.Revive(controls...))
+}
+
+func TestPushAfterARollbackDoesNotRestOnDeletedShards(t *testing.T) {
+	c, cp := start(t, "--gc-grace="+grace.String()), newCheckpoint(t, 2*mib, 1)
+	push(t, c, repo, cp)
+	loseADeletion(t, c)
 	if err := upload(c.Client(cluster.Current), "admin/again", cp); err != nil {
 		t.Logf("the commit was refused, so the second push must work: %v", err)
 		push(t, c, "admin/again", cp)
@@ -52,18 +60,70 @@ func TestPushAfterARollbackDoesNotRestOnDeletedShards(t *testing.T) {
 	pull(t, c, "admin/again", cp)
 }
 
-func TestFoundingAgainLeavesTheBackupRestorable(t *testing.T) {
-	c := start(t)
-	controls, others, cp := c.Names("control"), append(c.Names("stager"), c.Names("gateway")...), newCheckpoint(t, 2*mib, 1)
+func TestDuplicateAndMergeAfterARollbackDoNotRestOnDeletedShards(t *testing.T) {
+	for name, path := range map[string]string{"duplicate": "/duplicate", "merge": "/discussions/1/merge"} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, "--gc-grace="+grace.String())
+			client := c.Client(cluster.Current)
+			dir := filepath.Join(client.Home, "upload")
+			must(t, os.MkdirAll(dir, 0o700))
+			must(t, newCheckpoint(t, 2*mib, 1).Write(dir, nil))
+			_, err := client.HF(append([]string{"upload", repo, dir, "."}, map[string][]string{"merge": {"--create-pr"}}[name]...)...)
+			must(t, err)
+			loseADeletion(t, c)
+			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Gateways()[0]+"/api/models/"+repo+path, strings.NewReader(`{"repository": "admin/copy"}`))
+			must(t, err)
+			req.Header.Set("Authorization", "Bearer "+c.Token)
+			resp, err := http.DefaultClient.Do(req)
+			must(t, err)
+			defer resp.Body.Close()
+			body, _ := io.ReadAll(resp.Body)
+			t.Logf("%d %s", resp.StatusCode, body)
+			if resp.StatusCode == http.StatusOK { // a cache still had the bytes, and they must have been stored again
+				must(t, c.Sim("reset", "host"))
+				must(t, c.Sim("drop-caches"))
+				granary(t, c, "fsck", "--deep")
+			}
+		})
+	}
+}
+
+// history is what it takes to bring one catalog back, and what it should then serve.
+type history struct {
+	backup, token string
+	files         *checkpoint.Checkpoint
+}
+
+func fillAndBackUp(t *testing.T, c *cluster.Cluster) history {
+	cp := newCheckpoint(t, 2*mib, 1)
 	push(t, c, repo, cp)
 	await(t, c, cluster.Whole)
-	backup, token := strings.Fields(granary(t, c, "control", "backup", keyFlag(c)))[1], c.Token
-	restartOthers := func() {
-		must(t, c.Kill(others...))
-		must(t, c.Revive(others...))
-		eventually(t, "a gateway answers", func() bool { _, err := c.Status(); return err == nil })
-	}
+	return history{strings.Fields(granary(t, c, "control", "backup", keyFlag(c)))[1], c.Token, cp}
+}
 
+func (h history) restore(t *testing.T, c *cluster.Cluster) {
+	c.Token = h.token
+	restoreCatalog(t, c, c.Nodes("host")[0], "--backup", h.backup)
+	restartStagersAndGateways(t, c)
+	expectIntact(t, c, h.files)
+}
+
+// isLeftAlone gives the running catalog every occasion to delete this one's pieces.
+func (h history) isLeftAlone(t *testing.T, c *cluster.Cluster) {
+	granary(t, c, "control", "backup", keyFlag(c))
+	granary(t, c, "gc")
+	eventually(t, "the status names the other catalog's backup", func() bool { return strings.Contains(granary(t, c, "status"), "--backup "+h.backup) })
+}
+
+func restartStagersAndGateways(t *testing.T, c *cluster.Cluster) {
+	others := append(c.Names("stager"), c.Names("gateway")...)
+	must(t, c.Kill(others...))
+	must(t, c.Revive(others...))
+	eventually(t, "a gateway answers", func() bool { _, err := c.Status(); return err == nil })
+}
+
+func foundAgain(t *testing.T, c *cluster.Cluster) {
+	controls := c.Names("control")
 	must(t, c.Wipe(controls...))
 	for _, name := range controls {
 		must(t, os.MkdirAll(c.NodeDir(name), 0o700))
@@ -71,20 +131,27 @@ func TestFoundingAgainLeavesTheBackupRestorable(t *testing.T) {
 	}
 	must(t, c.Revive(controls...))
 	c.Token = strings.TrimSpace(granary(t, c, "admin-token", keyFlag(c)))
-	restartOthers()
+	restartStagersAndGateways(t, c)
 	add := []string{"host", "add"}
 	for _, host := range c.Nodes("host") {
 		add = append(add, host.Name+"="+host.PeerURL)
 	}
 	granary(t, c, add...)
-	push(t, c, "admin/new", newCheckpoint(t, 2*mib, 1))
-	await(t, c, cluster.Whole)
-	granary(t, c, "control", "backup", keyFlag(c))
-	granary(t, c, "gc")
-	eventually(t, "the status names the earlier backup", func() bool { return strings.Contains(granary(t, c, "status"), "--backup "+backup) })
+}
 
-	c.Token = token
-	restoreCatalog(t, c, c.Nodes("host")[0], "--backup", backup)
-	restartOthers()
-	expectIntact(t, c, cp)
+func TestFoundingAgainLeavesBothCatalogsRestorable(t *testing.T) {
+	c := start(t)
+	granary(t, c, "control", "backup", keyFlag(c))
+	restoreCatalog(t, c, c.Nodes("host")[0]) // which makes the first catalog skip many numbers
+	restartStagersAndGateways(t, c)
+	first := fillAndBackUp(t, c)
+
+	foundAgain(t, c)
+	second := fillAndBackUp(t, c)
+	first.isLeftAlone(t, c)
+	second.backup = strings.Fields(granary(t, c, "control", "backup", keyFlag(c)))[1]
+
+	first.restore(t, c)
+	second.isLeftAlone(t, c)
+	second.restore(t, c)
 }

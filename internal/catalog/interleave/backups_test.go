@@ -15,7 +15,7 @@ func (w *world) beginBackup() storage.Backup {
 }
 
 func (w *world) finishBackup(b storage.Backup) {
-	b.LastID = w.view.Meta().LastID
+	b.LastID, b.EarlierIDs = w.view.Meta().LastID, w.view.Meta().EarlierIDs
 	must(w, storage.FinishBackup{Backup: b, KeepFor: keepFor})
 }
 
@@ -180,7 +180,7 @@ func TestBackupTakenByLostCommandsKeepsItsBundles(t *testing.T) {
 	_, err := do(w, storage.BeginBackup{KeepFor: keepFor})
 	w.refused(err, storage.AttemptClosed)
 
-	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To, Found: []storage.Backup{{ID: first + 1, Time: w.now, LastID: first + 1}}})
+	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To, Found: []storage.Backup{{ID: first + 1, Time: w.now, LastID: first + 1, EarlierIDs: w.view.Meta().EarlierIDs}}})
 	w.backUp()
 	w.cleanUp()
 	w.holds(30)

@@ -3,7 +3,6 @@ package interleave
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -77,26 +76,4 @@ func TestGenerationReplacedAtV1StaysUntilItsBackupExpires(t *testing.T) {
 	w.backUp()
 	w.sweepAsLeader()
 	w.holds(3)
-}
-
-func TestNewCatalogStaysClearOfAnEarlierOne(t *testing.T) {
-	founded := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	found := func(at time.Time) *world {
-		w := scriptAt(t, catalog.V1)
-		w.now = at
-		w.raise()
-		return w
-	}
-	old := found(founded)
-	old.now = founded.Add(24 * time.Hour)
-	must(old, storage.LeaveGap{Era: 1, Lossy: true})
-	last := old.view.Meta().LastID
-
-	w := found(old.now)
-	late := must(w, storage.AddNodes{Nodes: []storage.Node{{Name: "late", Role: storage.Host, URL: "http://late"}}})[0]
-	w.expect(w.upload('a').Gen > last, "a number is issued again")
-	w.expect(late.Unexplained >= last && storage.NodeByID(w.view, 9).Unexplained >= last, "the earlier pieces would be swept")
-	must(w, storage.LeaveGap{Era: 1})
-	kept := must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To, Found: []storage.Backup{{ID: last}}}).Kept
-	w.expect(len(kept) == 0, "the earlier catalog's backup was adopted, and would expire")
 }

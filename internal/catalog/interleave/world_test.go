@@ -53,6 +53,7 @@ type world struct {
 	view  *catalog.View
 	now   time.Time
 	trace []any
+	luck  uint64 // is part of each entry's id, so worlds that differ in it draw different numbers
 
 	version catalog.Version
 	// counted holds the pieces that counted before the last command, each with the disk that the catalog then knew.
@@ -131,6 +132,7 @@ func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	step := w.view.Meta().LastCommand
 	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now}
 	binary.BigEndian.PutUint64(e.ID[:], step)
+	binary.BigEndian.PutUint64(e.ID[8:], w.luck)
 	w.trace = append(w.trace, cmd)
 	var reply catalog.Reply
 	err := catalog.Unmarshal(catalog.Machine{}.Apply(w.batch, 0, catalog.Marshal(e)), &reply)

@@ -15,6 +15,8 @@ type Backup struct {
 	Bytes int64     `json:"bytes"`
 	// LastID is Meta.LastID as it stands in the backup, which therefore names no later generation. Zero means unknown.
 	LastID uint64 `json:"-" cbor:"last_id,omitzero" since:"2"`
+	// EarlierIDs is Meta.EarlierIDs, which says whose backup it is.
+	EarlierIDs uint64 `json:"-" cbor:"earlier_ids,omitzero" since:"2"`
 	// Adopted means that the backup was taken by commands that have since been lost,
 	// so it may hold files that this catalog has never had.
 	Adopted bool `json:"-" cbor:"adopted,omitzero" since:"2"`
@@ -37,6 +39,8 @@ type Backups struct {
 	Unsearched uint64 `cbor:",omitzero" since:"2"`
 	// InheritedAt is the number issued when generations were last inherited.
 	InheritedAt uint64 `cbor:",omitzero" since:"2"`
+	// Foreign lists the numbers of other catalogs that overlap this one's: see passBackups.
+	Foreign []span `cbor:",omitzero" since:"2"`
 }
 
 func (b Backups) keeps(id uint64) bool {
@@ -45,7 +49,7 @@ func (b Backups) keeps(id uint64) bool {
 
 // Condemned reports whether the pieces of a backup may be deleted.
 func (b Backups) Condemned(id uint64) bool {
-	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id)
+	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id) && !b.isForeign(id)
 }
 
 // Unfinished reports whether Latest is still being written, as far as the catalog knows.
@@ -138,9 +142,12 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 	if c.Gap == 0 || c.Gap != b.Unsearched {
 		return b, nil
 	}
-	found := Backups{Kept: slices.SortedFunc(slices.Values(c.Found), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
+	passBackups(tx, c.Found)
+	b = ReadBackups(tx.View)
+	own := slices.DeleteFunc(slices.Clone(c.Found), func(k Backup) bool { return k.EarlierIDs != tx.Meta().EarlierIDs })
+	found := Backups{Kept: slices.SortedFunc(slices.Values(own), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
 	for _, k := range found.Kept {
-		if found.Latest = k.ID; !b.Condemned(k.ID) && !b.keeps(k.ID) && k.ID <= c.Gap && k.ID > tx.Meta().EarlierIDs {
+		if found.Latest = k.ID; k.ID > b.Latest || k.ID == b.Latest && b.Unfinished() {
 			k.Adopted = true
 			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
 		}

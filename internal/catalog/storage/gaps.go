@@ -14,7 +14,7 @@ import (
 //
 // Lost commands placed bundles and moved shards, and then deleted the pieces
 // that this catalog lists. So the rule of Attempt has one exception. A piece is
-// an orphan if its attempt is in a gap, or was open when one was left, and its
+// an orphan if its attempt is in a gap, was open when one was left, or is yet to be issued, and its
 // generation exists and does not list it. An orphan is not condemned, and
 // AdoptPieces can list it, once. From then on it is a piece like any other.
 type Gap struct {
@@ -41,9 +41,6 @@ func init() {
 
 // A catalog issues shortGap numbers in some weeks, and longGap in some years.
 const shortGap, longGap = 1 << 28, 1 << 36
-
-// firstDay is before any catalog was founded.
-var firstDay = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // SkipIDs is what a cluster of version 1 has in place of LeaveGap: see LeaveGap.AtV1.
 type SkipIDs struct{}
@@ -93,21 +90,23 @@ func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 	b.Latest, b.Kept, b.Restored, b.Abandoned = c.Backup.ID, append(b.Kept, c.Backup), true, false
 	backups.Put(tx, nil, b)
 	tx.Meta().Versions = catalog.Versions{LastCommand: c.Floor, Names: c.Floor, Data: c.Floor}
-	leaveGap(tx, 0, longGap+c.Floor-min(c.Floor, tx.Meta().LastID))
+	leaveGap(tx, 0, longGap)
 	distrust(tx)
 	return struct{}{}, nil
 }
 
-// leaveGap skips at least n numbers, and more the later it runs. The cluster may have been started
-// from this same state before, leaving no trace, and the gap must also cover what it issued then.
+// leaveGap skips at least n numbers. The cluster may have been started from this same state before, leaving no
+// trace. So the gap grows with the clock, to cover what was issued then and have it swept, and ends at a random
+// number, so that none is issued twice. A gap that falls short loses nothing: see resultMayBeLost and passBackups.
 func leaveGap(tx *catalog.Tx, era, n uint64) {
-	since := firstDay
+	const perSecond, seconds = 1 << 20, 1 << 20 // the count of seconds wraps, so a wrong clock uses up few numbers
+	var since time.Time
 	if last := LastGap(tx.View); last.To != 0 {
 		since = last.Time
 	} else if founding, ok := gaps.Get(tx.View, catalog.IDKey(tx.Meta().EarlierIDs)); ok {
 		since = founding.Time
 	}
-	n += uint64(max(tx.Now.Sub(since), 0)/time.Second) << 20
+	n += uint64(tx.Now.Unix()-since.Unix())%seconds*perSecond + tx.Random(perSecond)
 	gap := Gap{tx.Meta().LastID + 1, tx.Meta().LastID + n, era, tx.Now}
 	tx.Meta().LastID = gap.To
 	gaps.Put(tx, catalog.IDKey(gap.To), gap)
@@ -155,8 +154,8 @@ func IssuedID(v *catalog.View, share float64) uint64 {
 
 // resultMayBeLost reports whether lost commands may have recorded the attempt's result.
 func resultMayBeLost(v *catalog.View, attempt uint64) bool {
-	if attempt > LastGap(v).To {
-		return false
+	if end := LastGap(v).To; attempt > end {
+		return end != 0 && attempt > v.Meta().LastID // they may have gone beyond the gap
 	}
 	for _, gap := range gaps.Scan(v, nil, catalog.IDKey(attempt)) {
 		return attempt >= gap.From || cutAttempts.Has(v, catalog.IDKey(attempt))
@@ -181,10 +180,14 @@ func IsOrphan(v *catalog.View, at Location) bool {
 	return resultMayBeLost(v, at.Attempt) && generations.Has(v, catalog.IDKey(at.Gen)) && !formerOrphans.Has(v, orphanKey(at))
 }
 
-// isSpared reports whether a piece that no generation lists must stay all the same:
-// it is an orphan, or its generation is known only to a backup that lost commands took.
+// isSpared reports whether a piece that no generation lists must stay all the same: it is an orphan, or
+// its generation is known only to a backup that lost commands took, or to another catalog.
 func isSpared(v *catalog.View, at Location) bool {
-	return IsOrphan(v, at) || MayInherit(v, at.Gen) && ReadBackups(v).need(at.Gen, 0)
+	if !MayInherit(v, at.Gen) {
+		return IsOrphan(v, at)
+	}
+	b := ReadBackups(v)
+	return b.need(at.Gen, 0) || b.isForeign(at.Gen)
 }
 
 // WantsOrphan reports whether AdoptPieces would list the piece.

@@ -78,9 +78,9 @@ func TestWhichBackupsAreKept(t *testing.T) {
 func TestRestoringTwiceReusesNoNumber(t *testing.T) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for _, id := range []uint64{1000, 1 << 50} {
-		b := storage.Backup{ID: id, Time: now}
+		b := index{Backup: storage.Backup{Time: now}, LastCommand: id}
 		first, second := floorFor(b, now), floorFor(b, now.Add(time.Minute))
-		if second-first < 1e7 || floorFor(storage.Backup{ID: first}, time.Time{}) < first+idGap {
+		if second-first < 1e7 || floorFor(index{LastCommand: first}, time.Time{}) < first+idGap {
 			t.Fatalf("floors %d and %d are too close", first, second)
 		}
 	}
@@ -88,8 +88,9 @@ func TestRestoringTwiceReusesNoNumber(t *testing.T) {
 
 func TestRestoreTakesTheNewestBackupWhateverItsNumber(t *testing.T) {
 	s, now := &survey{indexes: map[uint64]index{}}, time.Now()
-	for id, age := range map[uint64]time.Duration{4: 0, 5: 0, 9: time.Hour} {
-		s.indexes[id] = index{Backup: storage.Backup{ID: id, Time: now.Add(-age)}}
+	const year = 365 * 24 * time.Hour
+	for id, age := range map[uint64]time.Duration{3: -year, 4: 0, 5: 0, 19: time.Hour} { // 3 was taken by a leader whose clock was ahead
+		s.indexes[id] = index{Backup: storage.Backup{ID: id, EarlierIDs: id / 10 * 10, Time: now.Add(-age)}}
 	}
 	if x, err := (Restore{Progress: func(string, ...any) {}}).choose(s); err != nil || x.ID != 5 {
 		t.Errorf("it chose backup %d: %v", x.ID, err)

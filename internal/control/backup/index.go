@@ -41,6 +41,8 @@ type index struct {
 	Hosts    []storage.Node
 	Segments []storage.Generation
 	Sums     [][sha256.Size]byte // of the segments; the first release wrote none
+	// LastCommand is Meta.LastCommand as it stands in the backup. The first release wrote none.
+	LastCommand uint64
 }
 
 func sealer(secret rpc.Secret) cipher.AEAD {

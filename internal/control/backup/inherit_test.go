@@ -21,7 +21,7 @@ func TestInheritedGenerationsLastAsLongAsTheirBackup(t *testing.T) {
 	closed, open := must.Get(Apply(db, storage.OpenUpload{})).Gen, must.Get(Apply(db, storage.OpenUpload{})).Gen
 	must.Get(Apply(db, storage.CloseAttempts{IDs: []uint64{closed}}))
 	must.Get(Apply(db, storage.LeaveGap{Era: 1}))
-	lost, newer := open+1, storage.Backup{ID: open + 2, LastID: open + 2, Time: time.Now()}
+	lost, newer := open+1, storage.Backup{ID: open + 2, LastID: open + 2, EarlierIDs: catalog.NewView(db).Meta().EarlierIDs, Time: time.Now()}
 	must.Get(Apply(db, storage.AdoptBackups{Gap: storage.LastGap(catalog.NewView(db)).To, Found: []storage.Backup{newer}}))
 	must.Get(Apply(db, storage.NodesSearched{Gap: storage.SearchRound(catalog.NewView(db)), IDs: []catalog.NodeID{1}}))
 

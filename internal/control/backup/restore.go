@@ -47,7 +47,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 
 	state, stop := s.rows(ctx, s.reader(hosts), x, func(part int) { r.Progress("Read part %d of %d.", part, len(x.Segments)) })
 	defer stop()
-	floor := floorFor(s.indexes[slices.Max(s.ids())].Backup, time.Now())
+	floor := floorFor(s.newest()[x.EarlierIDs], time.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		return r.amend(db, x.Backup, hosts, floor)
 	})
@@ -92,12 +92,12 @@ const idGap = 1 << 36
 
 // floorFor returns a number above every step and log index that can have been used since the newest backup. It also
 // grows with the clock, to be above an earlier restore, which left no other trace.
-func floorFor(newest storage.Backup, now time.Time) uint64 {
+func floorFor(newest index, now time.Time) uint64 {
 	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }
-	return max(newest.ID+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
+	return max(newest.LastCommand+idGap+since(newest.Time), since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
 }
 
-// findHosts asks the given hosts for their backups, and then all the hosts that the newest backup names. It
+// findHosts asks the given hosts for their backups, and then all the hosts that the chosen catalog's newest backup names. It
 // returns all those hosts, with ids that hold only for this restore.
 func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node) {
 	var named []storage.Node
@@ -119,9 +119,7 @@ func (r Restore) findHosts(ctx context.Context, s *survey) (hosts []storage.Node
 		}
 		s.ask(ctx, onEach, hosts[asked:])
 		s.openIndexes(ctx)
-		if ids := s.ids(); len(ids) > 0 {
-			named = s.indexes[ids[len(ids)-1]].Hosts
-		}
+		named = s.newest()[r.pick(s).EarlierIDs].Hosts
 	}
 }
 
@@ -133,15 +131,24 @@ func (r Restore) choose(s *survey) (x index, _ error) {
 	for _, id := range ids {
 		r.Progress("The hosts have backup %d, taken at %s.", id, s.indexes[id].Time.Format(time.RFC3339))
 	}
-	// The highest id need not be the newest: a cluster that is founded soon after a restore has lower numbers.
-	newest := slices.MaxFunc(ids, func(a, b uint64) int {
-		return cmp.Or(s.indexes[a].Time.Compare(s.indexes[b].Time), cmp.Compare(a, b))
-	})
-	x, ok := s.indexes[cmp.Or(r.ID, newest)]
-	if !ok {
-		return x, fmt.Errorf("there is no backup %d; the hosts have %v", r.ID, ids)
+	if x = r.pick(s); r.ID != 0 && x.ID != r.ID {
+		return index{}, fmt.Errorf("there is no backup %d; the hosts have %v", r.ID, ids)
 	}
 	return x, nil
+}
+
+// pick returns the backup that was asked for if it has been found, and else the newest. Only their times can
+// order the backups of different catalogs.
+func (r Restore) pick(s *survey) (x index) {
+	if asked, ok := s.indexes[r.ID]; ok {
+		return asked
+	}
+	for _, newest := range s.newest() {
+		if cmp.Or(newest.Time.Compare(x.Time), cmp.Compare(newest.ID, x.ID)) > 0 {
+			x = newest
+		}
+	}
+	return x
 }
 
 // reader reads shards from the hosts with no control node.

@@ -110,8 +110,35 @@ func (s *survey) fetchIndex(ctx context.Context, name piece.Name, h holding) (x 
 	return openIndex(s.secret, sealed)
 }
 
-// ids lists the backups whose indexes have been opened, oldest first.
+// ids lists the backups whose indexes have been opened, in order.
 func (s *survey) ids() []uint64 { return slices.Sorted(maps.Keys(s.indexes)) }
+
+// newest returns each catalog's newest backup, by its EarlierIDs.
+func (s *survey) newest() map[uint64]index {
+	newest := map[uint64]index{}
+	for _, id := range s.ids() {
+		newest[s.indexes[id].EarlierIDs] = s.indexes[id]
+	}
+	return newest
+}
+
+// OthersOn returns the newest backup that a host has of each catalog other than the one that meta describes.
+func (w *Writer) OthersOn(ctx context.Context, host storage.Node, meta catalog.Meta) (others []storage.Backup, _ error) {
+	s := newSurvey(w.store, w.cfg.Secret)
+	if s.ask(ctx, onEach, []storage.Node{host}) == 0 {
+		return nil, s.lastErr
+	}
+	maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { // to save reading the catalog's own indexes
+		return meta.EarlierIDs < name.Gen&^Reserved && name.Gen&^Reserved <= meta.LastID
+	})
+	s.openIndexes(ctx)
+	for _, x := range s.newest() {
+		if x.EarlierIDs != meta.EarlierIDs {
+			others = append(others, x.Backup)
+		}
+	}
+	return others, nil
+}
 
 func shardName(id uint64, segment, shard int) piece.Name {
 	return piece.Name{Gen: Reserved | id, Attempt: segmentAttempt(segment), Index: uint8(shard)}

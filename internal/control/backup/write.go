@@ -127,7 +127,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 			due = state.Kept[n-1].Time.Add(period)
 		}
 		wait := min(time.Until(due), period)
-		if err == nil && (wait <= 0 || state.Restored) {
+		if err == nil && (wait <= 0 || state.Restored || time.Until(due) > 2*period) { // the last is so if a leader's clock was ahead
 			_, err = w.Take(ctx)
 			wait = 0
 		}
@@ -170,7 +170,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 			return consensus.ErrNotLeader
 		}
 		if v.Version() >= catalog.V2 {
-			x.LastID = v.Meta().LastID
+			x.LastID, x.EarlierIDs, x.LastCommand = v.Meta().LastID, v.Meta().EarlierIDs, v.Meta().LastCommand
 		}
 		out := bufio.NewWriterSize(&segments{ctx, w, &x}, segmentSize)
 		return cmp.Or(consensus.WriteState(out, r), out.Flush())

@@ -136,7 +136,7 @@ func (k *Service) Lead(ctx context.Context) {
 	l.every(time.Second, "searching hosts for orphans", paced(func() error { return l.searchForOrphans(storage.Host) }))
 	l.every(time.Second, "adopting orphans", paced(func() error { return l.adoptOrphans(ctx) }))
 	l.every(5*tick, "rescuing lost bundles", l.rescuer())
-	l.every(time.Second, "looking for earlier catalogs", l.findEarlierBackups)
+	l.every(time.Second, "looking for other catalogs", l.findOtherBackups)
 	l.every(time.Second, "auditing", l.auditor())
 	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
 	l.every(time.Second, "publishing metrics", l.publishMetrics)

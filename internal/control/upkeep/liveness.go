@@ -52,7 +52,7 @@ type vitals struct {
 	site      string // its failure domain's canonical name
 	answersTo uint64 // the serial of the key with which it last answered
 
-	earlier earlierBackup
+	others otherBackups
 
 	bad       int64 // bad pieces found during this tenure
 	strikes   int   // bad pieces found lately

@@ -125,7 +125,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		out.Nodes = append(out.Nodes, node)
 	}
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.earlierWarnings(), l.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings())...)
 	return out, nil
 }
 
