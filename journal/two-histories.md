@@ -30,12 +30,22 @@ One listing answers for a run of generations, so a commit costs about one call f
 
 ## Founding again
 
-Random numbers would have to be near 2^62 to make a clash with a gap unlikely, which JSON readers round. So a catalog that
-reaches version 2 empty starts at 2^24 for each second since 2026, which stays below 2^53 until 2043. Gaps add 2^20 a second,
-and a restore 2^37, which the clock makes up in about two hours. If an earlier catalog is ahead all the same, its numbers are
-above the new counter, and nothing condemns them until a gap passes them.
+The first design started a new catalog at 2^24 for each second since 2026. A restore put the old catalog hours ahead of that clock, and
+a catalog restored later took the new one's numbers for its own lost commands, and deleted its backups and files.
 
-What lies below is spared by `Node.Unexplained`. Treating it as an ordinary gap would have adopted the old backups, and let them expire in a week.
+| Option | Verdict |
+|---|---|
+| Start above the highest number on the hosts | Not built. Hosts are added after the founding, may be late and may lie. The old catalog's next gap would still cover the new one. |
+| A random start below 2^62 | Not built. JSON readers would round the ids of tokens and backups. |
+| **A random start below 2^53, which each backup's index records** | Built. A catalog condemns only numbers between its start and its counter. |
+
+One gap takes at most about 2^40 numbers, so it covers another catalog's start with a chance of 2^-13 at worst, and 2^-17 for a restore in a young cluster. Nothing in a gap
+is deleted before the hosts' backups have been read, and those show the overlap: the other catalog's numbers are then spared for good. Left to chance
+are the pieces of a catalog that has no backup, and numbers that both really issue: 2 in 10^7 if each issues 10^9.
+
+The clock still sizes a gap, so that the pieces of lost commands are usually swept. It wraps after 12 days, and the gap's end is random.
+A gap can fall short, with a wrong clock or when the lost commands include two roll calls. So a piece above the counter is an orphan too, and a backup
+above it makes the catalog leave another gap. The other pieces up there stay until a later gap passes them.
 
 ## Losses at version 1
 
