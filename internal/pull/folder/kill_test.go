@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,12 +31,17 @@ func contents(version int) map[string]string {
 	return files
 }
 
-func pullInto(t *testing.T, dir string, version int, files map[string]string) {
-	rev := Revision{Commit: fmt.Sprintf("%040d", version)}
-	for name, text := range files {
-		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(text)), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(text)))})
+func commitOf(commit string, files map[string]string) Revision {
+	rev := Revision{Commit: strings.Repeat(commit, 40)}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
 	}
 	rev.Chosen = rev.All
+	return rev
+}
+
+func pullInto(t *testing.T, dir string, version int, files map[string]string) {
+	rev := commitOf(fmt.Sprint(version), files)
 	f := Local(dir, "a/b", nil)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))

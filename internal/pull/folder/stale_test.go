@@ -1,8 +1,6 @@
 package folder
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,16 +9,15 @@ import (
 	"time"
 
 	"granary/internal/must"
-	"granary/internal/pull/hubcall"
 )
 
 // publish puts a commit in dir whose files hold their own names. It does not stage the one named by unstaged.
 func publish(t *testing.T, dir, commit, unstaged string, names ...string) error {
-	rev := Revision{Commit: strings.Repeat(commit, 40)}
+	files := map[string]string{}
 	for _, name := range names {
-		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(name)), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(name)))})
+		files[name] = name
 	}
-	rev.Chosen = rev.All
+	rev := commitOf(commit, files)
 	f := Local(dir, "a/b", nil)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
