@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
@@ -88,18 +92,33 @@ func (p proxied) outdate(name, outcome string) *outdatedClients {
 	return outdate(p.T, p.hub, "admin/"+name, outcome, p.stockClient)
 }
 
+// connect opens a connection that lasts as long as ctx. get sends a request on it, and never repeats it.
+func (p proxied) connect(ctx context.Context) (get func() error) {
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", p.address, p.trust)
+	must(p, err)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	in := bufio.NewReader(conn)
+	return func() error {
+		if _, err := fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: hub\r\n\r\n"); err != nil {
+			return err
+		}
+		resp, err := http.ReadResponse(in, nil)
+		if err != nil {
+			return err
+		}
+		if resp.Body.Close(); resp.StatusCode == http.StatusBadGateway {
+			return errors.New(resp.Status)
+		}
+		return nil
+	}
+}
+
 // occupy opens idle connections, and returns a function that closes them.
 func (p proxied) occupy(n int) (release func()) {
 	ctx, release := context.WithCancel(p.Context())
 	for range n {
-		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", p.address, p.trust)
-		must(p, err)
-		context.AfterFunc(ctx, func() { conn.Close() })
 		// A connection that has made a request may stay, unless the proxy is crowded.
-		_, err = fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: hub\r\n\r\n")
-		must(p, err)
-		_, err = conn.Read(make([]byte, 1))
-		must(p, err)
+		must(p, p.connect(ctx)())
 	}
 	return release
 }
@@ -131,11 +150,24 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 
 	// One gateway freezes for longer than a HEAD may take, and is then killed with requests in its sockets.
 	frozen := second.outdate("frozen", mustSucceed)
+	var used []func() error
+	for range 16 {
+		get := second.connect(t.Context())
+		must(t, get())
+		used = append(used, get)
+	}
 	must(t, s.machine("gateway-2").cmd.Process.Signal(syscall.SIGSTOP))
+	var reads errgroup.Group
+	for _, get := range used {
+		reads.Go(get)
+	}
 	frozen.ask()
 	time.Sleep(11 * time.Second)
 	s.destroy("gateway-2")
 	frozen.check()
+	if err := reads.Wait(); err != nil {
+		t.Errorf("a GET on a used connection was lost with its gateway: %v", err)
+	}
 
 	// Behind one proxy no gateway is ready, and behind the other the last one dies.
 	unready, gone := first.outdate("unready", mustFail), second.outdate("gone", mustFail)
