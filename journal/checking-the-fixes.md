@@ -57,7 +57,7 @@ In storm 401, each of the 67 pulls that got a 404 or 410 overlapped a squash or 
 | C | A cluster founded within 2.3 hours of a restore, or 16 s of a power cut, gets lower numbers than the earlier one. A later restore takes the earlier catalog for the newest, and deletes the new cluster's backup and files | 5 of 5 |
 
 A now waits for ten of the bundle's hosts. B is a stated limit, since the source is lost already. For C a restore goes by time and not by
-number, which leaves the case that [the guarantees](../docs/guarantees.md#known-faults) list.
+number, which left the case of an explicit `--backup`. [Random starting numbers](two-histories.md) closed that, and B with it.
 
 ## Changes to existing tests
 
@@ -134,6 +134,8 @@ The checker caught wrong bytes, a mixed folder and an old revision planted in a 
 
 1. A local folder that was copied with `cp -r`, or a shard that was touched, keeps its old shards for good: 6 of 6. A newer modification time drops the file's note, so it is never hashed.
 2. If a pull is killed among its renames and the next one uses `--include`, the shards that were renamed in stay for good: 3 of 3. That pull removes the whole list of files being placed.
+
+Both are fixed: a note is now only a hint whatever its age, and the list keeps the files that a pull left out.
 
 **Changed tests.** The first was run; the others were judged by reading.
 

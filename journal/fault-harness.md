@@ -203,3 +203,7 @@ On machines of 8 cores, one cluster to each:
 | `54cd7c3` | Soak 6004, with nine restores | 400 | Passed |
 | `54cd7c3` | Soak 6000, heavy | | **A stray copy was never swept.** A stamped folder was taken for unstamped before its first probe. Fixed in `2f804ef` |
 | `bfd60ed` | Soak 7000 and 7002; 7004 with restores | 180 each; 160 | Passed |
+| `4cbe104` | Soak 6001, 6002 and 6003; 6004 with restores | 450 each; 400 | Passed |
+| `4cbe104` | `make planted` | | All 18 caught |
+| `4cbe104` | Soak 6000, heavy | 142 | **A stager's folder was 2.5% over its cap**, just as four stagers were moved to disks of their own. The harness's copy filled the holes of their kept copies |
+| The same, with a copy that keeps holes | Soak 6000 | 450 | Passed. The fullest stager held 127 of 128 MiB |

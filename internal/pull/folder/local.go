@@ -35,7 +35,7 @@ type local struct {
 	inTheWay  []string               // folders where files will be, which hold only stale files
 }
 
-// note is what a download recorded about a file that has not been changed since.
+// note is what a download recorded about a file. It is only a hint, since the file may have changed.
 type note struct{ commit, etag string }
 
 // Local returns the local folder dir. hasCommit says whether a commit is one of repo's.
@@ -53,8 +53,7 @@ func (l *local) Lock(ctx context.Context, waiting func()) error {
 
 func notePath(name string) string { return path.Join(notesDir, name+noteSuffix) }
 
-// readNotes finds the files that a download put here. Like the stock client, it disregards a note
-// that is more than a second older than its file.
+// readNotes finds the files that a download put here.
 func (l *local) readNotes() {
 	l.notes = map[string]note{}
 	_ = fs.WalkDir(l.root.FS(), notesDir, func(at string, d fs.DirEntry, err error) error {
@@ -63,23 +62,20 @@ func (l *local) readNotes() {
 			return nil
 		}
 		text, _ := l.root.ReadFile(at)
-		n, written, ok := parseNote(string(text))
-		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() && seconds(info.ModTime())-1 <= written {
+		n, ok := parseNote(string(text))
+		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() {
 			l.notes[name] = n
 		}
 		return nil
 	})
 }
 
-func seconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
-
-func parseNote(text string) (_ note, written float64, ok bool) {
+func parseNote(text string) (_ note, ok bool) {
 	lines := strings.Fields(text)
 	if len(lines) != 3 {
-		return note{}, 0, false
+		return note{}, false
 	}
-	written, err := strconv.ParseFloat(lines[2], 64)
-	return note{lines[0], lines[1]}, written, err == nil && hubcall.IsHex(lines[0], 40) && isETag(lines[1])
+	return note{lines[0], lines[1]}, hubcall.IsHex(lines[0], 40) && isETag(lines[1])
 }
 
 func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
@@ -202,11 +198,11 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (st
 	}
 	l.prune(l.recipe(""), keep)
 	l.prune(path.Dir(l.pulled(rev.Commit)), keep)
-	return l.dir, l.root.Remove(l.intentPath())
+	return l.dir, l.forgetIntent(ctx, rev)
 }
 
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
-	now := seconds(time.Now())
+	now := float64(time.Now().UnixMicro()) / 1e6
 	for i, t := range targets {
 		if err := l.root.WriteFile(l.scratch(strconv.Itoa(i)), fmt.Appendf(nil, "%s\n%s\n%f\n", rev.Commit, t.ETag(), now), 0o666); err != nil {
 			return err

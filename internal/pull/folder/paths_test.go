@@ -58,7 +58,7 @@ func FuzzCheckPath(f *testing.F) {
 func FuzzParseNote(f *testing.F) {
 	f.Add(strings.Repeat("a", 40) + "\n" + strings.Repeat("b", 64) + "\n1700000000.5\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if n, _, ok := parseNote(text); ok && strings.ContainsAny(n.commit+n.etag, `./\`) {
+		if n, ok := parseNote(text); ok && strings.ContainsAny(n.commit+n.etag, `./\`) {
 			t.Fatalf("%q was accepted", text)
 		}
 	})

@@ -44,6 +44,21 @@ func (l *local) recordIntent(ctx context.Context, targets []Target) error {
 	return l.replace(ctx, l.intentPath(), must.Get(json.Marshal(all)))
 }
 
+// forgetIntent keeps on the list only the files of the revision that a pull left out, and that so got no note.
+func (l *local) forgetIntent(ctx context.Context, rev Revision) error {
+	leftOut := map[string]bool{}
+	for _, e := range rev.All {
+		leftOut[e.Path] = true
+	}
+	for _, e := range rev.Chosen {
+		delete(leftOut, e.Path)
+	}
+	if rest := slices.DeleteFunc(l.unsettled, func(p placed) bool { return !leftOut[p.Path] }); len(rest) > 0 {
+		return l.replace(ctx, l.intentPath(), must.Get(json.Marshal(rest)))
+	}
+	return l.root.Remove(l.intentPath())
+}
+
 // findStale fills l.stale and l.unsettled.
 func (l *local) findStale(ctx context.Context, rev Revision) error {
 	text, _ := l.root.ReadFile(l.intentPath())

@@ -3,12 +3,14 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"granary/internal/must"
+	"granary/internal/pull/hubcall"
 )
 
 // publish puts a commit in dir whose files hold their own names. It does not stage the one named by unstaged.
@@ -17,7 +19,10 @@ func publish(t *testing.T, dir, commit, unstaged string, names ...string) error 
 	for _, name := range names {
 		files[name] = name
 	}
-	rev := commitOf(commit, files)
+	return publishRevision(t, dir, commitOf(commit, files), unstaged)
+}
+
+func publishRevision(t *testing.T, dir string, rev Revision, unstaged string) error {
 	f := Local(dir, "a/b", nil)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
@@ -52,6 +57,12 @@ func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
 	if _, err := os.Lstat(filepath.Join(dir, "moved")); (err == nil) != stopsMidway {
 		t.Fatalf("looking for a file of the stopped pull gave %v", err)
 	}
+	// A pull of some of the files must not forget the others.
+	some := commitOf("2", map[string]string{"old": "old", "moved": "moved"})
+	some.Chosen = slices.DeleteFunc(slices.Clone(some.Chosen), func(e hubcall.Entry) bool { return e.Path == "moved" })
+	must.Do(publishRevision(t, dir, some, ""))
+	// Copying a folder makes its files newer than their notes.
+	must.Do(os.Chtimes(filepath.Join(dir, "old"), time.Time{}, time.Now().Add(time.Hour)))
 	must.Do(publish(t, dir, "3", "", "last"))
 	var left []string
 	for _, e := range must.Get(os.ReadDir(dir)) {
