@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -135,4 +136,19 @@ func metric(t testing.TB, nodes []cluster.Node, prefix string) (sum float64) {
 		resp.Body.Close()
 	}
 	return sum
+}
+
+// needProgram finds a program that Debian packages under its own name. It skips the test if there is none, except in CI.
+func needProgram(t *testing.T, name string) string {
+	for _, name := range []string{name, "/usr/sbin/" + name} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	why := "this test needs a program: apt-get install " + name
+	if os.Getenv("CI") != "" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+	return ""
 }

@@ -23,21 +23,6 @@ import (
 	"granary/test/cluster"
 )
 
-// findHAProxy skips the test if HAProxy is absent, except in CI.
-func findHAProxy(t *testing.T) string {
-	for _, name := range []string{"haproxy", "/usr/sbin/haproxy"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	const why = "this test needs HAProxy: apt-get install haproxy"
-	if os.Getenv("CI") != "" {
-		t.Fatal(why)
-	}
-	t.Skip(why)
-	return ""
-}
-
 // testMaxConn is small enough to reach.
 const testMaxConn = 400
 
@@ -132,7 +117,7 @@ func (s *site) inFlight(gateways ...string) float64 {
 }
 
 func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
-	binary, s := findHAProxy(t), newSite(t)
+	binary, s := needProgram(t, "haproxy"), newSite(t)
 	for _, name := range []string{"gateway-2", "gateway-3"} {
 		s.start(name)
 	}

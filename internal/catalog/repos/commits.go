@@ -27,8 +27,11 @@ type Commit struct {
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
 }
 
-func (c Commit) gitID() gitobj.Oid {
-	return gitobj.CommitOid(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
+func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
+
+// GitObject is the commit as git holds it.
+func (c Commit) GitObject() []byte {
+	return gitobj.Commit(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
 }
 
 // Card is the metadata at the top of a revision's README.md.

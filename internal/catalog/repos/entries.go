@@ -3,6 +3,7 @@ package repos
 import (
 	"encoding/binary"
 	"errors"
+	"path"
 
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
@@ -35,6 +36,15 @@ type TreeEntry struct {
 	Page   PageID         // a folder's top page, or a link's target
 	SHA256 catalog.SHA256 // of a file
 	Xet    xet.Hash       // of a file in bundles
+}
+
+// GitEntry is an entry of a query's answer as it stands in git's object for its folder.
+func (e TreeEntry) GitEntry() []byte {
+	name := []byte(path.Base(e.Name))
+	if e.Kind == Folder {
+		name = append(name, '/')
+	}
+	return gitobj.AppendTreeEntry(nil, name, e.Oid)
 }
 
 // IsFile reports whether the entry exists and is not a folder.

@@ -42,8 +42,11 @@ func AppendTreeEntry(tree, name []byte, id Oid) []byte {
 // TreeOid is the id of a folder whose entries AppendTreeEntry has written in order.
 func TreeOid(tree []byte) Oid { return hash("tree", tree) }
 
-// CommitOid is the id of a commit with at most one parent. The author is a user's name.
-func CommitOid(tree, parent Oid, author string, made time.Time, summary, description string) Oid {
+// CommitOid is the id of what Commit returns.
+func CommitOid(commit []byte) Oid { return hash("commit", commit) }
+
+// Commit is a commit object with at most one parent. The author is a user's name.
+func Commit(tree, parent Oid, author string, made time.Time, summary, description string) []byte {
 	b := fmt.Appendf(nil, "tree %s\n", tree)
 	if parent != (Oid{}) {
 		b = fmt.Appendf(b, "parent %s\n", parent)
@@ -53,5 +56,5 @@ func CommitOid(tree, parent Oid, author string, made time.Time, summary, descrip
 	if description != "" {
 		b = fmt.Appendf(b, "\n%s\n", description)
 	}
-	return hash("commit", b)
+	return b
 }

@@ -135,8 +135,11 @@ func (s *Server) routeRepos(t repos.RepoType, pages *http.ServeMux, prefix strin
 	prefix += "/{owner}/{name}"
 	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).resolve))))
 	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).raw))))
-	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, changing((*call).lfsBatch))))
-	pages.Handle(prefix+"/info/refs", api.Handler(noGit))
+	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, (*call).lfsBatch)))
+	pages.Handle("GET "+prefix+"/info/lfs/objects/{oid}", s.gitRoute(t, (*call).lfsObject))
+	pages.Handle("GET "+prefix+"/info/refs", s.gitRoute(t, (*call).gitRefs))
+	pages.Handle("POST "+prefix+"/git-upload-pack", s.gitRoute(t, (*call).gitFetch))
+	pages.Handle("POST "+prefix+"/git-receive-pack", s.gitRoute(t, (*call).gitPush))
 	pages.Handle("/", api.Handler(s.notAPI))
 }
 

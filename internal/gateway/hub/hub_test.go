@@ -59,7 +59,6 @@ func TestRefusals(t *testing.T) {
 		{"ann", "DELETE " + model + "/branch/main", 403, ""},
 		{"", "GET /api/collections", 501, ""},
 		{"ann", "POST " + model + "/like", 501, ""},
-		{"ann", "GET /ann/model.git/info/refs", 501, ""},
 	} {
 		h := r.want(c.status, c.token, c.request, "").Header
 		if h.Get("X-Error-Code") != c.code || h.Get("X-Error-Message") == "" || h.Get("X-Request-Id") == "" {

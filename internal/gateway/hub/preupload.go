@@ -32,7 +32,6 @@ func (c *call) writeToken() error {
 	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
-// lfsBatch admits readers, because it cannot tell whether their upload is for a pull request.
 func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo) }
 
 // maxText is the largest text file that clients are told to send inside the commit.

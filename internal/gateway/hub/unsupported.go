@@ -37,10 +37,6 @@ func explainAbsence(r *http.Request, path string) error {
 	return notImplemented(r.Method + " " + r.URL.Path[:min(len(r.URL.Path), 200)])
 }
 
-func noGit(http.ResponseWriter, *http.Request) error {
-	return notImplemented("git over HTTP: use `hf download` and `hf upload`")
-}
-
 // notAPI hands a request to the web pages, unless it is a client's download
 // from a repository with no owner, as some on the public Hub are.
 func (s *Server) notAPI(w http.ResponseWriter, r *http.Request) error {

@@ -1,4 +1,4 @@
-// Package lfs serves uploads by the Git LFS protocol, whole or in parts. The hub chunks them
+// Package lfs serves the Git LFS protocol. Uploads come whole or in parts. The hub chunks them
 // itself, so they share storage with files that came by Xet.
 //
 // A batch request gets a signed URL for each object that the caller cannot already read, which
@@ -85,8 +85,8 @@ func parseOID(text string) (catalog.SHA256, error) {
 
 func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 	switch {
-	case b.Operation != "upload":
-		return nil, 0, api.Errorf(http.StatusNotImplemented, "LFS serves only uploads here; download with `hf download`")
+	case b.Operation != "upload" && b.Operation != "download":
+		return nil, 0, api.Errorf(http.StatusUnprocessableEntity, "the operation must be upload or download")
 	case b.HashAlgo != "" && b.HashAlgo != "sha256" && b.HashAlgo != "sha_256":
 		return nil, 0, api.Errorf(http.StatusConflict, "the only hash is sha256")
 	case len(b.Objects) > maxObjects:
@@ -107,7 +107,8 @@ func (b batchRequest) check() (sums []catalog.SHA256, total int64, _ error) {
 	return sums, total, nil
 }
 
-// Batch answers R.git/info/lfs/objects/batch for a caller who may upload to the repository.
+// Batch answers R.git/info/lfs/objects/batch for a caller who may read the repository. Readers may
+// upload too, because the batch cannot tell whether that is for a pull request.
 func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo) error {
 	var req batchRequest
 	if err := api.ReadJSON(w, r, maxBatchBody, &req); err != nil {
@@ -115,6 +116,16 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	}
 	sums, total, err := req.check()
 	if err != nil {
+		return err
+	}
+	if req.Operation == "download" {
+		objects, err := s.downloads(r, repo, req.Objects, sums)
+		if err != nil {
+			return err
+		}
+		return reply(w, "basic", objects)
+	}
+	if err := caller.MayChange(); err != nil {
 		return err
 	}
 	ctx, cancel := api.Hold(r)
@@ -148,6 +159,10 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 				"the file changed during upload: that SHA-256 belongs to %d bytes, not %d", stored[i].Size, o.Size)}
 		}
 	}
+	return reply(w, transfer, objects)
+}
+
+func reply(w http.ResponseWriter, transfer string, objects []object) error {
 	w.Header().Set("Content-Type", "application/vnd.git-lfs+json")
 	return api.JSON(w, http.StatusOK, map[string]any{"transfer": transfer, "objects": objects})
 }

@@ -1,0 +1,134 @@
+package gitfetch
+
+import (
+	"math"
+	"time"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/protocol/packp"
+	"github.com/go-git/go-git/v5/plumbing/protocol/packp/capability"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+)
+
+// unlimited is the depth that `git fetch --unshallow` asks for.
+const unlimited = math.MaxInt32
+
+// choice is what a fetch brings.
+type choice struct {
+	send []*repos.Commit
+	had  []*repos.Commit     // the client's commits next to those, whose files it need not be sent
+	ends packp.ShallowUpdate // where the client's history will now end, and where no longer
+}
+
+// walk goes back from the commits that a client wants, as far as it has asked.
+type walk struct {
+	*history
+	shallow  map[gitobj.Oid]bool // the client has these commits, but not their parents
+	depth    int
+	relative bool // depth counts from the shallow commits, and not from the wanted ones
+	// endsAt reports whether a commit is the last of its line, whatever the depth.
+	endsAt func(*repos.Commit) (bool, error)
+
+	reached []*repos.Commit
+	left    map[gitobj.Oid]int  // the most commits that were still to go at each, itself included
+	passed  map[gitobj.Oid]bool // the walk went on to their parents
+}
+
+func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out choice, _ error) {
+	w := &walk{history: h, shallow: map[gitobj.Oid]bool{}, depth: unlimited, left: map[gitobj.Oid]int{}, passed: map[gitobj.Oid]bool{}}
+	var ids []gitobj.Oid
+	for _, id := range req.Shallows {
+		ids, w.shallow[gitobj.Oid(id)] = append(ids, gitobj.Oid(id)), true
+	}
+	edge, err := h.known(ids)
+	if err != nil {
+		return out, err
+	}
+	owned, wants := h.ancestryOf(append(edge, common...), w.shallow), req.Wants
+	switch depth := req.Depth.(type) {
+	case packp.DepthSince:
+		w.endsAt = w.whenParent(func(c *repos.Commit) (bool, error) { return c.Time.Before(time.Time(depth)), nil })
+	case packp.DepthReference:
+		head, err := h.repo.Resolve(string(depth))
+		if err != nil {
+			return out, err
+		}
+		w.endsAt = w.whenParent(h.ancestryOf([]*repos.Commit{&head}, nil).has)
+	case packp.DepthCommits:
+		if w.endsAt = owned.has; depth > 0 {
+			w.endsAt = func(*repos.Commit) (bool, error) { return false, nil }
+			w.depth, w.relative = min(int(depth), unlimited), req.Capabilities.Supports(capability.DeepenRelative)
+		}
+		for i := 0; (w.relative || depth >= unlimited) && i < len(edge); i++ { // the client names only the refs that have moved
+			wants = append(wants, plumbing.Hash(edge[i].ID))
+		}
+	}
+	for _, want := range wants {
+		if err := w.from(gitobj.Oid(want)); err != nil {
+			return out, err
+		}
+	}
+
+	if len(common) > 0 {
+		out.had = append(out.had, common[0])
+	}
+	for _, c := range w.reached {
+		switch has, err := owned.has(c); {
+		case err != nil:
+			return out, err
+		case !has:
+			out.send = append(out.send, c)
+		case req.Depth.IsZero() || w.shallow[c.ID]:
+			out.had = append(out.had, c)
+		}
+		if w.passed[c.ID] && w.shallow[c.ID] {
+			out.ends.Unshallows = append(out.ends.Unshallows, plumbing.Hash(c.ID))
+		} else if !w.passed[c.ID] && !w.shallow[c.ID] && c.Parent != (gitobj.Oid{}) {
+			out.ends.Shallows = append(out.ends.Shallows, plumbing.Hash(c.ID))
+		}
+	}
+	return out, nil
+}
+
+func (w *walk) whenParent(is func(*repos.Commit) (bool, error)) func(*repos.Commit) (bool, error) {
+	return func(c *repos.Commit) (bool, error) {
+		parent, err := w.get(c.Parent)
+		if err != nil {
+			return false, err
+		}
+		return is(parent)
+	}
+}
+
+// from walks one line, until it ends or meets one that has gone as far.
+func (w *walk) from(id gitobj.Oid) error {
+	left := w.depth
+	if w.relative {
+		left = unlimited
+	}
+	for {
+		c, err := w.get(id)
+		if c == nil || err != nil {
+			return err
+		}
+		if w.relative && left == unlimited && w.shallow[id] {
+			left = min(w.depth+1, unlimited)
+		}
+		if w.left[id] >= left {
+			return nil
+		} else if w.left[id] == 0 {
+			w.reached = append(w.reached, c)
+		}
+		if w.left[id] = left; left == 1 || c.Parent == (gitobj.Oid{}) {
+			return nil
+		}
+		if ends, err := w.endsAt(c); ends || err != nil {
+			return err
+		}
+		if w.passed[id], id = true, c.Parent; left != unlimited {
+			left--
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package gitfetch
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+)
+
+// line is a repository of three commits with no files. test/e2e compares real ones with git's own server.
+type line struct{}
+
+func (line) Resolve(string) (repos.Commit, error) {
+	return repos.Commit{ID: gitobj.Oid{1}, Depth: 1}, nil
+}
+
+func (line) History(from gitobj.Oid) ([]repos.Commit, error) {
+	if n := from[0]; n <= 3 && from == (gitobj.Oid{n}) {
+		return []repos.Commit{{ID: from, Parent: gitobj.Oid{n - 1}, Depth: int(n), Tree: gitobj.TreeOid(nil)}}, nil
+	}
+	return nil, catalog.Refuse(repos.RevisionNotFound, "no such commit")
+}
+
+func (line) List(repos.PageID, string, string) (repos.Listing, error) { return repos.Listing{}, nil }
+func (line) Send(io.Writer, repos.TreeEntry) error                    { return nil }
+
+func packets(lines ...string) (out string) {
+	for _, text := range lines {
+		if text == "" {
+			out += "0000"
+		} else {
+			out += fmt.Sprintf("%04x%s\n", len(text)+5, text)
+		}
+	}
+	return out
+}
+
+func FuzzEveryRequestGetsAPackOrAReason(f *testing.F) {
+	id := func(n byte) string { return gitobj.Oid{n}.String() }
+	f.Add(packets("want "+id(3), "", "have "+id(1), "have "+id(9), "done"))
+	f.Add(packets("want "+id(3)+" deepen-relative side-band-64k", "shallow "+id(2), "deepen 1", "", "done"))
+	f.Add(packets("want "+id(3), "want "+id(0), "deepen-not tag", "", "done"))
+	f.Add(packets("want "+id(9), "", "done"))
+	f.Add("")
+	f.Fuzz(func(t *testing.T, body string) {
+		var out bytes.Buffer
+		err := Answer(t.Context(), &out, strings.NewReader(body), line{})
+		req, _ := readRequest(strings.NewReader(body))
+		if err != nil && !strings.Contains(out.String(), "ERR ") || err == nil && req.done != strings.Contains(out.String(), "PACK") {
+			t.Errorf("the answer is %q, with %v", &out, err)
+		}
+	})
+}

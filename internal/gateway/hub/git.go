@@ -1,0 +1,131 @@
+package hub
+
+import (
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/gitfetch"
+	"granary/internal/gateway/memory"
+)
+
+// maxGitRequest is room for about 80,000 refs and commits, before and after decompression.
+const maxGitRequest = 4 << 20
+
+// gitRoute words refusals as git needs them: it shows only plain text, and sends a token only when asked for one.
+func (s *Server) gitRoute(t repos.RepoType, serve func(*call) error) http.Handler {
+	route := s.route(t, inRepo(accounts.Read, serve))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		api.RequestID(w)
+		if err := api.Serve(r, func() error { return route(w, r) }); err != nil {
+			e := api.Explain(err)
+			if e.Status == http.StatusUnauthorized {
+				w.Header().Set("WWW-Authenticate", `Basic realm="Granary"`)
+				e = api.Errorf(e.Status, "give any user name, and a token that can read the repository as the password")
+			}
+			http.Error(w, e.Message, e.Status)
+		}
+	})
+}
+
+func (c *call) gitRefs() error {
+	if c.Request.URL.Query().Get("service") != gitfetch.Service {
+		return c.gitPush()
+	}
+	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
+	c.w.Header().Set("Cache-Control", "private, no-cache")
+	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
+	return nil
+}
+
+func (c *call) gitPush() error {
+	flag := ""
+	if c.kind == repos.Dataset {
+		flag = " --repo-type dataset"
+	}
+	return api.Errorf(http.StatusForbidden, "git can only clone and fetch here. To push, run: hf upload %s .%s", c.repo.Name, flag)
+}
+
+func (c *call) gitFetch() (err error) {
+	ctx := c.Request.Context()
+	if err := memory.Begin(ctx, gitfetch.WorkingMemory); err != nil {
+		return err
+	}
+	body := http.MaxBytesReader(c.w, c.Request.Body, maxGitRequest)
+	if c.Request.Header.Get("Content-Encoding") == "gzip" {
+		if body, err = gzip.NewReader(body); err != nil {
+			return api.BadBody(err)
+		}
+		body = http.MaxBytesReader(c.w, body, maxGitRequest)
+	}
+	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK,
+		Header: http.Header{"Content-Type": {"application/x-" + gitfetch.Service + "-result"}}}
+	if err := gitfetch.Answer(ctx, out, body, gitRepo{c.contents()}); err != nil && ctx.Err() == nil {
+		slog.Warn("git fetch failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "err", err)
+	}
+	return nil
+}
+
+// gitRepo is a gitfetch.Repo. Its answers are small and soon dropped, so they are not charged to the request one by one.
+type gitRepo struct{ Contents }
+
+func uncharged[R any](r gitRepo, via func(context.Context, *remote.Client, catalog.Query[R]) (R, error), q catalog.Query[R]) (R, error) {
+	ctx, cancel := api.Hold(r.Request)
+	defer cancel()
+	return via(ctx, r.Cluster, q)
+}
+
+func (r gitRepo) Resolve(rev string) (repos.Commit, error) {
+	return api.Fresh(r.Lookup, repos.Resolve{Repo: r.Repo, Rev: rev})
+}
+
+// History is not cached for ever, since a client must not be promised a commit that has been squashed away.
+func (r gitRepo) History(from gitobj.Oid) ([]repos.Commit, error) {
+	return uncharged(r, remote.Read[[]repos.Commit], repos.History{Repo: r.Repo, From: from, Limit: 200})
+}
+
+func (r gitRepo) List(root repos.PageID, folder, after string) (repos.Listing, error) {
+	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
+}
+
+func (r gitRepo) Send(w io.Writer, file repos.TreeEntry) error {
+	send, err := r.open(file)
+	if err != nil {
+		return err
+	}
+	return send(w, 0, file.Size)
+}
+
+// lfsObject serves a large file by its SHA-256, to git-lfs.
+func (c *call) lfsObject() error {
+	sum, err := api.ParseSHA256(c.Request.PathValue("oid"))
+	if err != nil {
+		return err
+	}
+	file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
+	if err != nil {
+		return err
+	}
+	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK, Header: http.Header{}}
+	out.Header.Set("ETag", fmt.Sprintf(`"%s"`, sum))
+	out.Header.Set("Content-Type", "application/octet-stream")
+	out.Header.Set("X-Content-Type-Options", "nosniff")
+	out.Header.Set("Cache-Control", "private, no-cache")
+	return c.sendRange(out, sum.String(), file.Size, func(w io.Writer, offset, length int64) error {
+		return c.Reader.Read(c.Request.Context(), w, file, offset, length)
+	})
+}
