@@ -49,6 +49,7 @@ func Advertise(w io.Writer, refs []repos.Ref) error {
 	for _, able := range []capability.Capability{
 		capability.MultiACKDetailed, capability.Sideband64k, capability.AllowTipSHA1InWant, capability.AllowReachableSHA1InWant,
 		capability.Shallow, capability.DeepenSince, capability.DeepenNot, capability.DeepenRelative,
+		capability.NoProgress, // without it, git ignores --quiet
 	} {
 		must.Do(out.Capabilities.Add(able))
 	}
