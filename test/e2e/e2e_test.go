@@ -4,6 +4,7 @@ package e2e
 import (
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -103,4 +104,19 @@ func metric(t testing.TB, nodes []cluster.Node, prefix string) (sum float64) {
 	sum, err := cluster.Metric(nodes, prefix)
 	must(t, err)
 	return sum
+}
+
+// needProgram finds a program that Debian packages under its own name. It skips the test if there is none, except in CI.
+func needProgram(t *testing.T, name string) string {
+	for _, name := range []string{name, "/usr/sbin/" + name} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	why := "this test needs a program: apt-get install " + name
+	if os.Getenv("CI") != "" {
+		t.Fatal(why)
+	}
+	t.Skip(why)
+	return ""
 }
