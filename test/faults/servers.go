@@ -246,13 +246,10 @@ func (s *server) watchCache(repo string) {
 	}
 }
 
-// checkFolder follows a pull that did not finish. A local folder may then have files of two commits, but each must be whole.
+// checkFolder follows a pull that did not finish. A local folder must still be all of one commit.
 func (s *server) checkFolder() {
-	if !s.filled || s.localDir == "" {
-		return
-	}
-	for _, name := range tunedPaths {
-		_, err := markerOnDisk(s.localDir, []string{name}, tunedModelOf)
+	if s.filled && s.localDir != "" {
+		_, err := tunedOnDisk(s.localDir)
 		s.judge(err)
 	}
 }
