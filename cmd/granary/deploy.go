@@ -33,7 +33,7 @@ func (c *initCmd) Run() error {
 		fmt.Fprintln(os.Stderr, "With fewer than five control nodes, the loss of two can lose the catalog.")
 	}
 	return confirm(writeKey(c.Key, node.ClusterKey(rpc.NewSecret(), c.Controls)), `Wrote %s. Keep a copy somewhere safe. Next:
-  1. Copy it to every control node, stager and gateway, but to no host.
+  1. Copy it to the control nodes alone. 'granary key issue' and 'granary host key' write the other nodes' keys.
   2. Create an empty file named %q in each control node's folder.
   3. Start the nodes with 'granary node', then run 'granary admin-token'.`, c.Key, node.BootstrapFile)
 }

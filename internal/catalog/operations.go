@@ -3,7 +3,9 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -46,6 +48,9 @@ func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 	register(&operation{name: name, since: since, args: reflect.TypeFor[Q](), result: reflect.TypeFor[R](),
 		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
 }
+
+// Operations lists the names of all commands and queries.
+func Operations() []string { return slices.Sorted(maps.Keys(operations)) }
 
 // Request is an encoded command or query.
 type Request struct {

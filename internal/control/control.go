@@ -37,12 +37,13 @@ type Config struct {
 
 // Node is one control node.
 type Node struct {
-	Raft    *consensus.Node
-	upkeep  *upkeep.Service
-	backups *backup.Writer
-	client  *remote.Client
-	turns   *turns
-	callers sync.Map // name to lastCall
+	Raft     *consensus.Node
+	upkeep   *upkeep.Service
+	backups  *backup.Writer
+	client   *remote.Client
+	turns    *turns
+	controls []rpc.Peer // as configured
+	callers  sync.Map   // name to lastCall
 }
 
 // Open opens the node's folder.
@@ -54,7 +55,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
-	n := &Node{Raft: raft, client: client, turns: newTurns()}
+	n := &Node{Raft: raft, client: client, turns: newTurns(), controls: cfg.Raft.Peers}
 	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
@@ -118,9 +119,15 @@ func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
 	var version catalog.Version
-	if err := n.view(func(v *catalog.View) error {
+	if err := n.view(func(v *catalog.View) (err error) {
 		version = v.Version()
-		if err := e.Admit(version); err != nil {
+		if err = e.Admit(version); err == nil {
+			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
+		}
+		if rpc.Status(err) == http.StatusForbidden {
+			err = catalog.Refuse(catalog.Forbidden, "%v", err)
+		}
+		if err != nil {
 			reply = v.Reply(nil, err)
 		}
 		return nil
@@ -153,6 +160,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 }
 
 func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return reply, err
+	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
 	if err := n.Raft.Confirm(ctx); err != nil {
 		return reply, elsewhere(err)
@@ -161,6 +171,9 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 }
 
 func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return catalog.Reply{}, err
+	}
 	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
 		err = n.view(func(v *catalog.View) error { reply = catalog.AnswerWithin(v, req, allowance); return nil })
 		return reply, err

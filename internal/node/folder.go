@@ -47,11 +47,11 @@ func (c Common) holds(name string) bool {
 // An empty folder is stamped at once. One of the first release is stamped when the
 // node is ready, which shows that the cluster has accepted what is in it.
 func (c Common) guarded(role string, access Access, build func() (service, error)) (service, error) {
-	secret, _, err := access.Open()
+	key, err := access.OpenAs(c.Name)
 	if err != nil {
 		return service{}, err
 	}
-	folder, err := c.folder(role, secret.Identity(c.Name))
+	folder, err := c.folder(role, key.ID)
 	if err == nil && !c.holds(contents[role]) {
 		_, err = folder.Stamp()
 	}

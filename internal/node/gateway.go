@@ -58,7 +58,7 @@ func (f *Gateway) build() (service, error) {
 			return service{}, err
 		}
 	}
-	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client,
+	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.key.Signing, Cluster: m.client,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
 		TrustedProxies: f.TrustedProxy})
 	if err != nil {

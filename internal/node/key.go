@@ -11,18 +11,29 @@ import (
 
 const keyVersion = 1
 
-// Key is the content of a key file. The cluster's key holds the secret. A host's
-// key holds only that host's identity, so it is safe on a rented machine.
+// Key is the content of a key file. The cluster's key holds the secret. Any other
+// node's holds only that node's identity, so a host's is safe on a rented machine.
 type Key struct {
 	Version  int           `json:"version"`
 	Secret   []byte        `json:"secret,omitempty"`
 	Controls string        `json:"controls,omitempty"` // the default of --controls
 	Host     *rpc.Identity `json:"host,omitempty"`
+	Member   *rpc.Identity `json:"member,omitempty"`  // a stager's or gateway's
+	Signing  *rpc.Signing  `json:"signing,omitempty"` // a gateway's
 }
 
-// ClusterKey is the key for control nodes, stagers, gateways and operators.
+// ClusterKey is the key for control nodes and operators.
 func ClusterKey(secret rpc.Secret, controls Peers) Key {
 	return Key{Version: keyVersion, Secret: secret[:], Controls: controls.String()}
+}
+
+// MemberKey is the key for one stager or gateway.
+func MemberKey(secret rpc.Secret, controls Peers, name string) Key {
+	key := Key{Version: keyVersion, Controls: controls.String(), Member: new(secret.Member(name))}
+	if rpc.RoleOf(name) == rpc.Gateway {
+		key.Signing = new(secret.Signing())
+	}
+	return key
 }
 
 // HostKey is the first key for one host, which every release can call.
@@ -36,7 +47,7 @@ func LaterHostKey(secret rpc.Secret, name string, serial uint64) Key {
 
 // Access holds the flags that open the cluster to a node or an operator.
 type Access struct {
-	Key      string `required:"" env:"GRANARY_KEY" placeholder:"FILE" help:"The cluster's key file."`
+	Key      string `required:"" env:"GRANARY_KEY" placeholder:"FILE" help:"The cluster's key file, or a stager's or gateway's own."`
 	Controls Peers  `placeholder:"NAME=ADDR,..." help:"The control nodes (default: those in the key file)."`
 }
 
@@ -49,10 +60,49 @@ func (a Access) Open() (secret rpc.Secret, controls Peers, err error) {
 	if len(key.Secret) != len(secret) {
 		return secret, nil, fmt.Errorf("%s is not the cluster's key, which `granary init` writes", a.Key)
 	}
+	controls, err = a.controls(key)
+	return rpc.Secret(key.Secret), controls, err
+}
+
+func (a Access) controls(key Key) (controls Peers, err error) {
 	if controls = a.Controls; controls == nil {
 		err = controls.UnmarshalText([]byte(key.Controls))
 	}
-	return rpc.Secret(key.Secret), controls, err
+	return controls, err
+}
+
+// Credentials is what a key file gives to a node that calls others.
+type Credentials struct {
+	ID       rpc.Identity
+	Client   *rpc.Client
+	Signing  rpc.Signing // for a gateway
+	Controls Peers
+}
+
+// OpenAs reads the named node's own key file, or the cluster's.
+func (a Access) OpenAs(name string) (c Credentials, err error) {
+	key, err := readKey(a.Key)
+	if err != nil {
+		return c, err
+	}
+	if c.Controls, err = a.controls(key); key.Host == nil && err != nil {
+		return c, err
+	}
+	switch id, role := key.Member, rpc.RoleOf(name); {
+	case len(key.Secret) == len(rpc.Secret{}):
+		secret := rpc.Secret(key.Secret)
+		c.ID, c.Client, c.Signing = secret.Identity(name), rpc.NewClient(secret, name), secret.Signing()
+		return c, nil
+	case role == rpc.Control:
+		return c, fmt.Errorf("%s is not the cluster's key, which `granary init` writes", a.Key)
+	case id == nil || id.Name != name || len(id.Key) != 32 || role == rpc.Gateway && (key.Signing == nil || len(key.Signing.Secret) != 32):
+		return c, fmt.Errorf("%s is not the key of %s: write that with `granary key issue %[2]s`", a.Key, name)
+	case role == rpc.Gateway:
+		c.Signing = *key.Signing
+	}
+	c.ID = *key.Member
+	c.Client, err = c.ID.Client()
+	return c, err
 }
 
 // readIdentity refuses the cluster's key, which must never be on a host.

@@ -62,13 +62,13 @@ func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler
 
 // member is a stager's or gateway's link to the cluster.
 type member struct {
-	secret rpc.Secret
+	key    Credentials
 	client *remote.Client
 	self   storage.Node
 }
 
 func (m Member) link(c Common, role storage.Role) (member, error) {
-	secret, controls, err := m.Open()
+	key, err := m.OpenAs(c.Name)
 	if err != nil {
 		return member{}, err
 	}
@@ -81,8 +81,8 @@ func (m Member) link(c Common, role storage.Role) (member, error) {
 	if err != nil {
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
-	client := remote.New(rpc.NewClient(secret, c.Name), controls)
-	return member{secret, client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
+	client := remote.New(key.Client, key.Controls)
+	return member{key, client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
 // Refresh makes a stager or gateway fetch the roster now. It fails until that node has joined.
@@ -99,7 +99,7 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		}
 		return none, m.client.Refresh(ctx)
 	})
-	return service{id: m.secret.Identity(c.Name), routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+	return service{id: m.key.ID, routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
 		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		return work(ctx)

@@ -23,7 +23,7 @@ func (f *Stager) Run(ctx context.Context) error {
 		if err != nil {
 			return service{}, err
 		}
-		folder, err := f.folder("stager", m.secret.Identity(f.Name))
+		folder, err := f.folder("stager", m.key.ID)
 		if err != nil {
 			return service{}, err
 		}

@@ -20,6 +20,8 @@ type Put struct {
 	Len    int64 // the piece's length, which is reserved before the first byte is read
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
 	Repair bool  // the piece may use the part of the capacity that is kept back for repair
+
+	keepOld bool // a piece of the same name must not change
 }
 
 // Receipt says that a piece is synced to disk.

@@ -49,7 +49,10 @@ func route(serve func(http.ResponseWriter, *http.Request, Name) error) http.Hand
 	return func(w http.ResponseWriter, r *http.Request) {
 		err := rpc.Errorf(http.StatusBadRequest, "malformed piece name")
 		if name, ok := parseName(r.PathValue("name")); ok {
-			if err = serve(w, r, name); err == nil {
+			if err = permit(r, name); err == nil {
+				err = serve(w, r, name)
+			}
+			if err == nil {
 				return
 			}
 		}
@@ -83,7 +86,8 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 		return rpc.Errorf(http.StatusBadRequest, "a PUT must declare its length")
 	}
 	body := &putBody{w: w, body: r.Body, idle: s.idle}
-	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair")}, body)
+	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
+		keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err
 	}

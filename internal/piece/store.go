@@ -145,6 +145,10 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err == nil {
 		err = s.publish(tmp, p, size)
 	}
+	if errors.Is(err, errTaken) && s.sameBytes(tmp, s.path(p.Name)) { // the sender missed the answer to an earlier try
+		p.keepOld = false
+		err = s.publish(tmp, p, size)
+	}
 	if err != nil {
 		s.discard(tmp, p)
 	} else {
@@ -236,6 +240,9 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 		s.buckets[b] = true
 	}
 	replaced := s.charged(p.Name)
+	if p.keepOld && !s.lacks(s.path(p.Name)) {
+		return errTaken
+	}
 	if err := s.fs.Rename(tmp, s.path(p.Name)); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 // Package rpc carries calls between nodes: HTTP/1.1, with CBOR for records and raw bodies for bulk data.
 //
-// Every credential is derived from the cluster's Secret. A caller proves itself with a token that opens only the
-// callee, so a host learns nothing that opens another node. Over TLS the callee proves its name with a
+// Every credential is derived from the cluster's Secret. A caller proves its role with a token or a pass (pass.go),
+// and the callee checks that role against the route (routes.go). Over TLS the callee proves its name with a
 // certificate.
 package rpc
 
@@ -67,10 +67,10 @@ func Status(err error) int {
 
 // Client calls other nodes and keeps connections to each.
 type Client struct {
-	secret Secret
-	self   string
-	roots  *x509.CertPool
-	links  sync.Map // Peer to *link
+	self  Party
+	prove func(callee string) string // the Authorization header for a key name
+	roots *x509.CertPool
+	links sync.Map // Peer to *link
 }
 
 type link struct {
@@ -81,11 +81,25 @@ type link struct {
 
 // NewClient returns a client that calls in the name of node self.
 func NewClient(secret Secret, self string) *Client {
-	c := &Client{secret: secret, self: self, roots: x509.NewCertPool()}
+	c := &Client{self: Party{self, Control}, roots: x509.NewCertPool(), prove: func(callee string) string { return tokenScheme + secret.token(callee) }}
 	ca, _ := secret.authority()
 	c.roots.AddCert(ca)
 	return c
 }
+
+// Client returns a client that calls with the credentials of a Member.
+func (id Identity) Client() (*Client, error) {
+	ca, err := id.authority()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{self: Party{id.Name, RoleOf(id.Name)}, roots: x509.NewCertPool(), prove: id.pass}
+	c.roots.AddCert(ca)
+	return c, nil
+}
+
+// Role is what the client's calls act as.
+func (c *Client) Role() Role { return c.self.Role }
 
 // Do sends a request whose URL is on peer. It follows no redirect, and turns a
 // status of 300 or more into an Error. Only the request's context bounds it.
@@ -98,7 +112,7 @@ func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
 func (c *Client) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Response, error) {
 	l := c.link(peer)
 	req.Header.Set("Authorization", l.auth)
-	req.Header.Set(callerHeader, c.self)
+	req.Header.Set(callerHeader, c.self.Name)
 	req.Header.Set(versionHeader, strconv.Itoa(Supported))
 	resp, err := l.transport.RoundTrip(req)
 	who := peer.Name
@@ -140,7 +154,7 @@ func (c *Client) link(peer Peer) *link {
 
 func (c *Client) newLink(name string, serial uint64) *link {
 	full := keyName(name, serial)
-	return &link{serial: serial, auth: "Bearer " + c.secret.token(full), transport: &http.Transport{
+	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
 		DialContext:            (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
 		TLSClientConfig:        &tls.Config{RootCAs: c.roots, ServerName: full, MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout:    10 * time.Second,

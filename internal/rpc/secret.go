@@ -16,8 +16,8 @@ import (
 	"granary/internal/must"
 )
 
-// Secret is the cluster's root secret. Control nodes, stagers and gateways hold
-// it. A host holds only its own Identity, which opens nothing but that host.
+// Secret is the cluster's root secret. Control nodes and the operator hold it.
+// Every other node needs only its own Identity.
 type Secret [32]byte
 
 // NewSecret returns a random secret.
@@ -36,11 +36,16 @@ func (s Secret) Derive(purpose string) [32]byte {
 // Identity is what a node needs to prove its name and to recognise callers.
 type Identity struct {
 	Name  string `json:"name"`
-	Token string `json:"token"` // callers of this node present it
-	Cert  []byte `json:"cert"`  // DER, signed by the cluster's authority
-	Key   []byte `json:"key"`   // Ed25519 seed
+	Token string `json:"token,omitempty"` // callers of this node present it
+	Cert  []byte `json:"cert"`            // DER, signed by the cluster's authority
+	Key   []byte `json:"key"`             // Ed25519 seed
 
 	Serial uint64 `json:"serial,omitempty"` // tells a host's keys apart
+
+	// Only a Member has these.
+	TokenSum  []byte `json:"token_sum,omitempty"` // in place of Token
+	Authority []byte `json:"authority,omitempty"` // its certificate, by which callees are recognised
+	Grant     []byte `json:"grant,omitempty"`
 }
 
 // Identity issues the first credentials of the named node.
@@ -61,16 +66,40 @@ func (s Secret) Reissue(name string, serial uint64) Identity {
 // from the certificate, so that key files of the first release have it too.
 func (id Identity) Cluster() (string, error) {
 	const length = 8
-	cert, err := x509.ParseCertificate(id.Cert)
-	if err != nil || len(cert.AuthorityKeyId) < length {
-		return "", fmt.Errorf("the certificate of %s is damaged", id.Name)
+	authority, err := id.authorityID()
+	if err != nil {
+		return "", err
 	}
-	return hex.EncodeToString(cert.AuthorityKeyId[:length]), nil
+	return hex.EncodeToString(authority[:length]), nil
+}
+
+const authorityIDLen = 20
+
+// authorityID names an authority. Folders are stamped with it, so it must not follow the library's default.
+func authorityID(key ed25519.PublicKey) []byte {
+	sum := sha256.Sum256(key)
+	return sum[:authorityIDLen]
+}
+
+func (id Identity) authorityID() ([]byte, error) {
+	cert, err := x509.ParseCertificate(id.Cert)
+	if err != nil || len(cert.AuthorityKeyId) != authorityIDLen {
+		return nil, fmt.Errorf("the certificate of %s is damaged", id.Name)
+	}
+	return cert.AuthorityKeyId, nil
+}
+
+func (id Identity) authority() (*x509.Certificate, error) {
+	cert, err := x509.ParseCertificate(id.Authority)
+	if err != nil || cert.PublicKeyAlgorithm != x509.Ed25519 {
+		return nil, fmt.Errorf("the key of %s does not name its authority", id.Name)
+	}
+	return cert, nil
 }
 
 // TLS is the configuration with which the node accepts other nodes.
 func (id Identity) TLS() *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: ed25519.NewKeyFromSeed(id.Key)}
+	cert := tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: id.private()}
 	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS13}
 }
 
@@ -85,9 +114,7 @@ func (s Secret) authority() (*x509.Certificate, ed25519.PrivateKey) {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	t := certTemplate("granary cluster")
 	t.IsCA, t.BasicConstraintsValid, t.KeyUsage = true, true, x509.KeyUsageCertSign
-	// Folders are stamped with this id, so it must not follow the library's default.
-	sum := sha256.Sum256(key.Public().(ed25519.PublicKey))
-	t.SubjectKeyId = sum[:20]
+	t.SubjectKeyId = authorityID(publicKey(key))
 	return must.Get(x509.ParseCertificate(sign(t, t, key, key))), key
 }
 

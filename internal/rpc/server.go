@@ -3,7 +3,6 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"net/http"
 	"strconv"
 
@@ -30,19 +29,6 @@ func (m Method[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context
 // WriteError answers with err's status, or 500 if it has none.
 func WriteError(w http.ResponseWriter, err error) {
 	http.Error(w, err.Error(), cmp.Or(Status(err), http.StatusInternalServerError))
-}
-
-// Guard admits only callers that hold this node's token.
-func (id Identity) Guard(next http.Handler) http.Handler {
-	want := []byte("Bearer " + id.Token)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
-			w.Header().Set(keyHeader, keyName(id.Name, id.Serial))
-			http.Error(w, "wrong credentials for "+id.Name, http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 // Caller is the name of the node that sent r.

@@ -25,8 +25,6 @@ import (
 var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_stager_memory_faults_total",
 	Help: "Jobs given up because checked bytes had changed in this stager's memory."})
 
-const deleteTime = 10 * time.Second // the leader's inventories find what is left after that
-
 // patience is how long a job may read and write. What it has stored by then is kept.
 func patience(job leaderapi.Job) time.Duration {
 	const slowest = 512 << 10 // bytes a second
@@ -147,17 +145,8 @@ func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64,
 	return all, failure
 }
 
-// delete removes condemned pieces at once, since uploads may be waiting for the room.
 func (s *Stager) delete(ctx context.Context, condemned []storage.Location) {
-	for _, at := range condemned {
-		if m, ok := s.Cluster.Roster().Member(at.Node); ok && !m.Lost {
-			s.work.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, deleteTime)
-				defer cancel()
-				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)})
-			})
-		}
-	}
+	s.work.Go(func() { leaderapi.Discard(ctx, s.Cluster, condemned) })
 }
 
 // load fills stored with g's checked bytes, from this stager's disk if it has a good copy.

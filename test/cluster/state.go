@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"granary/internal/control/leaderapi"
 )
 
 // Status holds the stable fields of `granary status --json`.
@@ -17,6 +19,7 @@ type Status struct {
 	LogicalBytes int64 `json:"logical_bytes"`
 	UniqueBytes  int64 `json:"unique_bytes"`
 	Backups      []struct{ Shards int }
+	Keys         leaderapi.Keys
 }
 
 // Status runs `granary status`.

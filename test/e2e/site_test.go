@@ -61,6 +61,7 @@ func newSite(t *testing.T) *site {
 		s.start(name)
 	}
 	members := append(numbered("stager", 4), numbered("gateway", 2)...)
+	s.run(append([]string{"key", "issue", "stager-4", "gateway-2"}, members...)...)
 	for _, name := range members {
 		s.start(name)
 	}
@@ -125,11 +126,11 @@ func (s *site) run(args ...string) string {
 func (s *site) start(name string, flags ...string) {
 	m := s.machine(name)
 	role, _, _ := strings.Cut(name, "-")
-	config := map[string]string{"name": name, "key": "cluster.key", "listen": fmt.Sprintf("https://127.0.0.1:%d", m.port),
+	config := map[string]string{"name": name, "key": name + ".key", "listen": fmt.Sprintf("https://127.0.0.1:%d", m.port),
 		"ops-listen": fmt.Sprintf("127.0.0.1:%d", m.ops), "log-format": "json"}
 	switch role {
-	case "host":
-		config["key"] = name + ".key"
+	case "control":
+		config["key"] = "cluster.key"
 	case "gateway":
 		config["public-listen"], config["stop-notice"] = fmt.Sprintf("127.0.0.1:%d", m.public), "3s"
 		config["tls-cert"], config["tls-key"], config["cache-size"] = "hub.pem", "hub.pem", "256MiB"

@@ -25,9 +25,8 @@ const (
 	segmentSize = 32 << 20
 	maxIndex    = 32 << 20
 
-	// Reserved is the bit that marks a backup's pieces, in both Gen and Attempt.
-	// The catalog never counts that high, so no sweep condemns them.
-	Reserved = 1 << 63
+	// Reserved is the bit that marks a backup's pieces.
+	Reserved = piece.Reserved
 )
 
 // Pieces are named for their backup and their segment, which counts from 1.

@@ -51,6 +51,7 @@ type Status struct {
 	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
 	VitalDomains []string `json:"vital_domains,omitempty"`
+	Keys         Keys     `json:"keys"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`

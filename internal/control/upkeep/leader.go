@@ -88,6 +88,7 @@ func (k *Service) Register(mux *http.ServeMux) {
 	handle(k, mux, leaderapi.DoneMethod, (*leader).done)
 	handle(k, mux, leaderapi.TopUpMethod, (*leader).topUp)
 	handle(k, mux, leaderapi.SuspectMethod, (*leader).suspect)
+	handle(k, mux, leaderapi.DiscardMethod, (*leader).discard)
 	handle(k, mux, leaderapi.StatusMethod, (*leader).status)
 	handle(k, mux, leaderapi.InspectMethod, (*leader).inspect)
 	handle(k, mux, leaderapi.GCMethod, (*leader).gc)

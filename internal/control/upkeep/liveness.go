@@ -37,8 +37,9 @@ type vitals struct {
 	inherited bool // it has been silent since before this leader
 	err       string
 
-	reports map[string]cbor.RawMessage
-	load    uint64
+	reports       map[string]cbor.RawMessage
+	load          uint64
+	hasClusterKey bool // as of its last heartbeat
 
 	listing    bool      // an inventory is under way
 	listAt     time.Time // the earliest time for its next inventory

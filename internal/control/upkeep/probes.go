@@ -203,7 +203,7 @@ func (l *leader) moved(id catalog.NodeID) (moved bool) {
 	return moved
 }
 
-func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Roster, error) {
+func (l *leader) heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.Roster, error) {
 	if int(beat.Node) >= len(l.picture.Load().nodes) || beat.Node != 0 && l.moved(beat.Node) {
 		if err := l.refresh(); err != nil {
 			return remote.Roster{}, err
@@ -214,6 +214,11 @@ func (l *leader) heartbeat(_ context.Context, beat remote.Heartbeat) (remote.Ros
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := l.live.nodes[beat.Node]; n != nil {
+		from := rpc.From(ctx)
+		if from.Role != rpc.Control && from.Name != n.Name {
+			return remote.Roster{}, from.Forbid("speak for %s", n.Name)
+		}
+		n.hasClusterKey = from.Role == rpc.Control
 		if load != n.load {
 			l.busyAt = time.Now()
 		}

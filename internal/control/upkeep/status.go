@@ -124,8 +124,9 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		}
 		out.Nodes = append(out.Nodes, node)
 	}
+	out.Keys = l.keys(p)
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings())...)
 	return out, nil
 }
 

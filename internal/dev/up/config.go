@@ -73,7 +73,7 @@ func (s *supervisor) memoryShare(role string, most node.Size) node.Size {
 	return min(max(share, node.MinGatewayMemory), most)
 }
 
-func (s *supervisor) hostKey(m *member) string { return filepath.Join(s.Dir, "config", m.Name+".key") }
+func (s *supervisor) nodeKey(m *member) string { return filepath.Join(s.Dir, "config", m.Name+".key") }
 
 // writeConfig writes the flags of a node, and returns the file's path.
 func (s *supervisor) writeConfig(m *member) (string, error) {
@@ -102,13 +102,19 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 			flags["trusted-proxy"] = s.TrustedProxy
 		}
 	case "host":
-		flags["key"] = s.hostKey(m)
+		flags["key"] = s.nodeKey(m)
 		flags["sim-latency"] = s.HostLatency.String()
 		flags["sim-bandwidth"] = size(s.HostBandwidth)
-		if _, err := os.Stat(s.hostKey(m)); err == nil {
+		if _, err := os.Stat(s.nodeKey(m)); err == nil {
 			break // the operator may have put a later key there
 		}
-		if err := writeJSON(s.hostKey(m), node.HostKey(s.secret, m.Name), os.O_SYNC); err != nil {
+		if err := writeJSON(s.nodeKey(m), node.HostKey(s.secret, m.Name), os.O_SYNC); err != nil {
+			return "", err
+		}
+	}
+	if m.Role == "stager" || m.Role == "gateway" {
+		flags["key"] = s.nodeKey(m)
+		if err := writeJSON(s.nodeKey(m), node.MemberKey(s.secret, s.controls(), m.Name), os.O_SYNC); err != nil {
 			return "", err
 		}
 	}

@@ -5,7 +5,7 @@
 //	cluster.json   addresses, pids and the admin token, while the cluster is up
 //	cluster.key    the cluster's secret
 //	layout.json    the nodes and their ports, kept across restarts
-//	config/NAME.*  each node's flags, and each host's key
+//	config/NAME.*  each node's flags, and the key of each but the control nodes
 //	logs/NAME.log  each node's log
 //	nodes/NAME     each node's own state, and nothing else
 package up

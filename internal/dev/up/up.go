@@ -96,7 +96,7 @@ func (s *supervisor) prepare() (err error) {
 	key := filepath.Join(s.Dir, keyFile)
 	if s.layout.Token == "" {
 		for _, m := range s.layout.Members { // their stamps and keys come from the secret of an unfinished start
-			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.hostKey(m))); err != nil {
+			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.nodeKey(m))); err != nil {
 				return err
 			}
 		}

@@ -37,7 +37,7 @@ type Finder struct {
 }
 
 // New returns a Finder.
-func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Secret) *Finder {
+func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Signing) *Finder {
 	return &Finder{cluster: cluster, files: files, key: secret.Derive("dedup answers"),
 		recentHeads: must.Get(lru.New[upload.Target, recentHead](64))}
 }

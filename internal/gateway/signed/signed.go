@@ -16,7 +16,7 @@ const macLen = 16
 type Codec[T any] struct{ key [32]byte }
 
 // New derives the purpose's key. A change to T's meaning needs a new purpose.
-func New[T any](secret rpc.Secret, purpose string) Codec[T] { return Codec[T]{secret.Derive(purpose)} }
+func New[T any](secret rpc.Signing, purpose string) Codec[T] { return Codec[T]{secret.Derive(purpose)} }
 
 // Sign returns text that is safe in a URL or a header.
 func (c Codec[T]) Sign(v T) string {

@@ -51,7 +51,7 @@ type Tracker struct {
 }
 
 // New returns a Tracker that believes these proxies about their clients' addresses.
-func New(cluster *remote.Client, secret rpc.Secret, proxies []netip.Prefix) *Tracker {
+func New(cluster *remote.Client, secret rpc.Signing, proxies []netip.Prefix) *Tracker {
 	seed := secret.Derive("peer tickets")
 	return &Tracker{cluster: cluster, signer: ed25519.NewKeyFromSeed(seed[:]), proxies: proxies}
 }

@@ -2,10 +2,12 @@ package upload
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 )
 
@@ -30,13 +32,6 @@ func (w *Writer) abandon(o storage.Outcome) {
 
 // delete frees staging at once. Shards are left to the leader, which spares those that a backup may name.
 func (w *Writer) delete(condemned []storage.Location) {
-	for _, at := range condemned {
-		if m, ok := w.cluster.Roster().Member(at.Node); ok && at.Index == storage.CopyIndex {
-			go func() {
-				ctx, cancel := context.WithTimeout(context.Background(), tidyFor)
-				defer cancel()
-				_ = w.store.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)})
-			}()
-		}
-	}
+	shard := func(at storage.Location) bool { return at.Index != storage.CopyIndex }
+	leaderapi.Discard(context.Background(), w.cluster, slices.DeleteFunc(condemned, shard))
 }

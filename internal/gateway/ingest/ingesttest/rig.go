@@ -84,7 +84,7 @@ func (r *Rig) Gateway(name string) *Rig {
 	}))
 	must.Do(c.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: peer.URL, BootID: 1}))
 	g.Store = ingest.New(ingest.Config{
-		Cluster: c, Staging: upload.New(c, 0), Kept: kept.NewClient(c.RPC, c.Roster), Secret: r.Control.Secret, CacheSize: cacheSize,
+		Cluster: c, Staging: upload.New(c, 0), Kept: kept.NewClient(c.RPC, c.Roster), Secret: r.Control.Secret.Signing(), CacheSize: cacheSize,
 		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))})),
 	})
 	g.Hasher.Register(mux)

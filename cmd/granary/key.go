@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/control/leaderapi"
+	"granary/internal/node"
+	"granary/internal/rpc"
+)
+
+func init() {
+	addCommand(deploying, "key", "Write the key files of stagers and gateways.", &keyCmd{})
+}
+
+type keyCmd struct {
+	Issue keyIssue `cmd:"" help:"Write NAME.key for each stager or gateway. It opens only what that role needs."`
+}
+
+type keyIssue struct {
+	node.Access
+	Names []string `arg:"" name:"name" help:"Names such as stager-0 or gateway-2."`
+	Out   string   `default:"." type:"existingdir" help:"Folder to write to."`
+}
+
+func (c *keyIssue) Run(ctx context.Context) error {
+	secret, controls, err := c.Open()
+	for _, name := range c.Names {
+		if node.CheckName("stager", name) != nil && node.CheckName("gateway", name) != nil {
+			err = errors.Join(err, fmt.Errorf("%q is no name of a stager or gateway: a control node takes the cluster's key, and a host one from `granary host key`", name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := checkUpgraded(ctx, remote.New(rpc.NewClient(secret, "operator"), controls)); err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		path := filepath.Join(c.Out, name+".key")
+		if err := confirm(writeKey(path, node.MemberKey(secret, controls, name)), "Wrote %s", path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUpgraded fails if a node runs the first release, which takes only the cluster's key.
+// With no leader the cluster is taken to be new.
+func checkUpgraded(ctx context.Context, leader *remote.Client) error {
+	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	if _, err := leader.Versions(asking); err != nil {
+		return nil //nolint:nilerr // see above
+	}
+	if err := leader.Version().Allows(catalog.V2); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	st, err := remote.Call(ctx, leader, leaderapi.StatusMethod, struct{}{})
+	if err == nil && len(st.Keys.OldHosts) > 0 {
+		err = fmt.Errorf("upgrade these hosts first, since the first release takes only the cluster's key: %s", some(st.Keys.OldHosts))
+	}
+	return err
+}

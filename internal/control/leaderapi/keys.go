@@ -1,0 +1,36 @@
+package leaderapi
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Keys says what is left to do about key files.
+type Keys struct {
+	// Shared names the stagers and gateways that hold the cluster's key, and so may do everything.
+	Shared []string `json:"hold_cluster_key,omitempty"`
+	// OldHosts names the hosts that run the first release, which takes only the cluster's key.
+	OldHosts []string `json:"old_hosts,omitempty"`
+}
+
+// Warnings tells the operator the next step.
+func (k Keys) Warnings() (all []string) {
+	switch {
+	case len(k.Shared) > 0 && len(k.OldHosts) > 0:
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", few(k.Shared), few(k.OldHosts)))
+	case len(k.Shared) > 0:
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", few(k.Shared)))
+	case len(k.OldHosts) > 0:
+		all = append(all, fmt.Sprintf("Upgrade %s: stagers and gateways with keys of their own cannot use a host of the first release.", few(k.OldHosts)))
+	}
+	return all
+}
+
+// few lists the first of the names.
+func few(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

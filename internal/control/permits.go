@@ -1,0 +1,106 @@
+package control
+
+import (
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/rpc"
+)
+
+// permits is all the commands and queries that a stager's or gateway's key opens.
+// Every other one needs the cluster's key.
+var permits = map[rpc.Role][]string{
+	rpc.Stager: strings.Fields(`AddNodes ListNodes GetMeta GetEpoch GetGenerations OpenAttempts RecordPieces FilterCondemned`),
+	rpc.Gateway: strings.Fields(`
+		AddNodes ListNodes DrainNode RemoveNode GetMeta
+		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
+		GetEpoch GetUserEpoch NewUserEpoch ForgetBundles
+		RecordFiles PrepareFiles IndexFiles PromiseTerms GetFile KnownFiles WeakBundles LostFiles NewHashes
+
+		CreateRepo DeleteRepo MoveRepo SetPrivate GetRepo ListRepos GetAccess BeginDuplicate ContinueDuplicate AbandonDuplicate
+		CreateRef DeleteRef SetBranch ListRefs Resolve MayCommit ReplacedAt LastReassigned MakeCommit Squash Merge Diff
+		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles
+		ListLargeFiles GetLargeFiles Purge DropFiles PurgeChecked
+		OpenDiscussion Discuss EditComment ListDiscussions GetDiscussion
+
+		AddAccount SetMember GetAccount ListAccounts CreateToken RevokeToken RevokeSecrets ListTokens Identify KnownTokens
+		ApproveDevice ClaimDevice DeviceAnswered`),
+}
+
+// mayAsk refuses an operation that is not for the caller's role.
+func mayAsk(from rpc.Party, op string) error {
+	if from.Role != rpc.Control && !slices.Contains(permits[from.Role], op) {
+		return from.Forbid("ask the catalog for %.64s", op)
+	}
+	return nil
+}
+
+// permit refuses a command that is not for the caller's role, or returns it as that role may have it.
+func (n *Node) permit(v *catalog.View, from rpc.Party, r catalog.Request) (catalog.Request, error) {
+	if err := mayAsk(from, r.Op); err != nil || from.Role == rpc.Control {
+		return r, err
+	}
+	switch r.Op {
+	case "AddNodes":
+		c, _ := r.Decoded().(storage.AddNodes)
+		return r, n.mayAdd(v, from, c.Nodes)
+	case "RecordUpload":
+		c, _ := r.Decoded().(storage.RecordUpload)
+		return r, onlyCopies(from, c.Receipts)
+	case "RecordPieces":
+		if c, ok := r.Decoded().(storage.RecordPieces); ok && from.Role == rpc.Gateway {
+			for _, o := range c.Outcomes {
+				if err := onlyCopies(from, o.Receipts); err != nil {
+					return r, err
+				}
+				spareRecordedCopies(v, o)
+			}
+			r.Args = catalog.Marshal(c)
+		}
+	}
+	return r, nil
+}
+
+func onlyCopies(from rpc.Party, receipts []storage.Receipt) error {
+	if slices.ContainsFunc(receipts, func(r storage.Receipt) bool { return r.Index != storage.CopyIndex }) {
+		return from.Forbid("record a shard")
+	}
+	return nil
+}
+
+// spareRecordedCopies voids each receipt that would displace a good copy, and so have it deleted.
+func spareRecordedCopies(v *catalog.View, o storage.Outcome) {
+	g, _ := storage.GenerationByID(v, o.Gen)
+	for i, r := range o.Receipts {
+		if slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == r.Node && storage.NodeByID(v, p.Node).Proves(p) }) {
+			o.Receipts[i].BootID = 0
+		}
+	}
+}
+
+// mayAdd lets a node add itself, and a gateway add or move hosts for an operator.
+//
+// The leader sends a node's token to whatever address the catalog has, and only TLS makes the node prove its name
+// first. So a gateway gives no host another role's name, or an address without TLS where TLS is the rule.
+func (n *Node) mayAdd(v *catalog.View, from rpc.Party, nodes []storage.Node) error {
+	known, err := storage.ListNodes{}.Run(v)
+	if err != nil {
+		return err
+	}
+	plain := func(url string) bool { return !strings.HasPrefix(url, "https://") }
+	hosts := slices.DeleteFunc(known, func(k storage.Node) bool { return k.Role != storage.Host })
+	for _, in := range nodes {
+		mayBePlain := slices.ContainsFunc(hosts, func(h storage.Node) bool { return plain(h.URL) }) &&
+			!slices.ContainsFunc(hosts, func(h storage.Node) bool { return h.Name == in.Name && !plain(h.URL) })
+		switch {
+		case in.Name == from.Name && rpc.Role(in.Role) == from.Role:
+		case from.Role != rpc.Gateway || in.Role != storage.Host || rpc.RoleOf(in.Name) != rpc.Host || in.BootID != 0:
+			return from.Forbid("add %.64q as a %.16s", in.Name, in.Role)
+		case plain(in.URL) && !mayBePlain && !slices.ContainsFunc(n.controls, func(p rpc.Peer) bool { return plain(p.URL) }):
+			return from.Forbid("give %.64q an address without TLS in a cluster that uses TLS", in.Name)
+		}
+	}
+	return nil
+}

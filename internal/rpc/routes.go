@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"net/http"
+	"slices"
+)
+
+// permit opens routes on the nodes of one role to the keys of another.
+type permit struct {
+	caller, callee Role
+	routes         []string // patterns of http.ServeMux
+}
+
+// permits is all that a stager's or gateway's key opens. Every other route needs the cluster's key.
+// Package control narrows the catalog's routes by operation, and package piece the pieces' by name.
+var permits = []permit{
+	{Gateway, Control, slices.Concat(membership, []string{
+		"/v2/keeper/top-up", "/v1/keeper/status", "/v1/keeper/inspect", "/v1/keeper/gc", "/v1/keeper/fsck", "/v1/raft/status", "/v1/catalog/upgrade"})},
+	{Gateway, Stager, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
+	{Gateway, Gateway, []string{"/v1/health", "/v1/node/process", "/v1/cache/load", "/v1/cache/pages", "/v2/cache/pages", "/v2/cache/ping",
+		"/v1/files/sum", "/v1/files/expect", "/v1/files/arrived", "/v1/gateway/announce", "/v1/gateway/pulls"}},
+	{Gateway, Host, []string{"GET /v1/pieces/"}},
+
+	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done"})},
+	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
+	{Stager, Host, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/"}},
+}
+
+// membership is what every stager and gateway asks of the control nodes.
+var membership = []string{"/v1/catalog/claim", "/v1/catalog/propose", "/v1/catalog/query", "/v1/catalog/peek",
+	"/v1/heartbeat", "/v1/keeper/suspect", "/v2/keeper/discard"}
+
+// routesFor passes on what the caller may ask of the callee, and refuses the rest.
+func routesFor(caller, callee Role, next http.Handler) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		WriteError(w, Party{Role: caller}.Forbid("call %s %.100s on a %s", r.Method, r.URL.Path, callee))
+	})
+	for _, p := range permits {
+		if p.caller == caller && p.callee == callee {
+			for _, route := range p.routes {
+				mux.Handle(route, next)
+			}
+		}
+	}
+	return mux
+}
