@@ -60,6 +60,8 @@ type Reply struct {
 	Era uint64 `cbor:",omitempty"`
 	// Version is the cluster's, or zero for V1.
 	Version Version `cbor:",omitzero" since:"2"`
+	// Scope is what a query has read.
+	Scope Scope `cbor:",omitzero" since:"2"`
 }
 
 // Result decodes a reply.
@@ -96,7 +98,10 @@ func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	if err != nil {
 		return v.Reply(nil, err)
 	}
-	return v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
+	v.scope, v.memos = Scope{Narrow: v.Version() >= V2}, nil // a row that came from a memo would not be noted
+	reply := v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
+	reply.Scope = v.scope
+	return reply
 }
 
 // remembered is for how many commands a result is kept, in case its entry is sent again.
@@ -169,6 +174,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 		*meta, value = before, nil
 	} else {
 		tx.noteWithdrawals()
+		tx.recordChange(before.Names)
 	}
 	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {

@@ -1,6 +1,6 @@
 package catalog
 
-// Meta is the catalog's one row of counters.
+// Meta is the catalog's one row of counters. If a cached query reads one, its changes must call NamesChanged.
 type Meta struct {
 	Versions
 	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
@@ -49,7 +49,10 @@ func (tx *Tx) NewID() uint64 {
 }
 
 // NamesChanged makes gateways drop what they have cached by Versions.Names.
-func (tx *Tx) NamesChanged() { tx.meta.Names = tx.meta.LastCommand }
+func (tx *Tx) NamesChanged() { tx.meta.Names, tx.changedAll = tx.meta.LastCommand, true }
+
+// ReposChanged is NamesChanged for only the repositories whose rows the command writes in ByRepo tables.
+func (tx *Tx) ReposChanged() { tx.meta.Names, tx.changedRepos = tx.meta.LastCommand, true }
 
 // DataChanged makes gateways drop what they have cached by Versions.Data.
 func (tx *Tx) DataChanged() { tx.meta.Data = tx.meta.LastCommand }

@@ -38,6 +38,8 @@ type Table[V any] struct {
 type tableInfo struct {
 	row       reflect.Type
 	since     Version
+	names     bool // see NewNamesTable
+	byRepo    bool
 	followed  bool
 	withdrawn func(v *View, k Key, before []byte) bool // nil unless the table grants access
 }
@@ -59,10 +61,11 @@ func (t Table[V]) AddedIn(version Version) Table[V] {
 	return t
 }
 
-// NewNamesTable makes a table in which every write advances Versions.Names.
+// NewNamesTable makes a table in which every write advances Versions.Names. That
+// makes gateways look everything up again, unless the table is marked ByRepo.
 func NewNamesTable[V any](prefix byte) Table[V] {
 	t := NewTable[V](prefix)
-	t.names = true
+	t.names, tables[prefix].names = true, true
 	return t
 }
 
@@ -100,7 +103,9 @@ func (t Table[V]) Delete(tx *Tx, k Key) { t.write(tx, k, nil) }
 
 func (t Table[V]) write(tx *Tx, k Key, value []byte) {
 	tx.write(t.RowKey(k), value)
-	if t.names {
+	if t.names && tables[t.prefix].byRepo {
+		tx.ReposChanged()
+	} else if t.names {
 		tx.NamesChanged()
 	}
 }
@@ -111,6 +116,7 @@ func (t Table[V]) Scan(v *View, prefix, from Key) iter.Seq2[Key, V] {
 	return func(yield func(Key, V) bool) {
 		lower := t.RowKey(prefix)
 		v.Charge(2 * ReadPrice)
+		v.noteRead(lower)
 		it, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: after(lower)})
 		check(err)
 		defer func() { check(it.Close()) }()

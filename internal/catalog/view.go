@@ -13,6 +13,7 @@ type View struct {
 	meter
 	reader pebble.Reader
 	meta   *Meta
+	scope  Scope             // during a query, what it has read so far
 	memos  []any             // see Memo
 	rows   map[string][]byte // during a command, those read or written so far; nil if absent
 }
@@ -33,6 +34,7 @@ func Memo[K comparable, V any](v *View) map[K]V {
 }
 
 func (v *View) read(k []byte) []byte {
+	v.noteRead(k)
 	value := v.load(k)
 	v.Charge(ReadPrice + len(k) + len(value))
 	return value
@@ -63,6 +65,8 @@ type Tx struct {
 	batch *pebble.Batch
 	feed  *Feed
 	undo  [][2][]byte // key and earlier value, nil if it had none
+
+	changedAll, changedRepos bool // NamesChanged or ReposChanged was called
 }
 
 func newTx(b *pebble.Batch, now time.Time) *Tx {

@@ -66,7 +66,7 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		fileRows.Put(tx, k, row)
 		idleFiles.Delete(tx, k)
 		tx.Meta().LogicalBytes += row.Size
-		tx.NamesChanged()
+		tx.ReposChanged()
 	}
 	return row.FileInfo, nil
 }
@@ -108,7 +108,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 		}
 	}
 	tx.Meta().LogicalBytes -= row.Size
-	tx.NamesChanged()
+	tx.ReposChanged()
 	tx.DataChanged()
 	return freed
 }

@@ -71,13 +71,13 @@ type fileRow struct {
 const maxUploaders = 64
 
 var (
-	fileRows    = catalog.NewTable[fileRow](0x1c)        // repository, SHA-256
-	recipes     = catalog.NewTable[Recipe](0x1d)         // the same
-	idleFiles   = catalog.NewTable[storage.Idle](0x1f)   // the same, for files that are not committed
-	filesByHash = catalog.NewTable[catalog.SHA256](0x20) // file hash, repository
-	filesBySHA  = catalog.NewTable[struct{}](0x21)       // SHA-256, repository
-	samples     = catalog.NewTable[catalog.SHA256](0x22) // sample, repository: its newest file with that chunk
-	singleFiles = catalog.NewTable[struct{}](0x1b)       // hash of a one-chunk bundle, then a file that uses it
+	fileRows    = catalog.NewTable[fileRow](0x1c).ByRepo() // repository, SHA-256
+	recipes     = catalog.NewTable[Recipe](0x1d).ByRepo()  // the same
+	idleFiles   = catalog.NewTable[storage.Idle](0x1f)     // the same, for files that are not committed
+	filesByHash = catalog.NewTable[catalog.SHA256](0x20)   // file hash, repository
+	filesBySHA  = catalog.NewTable[struct{}](0x21)         // SHA-256, repository
+	samples     = catalog.NewTable[catalog.SHA256](0x22)   // sample, repository: its newest file with that chunk
+	singleFiles = catalog.NewTable[struct{}](0x1b)         // hash of a one-chunk bundle, then a file that uses it
 )
 
 func init() {

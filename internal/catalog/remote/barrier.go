@@ -75,10 +75,27 @@ func (c *Client) runBarrier() {
 		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
-		reply, err := c.query(ctx, catalog.NewRequest(storage.GetEpoch{}))
+		f.value, f.err = c.askVersions(ctx)
 		cancel()
-		f.value, f.err = reply.Versions, err
 		close(f.done)
 		time.Sleep(barrierGap - time.Since(began))
 	}
+}
+
+// askVersions makes one confirmation. Before version 2 it lists no changes, so each counts as a change to everything.
+func (c *Client) askVersions(ctx context.Context) (catalog.Versions, error) {
+	var question any = storage.GetEpoch{}
+	if c.Version() >= catalog.V2 {
+		question = c.changes.question()
+	}
+	reply, err := c.ask(ctx, catalog.NewRequest(question))
+	if err != nil {
+		return catalog.Versions{}, err
+	}
+	listed, err := catalog.Result[[]catalog.RepoChange](reply)
+	if err != nil { // it is the answer to GetEpoch, or a refusal
+		listed = nil
+	}
+	c.changes.learn(reply, listed)
+	return reply.Versions, nil
 }

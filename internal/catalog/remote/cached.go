@@ -17,7 +17,8 @@ import (
 
 // Fresh is Read for a query whose answer changes only with Versions.Names. It
 // is just as linearizable, but however many callers there are, the leader sees
-// one confirmation at a time and each distinct query once per change.
+// one confirmation at a time and each distinct query once per change
+// to the repositories that it reads.
 //
 // Callers share the result and must not modify it; so too for Stable and Forever.
 func Fresh[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
@@ -25,7 +26,7 @@ func Fresh[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, er
 	if err != nil {
 		return out, err
 	}
-	return cached(ctx, c, q, v.Names, v.Names)
+	return cached(ctx, c, q, func(f *flight) bool { return f.step >= c.changes.last(f.scope, v.Names) })
 }
 
 // Stable is Fresh for a query whose answer, once it has one, changes only with Versions.Data.
@@ -34,7 +35,7 @@ func Stable[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, e
 	if err != nil {
 		return out, err
 	}
-	return cached(ctx, c, q, v.Data, v.LastCommand)
+	return cached(ctx, c, q, readSince(v.Data, v.LastCommand))
 }
 
 // Granted is Fresh for a query about a right to read: a token, a role or a committed
@@ -47,13 +48,18 @@ func Granted[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, 
 		return out, err
 	}
 	changed := max(v.Names, v.Data)
-	return cached(ctx, c, q, cmp.Or(v.Withdrawn, changed), changed)
+	return cached(ctx, c, q, readSince(cmp.Or(v.Withdrawn, changed), changed))
 }
 
 // Forever is Read for a query whose answer never changes once it has one, such
 // as a commit's tree. A hit costs no call, so check access some other way.
 func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, error) {
-	return cached(ctx, c, q, 0, math.MaxUint64)
+	return cached(ctx, c, q, readSince(0, math.MaxUint64))
+}
+
+// readSince accepts a value that was read at the first step or later, and a refusal at the second or later.
+func readSince(value, refusal uint64) func(*flight) bool {
+	return func(f *flight) bool { return f.err == nil && f.step >= value || f.err != nil && f.step >= refusal }
 }
 
 // sharedFor bounds a call that many callers share. It goes on even if the one who started it has left.
@@ -65,7 +71,8 @@ type flight struct {
 	value any
 	err   error
 	step  uint64 // the catalog's step when the value was read
-	read  bool   // false if the call failed
+	scope catalog.Scope
+	read  bool // false if the call failed
 	size  int
 }
 
@@ -114,9 +121,9 @@ func (a *answers) enter(era uint64) {
 	}
 }
 
-// cached answers a query from the cache if it can. A cached value must have been read at step valueSince or later,
-// and a cached refusal at refusalSince or later. Otherwise it waits for a call that began after this one did.
-func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], valueSince, refusalSince uint64) (out R, _ error) {
+// cached answers a query from the cache if the answer there still holds.
+// Otherwise it waits for a call that began after this one did.
+func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], holds func(*flight) bool) (out R, _ error) {
 	req := catalog.NewRequest(q)
 	id := sha256.Sum256(append([]byte(req.Op), req.Args...))
 	a := c.answers
@@ -134,12 +141,8 @@ func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], valueSinc
 		if err := f.wait(ctx); err != nil {
 			return out, err
 		}
-		need := valueSince
-		if f.err != nil {
-			need = refusalSince
-		}
 		// A flight that replaced a stale one began after this call did.
-		if f.read && (mine || stale != nil || f.step >= need) {
+		if f.read && (mine || stale != nil || holds(f)) {
 			return f.value.(R), f.err
 		}
 		if !f.read && mine && !errors.Is(f.err, ErrUnavailable) {
@@ -158,7 +161,7 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 		return
 	}
 	f.value, f.err = catalog.Result[R](reply)
-	f.step, f.read = reply.Versions.LastCommand, true
+	f.step, f.scope, f.read = reply.Versions.LastCommand, reply.Scope, true
 
 	a := c.answers
 	a.mu.Lock()

@@ -4,8 +4,8 @@
 // Do runs a command exactly once, however often it is resent. Read is linearizable, and costs the leader a query.
 // The cached reads (Fresh, Stable and Granted) are linearizable for what they promise, yet the leader's load
 // follows only the number of nodes. Each waits for a confirmation that began after it did, and a client has one
-// under way at a time. The confirmation says at which steps things last changed, which tells the client which of
-// its cached answers still hold.
+// under way at a time. The confirmation says at which steps things last changed, and in which repositories. That
+// tells the client which of its cached answers still hold.
 package remote
 
 import (
@@ -40,6 +40,7 @@ type Client struct {
 	lastStep atomic.Uint64 // the step of the last reply, which falls if the catalog has lost steps
 	version  atomic.Int64  // the cluster's version, as last heard
 	barrier  barrier
+	changes  changes
 	answers  *answers
 	closed   chan struct{}
 	close    func()
@@ -126,6 +127,11 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 	if err := c.require(ctx, req.Needs); err != nil {
 		return catalog.Reply{}, err
 	}
+	return c.ask(ctx, req)
+}
+
+// ask is query without the check of the cluster's version, which may itself need a confirmation.
+func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
 	reply, err := Call(ctx, c, QueryMethod, req)
 	if err == nil {
 		c.saw(reply)

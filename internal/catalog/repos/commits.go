@@ -50,8 +50,8 @@ const (
 const StaleParent catalog.Code = "StaleParent"
 
 var (
-	commits    = catalog.NewNamesTable[Commit](0x4b) // repository, id
-	commitSeqs = catalog.NewTable[gitobj.Oid](0x4c)  // repository, Seq
+	commits    = catalog.NewNamesTable[Commit](0x4b).ByRepo() // repository, id
+	commitSeqs = catalog.NewTable[gitobj.Oid](0x4c).ByRepo()  // repository, Seq
 )
 
 func init() {

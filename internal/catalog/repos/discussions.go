@@ -69,8 +69,8 @@ const (
 )
 
 var (
-	discussions = catalog.NewNamesTable[Discussion](0x58) // repository, number
-	events      = catalog.NewNamesTable[Event](0x59)      // repository, number, event's number
+	discussions = catalog.NewNamesTable[Discussion](0x58).ByRepo() // repository, number
+	events      = catalog.NewNamesTable[Event](0x59).ByRepo()      // repository, number, event's number
 )
 
 func init() {

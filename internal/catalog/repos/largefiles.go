@@ -16,7 +16,7 @@ type largeFile struct {
 	LastAdded uint64    `cbor:"Step,omitzero" since:"2"` // the last command that added it to any ref
 }
 
-var largeFiles = catalog.NewTable[largeFile](0x55) // repository, SHA-256
+var largeFiles = catalog.NewTable[largeFile](0x55).ByRepo() // repository, SHA-256
 
 // MaxLargeFiles is the most that one request lists or purges.
 const MaxLargeFiles = 1000

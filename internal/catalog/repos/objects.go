@@ -45,11 +45,11 @@ func (e TreeEntry) target() object {
 }
 
 var (
-	objectRefs = catalog.NewTable[int64](0x51)    // repository, object other than a file
-	fileRefs   = catalog.NewTable[int64](0x1e)    // repository, SHA-256: how many tree entries name the file
-	unheld     = catalog.NewTable[struct{}](0x52) // repository, object waiting for a release step
-	blobs      = catalog.NewTable[[]byte](0x53)   // repository, SHA-256
-	deadRepos  = catalog.NewTable[struct{}](0x54) // repository whose rows are still to go
+	objectRefs = catalog.NewTable[int64](0x51)           // repository, object other than a file
+	fileRefs   = catalog.NewTable[int64](0x1e)           // repository, SHA-256: how many tree entries name the file
+	unheld     = catalog.NewTable[struct{}](0x52)        // repository, object waiting for a release step
+	blobs      = catalog.NewTable[[]byte](0x53).ByRepo() // repository, SHA-256
+	deadRepos  = catalog.NewTable[struct{}](0x54)        // repository whose rows are still to go
 )
 
 // counter is the row that counts references to an object.

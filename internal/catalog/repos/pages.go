@@ -29,7 +29,7 @@ type treePage struct {
 
 const minPage, meanCut, maxPage = 16, 16, 96
 
-var pages = catalog.NewTable[treePage](0x50) // repository, page id
+var pages = catalog.NewTable[treePage](0x50).ByRepo() // repository, page id
 
 // forest reads one repository's trees during one request.
 type forest struct {

@@ -31,7 +31,7 @@ const maxRefs = 50_000 // in one repository
 // RevisionNotFound refuses a revision that names no commit.
 const RevisionNotFound catalog.Code = "RevisionNotFound"
 
-var refs = catalog.NewNamesTable[Ref](0x4a) // repository, name
+var refs = catalog.NewNamesTable[Ref](0x4a).ByRepo() // repository, name
 
 func init() {
 	catalog.RegisterCommand(catalog.V1, "CreateRef", CreateRef{})

@@ -71,7 +71,7 @@ func (r Repo) settings() []byte {
 const maxFormerNames = 16
 
 var (
-	repoRows  = catalog.NewNamesTable[Repo](0x48)           // id
+	repoRows  = catalog.NewNamesTable[Repo](0x48).ByRepo()  // id
 	repoNames = catalog.NewNamesTable[catalog.RepoID](0x49) // type, slash, name in lower case
 )
 

@@ -367,9 +367,9 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			const firstRepoTable = 0x48
 			it := must.Get(w.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{firstRepoTable}}))
 			defer it.Close()
-			const reassignments = 0x78 // its rows belong to no repository, and their number is bounded
+			const reassignments, changes = 0x78, 0x9a // their rows belong to no repository, and their number is bounded
 			for it.First(); it.Valid(); it.Next() {
-				if it.Key()[0] != reassignments {
+				if it.Key()[0] != reassignments && it.Key()[0] != changes {
 					t.Fatalf("rows are left in table %#x", it.Key()[0])
 				}
 			}
