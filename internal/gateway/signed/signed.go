@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 
 	"granary/internal/catalog"
 	"granary/internal/rpc"
@@ -34,6 +35,9 @@ func (c Codec[T]) Open(text string) (v T, ok bool) {
 	err = catalog.Unmarshal(b[:n], &v)
 	return v, err == nil
 }
+
+// Name returns text that stands for v. It does not reveal v, and cannot be worked out from v without the key.
+func (c Codec[T]) Name(v T) string { return hex.EncodeToString(c.mac(catalog.Marshal(v))) }
 
 func (c Codec[T]) mac(b []byte) []byte {
 	mac := hmac.New(sha256.New, c.key[:])

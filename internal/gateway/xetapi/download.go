@@ -34,6 +34,13 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if r.Method == http.MethodHead { // this is how a caching proxy checks access
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	if p.redirected {
+		return s.sendFromSuccessor(w, r, p, ranges, bundleread.ErrUnreadable)
+	}
 	s.expect(p, ranges[0].From)
 	err = s.send(w, r, p.Ref, ranges)
 	if goneOrUnreadable(err) {
@@ -96,6 +103,9 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p url
 		if ranges, err = p.moved(ranges, table); err != nil {
 			return err
 		}
+	}
+	if s.redirected(w, r, p.Ref, ref) {
+		return nil
 	}
 	return s.send(w, r, ref, ranges)
 }

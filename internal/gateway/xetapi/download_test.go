@@ -183,7 +183,8 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 		}
 	}
 
-	otherBundle := strings.Replace(f.URL, p.Terms[0].Hash, xet.Hash{1}.String(), 1)
+	_, query, _ := strings.Cut(f.URL, "?")
+	otherBundle := r.url + dataPath + r.server.contentName(r.file.Refs[1], r.file.Refs[1]) + "?" + query
 	for name, c := range map[string]struct {
 		got  answer
 		want int

@@ -46,6 +46,7 @@ type Server struct {
 	clusterID []byte
 	tokens    signed.Codec[grant]
 	urls      signed.Codec[urlPass]
+	paths     signed.Codec[content]
 
 	releasedURLs signed.Codec[releasedPass]
 
@@ -61,6 +62,7 @@ func New(store *ingest.Store) *Server {
 		cluster:   store.Cluster, cache: store.Cache, files: store,
 		tokens: signed.New[grant](store.Secret, "xet token"),
 		urls:   signed.New[urlPass](store.Secret, "bundle url with holder"),
+		paths:  signed.New[content](store.Secret, "bundle path"),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
 	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")

@@ -3,17 +3,38 @@ package xetapi
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
 
-// dataPath starts every signed URL. The bundle's hash follows, and the pass is in the query.
+// dataPath starts every signed URL. The name of its content follows, and the pass is in the query.
 const dataPath = Prefix + "data/"
+
+// content is what a URL's path stands for. With the Range header it determines the answer's bytes,
+// whoever asks, so a caching proxy may ignore the query. Its name is keyed, because such a proxy
+// must not open a bundle to someone who knows only its hash.
+type content struct {
+	_        struct{} `cbor:",toarray"`
+	Hash     xet.Hash
+	TableSum [16]byte // it differs between two encodings of the same chunks
+}
+
+// contentName names the chunks at offsets of one generation, as another sends them. It has a second
+// part if the two are encoded differently.
+func (s *Server) contentName(asked, sent bundle.Ref) string {
+	name := s.paths.Name(content{Hash: asked.Hash, TableSum: asked.TableSum})
+	if sent.TableSum != asked.TableSum {
+		name += "-" + s.contentName(sent, sent)
+	}
+	return name
+}
 
 // urlPass is what a signed URL carries: one caller's permission to read some chunks of a file, and
 // where they lay in the bundle's generation when the URL was made.
@@ -25,7 +46,8 @@ type urlPass struct {
 	Ref     bundle.Ref
 	Spans   []chunkRange
 
-	released bool // it was made by the first release, and names neither a user nor chunks
+	released   bool // it was made by the first release, and names neither a user nor chunks
+	redirected bool // its URL names the encoding of a later generation
 }
 
 // chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
@@ -54,7 +76,7 @@ func (p urlPass) covers(r byteRange) bool {
 
 // signedURL is the URL of a pass, without the hub's address.
 func (s *Server) signedURL(p urlPass) string {
-	name := p.Ref.Hash.String()
+	name := s.contentName(p.Ref, p.Ref)
 	if s.cluster.Version() < catalog.V2 {
 		name = s.releasedURLs.Sign(p.forReleasedGateway())
 	}
@@ -69,7 +91,25 @@ func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 		return old.upgraded(), isReleased
 	}
 	p, ok := s.urls.Open(query.Get("pass"))
-	return p, ok && (isReleased || name == p.Ref.Hash.String())
+	if isReleased {
+		return p, ok && old.Ref == p.Ref
+	}
+	asked, _, redirected := strings.Cut(name, "-")
+	p.redirected = redirected
+	return p, ok && asked == s.contentName(p.Ref, p.Ref)
+}
+
+// redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
+// path of the first release is left alone: reconstructions seldom share one, and a gateway
+// of that release would not know the new one.
+func (s *Server) redirected(w http.ResponseWriter, r *http.Request, asked, sent bundle.Ref) bool {
+	name, right := r.PathValue("bundle"), s.contentName(asked, sent)
+	if _, isReleased := s.releasedURLs.Open(name); isReleased || name == right {
+		return false
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(w, r, dataPath+right+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
+	return true
 }
 
 // stillAllowed refuses a pass whose token, access or file is gone. It needs one confirmation,

@@ -3,6 +3,7 @@ package xetapi
 import (
 	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"strings"
 	"testing"
@@ -107,7 +108,68 @@ func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
 	if got := r.get(r.url+dataPath+r.server.releasedURLs.Sign(old), whole); got.status != http.StatusGone {
 		t.Errorf("an expired URL of the first release: status %d", got.status)
 	}
-	if url, _ = r.firstRange(); !strings.Contains(url, dataPath+r.file.Bundles[0].String()+"?") {
+	if url, _ = r.firstRange(); !strings.Contains(url, dataPath+r.server.contentName(r.file.Refs[0], r.file.Refs[0])+"?") {
 		t.Errorf("after the upgrade the URL is %s", url)
+	}
+}
+
+// ask makes one request, and follows no redirect.
+func (r *pullRig) ask(method, url, ranges string) *httptest.ResponseRecorder {
+	mux, w, req := http.NewServeMux(), httptest.NewRecorder(), httptest.NewRequestWithContext(r.T.Context(), method, url, nil)
+	req.Header.Set("Range", "bytes="+ranges)
+	r.server.Register(mux)
+	mux.ServeHTTP(w, req)
+	return w
+}
+
+func pathOf(url string) string {
+	path, _, _ := strings.Cut(url, "?")
+	return path
+}
+
+func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
+	r := newPullRig(t)
+	annURL, whole := r.firstRange()
+	ann := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID
+	ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: false})
+	r.token = r.tokenFor("bob", r.User("bob").User, r.file.Repo)
+	bobURL, _ := r.firstRange()
+	if annURL == bobURL || pathOf(annURL) != pathOf(bobURL) || strings.Contains(pathOf(annURL), r.file.Bundles[0].String()) {
+		t.Errorf("two callers got %s and %s", annURL, bobURL)
+	}
+
+	earlier := r.resigned(annURL, func(p *urlPass) { p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{} })
+	sent := r.ask(http.MethodGet, earlier, whole)
+	next := r.url + sent.Header().Get("Location")
+	if sent.Code != http.StatusTemporaryRedirect || pathOf(earlier) == pathOf(annURL) || pathOf(next) == pathOf(annURL) {
+		t.Fatalf("%s, in an encoding that is gone, got status %d and %s", earlier, sent.Code, next)
+	}
+	if !bytes.Equal(r.get(next, whole).body, r.get(annURL, whole).body) {
+		t.Error("the redirect led to other chunks")
+	}
+	for _, wrong := range []string{
+		strings.Replace(annURL, pathOf(annURL), pathOf(earlier), 1),
+		strings.Replace(annURL, pathOf(annURL), pathOf(next), 1),
+		strings.Replace(annURL, "?", "-1?", 1),
+	} {
+		if got := r.ask(http.MethodGet, wrong, whole); got.Code < 400 {
+			t.Errorf("%s, whose path is not its pass's, got status %d", wrong, got.Code)
+		}
+	}
+}
+
+func TestHeadChecksAccessAndReadsNothing(t *testing.T) {
+	r := newPullRig(t)
+	url, whole := r.firstRange()
+	served := r.Cache.Stats().Served
+	if got := r.ask(http.MethodHead, url, whole); got.Code != http.StatusNoContent || r.Cache.Stats().Served != served {
+		t.Errorf("status %d, and %d bytes were read", got.Code, r.Cache.Stats().Served-served)
+	}
+	if got := r.ask(http.MethodHead, url, "0-"); got.Code != http.StatusBadRequest {
+		t.Errorf("a range that the URL does not cover: status %d", got.Code)
+	}
+	ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("ann")}})
+	if got := r.ask(http.MethodHead, url, whole); got.Code != http.StatusUnauthorized {
+		t.Errorf("a revoked token: status %d", got.Code)
 	}
 }
