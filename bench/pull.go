@@ -99,6 +99,9 @@ func (c crowd) pullOne(ctx context.Context, client *hubclient.Client, repo strin
 	defer transport.CloseIdleConnections()
 	client.Transport = transport
 	snapshot, err := client.Snapshot(ctx, repo, "main")
+	if err != nil && hubclient.Retryable(err) { // the stock client asks once, and leaves this to a load balancer
+		snapshot, err = client.Snapshot(ctx, repo, "main")
+	}
 	if err != nil {
 		return err
 	}

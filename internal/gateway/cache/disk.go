@@ -115,7 +115,7 @@ func (c *Cache) openDisk(dir string) error {
 	}
 	slices.SortFunc(found, func(a, b entry) int { return a.used.Compare(b.used) })
 	for _, e := range found {
-		evicted, ok := c.policy.admit(e.file, true, e.used)
+		evicted, ok := c.policy.admit(e.file, owned, e.used)
 		if !ok {
 			evicted = append(evicted, e.file)
 		}

@@ -22,7 +22,7 @@ type page struct {
 	edges bundle.Edges
 	err   error
 
-	owned   bool          // this gateway is its owner
+	claim   claim
 	filling bool          // it is on its way from another node
 	pins    int           // it cannot be evicted while there are any
 	passes  int           // how often expose has been asked about it
@@ -84,8 +84,8 @@ func (m *memory) yieldTo(disk int64) {
 }
 
 // create returns a new page with one pin, for the caller to load.
-func (m *memory) create(ref bundle.Ref, index int, owned bool) *page {
-	p := &page{key: keyOf(ref, index), len: pageLen(ref, index), ready: make(chan struct{}), owned: owned}
+func (m *memory) create(ref bundle.Ref, index int, c claim) *page {
+	p := &page{key: keyOf(ref, index), len: pageLen(ref, index), ready: make(chan struct{}), claim: c}
 	m.pages[p.key] = p
 	m.pin(p)
 	return p

@@ -57,6 +57,7 @@ type view struct {
 	roster *remote.Roster
 	self   gateway
 	others []gateway
+	absent []gateway // those that are down or draining
 }
 
 type gateway struct {
@@ -87,6 +88,8 @@ func (p *peers) current() *view {
 	for _, m := range roster.WithRole(storage.Gateway) {
 		if m.Up && !m.Draining && m.Name != v.self.Name {
 			v.others = append(v.others, gatewayOf(m.Node))
+		} else if m.Name != v.self.Name {
+			v.absent = append(v.absent, gatewayOf(m.Node))
 		}
 	}
 	p.view.Store(v)
@@ -98,10 +101,33 @@ func (p *peers) usable(g gateway) bool {
 	return !shunned
 }
 
-func (p *peers) owns(s share) bool {
-	v := p.current()
+// claim says how much it matters that this gateway keeps a page.
+type claim int
+
+const (
+	borrowed   claim = iota
+	nextInLine       // this gateway takes the page over if its owner dies
+	owned
+)
+
+func (p *peers) claimTo(s share) claim {
+	v, c := p.current(), owned
 	mine := v.self.score(s)
-	return !slices.ContainsFunc(v.others, func(g gateway) bool { return g.score(s) > mine && p.usable(g) })
+	for _, g := range v.others {
+		if c > borrowed && g.score(s) > mine && p.usable(g) {
+			c--
+		}
+	}
+	return c
+}
+
+func (p *peers) owns(s share) bool { return p.claimTo(s) == owned }
+
+// inherited reports whether a gateway that is away outranks this one.
+func (p *peers) inherited(s share) bool {
+	v := p.current()
+	outranks := func(g gateway) bool { return g.score(s) > v.self.score(s) }
+	return slices.ContainsFunc(v.absent, outranks) || slices.ContainsFunc(v.others, func(g gateway) bool { return outranks(g) && !p.usable(g) })
 }
 
 // ranked returns the usable gateways that outrank this one and those that do not, best first.
@@ -137,8 +163,18 @@ func (p *peers) lenders(s share, holder rpc.Peer) (list []lender) {
 	for _, g := range above[:min(len(above), maxOwnersTried)] {
 		list = append(list, lender{g.Peer, false})
 	}
-	if len(above) == 0 && len(below) > 0 && time.Since(p.started) < newFor && below[0].Peer != holder {
-		list = append(list, lender{below[0].Peer, true})
+	asked := 0
+	switch {
+	case len(above) > 0:
+	case p.inherited(s): // the others may have borrowed the pages before their owner went
+		asked = maxOwnersTried
+	case time.Since(p.started) < newFor:
+		asked = 1
+	}
+	for _, g := range below[:min(len(below), asked)] {
+		if g.Peer != holder {
+			list = append(list, lender{g.Peer, true})
+		}
 	}
 	return list
 }

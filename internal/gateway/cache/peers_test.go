@@ -132,6 +132,28 @@ func TestDeadOwnerStillInTheRoster(t *testing.T) {
 	r.wantSent(4 * PageLen)
 }
 
+func TestSurvivorsKeepWhatADeadOwnerHad(t *testing.T) {
+	r := newRig(t)
+	nodes := r.joinMany(4, 60*mib) // each has room for about 70 of the 96 pages
+	all, total := r.storeMany(96, PageLen)
+	for _, n := range nodes {
+		n.pullSlowly(all...)
+	}
+	nodes[0].halt()
+	nodes[1].pullSlowly(all...)
+	r.wantSent(total)
+}
+
+func TestSuccessorAsksThoseWhoBorrowed(t *testing.T) {
+	r := newRig(t)
+	nodes := r.joinMany(4, 256*mib)
+	all, total := r.storeMany(32, PageLen)
+	nodes[1].pull(all...)
+	nodes[0].halt()
+	nodes[2].pull(all...)
+	r.wantSent(total)
+}
+
 func TestNewGatewayTakesOverFromThePreviousOwners(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(2, 256*mib)

@@ -20,13 +20,15 @@ import (
 //   - Pages used again since they came in have half the space to themselves,
 //     out of the reach of a scan.
 //   - Borrowed pages go first and displace no owned ones, since it is the owner's
-//     copy that saves reading from the hosts.
+//     copy that saves reading from the hosts. Those for which this gateway is next
+//     in line rank between the two, since they do that once the owner has died.
 //
 // The last two protect only pages used within staleAfter.
 type policy struct {
 	capacity int64
 	files    map[key]*entry
 	borrowed queue[*entry]                  // pages that another gateway owns
+	next     queue[*entry]                  // those of them for which this one is next in line
 	once     queue[*entry]                  // owned pages that have not been used again, or no longer fit in again
 	again    queue[*entry]                  // owned pages that have been used again
 	ghosts   *simplelru.LRU[key, time.Time] // the last use of pages not held
@@ -46,6 +48,7 @@ func (f file) cost() int64 { return int64(f.len+4095)&^4095 + 512 }
 
 type entry struct {
 	file
+	claim claim
 	used  time.Time
 	queue *queue[*entry]
 	place *list.Element
@@ -56,7 +59,7 @@ func newPolicy(capacity int64) *policy {
 	return &policy{capacity: capacity, files: map[key]*entry{}, ghosts: ghosts}
 }
 
-func (p *policy) bytes() int64 { return p.borrowed.bytes + p.once.bytes + p.again.bytes }
+func (p *policy) bytes() int64 { return p.borrowed.bytes + p.next.bytes + p.once.bytes + p.again.bytes }
 
 func (p *policy) find(k key) (file, bool) {
 	if e := p.files[k]; e != nil {
@@ -66,14 +69,14 @@ func (p *policy) find(k key) (file, bool) {
 }
 
 // use records a read of a page, and reports whether it is held.
-func (p *policy) use(k key, owned bool, now time.Time) bool {
+func (p *policy) use(k key, c claim, now time.Time) bool {
 	e := p.files[k]
 	if e == nil {
 		return false
 	}
 	e.used = now
-	if !owned {
-		e.move(&p.borrowed)
+	if e.claim = c; c != owned {
+		e.move(p.entrance(c))
 		return true
 	}
 	for e.move(&p.again); p.again.bytes > p.capacity/2; {
@@ -83,18 +86,18 @@ func (p *policy) use(k key, owned bool, now time.Time) bool {
 }
 
 // admit offers a page that is not held. The caller deletes the evicted files, whatever the answer.
-func (p *policy) admit(f file, owned bool, now time.Time) (evicted []file, ok bool) {
+func (p *policy) admit(f file, c claim, now time.Time) (evicted []file, ok bool) {
 	previous, seen := p.ghosts.Peek(f.key)
 	for p.bytes()+f.cost() > p.capacity {
 		v := p.victim(now)
-		if old := p.again.oldest(); seen && owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
+		if old := p.again.oldest(); seen && c == owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
 			v = old // a page that has come back was used again too, so it may displace such a page
 		}
 		if ok = v != nil; ok {
-			switch borrowed := v.queue == &p.borrowed; {
+			switch {
 			case now.Sub(v.used) > staleAfter:
-			case owned != !borrowed:
-				ok = owned
+			case c != v.claim:
+				ok = c > v.claim
 			case seen:
 				ok = now.Sub(v.used) > now.Sub(previous)*3/2
 			}
@@ -106,19 +109,20 @@ func (p *policy) admit(f file, owned bool, now time.Time) (evicted []file, ok bo
 		evicted = append(evicted, p.evict(v))
 	}
 	p.ghosts.Remove(f.key)
-	e := &entry{file: f, used: now}
+	e := &entry{file: f, claim: c, used: now}
 	p.files[f.key] = e
-	if owned {
-		e.move(&p.once)
-	} else {
-		e.move(&p.borrowed)
-	}
+	e.move(p.entrance(c))
 	return evicted, true
+}
+
+// entrance is the queue that a new page joins.
+func (p *policy) entrance(c claim) *queue[*entry] {
+	return [...]*queue[*entry]{borrowed: &p.borrowed, nextInLine: &p.next, owned: &p.once}[c]
 }
 
 // victim is the next page to go, or nil if none is held.
 func (p *policy) victim(now time.Time) (first *entry) {
-	for _, e := range [...]*entry{p.borrowed.oldest(), p.once.oldest(), p.again.oldest()} {
+	for _, e := range [...]*entry{p.borrowed.oldest(), p.next.oldest(), p.once.oldest(), p.again.oldest()} {
 		if e != nil && now.Sub(e.used) > staleAfter {
 			return e
 		}

@@ -121,10 +121,10 @@ func policyOf(pages int) *policy { return newPolicy(int64(pages) * pageFile(0).c
 
 func (p *policy) touch(page int, now time.Time) bool {
 	f := pageFile(page)
-	if p.use(f.key, true, now) {
+	if p.use(f.key, owned, now) {
 		return true
 	}
-	p.admit(f, true, now)
+	p.admit(f, owned, now)
 	return false
 }
 
@@ -139,21 +139,34 @@ func TestPolicyOnTraces(t *testing.T) {
 
 func TestOwnedOutranksBorrowedUntilStale(t *testing.T) {
 	p, now := policyOf(2), time.Unix(1e9, 0)
-	admit := func(page int, owned bool) ([]file, bool) {
+	admit := func(page int, c claim) ([]file, bool) {
 		now = now.Add(time.Second)
-		return p.admit(pageFile(page), owned, now)
+		return p.admit(pageFile(page), c, now)
 	}
-	admit(1, true)
-	admit(2, false)
-	if evicted, _ := admit(3, true); !slices.Equal(evicted, []file{pageFile(2)}) {
+	admit(1, owned)
+	admit(2, borrowed)
+	if evicted, _ := admit(3, owned); !slices.Equal(evicted, []file{pageFile(2)}) {
 		t.Fatalf("an owned page displaced %v", evicted)
 	}
-	if _, ok := admit(4, false); ok {
+	if _, ok := admit(4, borrowed); ok {
 		t.Fatal("a borrowed page displaced an owned one")
 	}
 	now = now.Add(staleAfter)
-	if evicted, _ := admit(4, false); !slices.Equal(evicted, []file{pageFile(1)}) {
+	if evicted, _ := admit(4, borrowed); !slices.Equal(evicted, []file{pageFile(1)}) {
 		t.Fatalf("a borrowed page displaced %v when the owned ones were stale", evicted)
+	}
+}
+
+func TestNextInLineRanksBetweenOwnedAndBorrowed(t *testing.T) {
+	p, now := policyOf(2), time.Unix(1e9, 0)
+	for page, c := range []claim{nextInLine, borrowed, borrowed, owned} {
+		p.admit(pageFile(page), c, now)
+	}
+	if _, ok := p.admit(pageFile(4), borrowed, now); ok {
+		t.Fatal("a borrowed page displaced one that is next in line")
+	}
+	if evicted, _ := p.admit(pageFile(5), owned, now); !slices.Equal(evicted, []file{pageFile(0)}) {
+		t.Fatalf("an owned page displaced %v", evicted)
 	}
 }
 

@@ -19,7 +19,7 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
 		if !c.holds(keyOf(ref, i)) {
-			pages = append(pages, c.memory.create(ref, i, true))
+			pages = append(pages, c.memory.create(ref, i, owned))
 		}
 	}
 	c.mu.Unlock()
@@ -72,11 +72,12 @@ func (c *Cache) handOver(ref bundle.Ref) {
 			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
 			return
 		}
+		claim := c.peers.claimTo(shareOf(ref, s.First))
 		c.mu.Lock()
 		for i := s.First; i < s.End; i++ {
-			c.policy.use(keyOf(ref, i), false, time.Now())
+			c.policy.use(keyOf(ref, i), claim, time.Now())
 			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
-				p.owned = false
+				p.claim = claim
 			}
 		}
 		c.mu.Unlock()

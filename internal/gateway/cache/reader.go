@@ -38,7 +38,12 @@ func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
 	return &reader{Cache: c, ref: ref, handing: handing, first: first, end: end, ahead: first}
 }
 
-func (r *reader) owns(page int) bool { return r.handing || r.peers.owns(shareOf(r.ref, page)) }
+func (r *reader) claimTo(page int) claim {
+	if r.handing {
+		return owned
+	}
+	return r.peers.claimTo(shareOf(r.ref, page))
+}
 
 // load fetches every page that is neither in memory nor on disk.
 func (r *reader) load(ctx context.Context) error {
@@ -119,7 +124,7 @@ func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err er
 
 // get returns page i, loaded and pinned.
 func (r *reader) get(ctx context.Context, i int) (*page, error) {
-	k, owned := keyOf(r.ref, i), r.owns(i)
+	k, claim := keyOf(r.ref, i), r.claimTo(i)
 	for doubted := false; ; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -135,12 +140,12 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		p, f, fromFile := r.memory.pages[k], file{}, false
 		if p == nil {
 			f, fromFile = r.policy.find(k)
-			p = r.memory.create(r.ref, i, owned)
+			p = r.memory.create(r.ref, i, claim)
 		} else {
 			r.memory.pin(p)
 			r.memory.read(p)
 		}
-		p.owned = owned
+		p.claim = claim
 		r.readAhead(i)
 		loaded, trusted := !p.checked.IsZero(), time.Since(p.checked) < trustedFor
 		if loaded {
@@ -208,13 +213,13 @@ func (r *reader) readAhead(i int) {
 // startFill fetches up to n missing pages in a row, from i, and returns the index
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
-	first, owned := shareOf(r.ref, i), r.owns(i)
+	first, claim := shareOf(r.ref, i), r.claimTo(i)
 	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder)}
 	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
 		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break
 		}
-		p := r.memory.create(r.ref, i, owned)
+		p := r.memory.create(r.ref, i, claim)
 		p.filling, p.unread = true, true
 		r.memory.pin(p)
 		f.pages = append(f.pages, p)

@@ -16,7 +16,7 @@ func (c *Cache) note(p *page) {
 		return
 	}
 	p.noted = now
-	if c.policy.use(p.key, p.owned, now) || p.queued {
+	if c.policy.use(p.key, p.claim, now) || p.queued {
 		return
 	}
 	select {
@@ -59,7 +59,7 @@ func (c *Cache) save(p *page) {
 		return
 	}
 	f := file{p.key, p.len, p.edges}
-	evicted, admitted := c.policy.admit(f, p.owned, time.Now())
+	evicted, admitted := c.policy.admit(f, p.claim, time.Now())
 	m.yieldTo(c.policy.bytes())
 
 	c.mu.Unlock()
