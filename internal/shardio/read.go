@@ -55,7 +55,7 @@ func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, 
 		from, to := r.coder.Holders(s, off, n)
 		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
 	}
-	r.direct = blocks < erasure.Data
+	r.direct = len(r.stripes) <= directStripes && blocks < len(r.stripes)*erasure.Data
 	r.rankShards()
 	f.gets.budget.Earn(min(blocks, erasure.Data))
 
@@ -69,6 +69,9 @@ func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, 
 	}
 	return damaged, err
 }
+
+// directStripes is the most stripes of a read that may take only the blocks that hold its range.
+const directStripes = 3
 
 // reading is the state of one read. Only its loop touches it.
 //

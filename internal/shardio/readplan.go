@@ -22,6 +22,7 @@ type shardState struct {
 	host    remote.Member
 	usable  bool    // its host is known, and has not said that the shard is absent or short
 	cost    float64 // lower is better
+	queued  float64 // the seconds that this process's other transfers should keep its host busy
 	stream  *stream // nil unless one is running
 	opened  int     // how many streams were opened, apart from those that ended well
 	served  bool    // a stream of it has ended well
@@ -36,6 +37,7 @@ func (s *shardState) canServe(stripe int) bool {
 }
 
 // rankShards gives each shard its cost, and gives up a direct read if a host that it needs is slow.
+// One that is only busy with this process's reads is not: ten blocks in place of one would add to the load.
 func (r *reading) rankShards() {
 	const suspect = 1000 // seconds added to rank a shard after all the others
 	roster, now := r.roster(), time.Now()
@@ -47,6 +49,7 @@ func (r *reading) rankShards() {
 			continue
 		}
 		shard.cost = (r.gets.expect(shard.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
+		shard.queued = r.gets.queued(shard.host.Name, size, now)
 		if !shard.host.Up || r.gen.Shards[i].Missing {
 			shard.cost += suspect
 		}
@@ -58,7 +61,7 @@ func (r *reading) rankShards() {
 	if slices.Sort(costs); len(costs) >= erasure.Data {
 		for _, st := range r.stripes {
 			for i, shard := range r.shards[:erasure.Data] {
-				r.direct = r.direct && (st.holders&(1<<i) == 0 || shard.cost <= gain*costs[erasure.Data-1])
+				r.direct = r.direct && (st.holders&(1<<i) == 0 || shard.cost <= gain*(costs[erasure.Data-1]+shard.queued))
 			}
 		}
 	}
@@ -199,6 +202,7 @@ func (r *reading) Judge() error {
 		}
 		redo, wasLate := t.total-t.done, s.late
 		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
+		behind = behind && !(r.direct && t.age < gain*(usual.time(t.total)+r.shards[s.index].queued)) // see rankShards
 		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
 		if wasLate && !s.late {
 			r.gets.budget.Fine(budgetFine)

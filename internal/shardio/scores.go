@@ -89,6 +89,13 @@ func (s *scores) expect(host string, bytes int64, now time.Time) float64 {
 	return s.speedOf(h).time(bytes*int64(1+h.active)) + h.penalty
 }
 
+// queued is the seconds that host should need for its other transfers, if each has that many bytes.
+func (s *scores) queued(host string, bytes int64, now time.Time) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usual.pace * float64(bytes) * float64(s.current(host, now).active)
+}
+
 func (s *scores) usualSpeed() speed {
 	s.mu.Lock()
 	defer s.mu.Unlock()

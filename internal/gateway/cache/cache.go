@@ -1,7 +1,7 @@
 // Package cache serves bundles to a gateway from checked memory. All gateways form
 // one cache, so the hosts send a bundle about once, however many clients pull it.
 //
-// The unit is a page: one stripe of a body, or a chunk table. A read looks for it in
+// The unit is a page: one stripe of a body, a chunk table, or one frame (see frames.go). A read looks for it in
 // this gateway's memory, on its disk, at the gateway that owns it, and last at the
 // origin, which is a staged copy or the shards. One fill fetches a run of missing
 // pages for all who wait for them. A page that this gateway does not own is borrowed.
@@ -168,10 +168,3 @@ func keyOf(ref bundle.Ref, index int) key {
 }
 
 func pagesIn(n int) int { return (n + PageLen - 1) / PageLen }
-
-func pageLen(ref bundle.Ref, index int) int {
-	if index == tableIndex {
-		return int(ref.TableLen)
-	}
-	return min(int(ref.BodyLen)-index*PageLen, PageLen)
-}

@@ -31,8 +31,10 @@ func (c pageCheck) run(p *page, edges bundle.Edges) (err error) {
 		_, err = bundle.ParseTable(c.ref, p.data)
 		return err
 	}
-	return c.table.CheckRun(p.index*PageLen, p.data, edges)
+	return c.table.CheckRun(c.start(p.index), p.data, edges)
 }
+
+func (c pageCheck) start(i int) int { return grid{c.ref, c.table}.start(i) }
 
 // recheck checks a loaded and pinned page again. If the page has changed, it forgets it and returns errRetry.
 func (r *reader) recheck(ctx context.Context, p *page) error {

@@ -61,10 +61,24 @@ type span struct {
 func (s span) check() error {
 	table := s.First == tableIndex && s.End == tableIndex+1
 	body := 0 <= s.First && s.First < s.End && s.End <= pagesIn(int(s.Ref.BodyLen))
-	if !table && !body || s.Ref.BodyLen > 2*xet.MaxBundleLen || s.Ref.TableLen > bundle.MaxTableLen {
-		return rpc.Errorf(http.StatusBadRequest, "no such pages")
+	frames := firstFrame <= s.First && s.First < s.End
+	if !table && !body && !frames || s.Ref.BodyLen > 2*xet.MaxBundleLen || s.Ref.TableLen > bundle.MaxTableLen {
+		return errNoPages
 	}
 	return nil
+}
+
+var errNoPages = rpc.Errorf(http.StatusBadRequest, "no such pages")
+
+// readerFor returns a reader of the pages that another gateway has named.
+func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
+	g := grid{ref: s.Ref}
+	if err = s.check(); err == nil && s.First >= firstFrame {
+		if g.frames, err = c.Table(ctx, s.Ref); err == nil && s.End > firstFrame+g.frames.Chunks() {
+			err = errNoPages
+		}
+	}
+	return c.newReader(g, s.First, s.End), err
 }
 
 type pagesRequest struct {
@@ -88,17 +102,16 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	s := req.Span
-	reader := c.newReader(s.Ref, s.First, s.End)
-	reader.summing, reader.atOnce = r.URL.Path == summedPagesPath, req.AtOnce
-	out := newRecordWriter(w, reader.summing)
+	s, out := req.Span, newRecordWriter(w, r.URL.Path == summedPagesPath)
 	defer out.close()
+	reader, err := c.readerFor(r.Context(), s)
+	reader.summing, reader.atOnce = out.summed, req.AtOnce
 	if req.HeldOnly {
 		reader.end, reader.heldOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
-		if err = reader.visit(r.Context(), i, 0, pageLen(s.Ref, i), out.writePart); err == nil {
-			c.count(toPeer, pageLen(s.Ref, i))
+		if err = reader.visit(r.Context(), i, 0, reader.len(i), out.writePart); err == nil {
+			c.count(toPeer, reader.len(i))
 		}
 	}
 	for signal, meaning := range signals {

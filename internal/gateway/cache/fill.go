@@ -100,6 +100,9 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 }
 
 func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
+	if f.cutFrames(ctx, done); len(f.pages) == 0 {
+		return nil
+	}
 	first := f.pages[0]
 	if first.index == tableIndex {
 		table, err := f.origin.Table(ctx, f.ref)
@@ -117,7 +120,7 @@ func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
 	for i, p := range f.pages {
 		dst[i] = p.data
 	}
-	return f.origin.Read(ctx, f.ref, f.check.table, first.index*PageLen, dst, done)
+	return f.origin.Read(ctx, f.ref, f.check.table, f.check.start(first.index), dst, done)
 }
 
 // loaded releases a page to its readers.

@@ -57,9 +57,9 @@ type memory struct {
 	size, least, most int64
 	budget            int64
 
-	pages        map[key]*page
-	idle, tables queue[*page]
-	slots        slots
+	pages                map[key]*page
+	idle, tables, frames queue[*page]
+	slots                slots
 
 	used, pinned, lent, unsaved int64
 }
@@ -84,8 +84,8 @@ func (m *memory) yieldTo(disk int64) {
 }
 
 // create returns a new page with one pin, for the caller to load.
-func (m *memory) create(ref bundle.Ref, index int, c claim) *page {
-	p := &page{key: keyOf(ref, index), len: pageLen(ref, index), ready: make(chan struct{}), claim: c}
+func (m *memory) create(g grid, index int, c claim) *page {
+	p := &page{key: keyOf(g.ref, index), len: g.len(index), ready: make(chan struct{}), claim: c}
 	m.pages[p.key] = p
 	m.pin(p)
 	return p
@@ -94,6 +94,8 @@ func (m *memory) create(ref bundle.Ref, index int, c claim) *page {
 func (m *memory) queueOf(p *page) *queue[*page] {
 	if p.index == tableIndex {
 		return &m.tables
+	} else if p.index >= firstFrame {
+		return &m.frames
 	}
 	return &m.idle
 }
@@ -177,12 +179,18 @@ func (m *memory) clear() {
 
 // trim evicts down to the budget. However much is pinned, it leaves some idle
 // pages for readers that are close behind others. Tables have a share of their
-// own, so that a stream of bodies does not push them out.
+// own, so that a stream of bodies does not push them out. Frames have one too, since
+// they are on the Go heap, whose limit leaves little room for the cache.
 func (m *memory) trim() {
+	for m.frames.bytes > m.most/8 {
+		m.forget(m.frames.oldest())
+	}
 	for m.used > m.budget {
 		switch {
 		case m.tables.bytes > m.least/4:
 			m.forget(m.tables.oldest())
+		case m.frames.bytes > m.least/4:
+			m.forget(m.frames.oldest())
 		case m.idle.bytes > m.least/2:
 			m.forget(m.idle.oldest())
 		default:

@@ -19,7 +19,7 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
 		if !c.holds(keyOf(ref, i)) {
-			pages = append(pages, c.memory.create(ref, i, owned))
+			pages = append(pages, c.memory.create(grid{ref: ref}, i, owned))
 		}
 	}
 	c.mu.Unlock()

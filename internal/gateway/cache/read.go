@@ -11,7 +11,7 @@ import (
 
 // Table returns ref's chunk table. Callers share it and must not modify it.
 func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error) {
-	p, err := c.newReader(ref, tableIndex, tableIndex+1).get(ctx, tableIndex)
+	p, err := c.newReader(grid{ref: ref}, tableIndex, tableIndex+1).get(ctx, tableIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -22,12 +22,12 @@ func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 // Bytes passes fn bytes [off, end) of ref's body: checked and in order, some at
 // a time. They are valid only during the call and must not be modified.
 func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func([]byte) error) error {
-	return c.newReader(ref, off/PageLen, pagesIn(end)).stream(ctx, off, end, func(p part) error { return fn(p.data) })
+	return c.readerOf(grid{ref: ref}, off, end).stream(ctx, off, end, func(p part) error { return fn(p.data) })
 }
 
 // Send is Bytes for a caller that passes the bytes to bulksend.Send.
 func (c *Cache) Send(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
-	r := c.newReader(ref, off/PageLen, pagesIn(end))
+	r := c.readerOf(grid{ref: ref}, off, end)
 	r.exposing = true
 	return r.stream(ctx, off, end, func(p part) error { return send(p.data, p.extent) })
 }
@@ -81,7 +81,7 @@ func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 // Load fills dst with the body's bytes from off. However little memory is free, it fetches all
 // that is missing in one read for each share, so the caller must bound how much it loads at once.
 func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
-	r := c.newReader(ref, off/PageLen, pagesIn(off+len(dst)))
+	r := c.readerOf(grid{ref: ref}, off, off+len(dst))
 	r.atOnce = true
 	return r.stream(ctx, off, off+len(dst), func(p part) error {
 		dst = dst[copy(dst, p.data):]
@@ -90,11 +90,13 @@ func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) e
 }
 
 // Holds reports whether this gateway has bytes [off, end) of the body, or is fetching them.
-func (c *Cache) Holds(ref bundle.Ref, off, end int) bool {
+func (c *Cache) Holds(ref bundle.Ref, off, end int) bool { return c.holdsIn(grid{ref: ref}, off, end) }
+
+func (c *Cache) holdsIn(g grid, off, end int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := off / PageLen; i < pagesIn(end); i++ {
-		if !c.holds(keyOf(ref, i)) {
+	for i, last := g.pagesOf(off, end); i < last; i++ {
+		if !c.holds(keyOf(g.ref, i)) {
 			return false
 		}
 	}
@@ -107,27 +109,32 @@ func (c *Cache) Prefetch(ctx context.Context, ref bundle.Ref, from, to int) erro
 	if err != nil {
 		return err
 	}
-	return c.newReader(ref, t.Offset(from)/PageLen, pagesIn(t.Offset(to))).load(ctx)
+	return c.readerOf(grid{ref: ref}, t.Offset(from), t.Offset(to)).load(ctx)
 }
 
 // Expect starts loading byte ranges of ref, given in order, that are likely to
 // be read soon. It returns at once, and uses only memory that readers can spare. If
 // the first range is in the cache, it assumes that the rest are too, and does nothing.
-func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) {
-	var runs []span // ranges are joined where their pages touch, to be fetched together
+func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) { c.expect(grid{ref: ref}, ranges) }
+
+func (c *Cache) expect(g grid, ranges iter.Seq2[int, int]) {
+	ref := g.ref
+	var runs []span // ranges are joined where their pages touch or share a block, to be fetched together
 	for off, end := range ranges {
-		first, end := off/PageLen, pagesIn(end)
-		if len(runs) == 0 && c.Holds(ref, (end-1)*PageLen, end*PageLen) {
+		if len(runs) == 0 && c.holdsIn(g, end-1, end) {
 			return
+		} else if g.frames != nil && c.Holds(ref, off, end) {
+			continue
 		}
-		if n := len(runs); n > 0 && first <= runs[n-1].End {
+		first, end := g.pagesOf(off, end)
+		if n := len(runs); n > 0 && (first <= runs[n-1].End || g.sharesBlock(runs[n-1].End, off)) {
 			runs[n-1].End = end
 		} else {
 			runs = append(runs, span{ref, first, end})
 		}
 	}
 	for _, s := range runs {
-		r := c.newReader(ref, s.First, s.End)
+		r := c.newReader(g, s.First, s.End)
 		c.mu.Lock()
 		for i := s.First; i < s.End; {
 			if spare := int(((c.memory.inUse()-leastInUse)/2 - c.memory.pinned) / PageLen); c.holds(keyOf(ref, i)) || spare < 1 {

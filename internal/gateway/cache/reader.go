@@ -21,7 +21,7 @@ var spares pool.Of[[spareLen]byte]
 // reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
 type reader struct {
 	*Cache
-	ref        bundle.Ref
+	grid
 	handing    bool // the bundle was pushed here, and its owners do not have it yet
 	first, end int
 	ahead      int      // the first page that readAhead has not looked for
@@ -32,17 +32,23 @@ type reader struct {
 	holder     rpc.Peer // a gateway that is known to have the pages, if any
 }
 
-func (c *Cache) newReader(ref bundle.Ref, first, end int) *reader {
+func (c *Cache) newReader(g grid, first, end int) *reader {
 	c.reads.Add(1)
-	_, handing := c.handing.Load(ref)
-	return &reader{Cache: c, ref: ref, handing: handing, first: first, end: end, ahead: first}
+	_, handing := c.handing.Load(g.ref)
+	return &reader{Cache: c, grid: g, handing: handing, first: first, end: end, ahead: first}
+}
+
+// readerOf returns a reader of the pages that hold bytes [off, end).
+func (c *Cache) readerOf(g grid, off, end int) *reader {
+	first, last := g.pagesOf(off, end)
+	return c.newReader(g, first, last)
 }
 
 func (r *reader) claimTo(page int) claim {
 	if r.handing {
 		return owned
 	}
-	return r.peers.claimTo(shareOf(r.ref, page))
+	return r.peers.claimTo(r.share(page))
 }
 
 // load fetches every page that is neither in memory nor on disk.
@@ -140,7 +146,7 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 		p, f, fromFile := r.memory.pages[k], file{}, false
 		if p == nil {
 			f, fromFile = r.policy.find(k)
-			p = r.memory.create(r.ref, i, claim)
+			p = r.memory.create(r.grid, i, claim)
 		} else {
 			r.memory.pin(p)
 			r.memory.read(p)
@@ -210,19 +216,19 @@ func (r *reader) readAhead(i int) {
 	}
 }
 
-// startFill fetches up to n missing pages in a row, from i, and returns the index
+// startFill fetches missing pages in a row, from i and for the length of n stripes, and returns the index
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
-	first, claim := shareOf(r.ref, i), r.claimTo(i)
+	first, claim := r.share(i), r.claimTo(i)
 	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder)}
-	for ; len(f.pages) < n && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
-		if s := shareOf(r.ref, i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
+	for room := n * PageLen; room > 0 && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
+		if s := r.share(i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break
 		}
-		p := r.memory.create(r.ref, i, claim)
+		p := r.memory.create(r.grid, i, claim)
 		p.filling, p.unread = true, true
 		r.memory.pin(p)
-		f.pages = append(f.pages, p)
+		f.pages, room = append(f.pages, p), room-p.len
 	}
 	go f.run()
 	return i
@@ -232,12 +238,22 @@ func (r *reader) stream(ctx context.Context, off, end int, fn func(part) error) 
 	if off < 0 || off > end || end > int(r.ref.BodyLen) {
 		return fmt.Errorf("generation %d has no bytes %d to %d", r.ref.Gen, off, end)
 	}
-	for i := off / PageLen; off < end; i++ {
-		next := min((i+1)*PageLen, end)
-		if err := r.visit(ctx, i, off-i*PageLen, next-i*PageLen, fn); err != nil {
+	return r.walk(ctx, off, end, func(p part) error {
+		err := fn(p)
+		if err == nil {
+			r.count(served, len(p.data))
+		}
+		return err
+	})
+}
+
+// walk passes fn bytes [off, end) of the body.
+func (r *reader) walk(ctx context.Context, off, end int, fn func(part) error) error {
+	for i := r.pageAt(off); off < end; i++ {
+		start, next := r.start(i), min(r.start(i+1), end)
+		if err := r.visit(ctx, i, off-start, next-start, fn); err != nil {
 			return err
 		}
-		r.count(served, next-off)
 		off = next
 	}
 	return nil

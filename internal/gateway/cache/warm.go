@@ -19,10 +19,10 @@ type loadRequest struct {
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
 
 func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error) {
-	if err := req.Span.check(); err != nil {
+	r, err := c.readerFor(ctx, req.Span)
+	if err != nil {
 		return struct{}{}, err
 	}
-	r := c.newReader(req.Span.Ref, req.Span.First, req.Span.End)
 	r.holder = req.Holder
 	return struct{}{}, r.load(ctx)
 }

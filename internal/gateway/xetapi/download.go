@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/bulksend"
 )
 
 // download serves a signed URL, and never answers 403. On that status the stock client asks for a
@@ -41,8 +42,8 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	if p.redirected {
 		return s.sendFromSuccessor(w, r, p, ranges, bundleread.ErrUnreadable)
 	}
-	s.expect(p, ranges[0].From)
-	err = s.send(w, r, p.Ref, ranges)
+	s.expect(r.Context(), p, ranges[0].From)
+	err = s.send(w, r, p.Ref, ranges, p.Scattered)
 	if goneOrUnreadable(err) {
 		return s.sendFromSuccessor(w, r, p, ranges, err)
 	}
@@ -64,17 +65,21 @@ func (p urlPass) requested(header string) ([]byteRange, error) {
 }
 
 // send answers with ranges of a bundle's body. It returns an error only if it has written nothing.
-func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange) error {
+func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange, scattered bool) error {
+	read := s.cache.Send
+	if scattered {
+		read = s.cache.SendFrames
+	}
 	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
 		out.Status = http.StatusOK
 	}
 	if len(ranges) > 1 {
-		return out.Finish(s.sendParts(r.Context(), out, ref, ranges))
+		return out.Finish(sendParts(r.Context(), out, read, ref, ranges))
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
 	out.Header.Set("Content-Range", api.ContentRange(ranges[0].From, ranges[0].To, int64(ref.BodyLen)))
-	return out.Finish(s.cache.Send(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
+	return out.Finish(read(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
 }
 
 var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
@@ -107,7 +112,7 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p url
 	if s.redirected(w, r, p.Ref, ref) {
 		return nil
 	}
-	return s.send(w, r, ref, ranges)
+	return s.send(w, r, ref, ranges, p.Scattered)
 }
 
 // moved finds the ranges' chunks in another generation. Each range must be one of the pass's spans
@@ -125,22 +130,30 @@ func (p urlPass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, 
 
 // expect starts loading the ranges of p that lie after from. A client asks for
 // them a few at a time, and would otherwise wait for the hosts at each.
-func (s *Server) expect(p urlPass, from int64) {
-	s.cache.Expect(p.Ref, func(yield func(off, end int) bool) {
+func (s *Server) expect(ctx context.Context, p urlPass, from int64) {
+	later := func(yield func(off, end int) bool) {
 		for _, r := range p.Spans {
 			if r.From > from && !yield(int(r.From), int(r.To)) {
 				return
 			}
 		}
-	})
+	}
+	if p.Scattered {
+		s.cache.ExpectFrames(ctx, p.Ref, later)
+	} else {
+		s.cache.Expect(p.Ref, later)
+	}
 }
 
-func (s *Server) sendParts(ctx context.Context, out *api.Download, ref bundle.Ref, ranges []byteRange) error {
+// bodyReader is Cache.Send or Cache.SendFrames.
+type bodyReader func(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error
+
+func sendParts(ctx context.Context, out *api.Download, read bodyReader, ref bundle.Ref, ranges []byteRange) error {
 	parts := multipart.NewWriter(out)
 	out.Header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
 	for _, r := range ranges {
 		var part io.Writer // opened late, because that starts the response
-		if err := s.cache.Bytes(ctx, ref, int(r.From), int(r.To), func(b []byte) (err error) {
+		if err := read(ctx, ref, int(r.From), int(r.To), func(b []byte, _ bulksend.Extent) (err error) {
 			if part == nil {
 				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {api.ContentRange(r.From, r.To, int64(ref.BodyLen))}})
 			}

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/cache"
 	"granary/internal/gateway/memory"
 )
 
@@ -96,7 +97,8 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 	cover := l.Cover(want.From, want.To)
 	terms := cover.Terms
 	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
-	if err := memory.Use(ctx, int64(perTerm*len(terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
+	const perFileTerm = 32                  // in used, below
+	if err := memory.Use(ctx, int64(perTerm*len(terms)+perFileTerm*len(l.Terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
 		return nil, err
 	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
@@ -106,6 +108,14 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 		users[t.Bundle] = append(users[t.Bundle], i)
 		if at < expectedSoon {
 			soon, at = i+1, at+int(t.Size)
+		}
+	}
+
+	// Callers ask for different ranges of a file, and must agree on how the cache is to read a bundle.
+	used := make([][]interval, len(file.Refs))
+	for _, t := range l.Terms {
+		if users[t.Bundle] != nil {
+			used[t.Bundle] = append(used[t.Bundle], interval{int(t.Start), int(t.End)})
 		}
 	}
 
@@ -129,11 +139,12 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 				chunks[n] = interval{int(t.Start), int(t.End)}
 				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
+			scattered := isScattered(table, used[b])
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
 				p, ranges := passFor(table, group)
-				p.Expires, p.Holder, p.File, p.Ref = expires, holder, file.SHA256, ref
+				p.Expires, p.Holder, p.File, p.Ref, p.Scattered = expires, holder, file.SHA256, ref, scattered
 				if indexes[0] < soon && fetches[b] == nil {
-					s.expect(p, -1)
+					s.expect(ctx, p, -1)
 				}
 				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), ranges})
 			}
@@ -162,6 +173,16 @@ func merged(all []interval) []interval {
 		}
 	}
 	return out
+}
+
+func isScattered(table bundle.Table, chunks []interval) bool {
+	return cache.Scattered(func(yield func(off, end int) bool) {
+		for _, c := range merged(chunks) {
+			if !yield(table.Offset(c.Start), table.Offset(c.End)) {
+				return
+			}
+		}
+	})
 }
 
 func passFor(table bundle.Table, chunks []interval) (p urlPass, ranges []planRange) {

@@ -45,6 +45,8 @@ type urlPass struct {
 	File    catalog.SHA256
 	Ref     bundle.Ref
 	Spans   []chunkRange
+	// Scattered is what cache.Scattered says of all that the file uses of the bundle.
+	Scattered bool
 
 	released   bool // it was made by the first release, and names neither a user nor chunks
 	redirected bool // its URL names the encoding of a later generation
