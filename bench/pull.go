@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,29 +46,7 @@ func (c crowd) pull(ctx context.Context, t *target, repo string, sums map[string
 		}
 	}
 	p.spent, err = t.spend(func() error {
-		g, ctx := errgroup.WithContext(ctx)
-		start := time.Now()
-		arrive := func(i, n int) { clock.Sleep(ctx, time.Until(start.Add(c.Spread*time.Duration(i)/time.Duration(n)))) }
-		for i := range c.Pullers {
-			g.Go(func() error {
-				arrive(i, c.Pullers)
-				seconds, err := timed(func() error { return c.pullOne(ctx, t.client(i, p.meter), repo, &traces) })
-				p.add("puller_s", seconds)
-				p.add("done_at_s", time.Since(start).Seconds())
-				return err
-			})
-		}
-		for i := range c.Stock {
-			g.Go(func() error {
-				arrive(i, c.Stock)
-				arrived := time.Since(start).Seconds()
-				seconds, err := t.download(ctx, i, repo, sums)
-				p.add("stock_puller_s", seconds)
-				p.add("done_at_s", arrived+seconds)
-				return err
-			})
-		}
-		return g.Wait()
+		return c.run(ctx, t, repo, sums, p.meter, &traces)
 	})
 	if err != nil {
 		return p, err
@@ -87,6 +66,33 @@ func (c crowd) pull(ctx context.Context, t *target, repo string, sums map[string
 		}
 	}
 	return p, nil
+}
+
+// run is the timed part of pull.
+func (c crowd) run(ctx context.Context, t *target, repo string, sums map[string]string, m *meter, traces *sync.Map) error {
+	g, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	arrive := func(i, n int) { clock.Sleep(ctx, time.Until(start.Add(c.Spread*time.Duration(i)/time.Duration(n)))) }
+	for i := range c.Pullers {
+		g.Go(func() error {
+			arrive(i, c.Pullers)
+			seconds, err := timed(func() error { return c.pullOne(ctx, t.client(i, m), repo, traces) })
+			m.add("puller_s", seconds)
+			m.add("done_at_s", time.Since(start).Seconds())
+			return err
+		})
+	}
+	for i := range c.Stock {
+		g.Go(func() error {
+			arrive(i, c.Stock)
+			arrived := time.Since(start).Seconds()
+			seconds, err := t.download(ctx, i, repo, sums)
+			m.add("stock_puller_s", seconds)
+			m.add("done_at_s", arrived+seconds)
+			return err
+		})
+	}
+	return g.Wait()
 }
 
 type fileTrace struct {
@@ -171,13 +177,14 @@ func download(ctx context.Context, client *hubclient.Client, repo string, sums m
 }
 
 type pullCmd struct {
-	Repo   string      `help:"Pull this repository. Default: push a new checkpoint first."`
-	Data   dataFlags   `embed:""`
-	Crowd  crowd       `embed:""`
-	Passes int         `default:"1" help:"Times that the crowd pulls. Figures are of the last."`
-	Caches string      `default:"cold" enum:"cold,warm,kept" help:"Before the first pass, drop the gateways' caches (cold), pull once through each (warm), or do nothing (kept)."`
-	Target targetFlags `embed:""`
-	Slow   slowFlags   `embed:""`
+	Repo       string      `help:"Pull this repository. Default: push a new checkpoint first."`
+	Data       dataFlags   `embed:""`
+	Crowd      crowd       `embed:""`
+	Passes     int         `default:"1" help:"Times that the crowd pulls. Figures are of the last."`
+	Caches     string      `default:"cold" enum:"cold,warm,kept" help:"Before the first pass, drop the gateways' caches (cold), pull once through each (warm), or do nothing (kept)."`
+	Committers int         `help:"Clients that meanwhile each commit a small file to a repository of their own, ten times a second."`
+	Target     targetFlags `embed:""`
+	Slow       slowFlags   `embed:""`
 }
 
 func (c *pullCmd) Run(ctx context.Context, out *figures) error {
@@ -203,6 +210,10 @@ func (c *pullCmd) Run(ctx context.Context, out *figures) error {
 		if err != nil {
 			return err
 		}
+		stop, err := keepCommitting(ctx, t, c.Committers)
+		if err != nil {
+			return err
+		}
 		var p pulled
 		err = c.Slow.on(t, rng).during(func() (err error) {
 			for pass := range c.Passes {
@@ -213,9 +224,11 @@ func (c *pullCmd) Run(ctx context.Context, out *figures) error {
 			}
 			return nil
 		})
-		if err != nil || p.meter == nil {
+		perSecond, commitErr := stop()
+		if err = errors.Join(err, commitErr); err != nil || p.meter == nil {
 			return err
 		}
+		out.set("commits_per_s", perSecond)
 		p.print()
 		out.set("pullers", c.Crowd.Pullers+c.Crowd.Stock)
 		out.set("last_s", p.seconds)
@@ -229,4 +242,36 @@ func (c *pullCmd) Run(ctx context.Context, out *figures) error {
 		t.peakMemory(out)
 		return nil
 	})
+}
+
+// keepCommitting starts clients that each commit ten times a second, until stop is called.
+func keepCommitting(ctx context.Context, t *target, clients int) (stop func() (perSecond float64, _ error), _ error) {
+	repos := make([]string, clients)
+	for i := range repos {
+		repos[i] = t.repo()
+		if err := t.client(i, nil).CreateRepo(ctx, repos[i], false); err != nil {
+			return nil, err
+		}
+	}
+	var g errgroup.Group
+	var commits atomic.Int64
+	running, end := context.WithCancel(ctx)
+	start := time.Now()
+	for i, repo := range repos {
+		g.Go(func() error {
+			for n := 1; clock.Sleep(running, time.Until(start.Add(time.Duration(n)*100*time.Millisecond))) == nil && running.Err() == nil; n++ {
+				step := hubclient.Commit{Summary: "Log a step", Add: []hubclient.Added{{Path: "step", Inline: true, Content: fmt.Append(nil, n)}}}
+				if _, err := t.client(i, nil).Commit(ctx, repo, step); err != nil {
+					return err
+				}
+				commits.Add(1)
+			}
+			return nil
+		})
+	}
+	return func() (float64, error) {
+		end()
+		err := g.Wait()
+		return float64(commits.Load()) / time.Since(start).Seconds(), err
+	}, nil
 }

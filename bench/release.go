@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"granary/bench/checkpoint"
@@ -22,13 +23,14 @@ import (
 
 // releaseCmd runs a crowd through a load balancer, once undisturbed and once with something else going on.
 type releaseCmd struct {
-	With   string      `default:"kill" enum:"kill,pushes" help:"Kill a gateway halfway through the release, or time stock pushes beside it."`
-	Pushes int         `default:"20" help:"Pushes to time without the release, and as many with it."`
-	Cores  int         `default:"6" help:"With pushes, the cores of all gateways. The crowd gets twice as many, and the pusher and the other nodes the rest."`
-	Data   dataFlags   `embed:""`
-	Crowd  crowd       `embed:""`
-	Target targetFlags `embed:""`
-	Slow   slowFlags   `embed:""`
+	With       string      `default:"kill" enum:"kill,pushes,lookups" help:"Kill a gateway halfway through the release, or time stock pushes or metadata requests beside it."`
+	Latecomers int         `default:"1000" help:"With lookups, the clients that arrive over 10 s and stop after the reconstructions."`
+	Pushes     int         `default:"20" help:"Pushes to time without the release, and as many with it."`
+	Cores      int         `default:"6" help:"With pushes or lookups, the cores of all gateways. The crowd gets twice as many, and the timed clients and the other nodes the rest."`
+	Data       dataFlags   `embed:""`
+	Crowd      crowd       `embed:""`
+	Target     targetFlags `embed:""`
+	Slow       slowFlags   `embed:""`
 }
 
 func (c *releaseCmd) Run(ctx context.Context, out *figures) error {
@@ -43,8 +45,11 @@ func (c *releaseCmd) Run(ctx context.Context, out *figures) error {
 		}
 		sums, next := digests(cp), c.Data.checkpoint(rng)
 		return c.Slow.on(t, rng).during(func() error {
-			if c.With == "kill" {
+			switch c.With {
+			case "kill":
 				return c.withKill(ctx, t, repo, sums, out)
+			case "lookups":
+				return c.withLookups(ctx, t, repo, out)
 			}
 			return c.withPushes(ctx, t, repo, next, out)
 		})
@@ -108,19 +113,61 @@ func balance(front net.Listener, gateways []string) {
 	}
 }
 
-func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp *checkpoint.Checkpoint, out *figures) error {
-	if !t.local || 3*c.Cores >= runtime.NumCPU() {
-		return errors.New("this needs a cluster of its own, and cores left for the pusher")
+// divideCores gives each gateway cores of its own, leaves twice as many in all for the crowd, and puts everything else on the rest.
+func (c *releaseCmd) divideCores(t *target) (err error) {
+	each := c.Cores / len(t.endpoints)
+	if !t.local || each == 0 || 3*c.Cores >= runtime.NumCPU() {
+		return errors.New("this needs a cluster of its own, a core for each gateway, and cores left over")
 	}
-	f, err := t.folder(cp)
+	taken := 0
 	for _, n := range append(t.cluster.Nodes(""), cluster.Node{PID: os.Getpid()}) {
 		if n.Role == "gateway" {
-			err = errors.Join(err, pin(n.PID, 0, c.Cores))
+			err, taken = errors.Join(err, pin(n.PID, taken, taken+each)), taken+each
 		} else {
 			err = errors.Join(err, pin(n.PID, 3*c.Cores, runtime.NumCPU()))
 		}
 	}
-	if err != nil {
+	return err
+}
+
+// besideCrowd runs job while the crowd pulls again and again. The crowd is another process, to have other cores.
+func (c *releaseCmd) besideCrowd(ctx context.Context, t *target, repo string, out *figures, job func() error) error {
+	crowd := exec.CommandContext(ctx, "taskset", "-c", fmt.Sprintf("%d-%d", c.Cores, 3*c.Cores-1), os.Args[0], "pull", "--attach", t.cluster.Dir,
+		"--binary", c.Target.Binary, "--work", t.work, "--repo", repo, "--caches=kept", "--slow-share=0", "--passes=1000", "--pullers", strconv.Itoa(c.Crowd.Pullers))
+	crowd.Stderr = os.Stderr
+	if err := crowd.Start(); err != nil {
+		return err
+	}
+	clock.Sleep(ctx, 3*c.Crowd.Spread)
+	var seconds float64
+	spent, err := t.spend(func() (err error) {
+		seconds, err = timed(job)
+		return err
+	})
+	if _, _ = crowd.Process.Kill(), crowd.Wait(); crowd.ProcessState.Exited() {
+		return errors.New("the crowd ended too soon")
+	}
+	out.set("gateway_cores_busy", spent.cpu["gateway"]/seconds)
+	return err
+}
+
+// withLookups times the metadata requests of latecomers, who take no bytes and so are not slowed by their own cores.
+func (c *releaseCmd) withLookups(ctx context.Context, t *target, repo string, out *figures) error {
+	if err := errors.Join(c.divideCores(t), t.dropCaches()); err != nil {
+		return err
+	}
+	m, late := &meter{}, crowd{Pullers: c.Latecomers, Spread: 10 * time.Second, AtOnce: 8, NoBytes: true}
+	err := c.besideCrowd(ctx, t, repo, out, func() error { return late.run(ctx, t, repo, nil, m, &sync.Map{}) })
+	m.print()
+	out.set("metadata_p50_ms", 1000*m.median("metadata_s"))
+	out.set("metadata_p99_ms", 1000*m.quantile("metadata_s", 0.99))
+	out.set("failed_tries", m.failedTries)
+	return err
+}
+
+func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp *checkpoint.Checkpoint, out *figures) error {
+	f, err := t.folder(cp)
+	if err := errors.Join(err, c.divideCores(t)); err != nil {
 		return err
 	}
 	user, times := t.researcher(t.repo()), &samples{}
@@ -140,23 +187,7 @@ func (c *releaseCmd) withPushes(ctx context.Context, t *target, repo string, cp 
 	if err := errors.Join(pushes("first_s", 1), pushes("usual_s", c.Pushes)); err != nil {
 		return err
 	}
-	// The crowd is another process, to have other cores. It would go on long after the pushes.
-	crowd := exec.CommandContext(ctx, "taskset", "-c", fmt.Sprintf("%d-%d", c.Cores, 3*c.Cores-1), os.Args[0], "pull", "--attach", t.cluster.Dir,
-		"--binary", c.Target.Binary, "--work", t.work, "--repo", repo, "--caches=kept", "--slow-share=0", "--passes=1000", "--pullers", strconv.Itoa(c.Crowd.Pullers))
-	crowd.Stderr = os.Stderr
-	if err := crowd.Start(); err != nil {
-		return err
-	}
-	clock.Sleep(ctx, 3*c.Crowd.Spread)
-	var seconds float64
-	spent, err := t.spend(func() (err error) {
-		seconds, err = timed(func() error { return pushes("during_s", c.Pushes) })
-		return err
-	})
-	if _, _ = crowd.Process.Kill(), crowd.Wait(); crowd.ProcessState.Exited() {
-		return errors.New("the crowd ended before the pushes")
-	}
-	out.set("gateway_cores_busy", spent.cpu["gateway"]/seconds)
+	err = c.besideCrowd(ctx, t, repo, out, func() error { return pushes("during_s", c.Pushes) })
 	times.print()
 	out.set("usual_p99_s", times.quantile("usual_s", 0.99))
 	out.set("during_p99_s", times.quantile("during_s", 0.99))
