@@ -6,10 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Flags for poll, socket and madvise.
+// Flags for poll, socket, setsockopt and madvise.
 const (
 	PollPeerClosed = unix.POLLRDHUP
 	CloseOnExec    = unix.SOCK_CLOEXEC
+	SocketPriority = unix.SO_PRIORITY
 	HugePages      = unix.MADV_HUGEPAGE
 	NoHugePages    = unix.MADV_NOHUGEPAGE
 	PopulateWrite  = unix.MADV_POPULATE_WRITE

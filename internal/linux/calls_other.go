@@ -5,7 +5,7 @@ package linux
 import "syscall"
 
 // These only let the binary build. Require keeps them from being used.
-const PollPeerClosed, CloseOnExec, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0
+const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                   { panic(Require()) }
 func MemoryFile(string) (int, error)       { return -1, Require() }

@@ -5,6 +5,9 @@
 // queue, and a commit or a ref lookup would wait behind them at every step. So
 // bulk writes take turns, in order of arrival, on all but a few of the cores. A
 // turn covers only work that cannot block, so a slow client never holds one.
+//
+// They would fill the queue of the network card too, so their packets have the kernel's
+// priority for bulk traffic until the client's next request.
 package bulksend
 
 import (
@@ -19,6 +22,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"granary/internal/linux"
 	"granary/internal/pool"
 
 	"golang.org/x/sys/unix"
@@ -52,6 +56,7 @@ func Send(ctx context.Context, w io.Writer, p []byte, in Extent) error {
 	}
 	c.limitUnsent(senders.Add(1))
 	defer senders.Add(-1)
+	c.setPriority(bulkPriority)
 	if !c.secure {
 		c.sending, c.extent = p, in
 		_, err := w.Write(p)
@@ -103,9 +108,10 @@ func ConnContext(ctx context.Context, c net.Conn) context.Context {
 
 type conn struct {
 	*net.TCPConn
-	raw    syscall.RawConn
-	secure bool
-	unsent int // the socket's limit on unsent bytes, or 0 before the first Send
+	raw      syscall.RawConn
+	secure   bool
+	unsent   int // the socket's limit on unsent bytes, or 0 before the first Send
+	priority atomic.Int32
 
 	// Without TLS, the bytes that Send is passing through net/http.
 	sending []byte
@@ -126,11 +132,31 @@ func (c *conn) limitUnsent(senders int64) {
 	limit := min(max(int(budget)>>bits.Len64(uint64(senders)), least), most)
 	if limit != c.unsent {
 		c.unsent = limit
-		// If this fails the socket is closed, and the write will say so.
-		_ = c.raw.Control(func(socket uintptr) {
-			_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
-		})
+		c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
 	}
+}
+
+// These are TC_PRIO_BESTEFFORT and TC_PRIO_BULK. They order the machine's own queues, and do not mark packets.
+const usualPriority, bulkPriority = 0, 2
+
+func (c *conn) setPriority(priority int32) {
+	if c.priority.Swap(priority) != priority {
+		c.setOption(unix.SOL_SOCKET, linux.SocketPriority, int(priority))
+	}
+}
+
+// setOption ignores a failure. It means that the socket is closed, and the next write will say so.
+func (c *conn) setOption(level, option, value int) {
+	_ = c.raw.Control(func(socket uintptr) { _ = unix.SetsockoptInt(int(socket), level, option, value) })
+}
+
+// Read ends the bulk priority. It cannot end with Send, which leaves bytes in the socket.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	if n > 0 {
+		c.setPriority(usualPriority)
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) {

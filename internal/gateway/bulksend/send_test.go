@@ -14,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"granary/internal/linux"
 	"granary/internal/must"
 )
 
@@ -97,6 +100,26 @@ func TestStuckClientsHoldNoTurnAndMeetTheDeadline(t *testing.T) {
 		}
 		stuck.Wait()
 		for _, resp := range append(open, resp) {
+			resp.Body.Close()
+		}
+	}
+}
+
+func TestBulkPriorityLastsUntilTheNextRequest(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		s := serve(t, secure, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.RawQuery == "bulk" {
+				must.Do(Send(r.Context(), w, []byte("sent "), Extent{}))
+			}
+			must.Do(r.Context().Value(connKey{}).(*conn).raw.Control(func(socket uintptr) {
+				fmt.Fprint(w, must.Get(unix.GetsockoptInt(int(socket), unix.SOL_SOCKET, linux.SocketPriority)))
+			}))
+		})
+		for _, c := range [][2]string{{"", "0"}, {"bulk", "sent 2"}, {"", "0"}, {"bulk", "sent 2"}} {
+			resp := get(s, c[0])
+			if got := string(must.Get(io.ReadAll(resp.Body))); got != c[1] {
+				t.Errorf("with TLS %v, the request %q got %q", secure, c[0], got)
+			}
 			resp.Body.Close()
 		}
 	}

@@ -297,3 +297,22 @@ func TestAClientThatWritesOutOfOrderIsToldToUpgrade(t *testing.T) {
 		t.Errorf("got %s from %s", resp.Status, resp.Request.URL)
 	}
 }
+
+func TestAFileOfScrapsIsReadAsFrames(t *testing.T) {
+	r := newPullRig(t)
+	to, old := r.User("bob"), ingesttest.Noise(3, 24<<20)
+	r.Push(to, old)
+	r.data = nil
+	for part := range slices.Chunk(old, 3<<20) {
+		r.data = append(r.data, part[:1<<20]...)
+	}
+	r.file, r.token = r.Push(to, r.data), r.tokenFor("bob", to.User, to.Repo)
+	r.Cache.Drop()
+	before := r.Cache.Stats().FromOrigin
+	if !bytes.Equal(bytes.Join(r.assemble(r.plan(2, "")), nil), r.data) {
+		t.Error("the file came back with other bytes")
+	}
+	if loaded := r.Cache.Stats().FromOrigin - before; loaded > int64(len(r.data))*11/10 {
+		t.Errorf("%d bytes were loaded for a file of %d", loaded, len(r.data))
+	}
+}
