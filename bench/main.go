@@ -24,7 +24,7 @@ var cli struct {
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
 	Serve    serveCmd    `cmd:"" help:"Time one warm gateway on a few cores, with and without TLS, beside nginx."`
-	Release  releaseCmd  `cmd:"" help:"Pull with a crowd while a gateway dies or others push."`
+	Release  releaseCmd  `cmd:"" help:"Pull with a crowd while a gateway dies, or others push or look things up."`
 	Ranges   rangesCmd   `cmd:"" help:"Time plain GETs of small ranges and of a file, cold and warm."`
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`

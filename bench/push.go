@@ -62,6 +62,7 @@ type chainCmd struct {
 	Data     dataFlags         `embed:""`
 	Versions int               `default:"50" help:"Versions to push, each from an empty client cache."`
 	Change   checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything,mixed" help:"The kind of each change: ${enum}."`
+	Pullers  int               `help:"Go clients that finally pull the last version again, from the cache."`
 	Target   targetFlags       `embed:""`
 }
 
@@ -94,6 +95,13 @@ func (c *chainCmd) Run(ctx context.Context, out *figures) error {
 				out.set(name+"cold_pull_s", p.seconds)
 				out.set(name+"fetches", p.fetches)
 				out.set(name+"host_bytes_x", float64(p.spent.hostOut)/float64(p.stored))
+				if c.Pullers > 0 && version == c.Versions {
+					if p, err = (crowd{Pullers: c.Pullers, AtOnce: 2}).pull(ctx, t, repo, digests(cp)); err != nil {
+						return err
+					}
+					out.set("warm_gb_per_s", gb(p.received)/p.seconds)
+					out.set("warm_gateway_cpu_s_per_gb", p.spent.cpu["gateway"]/gb(p.received))
+				}
 			}
 			if c.Change == "mixed" {
 				cp = cp.Next(checkpoint.DrawChange(rng))
