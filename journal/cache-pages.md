@@ -27,8 +27,8 @@ a whole bundle costs the hosts what it would have.
 
 The rows case is over the 1.5 that was wanted. Its ranges average 140 kB, and the dead chunks lie between them in
 nearly every stripe. Pages of one 64 KiB block would bring it to about 1.45 on paper, but a block comes from
-one particular host, or from ten if that one is slow, and no range would arrive with its neighbour. I left it:
-the hosts send the extra once for the whole hub.
+one particular host, or from ten if that one is slow, and no range would arrive with its neighbour. I left it
+at first. [Frames](#frames) came later.
 
 The time was the worse problem, as every range waited for the hosts in turn. Three ways to cut it:
 
@@ -39,6 +39,25 @@ The time was the worse problem, as every range waited for the hosts in turn. Thr
 - **Loading ahead.** A reconstruction, and a request for one range of a URL, start fills for the ranges to come. This
   was kept. The rows case then took 1.4 s against 0.6 s for its first version. That run had 100 hosts and a 1 GB cache
   where the table's had 40 and 500 MB, so compare the ratios: 4.8 became 2.2.
+
+## Frames
+
+A bundle of which a file uses only scraps is now cached one frame to a page. Everything else treats frames as it does stripes, so fills are
+still shared and checked, and versions share the chunks that they have in common. Stripes with holes were the alternative: they keep `sendfile`, but
+a frame that crosses two stripes is read twice, and each version has other holes.
+
+One run each of `bench chain --change rows`, on the shared machine:
+
+| | Host bytes over bytes needed |
+|---|---|
+| Stripes | 2.40 |
+| Frames where they save a tenth | 2.04 to 2.21 |
+| Frames where they save a twentieth; a host that is busy with our own reads is not called slow | 1.53 |
+
+The middle row gave up on one short read in seven. A bundle's scraps all come from its ten data shards, so those hosts looked slow, and each
+such read took ten blocks for every one. A host that really is slow still costs that: with 5% of them, two pulls took 1.95 and 2.49 against 2.6.
+
+The floor is near 1.48. A range wastes one block on average, 64 KiB on 136 kB, and a block can only be authenticated whole.
 
 ## Memory and disk in one size
 

@@ -32,6 +32,16 @@ be joined to old bytes.
 If the file no longer uses the bundle and the bundle cannot be read, the download fails. Serving the chunks from the
 file's new terms would need each range's places in the file, and it takes a lost or purged file to get there.
 
+## One path for every caller
+
+A caching proxy keys on the path and the range. With the bundle's hash as the path, two encodings of one bundle shared a key, and
+anyone who knew a hash could ask the proxy for its bytes. The path is now a keyed name of the hash and the chunk table's digest. Chunks from a
+generation in another encoding are reached by a 307 to a path that names both encodings, since not every proxy honours `no-store`. The client
+keeps its `Range` and its terms through a redirect. A pass opens only its own path, or one caller could put bytes under another's key.
+
+A path for each range would suit proxies that fetch fixed slices. It would put a signed URL beside every range, and a request could
+no longer start loading its neighbours, so it was not built.
+
 ## Keeping the check cheap
 
 A check shares its gateway's confirmation, as every lookup does. Its three answers (token, role, file) were cached until

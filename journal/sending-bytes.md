@@ -40,6 +40,14 @@ pushes of a 5%-changed 256 MB checkpoint.
 
 That had a turn for each of the six cores. It now leaves one free.
 
+## The link
+
+With the timed clients on cores of their own, the gateway's turns were enough: the seconds that a crowd had measured were its own wait for
+a core. On a full link they were real, as answers queued behind downloads. Sockets now have `SO_PRIORITY` 2 from the first bulk
+write to the client's next request. Resetting it when the response ends would promote the megabytes still in the socket. DSCP marks would
+reach switches too, but some networks police or starve marked traffic, so none is set. The figures are in
+[the manual](../docs/performance/pull.md#metadata).
+
 ## The kernel's memory
 
 I first left `TCP_NOTSENT_LOWAT` unset, because 256 KiB took `sendfile` from 0.34 to 0.52 s a GB in a small test on the shared machine.

@@ -38,3 +38,9 @@ against 1.01. A lone gateway still fetches whole runs.
 A gateway that gives up on a slow owner makes the hosts send the bundle again. So an owner that is waiting sends a signal
 four times a second, and only silence counts. A gateway waits only for those that outrank it for those pages, so two that
 disagree about who is up cannot wait for each other.
+
+A dead owner's share was read from the hosts again: a quarter of the checkpoint with four gateways, and more if the hash had dealt it more.
+The survivors had all borrowed those pages, but dropped borrowed pages first and at random, and a successor asked only one of them. Now
+the gateway that is next in line keeps its copy ahead of other borrowed pages, and asks three others for what it lacks. Counting that copy as
+owned would be simpler, but it could push out pages that have no other copy. Sending every page to a second gateway in advance would also cover pages that
+only the owner's clients have read, at the price of a transfer for every cold read. In a release every gateway reads everything, so that was not built.
