@@ -119,7 +119,7 @@ func (r *race) collect(ctx context.Context, client *hubclient.Client, repo strin
 			if err := errors.Join(err, urlErr); err != nil {
 				return err
 			}
-			b.path, b.sum = u.Path, crc32.Checksum(data, castagnoli)
+			b.path, b.sum = u.RequestURI(), crc32.Checksum(data, castagnoli)
 			r.blobs = append(r.blobs, b)
 			return os.WriteFile(filepath.Join(r.dir, fmt.Sprint("blob-", len(r.blobs)-1)), data, 0o600)
 		})
