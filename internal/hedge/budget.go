@@ -20,13 +20,16 @@ func (b *Budget) Earn(transfers int) {
 }
 
 // Spend reports whether a spare may start, and charges for it if so.
-func (b *Budget) Spend() bool {
+func (b *Budget) Spend() bool { return b.SpendOn(1) }
+
+// SpendOn is Spend for several spares that are of use only together.
+func (b *Budget) SpendOn(spares int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+b.Per > b.Burst*b.Per {
+	if b.debt+spares*b.Per > b.Burst*b.Per {
 		return false
 	}
-	b.debt += b.Per
+	b.debt += spares * b.Per
 	return true
 }
 

@@ -31,6 +31,7 @@ type Fleet struct {
 	roster     func() *remote.Roster
 	version    func() catalog.Version
 	puts, gets *direction
+	widenings  *hedge.Budget // in blocks: see mayWiden
 }
 
 // direction is what the fleet knows of either its puts or its gets.
@@ -54,7 +55,8 @@ func New(c *remote.Client) *Fleet {
 // NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
 func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
 	return &Fleet{client: piece.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
-		puts: newDirection("put"), gets: newDirection("get")}
+		puts: newDirection("put"), gets: newDirection("get"),
+		widenings: &hedge.Budget{Spares: budgetShare * 10, Per: 10, Burst: 5 * budgetBurst}}
 }
 
 // WritingAt makes a new fleet write shards as a cluster of that version does, and returns it.

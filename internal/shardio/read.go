@@ -56,6 +56,8 @@ func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, 
 		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
 	}
 	r.direct = len(r.stripes) <= directStripes && blocks < len(r.stripes)*erasure.Data
+	r.widening = len(r.stripes)*erasure.Data - blocks
+	f.widenings.Earn(blocks)
 	r.rankShards()
 	f.gets.budget.Earn(min(blocks, erasure.Data))
 
@@ -92,6 +94,7 @@ type reading struct {
 	first, next, end int // the stripes wanted are [first, end), and those before next are decoded
 	stripes          []stripe
 	direct           bool // fetch only the data shards that hold the range
+	widening         int  // the further blocks that it takes if it is not direct, or 0 once they are paid for
 	shards           [erasure.Shards]shardState
 	finished         []progress // the streams that ended well, which stay part of the pack
 	// underWay is set once the first streams have been opened.

@@ -127,3 +127,27 @@ func TestNineShardsAreUnreadable(t *testing.T) {
 		t.Fatalf("%d shards are damaged, and the error is %v", len(damaged), err)
 	}
 }
+
+func TestShortReadsRoundASlowishHostStayWithinABudget(t *testing.T) {
+	r := newRig(t, 30)
+	g, _ := r.placeNew(testBody)
+	slowish := func(latency float64) (widened int) {
+		r.forget()
+		r.gets.current(r.members[g.Shards[0].Node-1].Name, time.Now().Add(time.Hour)).latency = latency
+		for range 1000 {
+			read := &reading{Fleet: r.Fleet, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), end: 1,
+				stripes: []stripe{{holders: 1}}, direct: true, widening: erasure.Data - 1}
+			r.widenings.Earn(1)
+			if read.rankShards(); !read.direct {
+				widened++
+			}
+		}
+		return widened
+	}
+	if n := slowish(0.5); n < 30 || n > 70 {
+		t.Errorf("%d of 1,000 reads went round a host that is 0.5 s away", n)
+	}
+	if n := slowish(2); n != 1000 {
+		t.Errorf("only %d of 1,000 reads went round a host that is 2 s away", n)
+	}
+}

@@ -61,10 +61,22 @@ func (r *reading) rankShards() {
 	if slices.Sort(costs); len(costs) >= erasure.Data {
 		for _, st := range r.stripes {
 			for i, shard := range r.shards[:erasure.Data] {
-				r.direct = r.direct && (st.holders&(1<<i) == 0 || shard.cost <= gain*(costs[erasure.Data-1]+shard.queued))
+				usual := costs[erasure.Data-1] + shard.queued
+				if r.direct && st.holders&(1<<i) != 0 && shard.cost > gain*usual {
+					r.direct = shard.cost < gain*usual+failurePenalty && !r.mayWiden()
+				}
 			}
 		}
 	}
+}
+
+// mayWiden reports whether a direct read may take ten blocks of each stripe, because a host seems slow.
+// It has a budget of its own, since on a busy machine many hosts seem so. One that is far behind needs none.
+func (r *reading) mayWiden() bool {
+	if r.widenings.SpendOn(r.widening) {
+		r.widening = 0
+	}
+	return r.widening == 0
 }
 
 // expected is the shards whose blocks of stripe s have arrived, or will from a stream on time.
@@ -202,7 +214,9 @@ func (r *reading) Judge() error {
 		}
 		redo, wasLate := t.total-t.done, s.late
 		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
-		behind = behind && !(r.direct && t.age < gain*(usual.time(t.total)+r.shards[s.index].queued)) // see rankShards
+		if behind && r.direct { // see rankShards
+			behind = t.age > gain*(usual.time(t.total)+r.shards[s.index].queued) && r.mayWiden()
+		}
 		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
 		if wasLate && !s.late {
 			r.gets.budget.Fine(budgetFine)
