@@ -96,7 +96,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
 	reader := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
-	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory,
+	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory, Heap: (heap - leastHeap) / 4,
 		Cluster: cfg.Cluster, Origin: reader})
 	if err != nil {
 		return nil, err

@@ -48,6 +48,7 @@ type Config struct {
 	Dir     string // the bytes of memory and disk together
 	Size    int64  // of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
+	Heap    int64  // how much of Memory may be on the Go heap, if more than an eighth
 	Cluster *remote.Client
 	Origin  Origin
 }
@@ -91,7 +92,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	if cfg.Size < MinSize {
 		return nil, fmt.Errorf("a cache of %d bytes is too small: the least is 32MiB", cfg.Size)
 	}
-	m, err := newMemory(cfg.Size, cfg.Memory)
+	m, err := newMemory(cfg.Size, cfg.Memory, cfg.Heap)
 	if err != nil {
 		return nil, err
 	}

@@ -64,18 +64,17 @@ func (g grid) sharesBlock(i, off int) bool { return (g.start(i)-1)/blockLen == o
 
 func (g grid) share(i int) share { return shareOf(g.ref, g.start(i)/PageLen) }
 
-// Scattered reports whether the hosts send less for these byte ranges of a body if they
-// are read as frames. The ranges are in order, and are all that one file uses. What lies before
-// the first and after the last does not count as waste, since other files of the push are there.
+// Scattered reports whether the hosts send less for these byte ranges of a body if they are read
+// as frames. The ranges are in order, and are all that one file uses. A single range is never
+// scattered, since the rest of its stripes usually holds other files of the same push.
 func Scattered(ranges iter.Seq2[int, int]) bool {
-	var wanted, saved, previous int
+	var count, wanted, stripes, frames, previous int
 	for off, end := range ranges {
-		if wanted > 0 {
-			saved += min(off-previous, pagesIn(previous)*PageLen-previous+off%PageLen) - min(off-previous, blockLen)
-		}
-		wanted, previous = wanted+end-off, end
+		stripes += (pagesIn(end) - max(off/PageLen, pagesIn(previous))) * PageLen
+		frames += end - off + min(off-previous, blockLen)
+		count, wanted, previous = count+1, wanted+end-off, end
 	}
-	return saved > wanted/20 // below that, stripes are worth their speed
+	return count > 1 && stripes-frames > wanted/20 // below that, stripes are worth their speed
 }
 
 // SendFrames is Send for a range of those that Scattered has approved.

@@ -54,8 +54,8 @@ func (p *page) cost() int64 {
 // ahead whatever is not pinned. Nobody ever waits for memory. Past the allowance, a slow
 // reader gets a copy, a page may miss the disk, and fills take one page at a time.
 type memory struct {
-	size, least, most int64
-	budget            int64
+	size, least, most  int64
+	budget, mostFrames int64
 
 	pages                map[key]*page
 	idle, tables, frames queue[*page]
@@ -67,11 +67,11 @@ type memory struct {
 // leastInUse is enough to keep a gigabyte a second flowing from hosts 50 ms away.
 const leastInUse = 64 << 20
 
-func newMemory(size, most int64) (*memory, error) {
+func newMemory(size, most, heap int64) (*memory, error) {
 	most = min(cmp.Or(most, linux.TotalMemory()/8), size)
 	least := min(max(size/20, 16<<20), most)
 	slots, err := newSlots()
-	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err
+	return &memory{slots: slots, size: size, least: least, most: most, budget: most, mostFrames: max(most/8, heap), pages: map[key]*page{}}, err
 }
 
 // inUse is how many bytes may be pinned. In a small cache that is more than the budget.
@@ -182,7 +182,7 @@ func (m *memory) clear() {
 // own, so that a stream of bodies does not push them out. Frames have one too, since
 // they are on the Go heap, whose limit leaves little room for the cache.
 func (m *memory) trim() {
-	for m.frames.bytes > m.most/8 {
+	for m.frames.bytes > m.mostFrames {
 		m.forget(m.frames.oldest())
 	}
 	for m.used > m.budget {
