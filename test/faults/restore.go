@@ -52,7 +52,7 @@ func (r *run) backUpAndGoOn(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(longEnough)
-	pushWeights("bob", model{u.newMarker(), first.weights})
+	pushWeights("bob", model{marker: u.newMarker(), weights: first.weights})
 	push()
 	err := r.cluster.Heal()
 	r.recover(ctx)
@@ -82,6 +82,7 @@ func (r *run) restore(ctx context.Context) error {
 	r.workload.History.rewind(r.backup)
 	r.watcher.forget()
 	r.await(ctx, "every node is ready", r.ready)
+	r.await(ctx, "the catalog knows every file of the backup", r.watcher.resolveAll)
 	r.found(r.watcher.checkDurable(ctx)...)
 	return nil
 }
