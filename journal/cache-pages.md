@@ -57,6 +57,10 @@ One run each of `bench chain --change rows`, on the shared machine:
 The middle row gave up on one short read in seven. A bundle's scraps all come from its ten data shards, so those hosts looked slow, and each
 such read took ten blocks for every one. A host that really is slow still costs that: with 5% of them, two pulls took 1.95 and 2.49 against 2.6.
 
+With the machine starved (load average 175), enough hosts seemed slow to give 3.3, which is worse than stripes. Going round a host that is less than a second
+behind now has a budget of 30% of the blocks read. Frames are on the Go heap, and at first only an eighth of the cache's memory could hold them. A quiet warm crowd
+then got 5.2 GB/s, against 8.2 from the first release. With the heap's spare room too, a GB costs the processor what it does from stripes, 1.4 to 1.5 s.
+
 The floor is near 1.48. A range wastes one block on average, 64 KiB on 136 kB, and a block can only be authenticated whole.
 
 ## Memory and disk in one size
