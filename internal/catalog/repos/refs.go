@@ -62,6 +62,14 @@ func findRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 	return Ref{}, false
 }
 
+// ImportedTag names the tag that makes a repository answer for a commit id of another hub's.
+func ImportedTag(id string) string { return "imported/" + id }
+
+// IsCommitID reports whether a revision is a whole commit id, as the stock client recognises one.
+func IsCommitID(rev string) bool {
+	return len(rev) == 40 && strings.Trim(rev, "0123456789abcdef") == ""
+}
+
 var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 
 // resolve finds the commit named by a ref, or by a commit id that may be shortened.
@@ -81,6 +89,10 @@ func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ 
 			}
 			found = c
 		}
+	}
+	if found.Seq == 0 && IsCommitID(rev) && v.Version() >= catalog.V2 {
+		ref, _ := findRef(v, repo, TagPrefix+ImportedTag(rev))
+		found, _ = commitByID(v, repo, ref.Commit)
 	}
 	if found.Seq == 0 {
 		return found, noRevision(rev)

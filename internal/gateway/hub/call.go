@@ -103,6 +103,15 @@ func (c *call) revision() (repos.Commit, error) {
 	return api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
+// idOf is the id to give the client for the URL's revision. An imported commit that was asked for by its
+// source's id keeps that, since the client looks for it under that id when it is offline.
+func (c *call) idOf(at repos.Commit) string {
+	if repos.IsCommitID(c.rev()) {
+		return c.rev()
+	}
+	return at.ID.String()
+}
+
 // linkNext sets the link to the next page, which is path with the request's parameters and this
 // cursor.
 func (c *call) linkNext(path, cursor string) {

@@ -35,7 +35,7 @@ func (c *call) entry() (at repos.Commit, e repos.TreeEntry, err error) {
 		return at, e, err
 	}
 	if e, err = c.contents().Stat(at, c.Request.PathValue("path")); err == nil {
-		c.w.Header().Set("X-Repo-Commit", at.ID.String())
+		c.w.Header().Set("X-Repo-Commit", c.idOf(at))
 	}
 	return at, e, err
 }
@@ -66,7 +66,7 @@ func (c *call) resolve() error {
 		return err
 	}
 	out := &api.Download{W: c.w, R: c.Request, Header: c.fileHeader(at, now[0]), Status: http.StatusOK}
-	switch moving := c.rev() != at.ID.String(); {
+	switch moving := c.rev() != c.idOf(at); {
 	case purged:
 		c.pinByLocation(out.Header, at)
 	case stock && moving && head:

@@ -1,14 +1,17 @@
-// Package hubcall makes a pull's requests to the hub, and repeats them through passing failures.
+// Package hubcall makes the requests of a pull or an import to a hub, and repeats them through passing failures.
 package hubcall
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -18,6 +21,7 @@ import (
 	"time"
 
 	"granary/internal/clock"
+	"granary/internal/must"
 )
 
 // How long a request is repeated before its failure is final.
@@ -31,7 +35,7 @@ const (
 // stallLimit ends a try that receives nothing. A gateway may hold a request for a minute.
 const stallLimit = 75 * time.Second
 
-var errStalled = fmt.Errorf("the hub sent nothing for %v", stallLimit)
+var errStalled = errors.New("the hub has gone silent")
 
 // Client calls a hub about one repository. It is safe for concurrent use.
 type Client struct {
@@ -66,12 +70,40 @@ func NewHTTP(caFile string) (*http.Client, error) {
 // Received is the number of body bytes that have arrived so far, those of failed tries included.
 func (c *Client) Received() int64 { return c.received.Load() }
 
-// Call sends a GET, or a POST of JSON if there is a body, and hands a successful answer to read.
-// It tries again for as long as patience, also if read fails.
-func (c *Client) Call(ctx context.Context, patience time.Duration, path string, body []byte, read func(*http.Response) error) (err error) {
+// About returns a client of the same hub for another repository.
+func (c *Client) About(repoType, repo string) *Client {
+	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP}
+}
+
+// Request is one that is safe to repeat.
+type Request struct {
+	Method, Path string
+	SignedURL    string // stands in for Path, and is sent no token
+	Header       http.Header
+	Body         []byte
+	Silence      time.Duration // how much longer than usual the hub may take to answer
+}
+
+var sendsJSON = http.Header{"Content-Type": {"application/json"}}
+
+// WithJSON returns a request with that body.
+func WithJSON(method, path string, body any) Request {
+	return Request{Method: method, Path: path, Header: sendsJSON, Body: must.Get(json.Marshal(body))}
+}
+
+// Call is Send for a GET, or for a POST of JSON if there is a body.
+func (c *Client) Call(ctx context.Context, patience time.Duration, path string, body []byte, read func(*http.Response) error) error {
+	if body == nil {
+		return c.Send(ctx, patience, Request{Method: http.MethodGet, Path: path}, read)
+	}
+	return c.Send(ctx, patience, Request{Method: http.MethodPost, Path: path, Header: sendsJSON, Body: body}, read)
+}
+
+// Send hands a successful answer to read, unless that is nil. It tries again for as long as patience, also if read fails.
+func (c *Client) Send(ctx context.Context, patience time.Duration, r Request, read func(*http.Response) error) (err error) {
 	start, longest := time.Now(), clock.Doubling(200*time.Millisecond, 4*time.Second)
 	for range clock.Tries(ctx, clock.Forever, func(failures int) time.Duration { return rand.N(longest(failures)) }) {
-		err = c.try(ctx, path, body, read)
+		err = c.try(ctx, r, read)
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 			return fmt.Errorf("%w: to trust a private authority, set SSL_CERT_FILE", err)
 		}
@@ -85,21 +117,19 @@ func (c *Client) Call(ctx context.Context, patience time.Duration, path string, 
 	return context.Cause(ctx)
 }
 
-func (c *Client) try(ctx context.Context, path string, body []byte, read func(*http.Response) error) error {
+func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
+	const slowestUpload = 100e3 // bytes a second
+	stall := time.AfterFunc(stallLimit+r.Silence+time.Duration(len(r.Body)/slowestUpload)*time.Second, func() { cancel(errStalled) })
 	defer stall.Stop()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Endpoint+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, r.Method, cmp.Or(r.SignedURL, c.Endpoint+r.Path), bytes.NewReader(r.Body))
 	if err != nil {
 		return err
 	}
-	if body != nil {
-		req.Method = http.MethodPost
-		req.Header.Set("Content-Type", "application/json")
-	}
+	maps.Copy(req.Header, r.Header)
 	req.Header.Set("User-Agent", "granary-pull")
-	if token := c.Token(); token != "" {
+	if token := c.Token(); token != "" && r.SignedURL == "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	resp, err := c.HTTP.Do(req)
@@ -111,6 +141,8 @@ func (c *Client) try(ctx context.Context, path string, body []byte, read func(*h
 	defer resp.Body.Close()
 	if resp.StatusCode >= 300 {
 		return Refusal(resp)
+	} else if read == nil {
+		return nil
 	}
 	resp.Body = watchedBody{resp.Body, stall, &c.received}
 	return read(resp)

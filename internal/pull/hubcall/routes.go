@@ -40,10 +40,38 @@ func IsHex(s string, digits int) bool {
 	return len(s) == digits && strings.Trim(s, "0123456789abcdef") == ""
 }
 
-func (c *Client) hubPath(rest string) string { return "/api/" + c.Type + "s/" + c.Repo + rest }
+// HubPath is the path of one of the repository's routes in the Hub API.
+func (c *Client) HubPath(rest string) string { return "/api/" + c.Type + "s/" + c.Repo + rest }
 
 // PullPath is the path of one of the repository's routes for pulls.
 func (c *Client) PullPath(rest string) string { return "/api/pull/" + c.Type + "/" + c.Repo + rest }
+
+// Page is a path that starts with the repository's own page.
+func (c *Client) Page(rest string) string {
+	if c.Type != "model" {
+		return "/" + c.Type + "s/" + c.Repo + rest
+	}
+	return "/" + c.Repo + rest
+}
+
+// FilePath is where a commit's file is downloaded from.
+func (c *Client) FilePath(commit, name string) string {
+	return c.Page("/resolve/" + commit + "/" + strings.ReplaceAll(url.PathEscape(name), "%2F", "/"))
+}
+
+// Decode reads an answer in JSON. One that arrives whole but malformed is not asked for again.
+func Decode(into any) func(*http.Response) error {
+	return func(resp *http.Response) error {
+		var body []byte
+		if err := whole(&body)(resp); err != nil {
+			return err
+		}
+		if err := json.Unmarshal(body, into); err != nil {
+			return &Error{Status: resp.StatusCode, Message: "the answer is not what a hub gives: " + err.Error()}
+		}
+		return nil
+	}
+}
 
 func whole(into *[]byte) func(*http.Response) error {
 	return func(resp *http.Response) (err error) {
@@ -55,7 +83,7 @@ func whole(into *[]byte) func(*http.Response) error {
 // Commit returns the commit that a revision names now.
 func (c *Client) Commit(ctx context.Context, revision string) (string, error) {
 	var body []byte
-	if err := c.Call(ctx, Brief, c.hubPath("/revision/"+url.PathEscape(revision)+"?expand=sha"), nil, whole(&body)); err != nil {
+	if err := c.Call(ctx, Brief, c.HubPath("/revision/"+url.PathEscape(revision)+"?expand=sha"), nil, whole(&body)); err != nil {
 		return "", err
 	}
 	var info struct{ SHA string }
@@ -65,30 +93,51 @@ func (c *Client) Commit(ctx context.Context, revision string) (string, error) {
 	return info.SHA, nil
 }
 
-// Files lists a commit's files.
-func (c *Client) Files(ctx context.Context, commit string) (all []Entry, _ error) {
-	for cursor := ""; ; {
+// Pages hands each page of a listing to take.
+func (c *Client) Pages(ctx context.Context, path string, query url.Values, take func(body []byte) error) error {
+	for {
 		var body []byte
 		var link string
-		query := url.Values{"recursive": {"true"}, "sha256": {"true"}, "cursor": {cursor}}
-		if err := c.Call(ctx, Long, c.hubPath("/tree/"+commit+"?"+query.Encode()), nil, func(resp *http.Response) error {
+		if err := c.Call(ctx, Long, path+"?"+query.Encode(), nil, func(resp *http.Response) error {
 			link = resp.Header.Get("Link")
 			return whole(&body)(resp)
 		}); err != nil {
-			return nil, err
+			return err
 		}
-		page, err := parseListing(body)
-		if all = append(all, page...); err != nil || link == "" {
-			return all, err
+		if err := take(body); err != nil || !strings.Contains(link, `rel="next"`) {
+			return err
 		}
 		// Only the cursor is taken from the link, so the token goes nowhere but to the endpoint.
 		target, _, _ := strings.Cut(strings.TrimPrefix(link, "<"), ">")
 		next, err := url.Parse(target)
-		if err != nil || next.Query().Get("cursor") == cursor {
-			return nil, errors.New("the hub's listing has a bad link to its next page")
+		if err != nil || next.Query().Get("cursor") == query.Get("cursor") {
+			return errors.New("the hub's listing has a bad link to its next page")
 		}
-		cursor = next.Query().Get("cursor")
+		query.Set("cursor", next.Query().Get("cursor"))
 	}
+}
+
+// List lists a commit's files, on any hub. Only large ones have a SHA256.
+func (c *Client) List(ctx context.Context, commit string) ([]Entry, error) {
+	return c.list(ctx, commit, url.Values{"recursive": {"true"}})
+}
+
+// Files is List with every file's SHA256, which only Granary gives.
+func (c *Client) Files(ctx context.Context, commit string) ([]Entry, error) {
+	all, err := c.list(ctx, commit, url.Values{"recursive": {"true"}, "sha256": {"true"}})
+	if err == nil && slices.ContainsFunc(all, func(e Entry) bool { return e.SHA256 == "" }) {
+		err = errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
+	}
+	return all, err
+}
+
+func (c *Client) list(ctx context.Context, commit string, query url.Values) (all []Entry, _ error) {
+	err := c.Pages(ctx, c.HubPath("/tree/"+commit), query, func(body []byte) error {
+		page, err := parseListing(body)
+		all = append(all, page...)
+		return err
+	})
+	return all, err
 }
 
 func parseListing(body []byte) (files []Entry, _ error) {
@@ -106,9 +155,7 @@ func parseListing(body []byte) (files []Entry, _ error) {
 		}
 		switch {
 		case e.Type != "file":
-		case e.SHA256 == "":
-			return nil, errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
-		case e.Size < 0 || !IsHex(e.SHA256, 64) || !IsHex(e.Oid, 40) || e.XetHash != "" && !IsHex(e.XetHash, 64):
+		case e.Size < 0 || (e.Large || e.SHA256 != "") && !IsHex(e.SHA256, 64) || !IsHex(e.Oid, 40) || e.XetHash != "" && !IsHex(e.XetHash, 64):
 			return nil, fmt.Errorf("the hub's listing of %.200q is malformed", e.Path)
 		default:
 			files = append(files, e.Entry)
@@ -119,12 +166,8 @@ func parseListing(body []byte) (files []Entry, _ error) {
 
 // Tiny returns the bytes of a file that has no recipe. The caller checks them.
 func (c *Client) Tiny(ctx context.Context, commit string, e Entry) ([]byte, error) {
-	path := "/" + c.Repo + "/resolve/" + commit + "/" + strings.ReplaceAll(url.PathEscape(e.Path), "%2F", "/")
-	if c.Type != "model" {
-		path = "/" + c.Type + "s" + path
-	}
 	var body []byte
-	err := c.Call(ctx, Long, path, nil, func(resp *http.Response) (err error) {
+	err := c.Call(ctx, Long, c.FilePath(commit, e.Path), nil, func(resp *http.Response) (err error) {
 		body, err = io.ReadAll(io.LimitReader(resp.Body, e.Size+1))
 		return err
 	})

@@ -1,0 +1,81 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/pull/hubcall"
+)
+
+// refs holds commit ids by name.
+type refs struct{ branches, tags map[string]string }
+
+func listRefs(ctx context.Context, hub *hubcall.Client) (refs, error) {
+	var listed struct {
+		Branches, Tags []struct{ Name, TargetCommit string }
+	}
+	err := hub.Call(ctx, hubcall.Long, hub.HubPath("/refs"), nil, hubcall.Decode(&listed))
+	out := refs{map[string]string{}, map[string]string{}}
+	for _, b := range listed.Branches {
+		out.branches[b.Name] = b.TargetCommit
+	}
+	for _, t := range listed.Tags {
+		out.tags[t.Name] = t.TargetCommit
+	}
+	return out, err
+}
+
+// change sends a request about the repository whose answer does not matter.
+func change(ctx context.Context, hub *hubcall.Client, method, path string, body any) error {
+	return hub.Send(ctx, hubcall.Long, hubcall.WithJSON(method, hub.HubPath(path), body), nil)
+}
+
+// tag never moves a tag.
+func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
+	if have.tags[name] == "" {
+		err := change(ctx, j.To, http.MethodPost, "/tag/"+commit, map[string]string{"tag": name})
+		if have.tags[name] = commit; hubcall.Status(err) == http.StatusConflict { // an earlier try may have made it
+			have.tags[name], err = j.To.Commit(ctx, repos.TagPrefix+name)
+		}
+		if err != nil {
+			return fmt.Errorf("tag %q: %w", name, err)
+		}
+	}
+	if have.tags[name] != commit {
+		return fmt.Errorf("tag %q names another commit here, and was left so: delete it to import it", name)
+	}
+	return nil
+}
+
+func (j *Job) setBranch(ctx context.Context, name, commit string, have refs) error {
+	have.branches[name] = commit
+	return change(ctx, j.To, http.MethodPost, "/branch/"+url.PathEscape(name), map[string]any{"startingPoint": commit, "overwrite": true})
+}
+
+// moveBranch moves only a branch that has no files, or is where an import put it.
+func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) error {
+	head, err := j.To.Commit(ctx, repos.BranchPrefix+name) // the copying may have taken hours
+	if hubcall.Status(err) == http.StatusNotFound {
+		return j.setBranch(ctx, name, commit, have)
+	} else if err != nil || head == commit {
+		return err
+	}
+	for tag, imported := range have.tags {
+		if imported == head && strings.HasPrefix(tag, repos.ImportedTag("")) {
+			return j.setBranch(ctx, name, commit, have)
+		}
+	}
+	files, err := j.To.List(ctx, head)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(files, func(e hubcall.Entry) bool { return e.Path != ".gitattributes" }) {
+		return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", name, commit)
+	}
+	return j.setBranch(ctx, name, commit, have)
+}
