@@ -22,7 +22,7 @@ type page struct {
 	edges bundle.Edges
 	err   error
 
-	owned   bool          // this gateway is its owner
+	claim   claim
 	filling bool          // it is on its way from another node
 	pins    int           // it cannot be evicted while there are any
 	passes  int           // how often expose has been asked about it
@@ -54,12 +54,12 @@ func (p *page) cost() int64 {
 // ahead whatever is not pinned. Nobody ever waits for memory. Past the allowance, a slow
 // reader gets a copy, a page may miss the disk, and fills take one page at a time.
 type memory struct {
-	size, least, most int64
-	budget            int64
+	size, least, most  int64
+	budget, mostFrames int64
 
-	pages        map[key]*page
-	idle, tables queue[*page]
-	slots        slots
+	pages                map[key]*page
+	idle, tables, frames queue[*page]
+	slots                slots
 
 	used, pinned, lent, unsaved int64
 }
@@ -67,11 +67,11 @@ type memory struct {
 // leastInUse is enough to keep a gigabyte a second flowing from hosts 50 ms away.
 const leastInUse = 64 << 20
 
-func newMemory(size, most int64) (*memory, error) {
+func newMemory(size, most, heap int64) (*memory, error) {
 	most = min(cmp.Or(most, linux.TotalMemory()/8), size)
 	least := min(max(size/20, 16<<20), most)
 	slots, err := newSlots()
-	return &memory{slots: slots, size: size, least: least, most: most, budget: most, pages: map[key]*page{}}, err
+	return &memory{slots: slots, size: size, least: least, most: most, budget: most, mostFrames: max(most/8, heap), pages: map[key]*page{}}, err
 }
 
 // inUse is how many bytes may be pinned. In a small cache that is more than the budget.
@@ -84,8 +84,8 @@ func (m *memory) yieldTo(disk int64) {
 }
 
 // create returns a new page with one pin, for the caller to load.
-func (m *memory) create(ref bundle.Ref, index int, owned bool) *page {
-	p := &page{key: keyOf(ref, index), len: pageLen(ref, index), ready: make(chan struct{}), owned: owned}
+func (m *memory) create(g grid, index int, c claim) *page {
+	p := &page{key: keyOf(g.ref, index), len: g.len(index), ready: make(chan struct{}), claim: c}
 	m.pages[p.key] = p
 	m.pin(p)
 	return p
@@ -94,6 +94,8 @@ func (m *memory) create(ref bundle.Ref, index int, owned bool) *page {
 func (m *memory) queueOf(p *page) *queue[*page] {
 	if p.index == tableIndex {
 		return &m.tables
+	} else if p.index >= firstFrame {
+		return &m.frames
 	}
 	return &m.idle
 }
@@ -177,12 +179,18 @@ func (m *memory) clear() {
 
 // trim evicts down to the budget. However much is pinned, it leaves some idle
 // pages for readers that are close behind others. Tables have a share of their
-// own, so that a stream of bodies does not push them out.
+// own, so that a stream of bodies does not push them out. Frames have one too, since
+// they are on the Go heap, whose limit leaves little room for the cache.
 func (m *memory) trim() {
+	for m.frames.bytes > m.mostFrames {
+		m.forget(m.frames.oldest())
+	}
 	for m.used > m.budget {
 		switch {
 		case m.tables.bytes > m.least/4:
 			m.forget(m.tables.oldest())
+		case m.frames.bytes > m.least/4:
+			m.forget(m.frames.oldest())
 		case m.idle.bytes > m.least/2:
 			m.forget(m.idle.oldest())
 		default:
