@@ -24,7 +24,7 @@ type stagesCmd struct {
 	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
 	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
 	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
-	LFS     bool          `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
+	LFS     bool          `help:"Upload without Xet."`
 	Alone   bool          `help:"Leave the yardstick out."`
 	Machine machineFlags  `embed:""`
 	Target  targetFlags   `embed:""`
@@ -128,6 +128,7 @@ func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, 
 	onYardstick, onHub := yardstick.researcher(repo), hub.researcher(repo)
 	if c.LFS {
 		onHub.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
+		onYardstick.client.Env = onHub.client.Env
 	}
 	for _, name := range append([]string{"first"}, c.Pushes...) {
 		change, _, _ := strings.Cut(name, "+")
