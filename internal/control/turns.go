@@ -17,6 +17,8 @@ import (
 const (
 	smallAllowance  catalog.Work = 1 << 11 // a few milliseconds: nearly every request
 	mediumAllowance catalog.Work = 1 << 15 // the commit of a 140 GB file, or a step of a copy
+	// listWork is about what a command does for each unit of its arguments, when those list files or bundles.
+	listWork = 128
 	// payerAllowance bounds the small and medium allowances of one payer's commands in the log.
 	payerAllowance = 2 * mediumAllowance
 
@@ -83,7 +85,7 @@ func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (r
 	}
 	id := proposal{e.Fence.Arrived, maphash.Bytes(proposalSeed, e.Args)}
 	now := t.takeKept(id, nil)
-	for size := 0; ; size, now = now.size+1, nil {
+	for size := firstSize(e); ; size, now = now.size+1, nil {
 		if now == nil {
 			for allowances[size] != 0 && e.LeastWork() >= allowances[size] {
 				size++
@@ -101,6 +103,15 @@ func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (r
 			return reply, err
 		}
 	}
+}
+
+// firstSize skips the small allowance for a command with a long list. A try that runs out
+// costs a round through the log, and work that every replica then undoes.
+func firstSize(e catalog.Entry) int {
+	if listWork*e.LeastWork() >= smallAllowance {
+		return 1
+	}
+	return 0
 }
 
 // await waits for a turn of the given size.

@@ -88,6 +88,20 @@ func TestAFloodOfCommandsDelaysOnlyItsSender(t *testing.T) {
 	}
 }
 
+func TestACommitOfManyFilesIsProposedOnce(t *testing.T) {
+	for count, want := range map[int]catalog.Work{16: smallAllowance, 256: mediumAllowance} {
+		commit := repos.MakeCommit{User: 1, Changes: make([]repos.Change, count)}
+		var tried []catalog.Work
+		_, err := newTurns().command(t.Context(), catalog.Entry{Request: catalog.NewRequest(commit)}, func(_ context.Context, allowance catalog.Work) (catalog.Reply, error) {
+			tried = append(tried, allowance)
+			return catalog.Reply{}, nil
+		})
+		if err != nil || len(tried) != 1 || tried[0] != want {
+			t.Errorf("%d files were tried with %v, and got %v", count, tried, err)
+		}
+	}
+}
+
 func TestAnOvertakenCommandKeepsItsTurnForAWhile(t *testing.T) {
 	for _, needs := range []catalog.Work{mediumAllowance, catalog.CommandBudget} {
 		synctest.Test(t, func(t *testing.T) {
