@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 )
@@ -42,6 +43,26 @@ func (tx *Tx) Prefetch(keys [][]byte) {
 	check(errors.Join(errs...))
 	for i, k := range keys {
 		tx.rows[string(k)] = values[i]
+	}
+}
+
+// Prefetching yields the items, and prefetches the rows that keys names for each. It reads only a
+// little ahead, since a command may be refused at any item and is not charged for the rest.
+func Prefetching[T any](tx *Tx, items []T, keys func(T) [][]byte) iter.Seq[T] {
+	const ahead = 256
+	return func(yield func(T) bool) {
+		for some := range slices.Chunk(items, ahead) {
+			var wanted [][]byte
+			for _, item := range some {
+				wanted = append(wanted, keys(item)...)
+			}
+			tx.Prefetch(wanted)
+			for _, item := range some {
+				if !yield(item) {
+					return
+				}
+			}
+		}
 	}
 }
 

@@ -105,6 +105,11 @@ func sampleKey(sample uint64, repo catalog.RepoID) catalog.Key {
 	return catalog.IDKey(sample).U64(uint64(repo))
 }
 
+// heldKey is the key of a row that says that a repository has the file with this hash.
+func heldKey(hash [32]byte, repo catalog.RepoID) catalog.Key {
+	return catalog.Key(hash[:]).U64(uint64(repo))
+}
+
 func splitFileKey(k catalog.Key) (catalog.RepoID, catalog.SHA256) {
 	return catalog.RepoID(k.U64At(0)), catalog.SHA256(k[8:])
 }
@@ -123,7 +128,7 @@ const BundleMissing catalog.Code = "BundleMissing"
 
 // Apply implements Command.
 func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
-	for _, f := range c.Files {
+	for f := range catalog.Prefetching(tx, c.Files, c.rowKeys) {
 		if len(f.Bundles) > MaxFileBundles || len(f.Terms) > MaxInlineTerms || len(f.Samples) > MaxSamples {
 			return struct{}{}, catalog.Refuse(catalog.Invalid, "file %s is made of too many parts", f.SHA256)
 		}
@@ -141,6 +146,21 @@ func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
 		healElsewhere(tx, c.Repo, f)
 	}
 	return struct{}{}, nil
+}
+
+// RowKeys lists the rows that recording or committing a file reads first.
+func RowKeys(repo catalog.RepoID, sum catalog.SHA256) [][]byte {
+	k := Key(repo, sum)
+	return [][]byte{fileRows.RowKey(k), recipes.RowKey(k), idleFiles.RowKey(k)}
+}
+
+// rowKeys has all the rows of a small file. Those of a large one are left to prefetchRecipe.
+func (c RecordFiles) rowKeys(f File) [][]byte {
+	keys := append(RowKeys(c.Repo, f.SHA256), filesByHash.RowKey(heldKey(f.Hash, c.Repo)), filesBySHA.RowKey(heldKey(f.SHA256, c.Repo)))
+	if len(f.Samples) > 0 {
+		keys = append(keys, samples.RowKey(sampleKey(f.Samples[0], c.Repo)))
+	}
+	return keys
 }
 
 // maxHealed bounds the other repositories that one upload looks at.
@@ -196,8 +216,8 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	fileRows.Put(tx, k, row)
 	recipes.Put(tx, k, f.Recipe)
 
-	filesByHash.Put(tx, catalog.Key(f.Hash[:]).U64(uint64(repo)), f.SHA256)
-	filesBySHA.Put(tx, catalog.Key(f.SHA256[:]).U64(uint64(repo)), struct{}{})
+	filesByHash.Put(tx, heldKey(f.Hash, repo), f.SHA256)
+	filesBySHA.Put(tx, heldKey(f.SHA256, repo), struct{}{})
 	for _, s := range f.Samples {
 		sk := sampleKey(s, repo)
 		// An upload that may never be committed must not hide a committed file.
@@ -214,8 +234,8 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 
 func unindexFile(tx *catalog.Tx, repo catalog.RepoID, f File) {
 	tx.DataChanged()
-	filesByHash.Delete(tx, catalog.Key(f.Hash[:]).U64(uint64(repo)))
-	filesBySHA.Delete(tx, catalog.Key(f.SHA256[:]).U64(uint64(repo)))
+	filesByHash.Delete(tx, heldKey(f.Hash, repo))
+	filesBySHA.Delete(tx, heldKey(f.SHA256, repo))
 	for _, s := range f.Samples {
 		sk := sampleKey(s, repo)
 		if sum, _ := samples.Get(tx.View, sk); sum == f.SHA256 {

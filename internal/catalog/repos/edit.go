@@ -157,7 +157,8 @@ func (e *editor) flush(d *pendingFolder) (_ TreeEntry, err error) {
 			edits[name] = TreeEntry{}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+	rowKeys := func(name string) [][]byte { return e.rowKeys(d.files[name]) }
+	for name := range catalog.Prefetching(e.tx, slices.Sorted(maps.Keys(d.files)), rowKeys) {
 		if edits[name], err = e.admit(d.files[name]); err != nil {
 			return TreeEntry{}, err
 		}
@@ -185,6 +186,14 @@ func (e *editor) flush(d *pendingFolder) (_ TreeEntry, err error) {
 		sorted = append(sorted, edit)
 	}
 	return e.rewrite(e.tx, d.base, sorted), nil
+}
+
+// rowKeys lists the rows that admit reads first.
+func (e *editor) rowKeys(c *Change) [][]byte {
+	if c == nil || c.Kind == Inline {
+		return nil
+	}
+	return append(files.RowKeys(e.repo, c.SHA256), largeFiles.RowKey(files.Key(e.repo, c.SHA256)))
 }
 
 // admit checks and stores a file that is certain to end up in a page.
