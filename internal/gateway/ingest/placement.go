@@ -15,6 +15,9 @@ import (
 // placementShare is the part of an upload's own time that it may go on waiting for the hosts.
 const placementShare = 0.02
 
+// leastPlacementWait is too short for a bundle to be coded, sent and recorded, so a shorter wait would be for nothing.
+const leastPlacementWait = 150 * time.Millisecond
+
 // AwaitPlacement waits for the new bundles of an added manifest to reach the hosts. Staging keeps them safe
 // either way, so the wait is too short to feel. It ends PlacementWait after the manifest arrived, which
 // counts the SHA-256 check as waiting, or sooner if it would add more than its share to the upload's time.
@@ -22,7 +25,11 @@ func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadB
 	const pollEvery = 25 * time.Millisecond
 	began := time.Now()
 	defer func() { stageSeconds.WithLabelValues("placement").Observe(time.Since(began).Seconds()) }()
-	ctx, cancel := context.WithTimeout(ctx, min(s.PlacementWait-began.Sub(manifestArrived), time.Duration(placementShare*float64(began.Sub(uploadBegan)))))
+	wait := min(s.PlacementWait-began.Sub(manifestArrived), time.Duration(placementShare*float64(began.Sub(uploadBegan))))
+	if wait < leastPlacementWait {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for hashes := newBundles(manifest); len(hashes) > 0 && ctx.Err() == nil; {
 		batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
