@@ -1,15 +1,19 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"time"
 
 	"granary/internal/format/bundle"
+	"granary/internal/parallel"
 )
 
 // diskPatience is how long Add waits, in all, for a disk that has fallen behind.
 const diskPatience = 250 * time.Millisecond
+
+const addAtOnce = 4
 
 // Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
@@ -24,7 +28,9 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	}
 	c.mu.Unlock()
 	impatient := time.Now().Add(diskPatience)
-	for _, p := range pages {
+	// The upload's SHA-256 check is about to wait for these pages, so a few cores share the copying.
+	_ = parallel.For(context.Background(), len(pages), addAtOnce, func(_ context.Context, i int) error {
+		p := pages[i]
 		for c.diskIsBehind() && time.Now().Before(impatient) {
 			time.Sleep(time.Millisecond)
 		}
@@ -35,7 +41,8 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 			c.failed(p, errRetry)
 		}
 		c.release(p)
-	}
+		return nil
+	})
 }
 
 // copyPushed fills p from a bundle in memory, and checks the copy.
