@@ -71,6 +71,10 @@ var stageSeries = []struct {
 	{"sha256_s", `granary_manifest_stage_seconds_sum{stage="sha256"}`, 1},
 	{"record_s", `granary_manifest_stage_seconds_sum{stage="record"}`, 1},
 	{"placement_s", `granary_manifest_stage_seconds_sum{stage="placement"}`, 1},
+	{"bundle_requests_s", `granary_gateway_request_seconds_sum{route="POST /api/xet/{era}/v1/xorbs/{prefix}/{hash}",status="200"}`, 1},
+	{"commit_s", `granary_gateway_request_seconds_sum{route="POST /api/models/{owner}/{name}/commit/{rev...}",status="200"}`, 1},
+	{"lfs_put_s", `granary_gateway_request_seconds_sum{route="PUT /api/lfs/upload",status="200"}`, 1},
+	{"lfs_join_s", `granary_gateway_request_seconds_sum{route="POST /api/lfs/upload",status="200"}`, 1},
 	{"hashed_ahead_gb", `granary_sha256_bytes_total{when="ahead"}`, 1e-9},
 	{"hashed_after_gb", `granary_sha256_bytes_total{when="after"}`, 1e-9},
 	{"received_gb", receivedSeries, 1e-9},
@@ -97,10 +101,16 @@ func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
 				out.set(name+"_x", s.median(name)/s.median(y))
 			}
 			for _, part := range stageSeries {
-				fmt.Printf(" %s=%.3g", part.name, s.median(name+part.name))
+				if value := s.median(name + part.name); value != 0 {
+					fmt.Printf(" %s=%.3g", part.name, value)
+				}
 			}
 			fmt.Printf(" received_per_changed=%.3g", s.median(name+"sent"))
-			fmt.Printf(" host_read_gb=%.3g gateway_cpu_s=%.3g hub_cpu_s=%.3g\n", s.median(name+"hosts"), s.median(name+"gateway"), s.median(name+"cpu"))
+			fmt.Printf(" host_read_gb=%.3g", s.median(name+"hosts"))
+			for _, role := range hubRoles {
+				fmt.Printf(" %s_cpu_s=%.3g", role, s.median(name+role))
+			}
+			fmt.Printf(" hub_cpu_s=%.3g\n", s.median(name+"cpu"))
 			out.set(name+"_s", s.median(name))
 		}
 		hub.peakMemory(out)
@@ -212,7 +222,9 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 	}
 	s.add(name+"sent", (after[receivedSeries]-before[receivedSeries])/float64(max(f.Changed, 1)))
 	s.add(name+"hosts", gb(spent.hostOut))
-	s.add(name+"gateway", spent.cpu["gateway"])
+	for _, role := range hubRoles {
+		s.add(name+role, spent.cpu[role])
+	}
 	s.add(name+"cpu", spent.hubCPU())
 	return err
 }
