@@ -5,16 +5,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
@@ -30,12 +29,16 @@ type Input struct {
 	// Offset is where the bytes lie in a larger file, if they are a part of one.
 	Offset int64
 
-	parts []files.Located // Body is these files, one after another
+	whole hash.Hash // if set, it is fed the bytes too
 }
 
 // Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
 // already read are reused, and the others are packed into bundles that the inputs share.
 func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]files.FileInfo, error) {
+	return s.put(ctx, to, inputs, (*fileWriter).readBody)
+}
+
+func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler) ([]files.FileInfo, error) {
 	var total int64
 	for _, in := range inputs {
 		if total += in.Size; in.Size < 0 || in.Size > upload.MaxFileSize {
@@ -55,7 +58,7 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]f
 	}
 	fileList, runs := make([]*files.Located, len(inputs)), make([]pendingTerms, len(inputs))
 	for i, in := range inputs {
-		if fileList[i], runs[i], err = w.write(ctx, in); err != nil {
+		if fileList[i], runs[i], err = w.write(ctx, in, fill); err != nil {
 			return nil, err
 		}
 	}
@@ -92,42 +95,6 @@ func (s *Store) PutBytes(ctx context.Context, to upload.Target, contents ...[]by
 	return s.Put(ctx, to, inputs...)
 }
 
-// partsMemory holds the records and terms of the 10,000 parts of a large upload.
-const partsMemory = 16 << 20
-
-// Join records the file that is made of parts that the user has uploaded, and
-// checks it against sum and size. It chunks the whole again, so that the result
-// is the same as from any other way of uploading; only the seams are new.
-func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
-	// Reserve everything at once, because only a request's first reservation may wait as long as an
-	// upload does.
-	memory.Restart(ctx)
-	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
-		return err
-	}
-	found, err := s.Dedup.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(found, func(f files.Located) bool { return f.Repo == 0 }); i >= 0 {
-		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
-	}
-	whole, err := s.Reader.Joined(ctx, found)
-	if err != nil {
-		return err
-	}
-	if whole.Size() != size {
-		return wrongSize(size)
-	}
-	r, w := io.Pipe()
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer r.Close()
-	wg.Go(func() { w.CloseWithError(s.Reader.Copy(ctx, w, whole, 0, size)) })
-	_, err = s.Put(ctx, to, Input{Body: r, Size: size, SHA256: sum, parts: found})
-	return err
-}
-
 func wrongSize(size int64) error {
 	return invalid("the file changed during upload: it was announced with %d bytes, but a different number was sent; upload it again", size)
 }
@@ -157,20 +124,41 @@ type chunk struct {
 	frame []byte // empty if the chunk is stored already
 }
 
-// write stores one file's chunks. Reading and cutting run a window ahead of the rest. The SHA-256
-// is the slowest step that cores cannot share, so nothing else waits in line with it.
-func (w *writer) write(ctx context.Context, in Input) (*files.Located, pendingTerms, error) {
+// A filler adds all of a file's chunks to its writer, and returns the file's SHA-256.
+type filler func(*fileWriter, context.Context) (catalog.SHA256, error)
+
+// write stores one file's chunks.
+func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Located, _ pendingTerms, err error) {
 	d, f := &files.Located{}, &fileWriter{writer: w, in: in}
-	queue, sha := make(chan []chunk, 1), sha256.New()
+	if d.SHA256, err = fill(f, ctx); err != nil {
+		return nil, nil, err
+	}
+	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
+		return nil, nil, changed(in.SHA256, d.SHA256)
+	}
+	d.Size, d.NewBytes, d.Home = in.Size, min(f.newBytes, in.Size), w.packer.store.Cluster.Self().ID
+	d.Hash, d.Samples = f.id.finish()
+	return d, f.pendingTerms, nil
+}
+
+// readBody is the filler for an input's Body. Reading and cutting run a window ahead of the rest. A SHA-256
+// is the slowest step that cores cannot share, so nothing else waits in line with it.
+func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
+	queue, sums := make(chan []chunk, 1), []hash.Hash{sha256.New()}
+	if f.in.whole != nil {
+		sums = append(sums, f.in.whole)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
 		for chunks := range queue {
 			var hashing sync.WaitGroup
-			hashing.Go(func() {
-				for i := range chunks {
-					sha.Write(chunks[i].data)
-				}
-			})
+			for _, sha := range sums {
+				hashing.Go(func() {
+					for i := range chunks {
+						sha.Write(chunks[i].data)
+					}
+				})
+			}
 			err := f.store(ctx, chunks)
 			if hashing.Wait(); err != nil {
 				return err
@@ -181,21 +169,10 @@ func (w *writer) write(ctx context.Context, in Input) (*files.Located, pendingTe
 	})
 	g.Go(func() error {
 		defer close(queue)
-		return cutAll(ctx, in, queue)
+		return cutAll(ctx, f.in, queue)
 	})
-	if err := g.Wait(); err != nil {
-		return nil, nil, err
-	}
-	d.SHA256 = catalog.SHA256(sha.Sum(nil))
-	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
-		return nil, nil, changed(in.SHA256, d.SHA256)
-	}
-	d.Size, d.NewBytes, d.Home = in.Size, f.newBytes, w.packer.store.Cluster.Self().ID
-	for _, part := range in.parts {
-		d.NewBytes = min(d.NewBytes+part.NewBytes, d.Size)
-	}
-	d.Hash, d.Samples = f.id.finish()
-	return d, f.pendingTerms, nil
+	err := g.Wait()
+	return catalog.SHA256(sums[0].Sum(nil)), err
 }
 
 // cutAll sends the input's chunks, a window at a time.
@@ -269,11 +246,16 @@ func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 			f.index.chunks[c.hash] = at
 			f.newBytes += int64(len(c.data))
 		}
-		f.pendingTerms.add(at, len(c.data))
-		f.id.add(c.hash, len(c.data))
-		f.done += int64(len(c.data))
+		f.add(at, c.hash, len(c.data))
 	}
 	return nil
+}
+
+// add appends a stored chunk to the file.
+func (f *fileWriter) add(at position, hash xet.Hash, size int) {
+	f.pendingTerms.add(at, size)
+	f.id.add(hash, size)
+	f.done += int64(size)
 }
 
 // prepareIndex learns the files that are likely to hold these chunks.
@@ -282,18 +264,7 @@ func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
 	if stretch := offset / guessReach; stretch != f.guessed {
 		f.guessed = stretch
 		f.index.makeRoom()
-		start := int64(0)
-		for _, part := range f.in.parts {
-			if from, to := offset-start, offset-start+2*guessReach; from < part.Size && to > 0 {
-				if err := f.index.learn(ctx, part, from, to); err != nil {
-					return err
-				}
-			}
-			start += part.Size
-		}
-		if f.in.parts == nil {
-			f.index.guess(ctx, offset)
-		}
+		f.index.guess(ctx, offset)
 	}
 	for i, c := range chunks {
 		// A file of one chunk saves too little to be worth a query.

@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
 
@@ -151,6 +152,53 @@ func TestJoinGivesTheSameFileAsOnePiece(t *testing.T) {
 	}
 }
 
+func putParts(r *Rig, to upload.Target, whole catalog.SHA256, data []byte, partSize int) (parts []catalog.SHA256) {
+	for at := 0; at < len(data); at += partSize {
+		part := data[at:min(at+partSize, len(data))]
+		in := ingest.Input{Body: bytes.NewReader(part), Size: int64(len(part)), Offset: int64(at)}
+		parts = append(parts, must.Get(r.PutPart(r.T.Context(), to, whole, in)))
+	}
+	return parts
+}
+
+func TestSeamsAreCutAsInOnePiece(t *testing.T) {
+	r := New(t)
+	ann := r.User("ann")
+	noise := Noise(7, 1<<20)
+	for name, c := range map[string]struct {
+		data     []byte
+		partSize int
+	}{
+		"long parts":                     {Noise(1, 5<<20), 1 << 20},
+		"parts shorter than a chunk":     {Noise(2, 300_000), 5000},
+		"a last part of one byte":        {Noise(3, 1<<20+1), 1 << 20},
+		"a seam on a cut":                {noise, xet.Cut(noise)},
+		"zeros, whose cuts never rejoin": {slices.Concat(Noise(4, 200_000), make([]byte, 4<<20), Noise(5, 500_000)), 1 << 20},
+	} {
+		sum, size := catalog.SHA256(sha256.Sum256(c.data)), int64(len(c.data))
+		must.Do(r.Join(t.Context(), ann, putParts(r, ann, sum, c.data, c.partSize), sum, size))
+		must.Do(r.Commit(ann, sum))
+		f := Get(r, files.GetFile{Repo: ann.Repo, SHA256: sum})
+		if f.Hash != fileHash(c.data) || !bytes.Equal(ReadRange(r, f, 0, size), c.data) {
+			t.Errorf("%s: joined %+v", name, f.FileInfo)
+		}
+	}
+}
+
+func TestASumMadeOnArrivalVouchesOnlyForThoseParts(t *testing.T) {
+	r := New(t)
+	ann, data, other := r.User("ann"), Noise(1, 3<<20), Noise(2, 3<<20)
+	sum, size := catalog.SHA256(sha256.Sum256(data)), int64(len(data))
+	wrong := putParts(r, ann, sum, other, 1<<20)
+	wantError(t, r.Join(t.Context(), ann, wrong, sum, size), catalog.Invalid, "changed during upload")
+	right := putParts(r, ann, sum, data, 1<<20)
+	for _, parts := range [][]catalog.SHA256{wrong, {right[0], wrong[1], right[2]}, {right[1], right[0], right[2]}} {
+		wantError(t, r.Join(t.Context(), ann, parts, sum, size), catalog.Invalid, "changed during upload")
+	}
+	putParts(r, ann, sum, other, 1<<20)
+	must.Do(r.Join(t.Context(), ann, right, sum, size))
+}
+
 func TestMakeDurableLetsACommitThrough(t *testing.T) {
 	r := New(t)
 	ann := r.User("ann")
@@ -175,10 +223,10 @@ func BenchmarkJoin(b *testing.B) {
 	for i := 1; i < len(data); i += 2 {
 		data[i] &= 0x83 // few exponents, as in bf16 weights
 	}
-	parts := must.Get(r.PutBytes(b.Context(), ann, data[:len(data)/2], data[len(data)/2:]))
 	sum := sha256.Sum256(data)
+	parts := putParts(r, ann, sum, data, len(data)/2)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		must.Do(r.Join(b.Context(), ann, []catalog.SHA256{parts[0].SHA256, parts[1].SHA256}, sum, int64(len(data))))
+		must.Do(r.Join(b.Context(), ann, parts, sum, int64(len(data))))
 	}
 }

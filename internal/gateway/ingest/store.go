@@ -1,7 +1,7 @@
 // Package ingest turns uploads into files that a commit can name.
 //
 // A Xet client sends bundles and then a manifest, which is checked against them (manifest.go). Other
-// clients send a file whole or in parts, and the hub chunks it (put.go). Either way a file is
+// clients send a file whole or in parts, and the hub chunks it (put.go, join.go). Either way a file is
 // recorded in the catalog only after the hub has computed its SHA-256 from the bytes (record.go).
 // Bundles that lack shards are topped up, so that a commit can rest on them (durable.go).
 package ingest
@@ -9,6 +9,8 @@ package ingest
 import (
 	"fmt"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -18,6 +20,7 @@ import (
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
 	"granary/internal/kept"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -48,13 +51,15 @@ type Store struct {
 	Reader *fileread.Reader
 	Dedup  *dedup.Finder
 	Hasher *filehash.Hasher
+
+	prefixes *lru.Cache[prefixID, prefix]
 }
 
 // New returns a Store.
 func New(cfg Config) *Store {
 	reader := fileread.New(cfg.Cache, cfg.CacheSize)
 	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
-	s := &Store{Config: cfg, Reader: reader, Dedup: finder}
+	s := &Store{Config: cfg, Reader: reader, Dedup: finder, prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes))}
 	s.Hasher = filehash.New(filehash.Config{
 		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, Kept: cfg.Kept, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
 		BuildsOn: s.announce,

@@ -3,7 +3,8 @@
 //
 // A batch request gets a signed URL for each object that the caller cannot already read, which
 // works on any gateway. Parts may arrive in any order, and each is chunked as it arrives.
-// Completion reads them once more, for the SHA-256 and to chunk the seams again.
+// Completion chunks the seams again. It reads the parts once more for the SHA-256, unless they
+// all came to this gateway in order.
 package lfs
 
 import (

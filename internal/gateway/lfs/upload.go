@@ -16,7 +16,7 @@ const uploadPath = "/api/lfs/upload"
 
 // ticket is the content of an upload URL, which the client uses with no credentials.
 //
-// An upload in parts keeps no state on any gateway. Each part is stored as a
+// An upload in parts needs no state on any gateway. Each part is stored as a
 // file of its own that is never committed, and its ETag is that file's SHA-256.
 type ticket struct {
 	_        struct{} `cbor:",toarray"`
@@ -63,21 +63,26 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
-	src := ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256}
-	if t.PartSize > 0 {
-		n, _ := strconv.Atoi(r.URL.Query().Get("part"))
-		if n < 1 || n > t.parts() {
-			return api.Invalid("this upload has parts 1 to %d", t.parts())
-		}
-		src.Offset = int64(n-1) * t.PartSize
-		src.Size, src.SHA256 = min(t.PartSize, t.Size-src.Offset), catalog.SHA256{}
+	sum, err := s.store(r, t)
+	if err == nil {
+		w.Header().Set("ETag", `"`+sum.String()+`"`)
 	}
-	stored, err := s.files.Put(r.Context(), t.Pass.Target(t.Rev), src)
-	if err != nil {
-		return err
+	return err
+}
+
+// store stores the body, which is the whole file or one part, and returns its SHA-256.
+func (s *Server) store(r *http.Request, t ticket) (catalog.SHA256, error) {
+	to := t.Pass.Target(t.Rev)
+	if t.PartSize == 0 {
+		_, err := s.files.Put(r.Context(), to, ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256})
+		return t.SHA256, err
 	}
-	w.Header().Set("ETag", `"`+stored[0].SHA256.String()+`"`)
-	return nil
+	n, _ := strconv.Atoi(r.URL.Query().Get("part"))
+	if n < 1 || n > t.parts() {
+		return catalog.SHA256{}, api.Invalid("this upload has parts 1 to %d", t.parts())
+	}
+	offset := int64(n-1) * t.PartSize
+	return s.files.PutPart(r.Context(), to, t.SHA256, ingest.Input{Body: r.Body, Size: min(t.PartSize, t.Size-offset), Offset: offset})
 }
 
 func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) error {
