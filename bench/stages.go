@@ -245,9 +245,10 @@ func (t *target) gatewayCounters(ctx context.Context) (map[string]float64, error
 			continue // it has been killed
 		}
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
-			series, text, _ := strings.Cut(lines.Text(), " ")
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				sums[series] += value
+			line := lines.Text()
+			space := strings.LastIndexByte(line, ' ') // a label may have spaces too
+			if value, err := strconv.ParseFloat(line[space+1:], 64); err == nil && space > 0 {
+				sums[line[:space]] += value
 			}
 		}
 		resp.Body.Close()
