@@ -21,7 +21,7 @@ import (
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
 type stagesCmd struct {
 	Data    dataFlags     `embed:""`
-	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
+	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change (a fork goes to a new repository), with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
 	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
 	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
 	LFS     bool          `help:"Upload without Xet."`
@@ -142,10 +142,14 @@ func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, 
 	}
 	for _, name := range append([]string{"first"}, c.Pushes...) {
 		change, _, _ := strings.Cut(name, "+")
-		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything}, checkpoint.Change(change)) {
+		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything, checkpoint.Fork}, checkpoint.Change(change)) {
 			return fmt.Errorf("unknown change %q", change)
 		} else if change != "first" {
 			err = f.change(checkpoint.Change(change))
+		}
+		if checkpoint.Change(change) == checkpoint.Fork {
+			onHub.repo = hub.repo()
+			onYardstick.repo = onHub.repo
 		}
 		if strings.Contains(name, "+empty") {
 			err = errors.Join(err, onYardstick.forget(), onHub.forget())

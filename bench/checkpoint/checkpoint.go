@@ -14,12 +14,13 @@ import (
 // Change is a way in which one version differs from the last.
 type Change string
 
-// The four kinds of change.
+// The kinds of change.
 const (
 	Tensors    Change = "tensors"    // one tensor in 20 is replaced
 	Rows       Change = "rows"       // one row is rewritten in about every 4 MB
 	Layout     Change = "layout"     // the same tensors are dealt into the files differently
 	Everything Change = "everything" // no byte of weights stays
+	Fork       Change = "fork"       // as Tensors, and every file's header changes too
 )
 
 const (
@@ -35,6 +36,7 @@ type Checkpoint struct {
 	Changed int64
 
 	seed    uint64
+	format  string // in the headers
 	tensors []*tensor
 }
 
@@ -53,7 +55,7 @@ func New(seed uint64, size int64, files int) *Checkpoint {
 	perFile := size / int64(files)
 	mean := max(min(perFile/20, maxTensor), min(perFile, 64<<10), 16)
 	rowLen := min(max(mean/64&^7, 8), maxRow)
-	c := &Checkpoint{}
+	c := &Checkpoint{format: "pt"}
 	for range files {
 		for left := max(perFile/rowLen, 1); left > 0; {
 			rows := min(left, mean/rowLen/2+rng.Int64N(mean/rowLen+1))
@@ -71,9 +73,12 @@ func New(seed uint64, size int64, files int) *Checkpoint {
 // Next returns the following version. File names stay the same.
 func (c *Checkpoint) Next(change Change) *Checkpoint {
 	rng := rand.New(rand.NewPCG(c.seed, 0))
-	next := &Checkpoint{seed: rng.Uint64(), tensors: slices.Clone(c.tensors)}
+	next := &Checkpoint{seed: rng.Uint64(), format: c.format, tensors: slices.Clone(c.tensors)}
 	n := len(c.tensors)
 	switch change {
+	case Fork:
+		next.format += ", forked"
+		fallthrough
 	case Tensors:
 		next.replace(rng, rng.Perm(n)[:max((n+10)/20, 1)])
 	case Everything:
@@ -96,7 +101,7 @@ func (c *Checkpoint) Next(change Change) *Checkpoint {
 	}
 	next.deal(len(c.Files))
 	for i, f := range c.Files {
-		if slices.Equal(f.tensors, next.Files[i].tensors) {
+		if change != Fork && slices.Equal(f.tensors, next.Files[i].tensors) {
 			next.Files[i] = f
 		}
 	}
@@ -134,7 +139,7 @@ func (c *Checkpoint) deal(files int) {
 			size += rest[n].size()
 			n++
 		}
-		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), rest[:n]))
+		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), c.format, rest[:n]))
 		rest, left = rest[n:], left-size
 	}
 }

@@ -27,9 +27,9 @@ type File struct {
 	ends    []int64 // where each tensor ends, counted from the header's end
 }
 
-func newFile(name string, tensors []*tensor) *File {
+func newFile(name, format string, tensors []*tensor) *File {
 	f := &File{Name: name, tensors: tensors}
-	h := append(make([]byte, 8), `{"__metadata__":{"format":"pt"}`...)
+	h := fmt.Appendf(make([]byte, 8), `{"__metadata__":{"format":%q}`, format)
 	var at int64
 	for _, t := range tensors {
 		h = fmt.Appendf(h, `,%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.rows, t.rowLen/2, at, at+t.size())

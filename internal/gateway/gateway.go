@@ -113,7 +113,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := http.NewServeMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pulls := pullapi.New(auth, g.cache, store.Reader, int(heap/32))
+	pulls := pullapi.New(auth, g.cache, store.Reader, store.Dedup, int(heap/32))
 	pulls.Register(mux)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
@@ -149,6 +149,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
 	g.files.Hasher.Register(mux)
+	g.files.Dedup.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})

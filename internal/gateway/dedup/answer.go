@@ -36,7 +36,7 @@ var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown 
 // Answer answers a query about a chunk by calling send. It describes the whole file that holds the
 // chunk. If that file is small, or lies in another repository, of which the upload may be a fork, it
 // also describes the head of the file's repository. If no file holds the chunk, it describes the
-// target's head. A head is included only if offerHead agrees, since a client needs each head once.
+// target's head, or the openings of its likely sources if that is empty. A head is included only if offerHead agrees, since a client needs each head once.
 //
 // The chunks' hashes are keyed, and chunks of the same bundles that belong to other files are
 // blank.
@@ -93,6 +93,11 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 	}
 	if catalog.CodeOf(err) != "" {
 		err = nil
+	}
+	if err == nil && len(likely) == 0 && len(head) == 0 {
+		if guessed, err := d.openings(ctx, to); err == nil {
+			return guessed, nil
+		}
 	}
 	return append(likely, head...), err
 }

@@ -4,10 +4,12 @@
 // first chunk, and about one chunk in 1,024. The answer describes the file that holds the chunk.
 // For a small file, another repository's file or an unknown chunk it also describes a repository's head,
 // which is the large files of its newest commit, since the next version of a file mostly resembles the last.
+// An empty repository has no head, so its first upload is offered what it may be a fork of (sources.go).
 package dedup
 
 import (
 	"context"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -34,12 +36,14 @@ type Finder struct {
 	key         xet.Hash // keys the chunk hashes in answers
 	heads       singleflight.Group
 	recentHeads *lru.Cache[upload.Target, recentHead]
+	noting      sync.Mutex // held while uses is updated
+	uses        *lru.Cache[catalog.UserID, []use]
 }
 
 // New returns a Finder.
 func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Secret) *Finder {
 	return &Finder{cluster: cluster, files: files, key: secret.Derive("dedup answers"),
-		recentHeads: must.Get(lru.New[upload.Target, recentHead](64))}
+		recentHeads: must.Get(lru.New[upload.Target, recentHead](64)), uses: must.Get(lru.New[catalog.UserID, []use](maxUsers))}
 }
 
 // FindChunk returns a file that holds the chunk and that the user can read. Most queries miss, so

@@ -205,28 +205,59 @@ func TestDedupRevealsOnlyReadableChunks(t *testing.T) {
 	}
 }
 
+// bytesDescribed adds up the chunks that a query reveals.
+func bytesDescribed(r *Rig, to upload.Target, chunk []byte) (size int) {
+	err := r.Dedup.Answer(r.T.Context(), to, xet.ChunkHash(chunk), func(catalog.RepoID) bool { return true }, func(answer net.Buffers) error {
+		_, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
+		for _, l := range listings {
+			for _, c := range l.Chunks {
+				size += int(c.Size)
+			}
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, dedup.ErrNoMatch) {
+		r.T.Fatal(err)
+	}
+	return size
+}
+
+func TestAnEmptyRepositoryIsOfferedWhatItsUserHasUsedAndCanRead(t *testing.T) {
+	r := New(t)
+	other := r.Gateway("gateway-1")
+	must.Do(r.Cluster.Refresh(t.Context()))
+	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
+	var large []byte
+	opening := 0
+	for seed := byte(1); opening == len(large); seed++ { // until a file has a sampled chunk
+		large, opening = Noise(seed, 33<<20), 0
+		for opening < len(large) && !xet.ChunkHash(large[opening:][:xet.Cut(large[opening:])]).Sampled() {
+			opening += xet.Cut(large[opening:])
+		}
+	}
+	must.Do(r.Commit(ann, must.Get(r.PutBytes(t.Context(), ann, large))[0].SHA256))
+	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo})
+	other.Dedup.NoteUse(bob.User, ann.Repo)
+	header := []byte("a new header")
+	if got := bytesDescribed(r, bob, header); got != opening || got == 0 {
+		t.Errorf("a user who has pulled the file is told of %d bytes, want the %d before its sampled chunk", got, opening)
+	}
+	if got := bytesDescribed(r, eve, header); got != 0 {
+		t.Errorf("a user who has not is told of %d bytes", got)
+	}
+	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo, Private: true})
+	if got := bytesDescribed(r, bob, header); got != 0 {
+		t.Errorf("a user who can no longer read the file is told of %d bytes", got)
+	}
+}
+
 func TestAForkIsOfferedTheHeadOfItsSource(t *testing.T) {
 	r := New(t)
 	ann, bob := r.User("ann"), r.User("bob")
 	large, other := Noise(1, 33<<20), Noise(2, 1<<20)
 	stored := must.Get(r.PutBytes(t.Context(), ann, large, other))
 	must.Do(r.Commit(ann, stored[0].SHA256, stored[1].SHA256))
-	described := func(to upload.Target) (size int) {
-		first := xet.ChunkHash(large[:xet.Cut(large)])
-		err := r.Dedup.Answer(t.Context(), to, first, func(catalog.RepoID) bool { return true }, func(answer net.Buffers) error {
-			_, listings, err := xet.ParseDedupAnswer(bytes.Join(answer, nil))
-			for _, l := range listings {
-				for _, c := range l.Chunks {
-					size += int(c.Size)
-				}
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, dedup.ErrNoMatch) {
-			t.Fatal(err)
-		}
-		return size
-	}
+	described := func(to upload.Target) int { return bytesDescribed(r, to, large[:xet.Cut(large)]) }
 	if got := described(bob); got != 0 {
 		t.Errorf("a stranger is told of %d private bytes", got)
 	}

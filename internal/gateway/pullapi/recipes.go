@@ -39,6 +39,7 @@ func (c *call) recipes() error {
 	if len(req.Files) > recipe.MaxAsked {
 		return api.Invalid("a request can name at most %d files", recipe.MaxAsked)
 	}
+	c.dedup.NoteUse(c.caller.ID, c.repo.ID)
 	find := func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
 	if req.Held {
 		find = c.held

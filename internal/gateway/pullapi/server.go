@@ -17,6 +17,7 @@ import (
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 )
 
@@ -31,13 +32,14 @@ type Server struct {
 	auth    *api.Auth
 	cache   *cache.Cache
 	reader  *fileread.Reader
+	dedup   *dedup.Finder
 	kept    *answers.Cache
 	patches *patcher
 }
 
 // New returns a Server, which keeps up to keptPatches bytes of the patches that it has made.
-func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, keptPatches int) *Server {
-	return &Server{auth, c, reader, answers.New(keptRecipes), newPatcher(reader, keptPatches)}
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, keptPatches int) *Server {
+	return &Server{auth, c, reader, finder, answers.New(keptRecipes), newPatcher(reader, keptPatches)}
 }
 
 // Register adds the API to a gateway's public routes.

@@ -128,6 +128,7 @@ type token struct {
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()
+	s.files.Dedup.NoteUse(g.Pass.User, g.Pass.Repo)
 	epoch, err := s.epoch(ctx, g.Pass.User)
 	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
 	t.sign(s, g, life)

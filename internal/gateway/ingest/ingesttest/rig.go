@@ -88,6 +88,7 @@ func (r *Rig) Gateway(name string) *Rig {
 		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))})),
 	})
 	g.Hasher.Register(mux)
+	g.Dedup.Register(mux)
 	g.Cache.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) { return rpc.Health{}, nil })
 	stopped := make(chan error)
