@@ -78,9 +78,11 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 	f, err := d.FindChunk(ctx, to, chunk)
 	elsewhere := err == nil && f.Repo != to.Repo
 	if err == nil {
-		if likely = append(likely, f); elsewhere {
+		if elsewhere {
+			f = d.preferSource(ctx, to, chunk, f)
 			to.Repo, to.Rev = f.Repo, ""
 		}
+		likely = append(likely, f)
 	} else if catalog.CodeOf(err) != catalog.NotFound {
 		return nil, err
 	}

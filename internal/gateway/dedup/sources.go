@@ -2,18 +2,23 @@ package dedup
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
+	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
@@ -26,6 +31,8 @@ const (
 	// A source is described by the openings of this many files, of at most openingLen each.
 	openingsPerSource = 32
 	openingLen        = 192 << 20
+	// The stock client asks about no chunk within this many of the last that it asked about, such as a file's first.
+	querySpacing = 256
 	// An upload that goes without sources only sends more, so neither a slow gateway nor a slow host is awaited for long.
 	sourcesWithin  = 100 * time.Millisecond
 	openingsWithin = time.Second
@@ -81,9 +88,22 @@ func (d *Finder) sources(ctx context.Context, to upload.Target) []use {
 	return latest(slices.DeleteFunc(append(uses, d.usesHere(to.User)...), func(u use) bool { return u.Repo == to.Repo }), maxSources)
 }
 
+// preferSource returns a file of the likeliest source that has the chunk, or else found. A fork of a
+// fork has more in common with that than with the original, which a search meets first.
+func (d *Finder) preferSource(ctx context.Context, to upload.Target, chunk xet.Hash, found files.Located) files.Located {
+	for _, u := range d.sources(ctx, to) {
+		if u.Repo == found.Repo {
+			break
+		}
+		if f, err := d.FindChunk(ctx, upload.Target{User: to.User, Repo: u.Repo}, chunk); err == nil && f.Repo == u.Repo {
+			return f
+		}
+	}
+	return found
+}
+
 // openings describes the large files of the target's likely sources, as far as the user can read them. Each
-// ends before its file's first sampled chunk. A client must not know that one, so that it asks about it and
-// is told the rest.
+// ends before a sampled chunk, so that the client asks about that one and is told the rest.
 func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Located, error) {
 	ctx, cancel := context.WithTimeout(ctx, openingsWithin)
 	defer cancel()
@@ -92,51 +112,56 @@ func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Locate
 		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo}) // one that is deleted or closed has none
 		return slices.DeleteFunc(slices.Clone(head), func(f files.Located) bool { return f.Size < smallFile })
 	}) {
-		for _, f := range head[:min(len(head), openingsPerSource)] {
-			l, err := d.files.Layout(ctx, f)
-			if err != nil {
-				return nil, err
-			}
-			f.Terms, f.Indirect = l.Cover(0, openingLen).Terms, false
-			starts = append(starts, f)
-		}
+		starts = append(starts, head[:min(len(head), openingsPerSource)]...)
 	}
-	return starts, d.endAtSamples(ctx, starts)
+	if len(starts) == 0 {
+		return nil, nil
+	}
+	// Files are walked side by side, as many as their chunk tables fit in one reservation.
+	var tables int64
+	for _, f := range starts {
+		tables = min(tables+fileread.TablesMemory(f.Refs), fileread.MostTablesMemory)
+	}
+	if err := memory.Use(ctx, tables); err != nil {
+		return nil, err
+	}
+	defer memory.Done(ctx, tables)
+	room := semaphore.NewWeighted(tables)
+	return starts, parallel.For(ctx, len(starts), len(starts), func(ctx context.Context, i int) error {
+		return d.endAtSample(ctx, &starts[i], room)
+	})
 }
 
-// endAtSamples cuts each file's terms short before its first sampled chunk.
-func (d *Finder) endAtSamples(ctx context.Context, starts []files.Located) error {
-	all, err := d.files.Joined(ctx, starts)
+// endAtSample cuts a file's terms short before the first sampled chunk that a client would ask about.
+func (d *Finder) endAtSample(ctx context.Context, f *files.Located, room *semaphore.Weighted) error {
+	l, err := d.files.Layout(ctx, *f)
 	if err != nil {
 		return err
 	}
-	if err := memory.Use(ctx, fileread.TablesMemory(all.Refs)); err != nil {
+	l = l.Cover(0, openingLen).Layout
+	refs := map[uint32]bundle.Ref{}
+	for _, t := range l.Terms {
+		refs[t.Bundle] = l.Refs[t.Bundle]
+	}
+	tables := fileread.TablesMemory(slices.Collect(maps.Values(refs)))
+	if err := room.Acquire(ctx, tables); err != nil {
 		return err
 	}
-	defer memory.Done(ctx, fileread.TablesMemory(all.Refs))
-	cut := make([]files.Term, len(all.Terms)) // each term as far as its first sampled chunk
-	err = d.files.EachTerm(ctx, all, func(i int, table bundle.Table) error {
-		t, c := all.Terms[i], &cut[i]
-		for c.End = t.Start; c.End < t.End && !table.Hash(int(c.End)).Sampled(); c.End++ {
-			c.Size += uint32(fileread.ChunkSize(table, int(c.End)))
+	defer room.Release(tables)
+	f.Terms, f.Indirect, f.Size = nil, false, 0
+	chunks, ended := 0, false
+	return d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
+		t := l.Terms[i]
+		kept := files.Term{Bundle: t.Bundle, Start: t.Start, End: t.Start}
+		for ; kept.End < t.End; kept.End, chunks = kept.End+1, chunks+1 {
+			if ended = ended || chunks >= querySpacing && table.Hash(int(kept.End)).Sampled(); ended {
+				break
+			}
+			kept.Size += uint32(fileread.ChunkSize(table, int(kept.End)))
+		}
+		if kept.Size > 0 {
+			f.Terms, f.Size = append(f.Terms, kept), f.Size+int64(kept.Size)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	for i, f := range starts {
-		starts[i].Terms, starts[i].Size = nil, 0
-		for j, t := range f.Terms {
-			if kept := cut[j]; kept.End > t.Start {
-				starts[i].Terms = append(starts[i].Terms, files.Term{Bundle: t.Bundle, Start: t.Start, End: kept.End, Size: kept.Size})
-				starts[i].Size += int64(kept.Size)
-			}
-			if cut[j].End < t.End {
-				break
-			}
-		}
-		cut = cut[len(f.Terms):]
-	}
-	return nil
 }

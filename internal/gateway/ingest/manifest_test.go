@@ -229,9 +229,9 @@ func TestAnEmptyRepositoryIsOfferedWhatItsUserHasUsedAndCanRead(t *testing.T) {
 	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
 	var large []byte
 	opening := 0
-	for seed := byte(1); opening == len(large); seed++ { // until a file has a sampled chunk
+	for seed := byte(1); opening == len(large); seed++ { // until a file has a sampled chunk that a client would ask about
 		large, opening = Noise(seed, 33<<20), 0
-		for opening < len(large) && !xet.ChunkHash(large[opening:][:xet.Cut(large[opening:])]).Sampled() {
+		for n := 0; opening < len(large) && (n < 256 || !xet.ChunkHash(large[opening:][:xet.Cut(large[opening:])]).Sampled()); n++ {
 			opening += xet.Cut(large[opening:])
 		}
 	}
@@ -248,6 +248,24 @@ func TestAnEmptyRepositoryIsOfferedWhatItsUserHasUsedAndCanRead(t *testing.T) {
 	Do(r, repos.SetPrivate{User: ann.User, Repo: ann.Repo, Private: true})
 	if got := bytesDescribed(r, bob, header); got != 0 {
 		t.Errorf("a user who can no longer read the file is told of %d bytes", got)
+	}
+}
+
+func TestAForkOfAForkIsOfferedTheNearerSource(t *testing.T) {
+	r := New(t)
+	ann, bob, eve := r.User("ann"), r.User("bob"), r.User("eve")
+	shared := Noise(1, 1<<20)
+	sizes := map[upload.Target]int{ann: 100_000, bob: 200_000}
+	for to, size := range sizes {
+		stored := must.Get(r.PutBytes(t.Context(), to, shared, Noise(byte(size>>16)+1, size)))
+		must.Do(r.Commit(to, stored[0].SHA256, stored[1].SHA256))
+		Do(r, repos.SetPrivate{User: to.User, Repo: to.Repo})
+	}
+	for source, size := range sizes {
+		r.Dedup.NoteUse(eve.User, source.Repo)
+		if got := bytesDescribed(r, eve, shared[:xet.Cut(shared)]); got != len(shared)+size {
+			t.Errorf("told of %d bytes, want the %d of the repository last used", got, len(shared)+size)
+		}
 	}
 }
 
