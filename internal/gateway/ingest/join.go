@@ -22,6 +22,8 @@ import (
 const (
 	// partsMemory holds the records and terms of the 10,000 parts of a large upload.
 	partsMemory = 16 << 20
+	// seamsLen is how many bytes of seams share a bundle. It leaves most of a request's memory to the terms.
+	seamsLen = 8 << 20
 	// maxPrefixes bounds the prefixes that a gateway remembers, of about 300 bytes each.
 	maxPrefixes = 1 << 13
 )
@@ -78,7 +80,7 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 	// Reserve everything at once, because only a request's first reservation may wait as long as an
 	// upload does.
 	memory.Restart(ctx)
-	if err := memory.Expect(ctx, PutMemory(size)+partsMemory); err != nil {
+	if err := memory.Expect(ctx, PutMemory(min(size, seamsLen))+partsMemory); err != nil {
 		return err
 	}
 	found, err := s.Dedup.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
@@ -103,7 +105,7 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 			return got, changed(sum, got)
 		}
 		return got, f.join(ctx, whole, found)
-	})
+	}, min(size, seamsLen))
 	return err
 }
 

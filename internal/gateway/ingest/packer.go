@@ -63,6 +63,7 @@ var bodies pool.Of[[xet.MaxBundleLen]byte]
 type packer struct {
 	store *Store
 	to    upload.Target
+	most  int // decoded bytes in a bundle
 
 	hash            *xet.Hash // of the open bundle, or nil if there is none
 	body            []byte
@@ -71,7 +72,7 @@ type packer struct {
 }
 
 func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int) (position, error) {
-	if p.chunks == xet.MaxBundleChunks || p.decoded+size > xet.MaxBundleDecoded {
+	if p.chunks == xet.MaxBundleChunks || p.decoded+size > p.most {
 		if err := p.finish(ctx); err != nil {
 			return position{}, err
 		}
@@ -97,7 +98,8 @@ func (p *packer) finish(ctx context.Context) error {
 	err := p.store.putPacked(ctx, p.to, *p.hash, p.body)
 	if cap(p.body) == xet.MaxBundleLen {
 		bodies.Put((*[xet.MaxBundleLen]byte)(p.body[:xet.MaxBundleLen]))
+		p.body = nil
 	}
-	*p = packer{store: p.store, to: p.to}
+	*p = packer{store: p.store, to: p.to, most: p.most, body: p.body[:0]}
 	return err
 }

@@ -35,23 +35,24 @@ type Input struct {
 // Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
 // already read are reused, and the others are packed into bundles that the inputs share.
 func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]files.FileInfo, error) {
-	return s.put(ctx, to, inputs, (*fileWriter).readBody)
-}
-
-func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler) ([]files.FileInfo, error) {
 	var total int64
 	for _, in := range inputs {
 		if total += in.Size; in.Size < 0 || in.Size > upload.MaxFileSize {
 			return nil, invalid("a file may have at most %d bytes", upload.MaxFileSize)
 		}
 	}
+	return s.put(ctx, to, inputs, (*fileWriter).readBody, total)
+}
+
+// put is Put with any filler. No bundle gets more than total bytes, which bounds the memory.
+func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler, total int64) ([]files.FileInfo, error) {
 	err := memory.Use(ctx, PutMemory(total))
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Done(ctx, PutMemory(total))
 
-	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to}, guessed: -1}
+	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to, most: int(min(total, xet.MaxBundleDecoded))}, guessed: -1}
 	if total > smallBody && total <= xet.MaxBundleLen/2 {
 		// Left to itself the packer would take a whole bundle's buffer.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)

@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest"
 	. "granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
 )
@@ -182,6 +183,21 @@ func TestSeamsAreCutAsInOnePiece(t *testing.T) {
 		if f.Hash != fileHash(c.data) || !bytes.Equal(ReadRange(r, f, 0, size), c.data) {
 			t.Errorf("%s: joined %+v", name, f.FileInfo)
 		}
+	}
+}
+
+func TestJoinFitsInLittleMemory(t *testing.T) {
+	r := New(t)
+	ann, data := r.User("ann"), Noise(1, 40<<20)
+	sum, size := catalog.SHA256(sha256.Sum256(data)), int64(len(data))
+	parts := putParts(r, ann, sum, data, 300_000) // so that the seams fill several bundles
+	ctx, account := memory.Open(t.Context(), memory.NewBudget(2*(96<<20)), time.Minute)
+	defer account.Close()
+	memory.Identify(ctx, ann.User)
+	must.Do(r.Join(ctx, ann, parts, sum, size))
+	must.Do(r.Commit(ann, sum))
+	if f := Get(r, files.GetFile{Repo: ann.Repo, SHA256: sum}); f.Hash != fileHash(data) || !bytes.Equal(ReadRange(r, f, 0, size), data) {
+		t.Errorf("joined %+v", f.FileInfo)
 	}
 }
 

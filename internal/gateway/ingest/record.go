@@ -50,7 +50,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 }
 
 func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Recipe) error {
-	p := &packer{store: s, to: to}
+	p := &packer{store: s, to: to, most: xet.MaxBundleDecoded}
 	var list pendingTerms
 	e := encoders.Get()
 	defer encoders.Put(e)
