@@ -118,7 +118,7 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 		return r.receipts, err
 	}
 	// A bit that flipped in the buffer since its check would be in all three copies.
-	return r.receipts, in.table.Check(0, in.table.Chunks(), in.body())
+	return r.receipts, in.checkAgain()
 }
 
 func (r *race) reserve(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/parallel"
 )
 
 // incoming is a bundle on its way through the gateway. Three stages overlap on
@@ -137,6 +138,15 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	}
 	in.advance(at, table)
 	return nil
+}
+
+// checkAgain compares the whole body with its table. The client is waiting, so a few cores share the work.
+func (in *incoming) checkAgain() error {
+	const shares = 4
+	return parallel.For(context.Background(), shares, shares, func(_ context.Context, i int) error {
+		from, to := in.table.Chunks()*i/shares, in.table.Chunks()*(i+1)/shares
+		return in.table.Check(from, to, in.body()[in.table.Offset(from):in.table.Offset(to)])
+	})
 }
 
 // copyTo writes the body as it is checked, then the table.
