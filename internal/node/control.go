@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -45,6 +46,10 @@ type Control struct {
 
 // Run serves until ctx ends.
 func (f *Control) Run(ctx context.Context) error {
+	// The catalog is outside Go's heap, which is so small that the collector would run during every large
+	// command. These bytes make it run less often. They are never touched, and so take no memory.
+	ballast := make([]byte, f.Memory/128)
+	defer runtime.KeepAlive(ballast)
 	return f.run(ctx, "control", f.Memory, func() (service, error) { return f.guarded("control", f.Access, f.build) })
 }
 
