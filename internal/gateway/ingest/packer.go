@@ -57,8 +57,6 @@ func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []files.Term) {
 // A body that outgrows smallBody moves to a pooled buffer of the full size.
 const smallBody = 1 << 20
 
-var bodies pool.Of[[xet.MaxBundleLen]byte]
-
 // packer fills bundles with frames and stores each when it is full.
 type packer struct {
 	store *Store
@@ -67,6 +65,7 @@ type packer struct {
 
 	hash            *xet.Hash // of the open bundle, or nil if there is none
 	body            []byte
+	release         func() // set if body is pooled
 	chunks, decoded int
 	tree            xet.Tree
 }
@@ -81,7 +80,9 @@ func (p *packer) add(ctx context.Context, hash xet.Hash, frame []byte, size int)
 		p.hash = new(xet.Hash)
 	}
 	if len(p.body)+len(frame) > cap(p.body) && len(p.body) > smallBody {
-		p.body = append(bodies.Get()[:0], p.body...)
+		var pooled []byte
+		pooled, p.release = pool.Bytes(xet.MaxBundleLen)
+		p.body = append(pooled[:0], p.body...)
 	}
 	p.body = append(p.body, frame...)
 	p.chunks, p.decoded = p.chunks+1, p.decoded+size
@@ -96,8 +97,8 @@ func (p *packer) finish(ctx context.Context) error {
 	}
 	*p.hash = p.tree.BundleHash()
 	err := p.store.putPacked(ctx, p.to, *p.hash, p.body)
-	if cap(p.body) == xet.MaxBundleLen {
-		bodies.Put((*[xet.MaxBundleLen]byte)(p.body[:xet.MaxBundleLen]))
+	if p.release != nil {
+		p.release()
 		p.body = nil
 	}
 	*p = packer{store: p.store, to: p.to, most: p.most, body: p.body[:0]}

@@ -278,7 +278,7 @@ func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
 }
 
 func eachChunk(chunks []chunk, do func(*chunk)) {
-	workers := min(runtime.GOMAXPROCS(0), 4, len(chunks))
+	workers := min(runtime.GOMAXPROCS(0), 8, len(chunks))
 	var wg sync.WaitGroup
 	for first := range workers {
 		wg.Go(func() {
