@@ -47,11 +47,6 @@ nearly every job took new memory. One shared list of weak pointers took that pas
 **The SHA-256 of an LFS upload** took turns with reading. It now runs beside it, and joining the parts takes a fifth less time.
 Eight workers for compression, in place of four, made no difference that could be seen.
 
-**Forks.** A hit in another repository now describes that repository's head. For 2 GB in 16 files, with every header and 5% of the tensors
-changed, the client sent 281 MB, not 933. The change is about 87 MB. What is left is what the first files send before any of them
-meets a sampled chunk, so it should not grow with the number of files. To avoid it the hub would have to guess the source from
-the files' sizes, which every fine-tune of one model shares. That is not built.
-
 ## Tried and dropped
 
 | Option | Result |
@@ -71,25 +66,32 @@ the files' sizes, which every fine-tune of one model shares. That is not built.
 | Batching TLS records | 0.3 s | [It saved nothing](sending-bytes.md) for downloads |
 | Slower heartbeats and probes | 1 s here | They decide how soon a fault is noticed. Their cost follows time, not bytes: at 4 TB/h it would be 0.3 s a GB |
 
-## 2,000 small files
+## The floor
 
-The client makes seven commits in turn. Each waits about 75 ms for its manifest and 40 ms for the commit, 0.8 s of a push of 2.5 s with 500 MB.
-On the control nodes the largest item is Pebble's point lookups, in `RecordFiles` and `MakeCommit`. Nothing was changed for it.
+Seconds for each GB, from `perf record -g` of the second 2 GB push to a cluster on tmpfs. The floor keeps every pass that a promise
+needs, at its measured cost, and supposes that no page is ever allocated and no thread ever woken.
 
-## Beside the first release
-
-Three runs in turn on a quiet 32-core AMD EPYC, each with a new cluster on tmpfs. The median is given with its range.
-
-    bench stages --hosts 40 --host-bandwidth 31MB --pushes tensors --repeats 1 --size 2GB
-
-| | `7bc04b9` | With these changes |
+| Passes | Measured | Floor |
 |---|---|---|
-| First push: hub CPU, s for each GB | 21.6 (21.2-40.7) | 21.8 (21.6-21.9) |
-| First push over the yardstick | 1.43 (1.41-1.67) | 1.40 (1.39-1.41) |
-| 1 GB in 2,000 files over the yardstick | 1.39 (1.37-1.52) | 1.55 (1.52-1.62) |
-| 2 GB in 8 files by LFS: first push, s | 8.9 (8.6-9.2) | 9.0 (8.7-9.5) |
-| The same with 5% of the tensors changed | 6.9 (6.7-7.0) | 6.9 (6.9-7.2) |
+| SHA-256, chunk hashes, CRCs and folds | 1.3 | 1.3 |
+| Decoding, twice; once in the floor | 0.5 | 0.25 |
+| Coding and sealing 30 shards | 0.95 | 0.95 |
+| Sockets: one read, three sends, three reads, and the shards' sends | 1.7 | 1.7 |
+| Three staged files, written and deleted; overwritten in the floor, at the cache's 0.3 each | 2.1 | 0.9 |
+| Reading one back | 0.65 | 0.25 |
+| The cache, the other gateway and the kept copy; one write in the floor | 1.5 | 0.3 |
+| Control nodes; in the floor, their idle cost at 4 TB/h | 0.7 | 0.3 |
+| Scheduling and small calls | 1.7 | 0 |
+| **Together** | **11.1** | **5.95** |
 
-So nothing has gained on the release, and small files are slower. The second column also has everything else that was added since, such as
-the end-to-end checks. A new cluster has no buffers to reuse, so this does not show the first change. It also costs twice what a third push did
-above, probably because all its memory is new. That was not profiled, nor was the LFS push, whose second row took 3 s on the busy machine.
+So the goal of 6 is the floor itself without TLS between nodes, and lies below the floor of 7.7 with it.
+
+The first push to a new cluster cost 14.2 in the same profile. The difference is new memory: placement buffers, upload buffers and cache slots.
+On an idle virtual machine both figures are much higher, 25 for a new cluster. The stock client's LFS push also takes twice as long
+there as on the busy one, which suggests that waking an idle processor is what costs. That was not profiled.
+
+| Considered | Would save | Against |
+|---|---|---|
+| Overwriting deleted staged files | 0.8 | A file that was ever sent or read may still be in use, which leaves half of them. A bundle waits for its slowest copy, so no push gets quicker |
+| Placing from a mapping of the staged file | 0.5, or 1.5 in a new cluster | A bad sector would end the stager with a signal |
+| Hashing a file as its bundle arrives, to decode once | 0.25 | A bundle does not say where its files begin |
