@@ -68,7 +68,7 @@ Eight workers for compression, in place of four, made no difference that could b
 
 ## The floor
 
-Seconds for each GB, from `perf record -g` of the second 2 GB push to a cluster on tmpfs. The floor keeps every pass that a promise
+Seconds for each GB uploaded, from `perf record -g` of the second 2 GB push to a cluster on tmpfs. The floor keeps every pass that a promise
 needs, at its measured cost, and supposes that no page is ever allocated and no thread ever woken.
 
 | Passes | Measured | Floor |

@@ -5,9 +5,10 @@ Python threads, one part after another. Against a hub that drops the bytes, the 
 
 ## Joining
 
-Completion read all the parts back, to cut, hash and SHA-256 them again, while the client waited: about 0.45 s for 250 MB.
+Completion read all the parts back, to cut, hash and SHA-256 them again, while the client waited: about 0.45 s for 250 MB on a busy machine.
 Now it takes the parts' chunks as they are and cuts only the seams. A gateway that has had every part in order also has the file's
 SHA-256 already. That is only a cache, tied to the parts' own sums, so parts may still go to any gateway. Joining takes 0.03 s.
+With five files at once, whole pushes gained no more than their spread, since the client's other threads had used that time.
 
 In a long run of one repeated byte the cuts never meet again, so such a run is read whole.
 

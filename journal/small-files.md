@@ -10,6 +10,8 @@ the hub adds to those is paid seven times. The push had gone from 1.39 times the
 | The wait for placement took its 2% at each commit, about 25 ms, in which no bundle can be placed | 0.17 | A wait of under 150 ms is skipped |
 | A control node's heap is 10 MB, so the collector ran 31 times in the push | a quarter of the control nodes' processor time | A ballast |
 
+The seconds are from a busy machine. On a quiet one the ratio fell to 1.43, which has not caught up with the release.
+
 Prepared commits were not a cause, since they start at 64 MiB. Nor were top-ups, which take 1 ms beside the SHA-256 check.
 
 ## What is left
