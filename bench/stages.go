@@ -21,10 +21,10 @@ import (
 // stagesCmd pushes with the stock client, and says where the hub's share of the time went.
 type stagesCmd struct {
 	Data    dataFlags     `embed:""`
-	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change, with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
+	Pushes  []string      `default:"tensors,tensors+empty,rows,layout,tensors+empty+cold" help:"The pushes after the first: each a kind of change (a fork goes to a new repository), with +empty to empty the client's cache +cold the gateways', +paused-hosts to keep placement out of it, and +kill-leader, +kill-stager or +kill-gateway (the other one) to kill a node during it."`
 	KillAt  time.Duration `default:"1500ms" help:"How long into a push a node is killed."`
 	Repeats int           `default:"3" help:"Checkpoints to take through those pushes."`
-	LFS     bool          `help:"Upload without Xet. The yardstick cannot, so it still gets Xet."`
+	LFS     bool          `help:"Upload without Xet."`
 	Alone   bool          `help:"Leave the yardstick out."`
 	Machine machineFlags  `embed:""`
 	Target  targetFlags   `embed:""`
@@ -71,6 +71,10 @@ var stageSeries = []struct {
 	{"sha256_s", `granary_manifest_stage_seconds_sum{stage="sha256"}`, 1},
 	{"record_s", `granary_manifest_stage_seconds_sum{stage="record"}`, 1},
 	{"placement_s", `granary_manifest_stage_seconds_sum{stage="placement"}`, 1},
+	{"bundle_requests_s", `granary_gateway_request_seconds_sum{route="POST /api/xet/{era}/v1/xorbs/{prefix}/{hash}",status="200"}`, 1},
+	{"commit_s", `granary_gateway_request_seconds_sum{route="POST /api/models/{owner}/{name}/commit/{rev...}",status="200"}`, 1},
+	{"lfs_put_s", `granary_gateway_request_seconds_sum{route="PUT /api/lfs/upload",status="200"}`, 1},
+	{"lfs_join_s", `granary_gateway_request_seconds_sum{route="POST /api/lfs/upload",status="200"}`, 1},
 	{"hashed_ahead_gb", `granary_sha256_bytes_total{when="ahead"}`, 1e-9},
 	{"hashed_after_gb", `granary_sha256_bytes_total{when="after"}`, 1e-9},
 	{"received_gb", receivedSeries, 1e-9},
@@ -97,10 +101,16 @@ func (c *stagesCmd) Run(ctx context.Context, out *figures) error {
 				out.set(name+"_x", s.median(name)/s.median(y))
 			}
 			for _, part := range stageSeries {
-				fmt.Printf(" %s=%.3g", part.name, s.median(name+part.name))
+				if value := s.median(name + part.name); value != 0 {
+					fmt.Printf(" %s=%.3g", part.name, value)
+				}
 			}
 			fmt.Printf(" received_per_changed=%.3g", s.median(name+"sent"))
-			fmt.Printf(" host_read_gb=%.3g gateway_cpu_s=%.3g hub_cpu_s=%.3g\n", s.median(name+"hosts"), s.median(name+"gateway"), s.median(name+"cpu"))
+			fmt.Printf(" host_read_gb=%.3g", s.median(name+"hosts"))
+			for _, role := range hubRoles {
+				fmt.Printf(" %s_cpu_s=%.3g", role, s.median(name+role))
+			}
+			fmt.Printf(" hub_cpu_s=%.3g\n", s.median(name+"cpu"))
 			out.set(name+"_s", s.median(name))
 		}
 		hub.peakMemory(out)
@@ -128,13 +138,18 @@ func (c *stagesCmd) chain(ctx context.Context, rng *rand.Rand, s *samples, hub, 
 	onYardstick, onHub := yardstick.researcher(repo), hub.researcher(repo)
 	if c.LFS {
 		onHub.client.Env = []string{"HF_HUB_DISABLE_XET=1"}
+		onYardstick.client.Env = onHub.client.Env
 	}
 	for _, name := range append([]string{"first"}, c.Pushes...) {
 		change, _, _ := strings.Cut(name, "+")
-		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything}, checkpoint.Change(change)) {
+		if !slices.Contains([]checkpoint.Change{"first", checkpoint.Tensors, checkpoint.Rows, checkpoint.Layout, checkpoint.Everything, checkpoint.Fork}, checkpoint.Change(change)) {
 			return fmt.Errorf("unknown change %q", change)
 		} else if change != "first" {
 			err = f.change(checkpoint.Change(change))
+		}
+		if checkpoint.Change(change) == checkpoint.Fork {
+			onHub.repo = hub.repo()
+			onYardstick.repo = onHub.repo
 		}
 		if strings.Contains(name, "+empty") {
 			err = errors.Join(err, onYardstick.forget(), onHub.forget())
@@ -211,7 +226,9 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 	}
 	s.add(name+"sent", (after[receivedSeries]-before[receivedSeries])/float64(max(f.Changed, 1)))
 	s.add(name+"hosts", gb(spent.hostOut))
-	s.add(name+"gateway", spent.cpu["gateway"])
+	for _, role := range hubRoles {
+		s.add(name+role, spent.cpu[role])
+	}
 	s.add(name+"cpu", spent.hubCPU())
 	return err
 }
@@ -232,9 +249,10 @@ func (t *target) gatewayCounters(ctx context.Context) (map[string]float64, error
 			continue // it has been killed
 		}
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
-			series, text, _ := strings.Cut(lines.Text(), " ")
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				sums[series] += value
+			line := lines.Text()
+			space := strings.LastIndexByte(line, ' ') // a label may have spaces too
+			if value, err := strconv.ParseFloat(line[space+1:], 64); err == nil && space > 0 {
+				sums[line[:space]] += value
 			}
 		}
 		resp.Body.Close()
