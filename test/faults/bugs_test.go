@@ -55,7 +55,7 @@ var plantedBugs = []struct {
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
-		{"moving := c.rev() != at.ID.String(); {", "moving := false; {"}}},
+		{"moving := c.rev() != c.idOf(at); {", "moving := false; {"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
 		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
