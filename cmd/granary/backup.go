@@ -45,7 +45,7 @@ type controlRestore struct {
 }
 
 func (c *controlRestore) Run(ctx context.Context) error {
-	secret, _, err := c.Open()
+	key, _, err := c.Read()
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (c *controlRestore) Run(ctx context.Context) error {
 	if err := checkRestoreDir(c.Dir); err != nil {
 		return err
 	}
-	restore := backup.Restore{Dir: c.Dir, Secret: secret, ID: c.Backup,
+	restore := backup.Restore{Dir: c.Dir, Secret: key.Root(), Keys: key.Backups, ID: c.Backup,
 		Progress: func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }}
 	for _, text := range c.Hosts {
 		host, err := node.ParsePeer("host", text)

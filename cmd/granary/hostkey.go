@@ -24,14 +24,14 @@ type hostKey struct {
 }
 
 func (c *hostKey) Run(ctx context.Context) error {
-	secret, controls, err := c.Open()
+	key, controls, err := c.Read()
 	for _, name := range c.Names {
 		err = errors.Join(err, node.CheckName("host", name))
 	}
 	if err != nil {
 		return err
 	}
-	leader := remote.New(rpc.NewClient(secret, "operator"), controls)
+	leader := remote.New(rpc.NewClient(key.Root(), "operator"), controls)
 	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	known, err := remote.Read(asking, leader, storage.ListNodes{})
@@ -43,7 +43,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 	}
 	for _, name := range c.Names {
 		added := slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == name })
-		if err := c.issue(ctx, secret, leader, name, added); err != nil {
+		if err := c.issue(ctx, key, leader, name, added); err != nil {
 			return err
 		}
 	}
@@ -52,7 +52,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 
 // issue writes one key, and then tells the leader, if there is one. In that order, no failure can leave a host
 // with its old key refused and no new one.
-func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.Client, name string, added bool) error {
+func (c *hostKey) issue(ctx context.Context, key node.Key, leader *remote.Client, name string, added bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	raise := storage.RaiseHostKeys{Name: name}
@@ -70,7 +70,7 @@ func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.C
 		return fmt.Errorf("replacing the key of %s: %w", name, leader.Version().Allows(catalog.V2))
 	}
 	path := filepath.Join(c.Out, name+".key")
-	err := writeKey(path, node.LaterHostKey(secret, name, raise.To.Issued))
+	err := writeKey(path, key.For(name, raise.To.Issued))
 	if c.Revoke {
 		raise.To.Least = raise.To.Issued
 	}
@@ -78,7 +78,7 @@ func (c *hostKey) issue(ctx context.Context, secret rpc.Secret, leader *remote.C
 		_, err = remote.Do(ctx, leader, raise)
 	}
 	if added && !c.Revoke {
-		return confirm(err, "Wrote %s. The earlier key is refused once %s has been restarted with this one.", path, name)
+		return confirm(err, "Wrote %s. The earlier key is refused once %s has this one.", path, name)
 	}
 	return confirm(err, "Wrote %s", path)
 }

@@ -15,11 +15,13 @@ import (
 )
 
 func init() {
-	addCommand(deploying, "key", "Write the key files of stagers and gateways.", &keyCmd{})
+	addCommand(deploying, "key", "Write the key files of stagers and gateways, and rotate the cluster's key.", &keyCmd{})
 }
 
 type keyCmd struct {
-	Issue keyIssue `cmd:"" help:"Write NAME.key for each stager or gateway. It opens only what that role needs."`
+	Issue  keyIssue  `cmd:"" help:"Write NAME.key for each stager or gateway. It opens only what that role needs."`
+	Rotate keyRotate `cmd:"" help:"Take one of the three steps that replace the cluster's key, and write every node's key file."`
+	Check  keyCheck  `cmd:"" help:"Ask every node whether its key file follows from the cluster's, and give the next step of a rotation."`
 }
 
 type keyIssue struct {
@@ -29,7 +31,7 @@ type keyIssue struct {
 }
 
 func (c *keyIssue) Run(ctx context.Context) error {
-	secret, controls, err := c.Open()
+	key, controls, err := c.Read()
 	for _, name := range c.Names {
 		if node.CheckName("stager", name) != nil && node.CheckName("gateway", name) != nil {
 			err = errors.Join(err, fmt.Errorf("%q is no name of a stager or gateway: a control node takes the cluster's key, and a host one from `granary host key`", name))
@@ -38,12 +40,13 @@ func (c *keyIssue) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := checkUpgraded(ctx, remote.New(rpc.NewClient(secret, "operator"), controls)); err != nil {
+	if err := checkUpgraded(ctx, remote.New(rpc.NewClient(key.Root(), "operator"), controls)); err != nil {
 		return err
 	}
+	key.Controls = controls.String()
 	for _, name := range c.Names {
 		path := filepath.Join(c.Out, name+".key")
-		if err := confirm(writeKey(path, node.MemberKey(secret, controls, name)), "Wrote %s", path); err != nil {
+		if err := confirm(writeKey(path, key.For(name, 0)), "Wrote %s", path); err != nil {
 			return err
 		}
 	}

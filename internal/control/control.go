@@ -32,7 +32,9 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 type Config struct {
 	Raft   consensus.Config // Machine and AfterRollCall are filled in
 	Upkeep upkeep.Settings
-	Secret rpc.Secret // seals backups
+	// BackupKeys and Rotating follow the key file.
+	BackupKeys backup.Keys
+	Rotating   func() bool
 }
 
 // Node is one control node.
@@ -56,10 +58,10 @@ func Open(cfg Config) (*Node, error) {
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
 	n := &Node{Raft: raft, client: client, turns: newTurns(), controls: cfg.Raft.Peers}
-	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
+	n.backups = backup.NewWriter(backup.Config{Keys: cfg.BackupKeys, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Settings: cfg.Upkeep})
+		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Rotating: cfg.Rotating, Settings: cfg.Upkeep})
 	return n, nil
 }
 

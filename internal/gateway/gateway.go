@@ -46,7 +46,7 @@ const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"
 type Config struct {
 	Self          storage.Node // Name, Role and URL
 	Dir           string
-	Secret        rpc.Signing
+	Secret        *rpc.Signing
 	Cluster       *remote.Client
 	AnonymousRead bool
 	CacheSize     int64

@@ -16,6 +16,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/control"
+	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
@@ -50,11 +51,11 @@ func (f *Control) Run(ctx context.Context) error {
 	// command. These bytes make it run less often. They are never touched, and so take no memory.
 	ballast := make([]byte, f.Memory/128)
 	defer runtime.KeepAlive(ballast)
-	return f.run(ctx, "control", f.Memory, func() (service, error) { return f.guarded("control", f.Access, f.build) })
+	return f.run(ctx, "control", f.Key, f.Memory, func(keys *Keyring) (service, error) { return f.guarded("control", keys, f.build) })
 }
 
-func (f *Control) build() (service, error) {
-	secret, controls, err := f.Open()
+func (f *Control) build(keys *Keyring) (service, error) {
+	controls, err := f.controls(keys.Key())
 	if err != nil {
 		return service{}, err
 	}
@@ -64,9 +65,10 @@ func (f *Control) build() (service, error) {
 	marker := filepath.Join(f.Dir, BootstrapFile)
 	_, noMarker := os.Stat(marker)
 	n, err := control.Open(control.Config{
-		Secret: secret,
+		BackupKeys: func() []backup.Key { return keys.Key().Backups() },
+		Rotating:   func() bool { return keys.Key().Rotating() },
 		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
-			RPC: rpc.NewClient(secret, f.Name), CacheSize: int64(f.Memory) / 4},
+			RPC: &keys.Client, CacheSize: int64(f.Memory) / 4},
 		Upkeep: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
 			StagerLostAfter: f.StagerLostAfter, AuditEvery: f.AuditEvery, RepairBandwidth: int64(f.RepairBandwidth)},
 	})
@@ -87,7 +89,7 @@ func (f *Control) build() (service, error) {
 		}
 		return nil
 	}
-	return service{id: secret.Identity(f.Name), routes: f.simulated(n.Routes(), nil), work: work, ready: ready}, nil
+	return service{routes: f.simulated(n.Routes(), nil), work: work, ready: ready}, nil
 }
 
 // AdminToken returns a new token of Admin, and makes that account in a new cluster.

@@ -11,7 +11,6 @@ import (
 
 	"granary/internal/clock"
 	"granary/internal/piece"
-	"granary/internal/rpc"
 )
 
 // contents names what each role keeps in its folder. A folder of the first release has no stamp, so this is the
@@ -19,12 +18,8 @@ import (
 var contents = map[string]string{"control": "db", "gateway": "pages-v1", "stager": "pieces-v1", "host": "pieces-v1"}
 
 // folder returns the node's folder, unless it is another's.
-func (c Common) folder(role string, id rpc.Identity) (piece.Folder, error) {
-	cluster, err := id.Cluster()
-	if err != nil {
-		return piece.Folder{}, err
-	}
-	folder := piece.NewFolder(c.Dir, piece.Owner{Cluster: cluster, Node: c.Name})
+func (c Common) folder(role string, keys *Keyring) (piece.Folder, error) {
+	folder := piece.NewFolder(c.Dir, piece.Owner{Cluster: keys.cluster, Node: c.Name})
 	if disk, err := folder.Disk(); disk != 0 || err != nil || c.holds(contents[role]) {
 		return folder, err
 	}
@@ -46,19 +41,15 @@ func (c Common) holds(name string) bool {
 //
 // An empty folder is stamped at once. One of the first release is stamped when the
 // node is ready, which shows that the cluster has accepted what is in it.
-func (c Common) guarded(role string, access Access, build func() (service, error)) (service, error) {
-	key, err := access.OpenAs(c.Name)
-	if err != nil {
-		return service{}, err
-	}
-	folder, err := c.folder(role, key.ID)
+func (c Common) guarded(role string, keys *Keyring, build func(*Keyring) (service, error)) (service, error) {
+	folder, err := c.folder(role, keys)
 	if err == nil && !c.holds(contents[role]) {
 		_, err = folder.Stamp()
 	}
 	if err != nil {
 		return service{}, err
 	}
-	s, err := build()
+	s, err := build(keys)
 	work, ready := s.work, s.ready
 	s.work = func(ctx context.Context) error {
 		go watchFolder(ctx, folder, ready)

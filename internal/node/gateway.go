@@ -43,11 +43,11 @@ func (f *Gateway) Run(ctx context.Context) error {
 		return fmt.Errorf("--memory must be at least %dMiB", MinGatewayMemory>>20)
 	}
 	_, _, heap := gateway.SplitMemory(int64(f.Memory), int64(f.CacheSize))
-	return f.run(ctx, "gateway", Size(heap), func() (service, error) { return f.guarded("gateway", f.Access, f.build) })
+	return f.run(ctx, "gateway", f.Key, Size(heap), func(keys *Keyring) (service, error) { return f.guarded("gateway", keys, f.build) })
 }
 
-func (f *Gateway) build() (service, error) {
-	m, err := f.link(f.Common, storage.Gateway)
+func (f *Gateway) build(keys *Keyring) (service, error) {
+	m, err := f.link(f.Common, storage.Gateway, keys)
 	if err != nil {
 		return service{}, err
 	}
@@ -58,7 +58,7 @@ func (f *Gateway) build() (service, error) {
 			return service{}, err
 		}
 	}
-	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.key.Signing, Cluster: m.client,
+	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: &keys.Signing, Cluster: m.client,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
 		TrustedProxies: f.TrustedProxy})
 	if err != nil {

@@ -19,12 +19,8 @@ type Host struct {
 
 // Run serves until ctx ends.
 func (f *Host) Run(ctx context.Context) error {
-	return f.run(ctx, "host", hostMemory, func() (service, error) {
-		id, err := readIdentity(f.Key, f.Name)
-		if err != nil {
-			return service{}, err
-		}
-		folder, err := f.folder("host", id)
+	return f.run(ctx, "host", f.Key, hostMemory, func(keys *Keyring) (service, error) {
+		folder, err := f.folder("host", keys)
 		if err != nil {
 			return service{}, err
 		}
@@ -38,6 +34,6 @@ func (f *Host) Run(ctx context.Context) error {
 			_, err := h.Health()
 			return err
 		}
-		return service{id: id, routes: f.simulated(mux, h.StoredBytes), ready: ready}, nil
+		return service{routes: f.simulated(mux, h.StoredBytes), ready: ready}, nil
 	})
 }

@@ -1,11 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"syscall"
 
+	"granary/internal/control/backup"
 	"granary/internal/rpc"
 )
 
@@ -14,35 +20,86 @@ const keyVersion = 1
 // Key is the content of a key file. The cluster's key holds the secret. Any other
 // node's holds only that node's identity, so a host's is safe on a rented machine.
 type Key struct {
-	Version  int           `json:"version"`
-	Secret   []byte        `json:"secret,omitempty"`
-	Controls string        `json:"controls,omitempty"` // the default of --controls
-	Host     *rpc.Identity `json:"host,omitempty"`
-	Member   *rpc.Identity `json:"member,omitempty"`  // a stager's or gateway's
-	Signing  *rpc.Signing  `json:"signing,omitempty"` // a gateway's
+	Version  int    `json:"version"`
+	Controls string `json:"controls,omitempty"` // the default of --controls
+
+	// The node calls and signs with these. During a rotation it also accepts Next or Previous: see rotate.go.
+	Credentials
+	Next     *Credentials `json:"next,omitempty"`
+	Previous *Credentials `json:"previous,omitempty"`
+
+	// These two come from the cluster's first secret, and are written out once that is to be replaced.
+	Cluster string `json:"cluster,omitempty"` // the name in the folders' stamps
+	Seed    []byte `json:"seed,omitempty"`    // see rpc.Signing; a gateway's own file always has it
+
+	// BackupKeys are what the cluster's key keeps of its retired secrets.
+	BackupKeys []backup.Key `json:"backup_keys,omitempty"`
+}
+
+// Credentials are what one of the cluster's secrets gives to the holder of a key file.
+type Credentials struct {
+	Secret  []byte          `json:"secret,omitempty"`
+	Host    *rpc.Identity   `json:"host,omitempty"`
+	Member  *rpc.Identity   `json:"member,omitempty"`  // a stager's or gateway's
+	Signing *rpc.SigningKey `json:"signing,omitempty"` // a gateway's
+}
+
+// all lists the credentials, starting with those in use.
+func (k Key) all() []Credentials {
+	if other := cmp.Or(k.Next, k.Previous); other != nil {
+		return []Credentials{k.Credentials, *other}
+	}
+	return []Credentials{k.Credentials}
 }
 
 // ClusterKey is the key for control nodes and operators.
 func ClusterKey(secret rpc.Secret, controls Peers) Key {
-	return Key{Version: keyVersion, Secret: secret[:], Controls: controls.String()}
+	return Key{Version: keyVersion, Credentials: Credentials{Secret: secret[:]}, Controls: controls.String()}
 }
 
-// MemberKey is the key for one stager or gateway.
-func MemberKey(secret rpc.Secret, controls Peers, name string) Key {
-	key := Key{Version: keyVersion, Controls: controls.String(), Member: new(secret.Member(name))}
-	if rpc.RoleOf(name) == rpc.Gateway {
-		key.Signing = new(secret.Signing())
+// Root is the secret in the cluster's key.
+func (c Credentials) Root() rpc.Secret { return rpc.Secret(c.Secret) }
+
+func (c Credentials) hasRoot() bool { return len(c.Secret) == len(rpc.Secret{}) }
+
+// For derives the key of a stager, gateway or host from the cluster's. Only a host's has a serial.
+// Every release can call a host whose serial is zero.
+func (k Key) For(name string, serial uint64) Key {
+	role := rpc.RoleOf(name)
+	derive := func(c *Credentials) *Credentials {
+		switch {
+		case c == nil:
+			return nil
+		case role == rpc.Host:
+			return &Credentials{Host: new(c.Root().Reissue(name, serial))}
+		case role == rpc.Gateway:
+			return &Credentials{Member: new(c.Root().Member(name)), Signing: new(c.Root().SigningKey())}
+		}
+		return &Credentials{Member: new(c.Root().Member(name))}
 	}
-	return key
+	own := Key{Version: keyVersion, Cluster: k.Cluster, Credentials: *derive(&k.Credentials), Next: derive(k.Next), Previous: derive(k.Previous)}
+	if role != rpc.Host {
+		own.Controls = k.Controls
+	}
+	if role == rpc.Gateway {
+		own.Seed = k.seed()
+	}
+	return own
 }
 
-// HostKey is the first key for one host, which every release can call.
-func HostKey(secret rpc.Secret, name string) Key { return LaterHostKey(secret, name, 0) }
+func (k Key) seed() []byte {
+	if k.Seed == nil && k.hasRoot() {
+		return k.Root().Signing().Seed[:]
+	}
+	return k.Seed
+}
 
-// LaterHostKey is the host's key with the given serial.
-func LaterHostKey(secret rpc.Secret, name string, serial uint64) Key {
-	id := secret.Reissue(name, serial)
-	return Key{Version: keyVersion, Host: &id}
+// Backups lists the keys that open the cluster's backups, starting with the one that seals them.
+func (k Key) Backups() (keys []backup.Key) {
+	for _, c := range k.all() {
+		keys = append(keys, backup.KeyOf(c.Root()))
+	}
+	return append(keys, k.BackupKeys...)
 }
 
 // Access holds the flags that open the cluster to a node or an operator.
@@ -51,17 +108,27 @@ type Access struct {
 	Controls Peers  `placeholder:"NAME=ADDR,..." help:"The control nodes (default: those in the key file)."`
 }
 
-// Open reads the cluster's key file.
-func (a Access) Open() (secret rpc.Secret, controls Peers, err error) {
-	key, err := readKey(a.Key)
-	if err != nil {
-		return secret, nil, err
+// Read reads the cluster's key.
+func (a Access) Read() (key Key, controls Peers, err error) {
+	if key, err = readKey(a.Key); err != nil {
+		return key, nil, err
 	}
-	if len(key.Secret) != len(secret) {
-		return secret, nil, fmt.Errorf("%s is not the cluster's key, which `granary init` writes", a.Key)
+	if slices.ContainsFunc(key.all(), func(c Credentials) bool { return !c.hasRoot() }) {
+		return key, nil, notTheClusters(a.Key)
 	}
 	controls, err = a.controls(key)
-	return rpc.Secret(key.Secret), controls, err
+	return key, controls, err
+}
+
+// Open reads the secret with which a holder of the cluster's key calls nodes.
+func (a Access) Open() (secret rpc.Secret, controls Peers, err error) {
+	key, controls, err := a.Read()
+	copy(secret[:], key.Secret)
+	return secret, controls, err
+}
+
+func notTheClusters(path string) error {
+	return fmt.Errorf("%s is not the cluster's key, which `granary init` writes", path)
 }
 
 func (a Access) controls(key Key) (controls Peers, err error) {
@@ -69,52 +136,6 @@ func (a Access) controls(key Key) (controls Peers, err error) {
 		err = controls.UnmarshalText([]byte(key.Controls))
 	}
 	return controls, err
-}
-
-// Credentials is what a key file gives to a node that calls others.
-type Credentials struct {
-	ID       rpc.Identity
-	Client   *rpc.Client
-	Signing  rpc.Signing // for a gateway
-	Controls Peers
-}
-
-// OpenAs reads the named node's own key file, or the cluster's.
-func (a Access) OpenAs(name string) (c Credentials, err error) {
-	key, err := readKey(a.Key)
-	if err != nil {
-		return c, err
-	}
-	if c.Controls, err = a.controls(key); key.Host == nil && err != nil {
-		return c, err
-	}
-	switch id, role := key.Member, rpc.RoleOf(name); {
-	case len(key.Secret) == len(rpc.Secret{}):
-		secret := rpc.Secret(key.Secret)
-		c.ID, c.Client, c.Signing = secret.Identity(name), rpc.NewClient(secret, name), secret.Signing()
-		return c, nil
-	case role == rpc.Control:
-		return c, fmt.Errorf("%s is not the cluster's key, which `granary init` writes", a.Key)
-	case id == nil || id.Name != name || len(id.Key) != 32 || role == rpc.Gateway && (key.Signing == nil || len(key.Signing.Secret) != 32):
-		return c, fmt.Errorf("%s is not the key of %s: write that with `granary key issue %[2]s`", a.Key, name)
-	case role == rpc.Gateway:
-		c.Signing = *key.Signing
-	}
-	c.ID = *key.Member
-	c.Client, err = c.ID.Client()
-	return c, err
-}
-
-// readIdentity refuses the cluster's key, which must never be on a host.
-func readIdentity(path, name string) (rpc.Identity, error) {
-	key, err := readKey(path)
-	if err != nil {
-		return rpc.Identity{}, err
-	}
-	if key.Host == nil || key.Host.Name != name || len(key.Host.Key) != 32 || key.Host.Token == "" {
-		return rpc.Identity{}, fmt.Errorf("%s is not the key of %s: write that with `granary host key %[2]s`", path, name)
-	}
-	return *key.Host, nil
 }
 
 func readKey(path string) (key Key, err error) {
@@ -126,6 +147,32 @@ func readKey(path string) (key Key, err error) {
 		return key, fmt.Errorf("%s is not a key file of format %d", path, keyVersion)
 	}
 	return key, nil
+}
+
+// Replace writes the key in place of the file at path, so that a crash leaves one or the other.
+// The file keeps its owner and its mode, by which a node that is running reads it.
+func (k Key) Replace(path string) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	f, err := os.CreateTemp(dir.Name(), ".key-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if old, missing := os.Stat(path); missing == nil {
+		owner := old.Sys().(*syscall.Stat_t)
+		err = errors.Join(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode()))
+	}
+	if err := errors.Join(err, json.NewEncoder(f).Encode(k), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
 }
 
 var namePattern = regexp.MustCompile(`^(control|stager|gateway|host)-[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?$`)

@@ -62,13 +62,12 @@ func (c Common) simulated(routes http.Handler, stored func() int64) http.Handler
 
 // member is a stager's or gateway's link to the cluster.
 type member struct {
-	key    Credentials
 	client *remote.Client
 	self   storage.Node
 }
 
-func (m Member) link(c Common, role storage.Role) (member, error) {
-	key, err := m.OpenAs(c.Name)
+func (m Member) link(c Common, role storage.Role, keys *Keyring) (member, error) {
+	controls, err := m.controls(keys.Key())
 	if err != nil {
 		return member{}, err
 	}
@@ -81,8 +80,8 @@ func (m Member) link(c Common, role storage.Role) (member, error) {
 	if err != nil {
 		return member{}, fmt.Errorf("--advertise: %w", err)
 	}
-	client := remote.New(key.Client, key.Controls)
-	return member{key, client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
+	client := remote.New(&keys.Client, controls)
+	return member{client, storage.Node{Name: c.Name, Role: role, URL: url}}, nil
 }
 
 // Refresh makes a stager or gateway fetch the roster now. It fails until that node has joined.
@@ -99,7 +98,7 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 		}
 		return none, m.client.Refresh(ctx)
 	})
-	return service{id: m.key.ID, routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
+	return service{routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
 		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
 		return work(ctx)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -55,18 +56,18 @@ func TestEachKeyFitsOnlyItsHolder(t *testing.T) {
 		return path
 	}
 	secret, controls := rpc.NewSecret(), Peers{{Name: "control-0", URL: "https://a:1"}}
-	cluster, host := write(ClusterKey(secret, controls)), write(HostKey(secret, "host-1"))
+	cluster, host := write(ClusterKey(secret, controls)), write(ClusterKey(secret, controls).For("host-1", 0))
 
 	if got, peers, err := (Access{Key: cluster}).Open(); got != secret || peers.String() != controls.String() || err != nil {
 		t.Errorf("the cluster's key gave %v, %v", peers, err)
 	}
-	if id, err := readIdentity(host, "host-1"); id.Token != secret.Identity("host-1").Token || err != nil {
+	if keys, err := OpenKeyring(host, "host-1"); err != nil || keys.Key().Host.Token != secret.Identity("host-1").Token {
 		t.Errorf("a host's own key: %v", err)
 	}
 	_, _, hostAsCluster := Access{Key: host}.Open()
-	_, clusterOnHost := readIdentity(cluster, "host-1")
-	_, otherHost := readIdentity(host, "host-2")
-	_, _, laterFormat := Access{Key: write(Key{Version: keyVersion + 1, Secret: secret[:]})}.Open()
+	_, clusterOnHost := OpenKeyring(cluster, "host-1")
+	_, otherHost := OpenKeyring(host, "host-2")
+	_, _, laterFormat := Access{Key: write(Key{Version: keyVersion + 1, Credentials: Credentials{Secret: secret[:]}})}.Open()
 	for i, err := range []error{hostAsCluster, clusterOnHost, otherHost, laterFormat, CheckName("host", "control-0"), CheckName("host", "host-é")} {
 		if err == nil {
 			t.Errorf("case %d was accepted", i)
@@ -79,7 +80,7 @@ func TestGatewayRefusesPlainHTTPUnlessTold(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	os.WriteFile(path, key, 0o600)
 	f := Gateway{Common: Common{Name: "gateway-0", Listen: "127.0.0.1:1"}, Member: Member{Access: Access{Key: path}}, PublicListen: ":443"}
-	if _, err := f.build(); err == nil || !strings.Contains(err.Error(), "--tls-cert") {
+	if _, err := f.build(must.Get(OpenKeyring(path, f.Name))); err == nil || !strings.Contains(err.Error(), "--tls-cert") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -25,7 +25,6 @@ import (
 	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/memory"
 	"granary/internal/linux"
-	"granary/internal/rpc"
 )
 
 // closeTime is how long calls from other nodes may go on once a node stops.
@@ -34,7 +33,6 @@ const closeTime = 2 * time.Second
 
 // service is the routes and the background work of one role.
 type service struct {
-	id     rpc.Identity
 	routes http.Handler                // for other nodes
 	work   func(context.Context) error // in the background, until the node stops; may be nil
 	ready  func(context.Context) error // nil if listening is enough
@@ -88,7 +86,7 @@ func (p *public) stop(srv *http.Server) {
 }
 
 // run builds a role on the locked folder, and serves it until ctx ends.
-func (c Common) run(ctx context.Context, role string, heap Size, build func() (service, error)) error {
+func (c Common) run(ctx context.Context, role, keyFile string, heap Size, build func(*Keyring) (service, error)) error {
 	if err := cmp.Or(linux.Require(), CheckName(role, c.Name)); err != nil {
 		return err
 	}
@@ -100,27 +98,32 @@ func (c Common) run(ctx context.Context, role string, heap Size, build func() (s
 		return err
 	}
 	defer release()
-	s, err := build()
+	keys, err := OpenKeyring(keyFile, c.Name)
 	if err != nil {
 		return err
 	}
-	return c.serve(ctx, s)
+	s, err := build(keys)
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, s, keys)
 }
 
 // serve stops in the order that fails no client: it lets clients finish while
 // everything else still works, then ends the background work, in which a leader
 // hands over, and only then stops answering other nodes.
-func (c Common) serve(ctx context.Context, s service) error {
+func (c Common) serve(ctx context.Context, s service, keys *Keyring) error {
 	group, working := errgroup.WithContext(context.WithoutCancel(ctx))
 	working, stopWork := context.WithCancel(working)
 	defer stopWork()
+	go keys.Follow(working)
 
 	var nodeTLS *tls.Config
 	scheme, addr := splitListen(c.Listen)
 	if scheme == "https" {
-		nodeTLS = s.id.TLS()
+		nodeTLS = keys.Gate.TLS()
 	}
-	nodes, err := listen(addr, s.id.Guard(s.routes), nodeTLS)
+	nodes, err := listen(addr, keys.guard(s.routes), nodeTLS)
 	if err != nil {
 		return err
 	}

@@ -18,12 +18,12 @@ type Stager struct {
 
 // Run serves until ctx ends.
 func (f *Stager) Run(ctx context.Context) error {
-	return f.run(ctx, "stager", f.Memory, func() (service, error) {
-		m, err := f.link(f.Common, storage.Stager)
+	return f.run(ctx, "stager", f.Key, f.Memory, func(keys *Keyring) (service, error) {
+		m, err := f.link(f.Common, storage.Stager, keys)
 		if err != nil {
 			return service{}, err
 		}
-		folder, err := f.folder("stager", m.key.ID)
+		folder, err := f.folder("stager", keys)
 		if err != nil {
 			return service{}, err
 		}

@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -66,11 +67,14 @@ func Status(err error) int {
 }
 
 // Client calls other nodes and keeps connections to each.
-type Client struct {
-	self  Party
-	prove func(callee string) string // the Authorization header for a key name
-	roots *x509.CertPool
-	links sync.Map // Peer to *link
+type Client struct{ caller atomic.Pointer[caller] }
+
+// caller is a Client's credentials from one Secret, and the connections that were made with them.
+type caller struct {
+	self      Party
+	prove     func(callee string) string // the Authorization header for a key name
+	authority *x509.Certificate
+	links     sync.Map // Peer to *link
 }
 
 type link struct {
@@ -79,12 +83,16 @@ type link struct {
 	serial    uint64 // of the key that the peer is taken to have
 }
 
+func newClient(with *caller) *Client {
+	c := &Client{}
+	c.caller.Store(with)
+	return c
+}
+
 // NewClient returns a client that calls in the name of node self.
 func NewClient(secret Secret, self string) *Client {
-	c := &Client{self: Party{self, Control}, roots: x509.NewCertPool(), prove: func(callee string) string { return tokenScheme + secret.token(callee) }}
 	ca, _ := secret.authority()
-	c.roots.AddCert(ca)
-	return c
+	return newClient(&caller{self: Party{self, Control}, authority: ca, prove: func(callee string) string { return tokenScheme + secret.token(callee) }})
 }
 
 // Client returns a client that calls with the credentials of a Member.
@@ -93,23 +101,28 @@ func (id Identity) Client() (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{self: Party{id.Name, RoleOf(id.Name)}, roots: x509.NewCertPool(), prove: id.pass}
-	c.roots.AddCert(ca)
-	return c, nil
+	return newClient(&caller{self: Party{id.Name, RoleOf(id.Name)}, authority: ca, prove: id.pass}), nil
+}
+
+// Become makes c call with the credentials of other. Calls that are under way go on.
+func (c *Client) Become(other *Client) {
+	if old := c.caller.Swap(other.caller.Load()); old != nil {
+		old.close()
+	}
 }
 
 // Role is what the client's calls act as.
-func (c *Client) Role() Role { return c.self.Role }
+func (c *Client) Role() Role { return c.caller.Load().self.Role }
 
 // Do sends a request whose URL is on peer. It follows no redirect, and turns a
 // status of 300 or more into an Error. Only the request's context bounds it.
 func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
-	return c.do(peer, req, true)
+	return c.caller.Load().do(peer, req, true)
 }
 
 // do sends the request. If the peer turns out to have a later key and mayRepeat is set, it sends the request once
 // more.
-func (c *Client) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Response, error) {
+func (c *caller) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Response, error) {
 	l := c.link(peer)
 	req.Header.Set("Authorization", l.auth)
 	req.Header.Set(callerHeader, c.self.Name)
@@ -138,13 +151,15 @@ func (c *Client) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Respons
 }
 
 // Close drops idle connections.
-func (c *Client) Close() {
+func (c *Client) Close() { c.caller.Load().close() }
+
+func (c *caller) close() {
 	for _, l := range c.links.Range {
 		l.(*link).transport.CloseIdleConnections()
 	}
 }
 
-func (c *Client) link(peer Peer) *link {
+func (c *caller) link(peer Peer) *link {
 	l, ok := c.links.Load(peer)
 	if !ok {
 		l, _ = c.links.LoadOrStore(peer, c.newLink(peer.Name, peer.Key))
@@ -152,11 +167,13 @@ func (c *Client) link(peer Peer) *link {
 	return l.(*link)
 }
 
-func (c *Client) newLink(name string, serial uint64) *link {
-	full := keyName(name, serial)
+func (c *caller) newLink(name string, serial uint64) *link {
+	full, roots := keyName(name, serial), x509.NewCertPool()
+	roots.AddCert(c.authority)
 	return &link{serial: serial, auth: c.prove(full), transport: &http.Transport{
-		DialContext:            (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
-		TLSClientConfig:        &tls.Config{RootCAs: c.roots, ServerName: full, MinVersion: tls.VersionTLS13},
+		DialContext: (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 15 * time.Second}).DialContext,
+		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: full, MinVersion: tls.VersionTLS13,
+			NextProtos: []string{"http/1.1", protocol(issuer(c.authority.SubjectKeyId))}},
 		TLSHandshakeTimeout:    10 * time.Second,
 		MaxIdleConnsPerHost:    64,
 		IdleConnTimeout:        time.Minute,

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"crypto/tls"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // Party is a caller that a Guard has admitted.
@@ -31,15 +34,52 @@ func (p Party) Forbid(format string, args ...any) error {
 	return Errorf(http.StatusForbidden, "the key of a %s may not %s", p.Role, fmt.Sprintf(format, args...))
 }
 
-// Guard admits a holder of this node's token to every route, and a holder of a pass to the routes of its role.
+// Gate is how a node meets its callers. It has one Identity, or during a rotation one from each Secret.
+type Gate struct{ guards atomic.Pointer[[]*guard] }
+
+// Set replaces the identities, also for connections that are open. They differ only in the Secret that issued them.
+func (g *Gate) Set(ids ...Identity) {
+	var guards []*guard
+	for _, id := range ids {
+		issuer, _ := id.Issuer() // no caller accepts a damaged certificate
+		guards = append(guards, &guard{id: id, tokenSum: id.tokenSum(), protocol: protocol(issuer),
+			cert: tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: id.private()}})
+	}
+	g.guards.Store(&guards)
+}
+
+// protocol is what a caller offers in ALPN to ask for the certificate of one issuer. So a caller trusts only the
+// Secret that it calls with, and a holder of an old Secret is never shown a credential of the new.
+func protocol(issuer string) string { return "granary-" + issuer }
+
+// TLS is the configuration with which the node accepts other nodes.
+func (g *Gate) TLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		guards := *g.guards.Load()
+		asked := slices.IndexFunc(guards, func(g *guard) bool { return slices.Contains(hello.SupportedProtos, g.protocol) })
+		return &guards[max(asked, 0)].cert, nil
+	}}
+}
+
+// Guard is the Guard of a Gate that has only this identity.
 func (id Identity) Guard(next http.Handler) http.Handler {
-	g := &guard{id: id, tokenSum: id.tokenSum()}
+	var g Gate
+	g.Set(id)
+	return g.Guard(next)
+}
+
+// Guard admits a holder of this node's token to every route, and a holder of a pass to the routes of its role.
+func (g *Gate) Guard(next http.Handler) http.Handler {
 	open := map[Role]*http.ServeMux{}
 	for _, role := range []Role{Stager, Gateway} {
-		open[role] = routesFor(role, RoleOf(id.Name), next)
+		open[role] = routesFor(role, RoleOf((*g.guards.Load())[0].id.Name), next)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		role := g.identify(r)
+		guards := *g.guards.Load()
+		id, role := &guards[0].id, guards[0].identify(r)
+		for i := 1; role == "" && i < len(guards); i++ {
+			role = guards[i].identify(r)
+		}
 		r = r.WithContext(context.WithValue(r.Context(), partyKey{}, Party{Caller(r), role}))
 		switch {
 		case role == Control:
@@ -56,6 +96,8 @@ func (id Identity) Guard(next http.Handler) http.Handler {
 // guard checks callers against one identity.
 type guard struct {
 	id       Identity
+	cert     tls.Certificate
+	protocol string
 	tokenSum []byte
 	accepted sync.Map // a caller's name to the hash of its pass, which is slow to check
 }

@@ -41,7 +41,7 @@ func parseKeyName(text string) (name string, serial uint64) {
 }
 
 // KeyOf is the serial with which the client calls the peer now.
-func (c *Client) KeyOf(peer Peer) uint64 { return c.link(peer).serial }
+func (c *Client) KeyOf(peer Peer) uint64 { return c.caller.Load().link(peer).serial }
 
 // presented returns the key that the callee has, if the outcome of a call shows that it is not the expected one.
 func presented(resp *http.Response, err error) (name string, serial uint64) {
@@ -56,7 +56,7 @@ func presented(resp *http.Response, err error) (name string, serial uint64) {
 
 // follow switches to the key that the callee claims to have, or explains why that key is refused. The claim proves
 // nothing, but over TLS the next handshake does, before any token is sent.
-func (c *Client) follow(peer Peer, old *link, name string, serial uint64) error {
+func (c *caller) follow(peer Peer, old *link, name string, serial uint64) error {
 	const clockError = 24 * time.Hour
 	switch {
 	case name != peer.Name:
@@ -64,7 +64,7 @@ func (c *Client) follow(peer Peer, old *link, name string, serial uint64) error 
 	case serial < peer.Key:
 		return errors.New("its key file has been replaced by a later one")
 	case serial == old.serial:
-		return errors.New("its key file is from another cluster")
+		return errors.New("its key file is from another cluster, or from the other side of a rotation")
 	case serial > max(uint64(time.Now().Add(clockError).UnixMilli()), peer.Key):
 		return errors.New("its key file is dated in the future")
 	}

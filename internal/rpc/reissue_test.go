@@ -19,8 +19,8 @@ func TestFirstKeysAreAsReleased(t *testing.T) {
 	if !reflect.DeepEqual(released, Secret{}.Identity("host-0")) {
 		t.Fatal("the first key of a host has changed")
 	}
-	cluster := must.Get(released.Cluster())
-	if cluster != must.Get(Secret{}.Reissue("host-1", 5).Cluster()) || cluster == must.Get(NewSecret().Identity("host-0").Cluster()) {
+	cluster := must.Get(released.Issuer())
+	if cluster != must.Get(Secret{}.Reissue("host-1", 5).Issuer()) || cluster == must.Get(NewSecret().Identity("host-0").Issuer()) {
 		t.Fatal("a key does not tell which cluster it is from")
 	}
 }

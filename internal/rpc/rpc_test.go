@@ -12,6 +12,12 @@ import (
 const echo Method[string, string] = "/echo"
 
 func serveTLS(t *testing.T, id Identity) string {
+	var g Gate
+	g.Set(id)
+	return serveGate(t, &g)
+}
+
+func serveGate(t *testing.T, g *Gate) string {
 	mux := http.NewServeMux()
 	echo.Handle(mux, func(_ context.Context, s string) (string, error) {
 		if s == "" {
@@ -19,8 +25,8 @@ func serveTLS(t *testing.T, id Identity) string {
 		}
 		return s, nil
 	})
-	server := httptest.NewUnstartedServer(id.Guard(mux))
-	server.TLS, server.Config.ErrorLog = id.TLS(), log.New(io.Discard, "", 0)
+	server := httptest.NewUnstartedServer(g.Guard(mux))
+	server.TLS, server.Config.ErrorLog = g.TLS(), log.New(io.Discard, "", 0)
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server.URL

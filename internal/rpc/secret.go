@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
@@ -62,16 +61,17 @@ func (s Secret) Reissue(name string, serial uint64) Identity {
 		Cert: sign(leaf, ca, ed25519.NewKeyFromSeed(seed[:]), caKey)}
 }
 
-// Cluster is a public name for the cluster that issued the credentials. It comes
+// Issuer is a public name for the Secret that issued the credentials. It comes
 // from the certificate, so that key files of the first release have it too.
-func (id Identity) Cluster() (string, error) {
-	const length = 8
+func (id Identity) Issuer() (string, error) {
 	authority, err := id.authorityID()
 	if err != nil {
 		return "", err
 	}
-	return hex.EncodeToString(authority[:length]), nil
+	return issuer(authority), nil
 }
+
+func issuer(authorityID []byte) string { return hex.EncodeToString(authorityID[:8]) }
 
 const authorityIDLen = 20
 
@@ -91,16 +91,10 @@ func (id Identity) authorityID() ([]byte, error) {
 
 func (id Identity) authority() (*x509.Certificate, error) {
 	cert, err := x509.ParseCertificate(id.Authority)
-	if err != nil || cert.PublicKeyAlgorithm != x509.Ed25519 {
+	if err != nil || cert.PublicKeyAlgorithm != x509.Ed25519 || len(cert.SubjectKeyId) != authorityIDLen {
 		return nil, fmt.Errorf("the key of %s does not name its authority", id.Name)
 	}
 	return cert, nil
-}
-
-// TLS is the configuration with which the node accepts other nodes.
-func (id Identity) TLS() *tls.Config {
-	cert := tls.Certificate{Certificate: [][]byte{id.Cert}, PrivateKey: id.private()}
-	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS13}
 }
 
 func (s Secret) token(callee string) string {

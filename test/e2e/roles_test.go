@@ -23,9 +23,11 @@ import (
 
 // holderOf calls the cluster with nothing but a key file.
 func holderOf(t *testing.T, file, name string) *remote.Client {
-	key, err := node.Access{Key: file}.OpenAs(name)
+	keys, err := node.OpenKeyring(file, name)
 	must(t, err)
-	c := remote.New(key.Client, key.Controls)
+	var controls node.Peers
+	must(t, controls.UnmarshalText([]byte(keys.Key().Controls)))
+	c := remote.New(&keys.Client, controls)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -143,7 +145,7 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 	for _, command := range [][]string{{"admin-token"}, {"control", "backup"}, {"host", "key", "host-99"}, {"key", "issue", "stager-9"}} {
 		refused(t, errOf(c.Granary(append(command, "--key", keyOf("gateway-0"))...)), "is not the cluster's key")
 	}
-	refused(t, errOf(node.Access{Key: keyOf("gateway-0")}.OpenAs("stager-0")), "is not the key of stager-0")
+	refused(t, errOf(node.OpenKeyring(keyOf("gateway-0"), "stager-0")), "is not the key of stager-0")
 
 	if read(backupHost, backupPiece); !bytes.Equal(read(host, shard), shardBefore) {
 		t.Error("the shard has changed")

@@ -14,13 +14,31 @@ import (
 	"granary/internal/rpc"
 )
 
+func only(keys ...Key) Keys { return func() []Key { return keys } }
+
+func TestARetiredKeyOpensOnlyTheBackupsOfItsTime(t *testing.T) {
+	old, now := KeyOf(rpc.NewSecret()), time.Now().Truncate(time.Second)
+	keys := only(KeyOf(rpc.NewSecret()), Key{Key: old.Key, Retired: now, LastID: 7})
+	x, err := openIndex(keys, index{Backup: storage.Backup{ID: 7, Time: now.Add(time.Hour)}}.seal(only(old)))
+	if err != nil || x.ID != 7 || !x.Time.Equal(now) {
+		t.Errorf("opened %+v, %v", x, err)
+	}
+	later := index{Backup: storage.Backup{ID: 8}}
+	if _, err := openIndex(keys, later.seal(only(old))); err == nil {
+		t.Error("the retired key sealed a later backup")
+	}
+	if _, err := openIndex(only(old), later.seal(keys)); err == nil {
+		t.Error("the retired key opened a later backup")
+	}
+}
+
 func TestIndexIsSealed(t *testing.T) {
-	secret, key := rpc.NewSecret(), [32]byte(bytes.Repeat([]byte{7}, 32))
+	secret, key := only(KeyOf(rpc.NewSecret())), [32]byte(bytes.Repeat([]byte{7}, 32))
 	sealed := index{Segments: []storage.Generation{{Key: key}}}.seal(secret)
 	if x, err := openIndex(secret, sealed); err != nil || x.Segments[0].Key != key {
 		t.Fatalf("opened %+v, %v", x, err)
 	}
-	if _, err := openIndex(rpc.NewSecret(), sealed); err == nil || bytes.Contains(sealed, key[:]) {
+	if _, err := openIndex(only(KeyOf(rpc.NewSecret())), sealed); err == nil || bytes.Contains(sealed, key[:]) {
 		t.Fatal("the index can be read without the cluster's key")
 	}
 	for i := range sealed {

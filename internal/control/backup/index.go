@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -44,27 +45,57 @@ type index struct {
 	LastCommand uint64
 }
 
-func sealer(secret rpc.Secret) cipher.AEAD {
+// Key seals indexes. It comes from one of the cluster's secrets, and opens no node.
+type Key struct {
+	Key []byte `json:"key"`
+	// Once its secret is retired, a key opens only the backups that there were then. Whoever has stolen it
+	// can seal an index too, which must not pass for the newest.
+	Retired time.Time `json:"retired,omitzero"`
+	LastID  uint64    `json:"last_id,omitempty"`
+}
+
+// KeyOf derives a secret's Key.
+func KeyOf(secret rpc.Secret) Key {
 	key := secret.Derive("catalog backup")
+	return Key{Key: key[:]}
+}
+
+// Keys gives every Key that the cluster has had, starting with the one that seals.
+type Keys func() []Key
+
+func (k Key) sealer() cipher.AEAD {
+	var key [32]byte
+	copy(key[:], k.Key)
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }
 
-func (x index) seal(secret rpc.Secret) []byte {
-	return sealer(secret).Seal([]byte{format}, nil, catalog.Marshal(x), []byte{format})
+func (x index) seal(keys Keys) []byte {
+	return keys()[0].sealer().Seal([]byte{format}, nil, catalog.Marshal(x), []byte{format})
 }
 
 var errBadIndex = errors.New("the backup's index is damaged")
 
-func openIndex(secret rpc.Secret, sealed []byte) (x index, err error) {
+func openIndex(keys Keys, sealed []byte) (x index, err error) {
 	if len(sealed) == 0 || sealed[0] != format {
 		return x, fmt.Errorf("%w, or in an unknown format", errBadIndex)
 	}
-	plain, err := sealer(secret).Open(nil, nil, sealed[1:], sealed[:1])
-	if err != nil {
-		return x, fmt.Errorf("%w: %w", errBadIndex, err)
+	for _, key := range keys() {
+		plain, err := key.sealer().Open(nil, nil, sealed[1:], sealed[:1])
+		if err != nil {
+			continue
+		}
+		if err = catalog.Unmarshal(plain, &x); err != nil || key.Retired.IsZero() {
+			return x, err
+		}
+		if x.ID > key.LastID {
+			return index{}, fmt.Errorf("backup %d is sealed with a key that was retired before it", x.ID)
+		}
+		if x.Time.After(key.Retired) {
+			x.Time = key.Retired
+		}
+		return x, nil
 	}
-	err = catalog.Unmarshal(plain, &x)
-	return x, err
+	return x, fmt.Errorf("%w, or sealed with another key", errBadIndex)
 }

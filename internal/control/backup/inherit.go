@@ -46,7 +46,7 @@ func (w *Writer) inheritFrom(ctx context.Context, id uint64) error {
 		return err
 	}
 	_, up := w.hosts()
-	s := newSurvey(w.store, w.cfg.Secret)
+	s := newSurvey(w.store, w.cfg.Keys)
 	s.ask(ctx, onMost, up)
 	s.openIndexes(ctx)
 	x, ok := s.indexes[id]

@@ -82,7 +82,7 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 	}
 	all, up := w.hosts()
 	all = slices.DeleteFunc(all, func(n storage.Node) bool { return n.BootID == 0 })
-	s := newSurvey(w.store, w.cfg.Secret)
+	s := newSurvey(w.store, w.cfg.Keys)
 	if answered := s.ask(ctx, onEach, up); 2*answered < len(all) && answered < storage.Shards {
 		return nil, fmt.Errorf("only %d of %d hosts say which backups they have", answered, len(all))
 	}
@@ -112,7 +112,7 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 		return err
 	}
 	all, up := w.hosts()
-	s := newSurvey(w.store, w.cfg.Secret)
+	s := newSurvey(w.store, w.cfg.Keys)
 	if answered := s.ask(ctx, onMost, up); answered < len(up) {
 		failure = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
@@ -150,7 +150,7 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 	sealed := map[uint64][]byte{}
 	for _, kept := range state.Kept {
 		if x, ok := s.indexes[kept.ID]; ok {
-			sealed[kept.ID] = x.seal(w.cfg.Secret)
+			sealed[kept.ID] = x.seal(w.cfg.Keys)
 		}
 	}
 	up = slices.DeleteFunc(up, func(n storage.Node) bool { return !s.asked[n.Name] })

@@ -26,7 +26,8 @@ import (
 // written after the backup are for the leader to find: see storage.Gap.
 type Restore struct {
 	Dir    string
-	Secret rpc.Secret
+	Secret rpc.Secret // opens the hosts
+	Keys   Keys
 	// Hosts needs one that holds a backup. They are added to the catalog, or moved to these addresses.
 	Hosts    []rpc.Peer
 	ID       uint64 // of the backup; 0 for the newest
@@ -37,7 +38,7 @@ type Restore struct {
 func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	client := rpc.NewClient(r.Secret, "restore")
 	defer client.Close()
-	s := newSurvey(piece.Client{RPC: client}, r.Secret)
+	s := newSurvey(piece.Client{RPC: client}, r.Keys)
 	hosts := r.findHosts(ctx, s)
 	x, err := r.choose(s)
 	if err != nil {

@@ -14,14 +14,13 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/piece"
-	"granary/internal/rpc"
 )
 
 // survey is what hosts say they hold of backups. Shards are found this way and
 // not through an index, because they are rebuilt elsewhere when hosts are lost.
 type survey struct {
-	store  piece.Client
-	secret rpc.Secret
+	store piece.Client
+	keys  Keys
 
 	asked    map[string]bool // by name; true if it answered
 	holdings map[piece.Name][]holding
@@ -35,8 +34,8 @@ type holding struct {
 	size int64
 }
 
-func newSurvey(c piece.Client, secret rpc.Secret) *survey {
-	return &survey{store: c, secret: secret, asked: map[string]bool{}, holdings: map[piece.Name][]holding{}, indexes: map[uint64]index{}}
+func newSurvey(c piece.Client, keys Keys) *survey {
+	return &survey{store: c, keys: keys, asked: map[string]bool{}, holdings: map[piece.Name][]holding{}, indexes: map[uint64]index{}}
 }
 
 // ask adds what these hosts hold, and returns how many answered.
@@ -107,7 +106,7 @@ func (s *survey) fetchIndex(ctx context.Context, name piece.Name, h holding) (x 
 	if err != nil {
 		return x, err
 	}
-	return openIndex(s.secret, sealed)
+	return openIndex(s.keys, sealed)
 }
 
 // ids lists the backups whose indexes have been opened, in order.
@@ -124,7 +123,7 @@ func (s *survey) newest() map[uint64]index {
 
 // OthersOn returns the newest backup that a host has of each catalog other than the one that meta describes.
 func (w *Writer) OthersOn(ctx context.Context, host storage.Node, meta catalog.Meta) (others []storage.Backup, _ error) {
-	s := newSurvey(w.store, w.cfg.Secret)
+	s := newSurvey(w.store, w.cfg.Keys)
 	if s.ask(ctx, onEach, []storage.Node{host}) == 0 {
 		return nil, s.lastErr
 	}

@@ -9,7 +9,6 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
-	"granary/internal/rpc"
 	"granary/internal/shardio"
 )
 
@@ -29,7 +28,7 @@ func (l liars) Read(_ context.Context, g storage.Generation, _ int64, dst []byte
 func TestReadPassesOverFalseClaimsAndChecksTheSegment(t *testing.T) {
 	x := index{Backup: storage.Backup{ID: 1}, Sums: [][sha256.Size]byte{sha256.Sum256([]byte("good"))},
 		Segments: []storage.Generation{{Ref: bundle.Ref{Gen: Reserved | 1, BodyLen: 4}}}}
-	s := newSurvey(piece.Client{}, rpc.Secret{})
+	s := newSurvey(piece.Client{}, nil)
 	for shard := range storage.Shards {
 		holders := []holding{{host: storage.Node{ID: catalog.NodeID(1 + shard)}}}
 		for liar := range catalog.NodeID(20) {

@@ -47,7 +47,7 @@ var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_backup_ti
 
 // Config connects a Writer to its control node.
 type Config struct {
-	Secret  rpc.Secret
+	Keys    Keys
 	Cluster *remote.Client
 	View    func(func(pebble.Reader) error) error
 	// GCGrace is how long backups are kept.
@@ -250,7 +250,7 @@ func (w *Writer) hosts() (all, up []storage.Node) {
 
 // spread gives hosts the index, so that a restore can start from any, and returns how many took it.
 func (w *Writer) spread(ctx context.Context, x index, hosts []storage.Node) int {
-	sealed := x.seal(w.cfg.Secret)
+	sealed := x.seal(w.cfg.Keys)
 	errs := onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		return w.putIndex(ctx, host, x.ID, sealed)
 	})

@@ -11,10 +11,15 @@ type Keys struct {
 	Shared []string `json:"hold_cluster_key,omitempty"`
 	// OldHosts names the hosts that run the first release, which takes only the cluster's key.
 	OldHosts []string `json:"old_hosts,omitempty"`
+	// Rotating is set while the leader accepts both an old and a new key.
+	Rotating bool `json:"rotating,omitempty"`
 }
 
 // Warnings tells the operator the next step.
 func (k Keys) Warnings() (all []string) {
+	if k.Rotating {
+		all = append(all, "The cluster's key is being rotated, and the old one still opens everything. `granary key check` gives the next step.")
+	}
 	switch {
 	case len(k.Shared) > 0 && len(k.OldHosts) > 0:
 		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", few(k.Shared), few(k.OldHosts)))

@@ -8,6 +8,7 @@ import (
 
 // keys sums up what the nodes last said about their keys. The caller holds the lock.
 func (l *leader) keys(p *picture) (k leaderapi.Keys) {
+	k.Rotating = l.Rotating != nil && l.Rotating()
 	for _, st := range p.nodes {
 		switch n := l.live.nodes[st.ID]; {
 		case n == nil || l.live.version < catalog.V2:

@@ -29,6 +29,8 @@ type Config struct {
 	// Feed tells of the changes that the local catalog applies.
 	Feed    *catalog.Feed
 	Backups *backup.Writer
+	// Rotating reports whether this node's key file has two secrets. It may be nil.
+	Rotating func() bool
 	Settings
 }
 

@@ -102,20 +102,17 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 			flags["trusted-proxy"] = s.TrustedProxy
 		}
 	case "host":
-		flags["key"] = s.nodeKey(m)
 		flags["sim-latency"] = s.HostLatency.String()
 		flags["sim-bandwidth"] = size(s.HostBandwidth)
-		if _, err := os.Stat(s.nodeKey(m)); err == nil {
-			break // the operator may have put a later key there
-		}
-		if err := writeJSON(s.nodeKey(m), node.HostKey(s.secret, m.Name), os.O_SYNC); err != nil {
-			return "", err
-		}
 	}
-	if m.Role == "stager" || m.Role == "gateway" {
+	if m.Role != "control" {
 		flags["key"] = s.nodeKey(m)
-		if err := writeJSON(s.nodeKey(m), node.MemberKey(s.secret, s.controls(), m.Name), os.O_SYNC); err != nil {
-			return "", err
+		if _, err := os.Stat(s.nodeKey(m)); err != nil { // or else the operator may have put a later key there
+			key := s.keys.Key()
+			key.Controls = s.controls().String()
+			if err := writeJSON(s.nodeKey(m), key.For(m.Name, 0), os.O_SYNC); err != nil {
+				return "", err
+			}
 		}
 	}
 	return base + ".json", writeJSON(base+".json", flags, 0)

@@ -32,7 +32,7 @@ const (
 type supervisor struct {
 	Options
 	layout *layout
-	secret rpc.Secret
+	keys   *node.Keyring
 	rpc    *rpc.Client
 	binary string
 
@@ -71,7 +71,7 @@ func (s *supervisor) routes() http.Handler {
 		})
 		return struct{}{}, nil
 	})
-	return s.secret.Identity(supervisorName).Guard(mux)
+	return s.keys.Gate.Guard(mux)
 }
 
 func (s *supervisor) sendCuts(p *process, cuts ...sim.Cut) {

@@ -58,6 +58,7 @@ func (o *Options) Run(ctx context.Context) error {
 	if err := s.prepare(); err != nil {
 		return err
 	}
+	go s.keys.Follow(ctx)
 	defer s.stop()
 	if err := s.boot(ctx); ctx.Err() != nil {
 		return nil
@@ -111,8 +112,8 @@ func (s *supervisor) prepare() (err error) {
 			return err
 		}
 	}
-	s.secret, _, err = node.Access{Key: key}.Open()
-	s.rpc = rpc.NewClient(s.secret, supervisorName)
+	s.keys, err = node.OpenKeyring(key, supervisorName)
+	s.rpc = &s.keys.Client
 	return err
 }
 

@@ -106,6 +106,8 @@ type Answer struct {
 type Grant struct {
 	Ticket string `json:"ticket"`
 	Signer Key    `json:"signer"`
+	// Others also sign tickets, while the cluster's key is being rotated.
+	Others []Key `json:"other_signers,omitempty"`
 	// Hidden says why the hub gives this server's address to nobody, if it does not.
 	Hidden string `json:"hidden,omitempty"`
 }

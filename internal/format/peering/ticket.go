@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"granary/internal/must"
@@ -34,12 +35,12 @@ func (t Ticket) Sign(key ed25519.PrivateKey) string {
 	return base64.RawURLEncoding.EncodeToString(append(b, ed25519.Sign(key, b)...))
 }
 
-// OpenTicket returns the ticket in text, if signer signed it. It may have expired.
-func OpenTicket(text string, signer Key) (t Ticket, ok bool) {
+// OpenTicket returns the ticket in text, if one of the signers signed it. It may have expired.
+func OpenTicket(text string, signers ...Key) (t Ticket, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil {
 		return t, false
 	}
 	n, err := binary.Decode(b, binary.BigEndian, &t)
-	return t, err == nil && ed25519.Verify(signer[:], b[:n], b[n:])
+	return t, err == nil && slices.ContainsFunc(signers, func(signer Key) bool { return ed25519.Verify(signer[:], b[:n], b[n:]) })
 }

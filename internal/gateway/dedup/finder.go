@@ -41,8 +41,8 @@ type Finder struct {
 }
 
 // New returns a Finder.
-func New(cluster *remote.Client, files *fileread.Reader, secret rpc.Signing) *Finder {
-	return &Finder{cluster: cluster, files: files, key: secret.Derive("dedup answers"),
+func New(cluster *remote.Client, files *fileread.Reader, secret *rpc.Signing) *Finder {
+	return &Finder{cluster: cluster, files: files, key: secret.Seed.Derive("dedup answers"),
 		recentHeads: must.Get(lru.New[upload.Target, recentHead](64)), uses: must.Get(lru.New[catalog.UserID, []use](maxUsers))}
 }
 

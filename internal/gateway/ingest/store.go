@@ -35,7 +35,7 @@ type Config struct {
 	Staging *upload.Writer
 	Cache   *cache.Cache
 	Kept    *kept.Client
-	Secret  rpc.Signing
+	Secret  *rpc.Signing
 	// CacheSize is the size of Cache, which limits how much is read ahead.
 	CacheSize int64
 	// Memory sizes the work that is done ahead of an upload, on a guess. Requests reserve their own

@@ -14,33 +14,42 @@ import (
 const macLen = 16
 
 // Codec signs values for one purpose. They are readable by whoever holds the text.
-type Codec[T any] struct{ key [32]byte }
+type Codec[T any] struct {
+	keys    *rpc.Signing
+	purpose string
+}
 
-// New derives the purpose's key. A change to T's meaning needs a new purpose.
-func New[T any](secret rpc.Signing, purpose string) Codec[T] { return Codec[T]{secret.Derive(purpose)} }
+// New returns the codec of a purpose. A change to T's meaning needs a new purpose.
+func New[T any](secret *rpc.Signing, purpose string) Codec[T] { return Codec[T]{secret, purpose} }
 
 // Sign returns text that is safe in a URL or a header.
 func (c Codec[T]) Sign(v T) string {
 	b := catalog.Marshal(v)
-	return base64.RawURLEncoding.EncodeToString(append(b, c.mac(b)...))
+	return base64.RawURLEncoding.EncodeToString(append(b, mac(c.keys.Keys(c.purpose)[0], b)...))
 }
 
 // Open returns the value in text, if Sign made it.
 func (c Codec[T]) Open(text string) (v T, ok bool) {
 	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	n := len(b) - macLen
-	if err != nil || n < 0 || !hmac.Equal(b[n:], c.mac(b[:n])) {
+	if err != nil || n < 0 || !c.keys.Verify(c.purpose, func(key [32]byte) bool { return hmac.Equal(b[n:], mac(key, b[:n])) }) {
 		return v, false
 	}
 	err = catalog.Unmarshal(b[:n], &v)
 	return v, err == nil
 }
 
-// Name returns text that stands for v. It does not reveal v, and cannot be worked out from v without the key.
-func (c Codec[T]) Name(v T) string { return hex.EncodeToString(c.mac(catalog.Marshal(v))) }
+// Names returns text that stands for v, under each key. The first is the one to give out.
+// A name does not reveal v, and cannot be worked out from v without the key.
+func (c Codec[T]) Names(v T) (names []string) {
+	for _, key := range c.keys.Keys(c.purpose) {
+		names = append(names, hex.EncodeToString(mac(key, catalog.Marshal(v))))
+	}
+	return names
+}
 
-func (c Codec[T]) mac(b []byte) []byte {
-	mac := hmac.New(sha256.New, c.key[:])
+func mac(key [32]byte, b []byte) []byte {
+	mac := hmac.New(sha256.New, key[:])
 	mac.Write(b)
 	return mac.Sum(nil)[:macLen]
 }

@@ -42,15 +42,15 @@ func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) erro
 		v.Addr = netip.AddrPortFrom(from, a.Port)
 	}
 	var answer peering.Answer
-	signer := peering.Key(t.signer.Public().(ed25519.PublicKey))
+	private, signers := t.signers()
 	if a.Ticket == "" {
 		if err := who.MayRead(a.Files); err != nil {
 			return err
 		}
 		v.Swarm = sha256.Sum256(fmt.Appendf(nil, "%d %x %q", who.Repo, a.Set, a.Files))
 		ticket := peering.Ticket{Swarm: v.Swarm, Holder: a.Key, Issued: time.Now().UnixMilli()}
-		answer.Grant = &peering.Grant{Ticket: ticket.Sign(t.signer), Signer: signer, Hidden: hidden}
-	} else if ticket, ok := peering.OpenTicket(a.Ticket, signer); ok && ticket.Holder == a.Key && ticket.Left(time.Now()) > 0 {
+		answer.Grant = &peering.Grant{Ticket: ticket.Sign(private), Signer: signers[0], Others: signers[1:], Hidden: hidden}
+	} else if ticket, ok := peering.OpenTicket(a.Ticket, signers...); ok && ticket.Holder == a.Key && ticket.Left(time.Now()) > 0 {
 		v.Swarm = ticket.Swarm
 	} else {
 		return api.Errorf(http.StatusForbidden, "the ticket has expired, or is not for this key")
@@ -62,6 +62,15 @@ func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) erro
 		return err
 	}
 	return api.JSON(w, http.StatusOK, answer)
+}
+
+// signers returns the key that signs tickets, and the public keys whose tickets hold, starting with its own.
+func (t *Tracker) signers() (private ed25519.PrivateKey, public []peering.Key) {
+	for _, seed := range slices.Backward(t.signing.Keys("peer tickets")) {
+		private = ed25519.NewKeyFromSeed(seed[:])
+		public = slices.Insert(public, 0, peering.Key(private.Public().(ed25519.PublicKey)))
+	}
+	return private, public
 }
 
 func validate(a peering.Announce) error {

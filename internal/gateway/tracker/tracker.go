@@ -11,7 +11,6 @@ package tracker
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -42,7 +41,7 @@ var tracked = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_gateway_trac
 // Tracker is one gateway's part in tracking swarms.
 type Tracker struct {
 	cluster *remote.Client
-	signer  ed25519.PrivateKey
+	signing *rpc.Signing
 	proxies []netip.Prefix
 	failed  sync.Map // a gateway's name to when it last failed
 
@@ -51,9 +50,8 @@ type Tracker struct {
 }
 
 // New returns a Tracker that believes these proxies about their clients' addresses.
-func New(cluster *remote.Client, secret rpc.Signing, proxies []netip.Prefix) *Tracker {
-	seed := secret.Derive("peer tickets")
-	return &Tracker{cluster: cluster, signer: ed25519.NewKeyFromSeed(seed[:]), proxies: proxies}
+func New(cluster *remote.Client, secret *rpc.Signing, proxies []netip.Prefix) *Tracker {
+	return &Tracker{cluster: cluster, signing: secret, proxies: proxies}
 }
 
 // Register adds the route that other gateways call.

@@ -56,9 +56,8 @@ type Server struct {
 
 // New returns a server that works through store.
 func New(store *ingest.Store) *Server {
-	id := store.Secret.Derive("cluster id")
 	s := &Server{
-		clusterID: id[:4],
+		clusterID: store.Secret.Seed[:4],
 		cluster:   store.Cluster, cache: store.Cache, files: store,
 		tokens: signed.New[grant](store.Secret, "xet token"),
 		urls:   signed.New[urlPass](store.Secret, "bundle url with holder"),

@@ -26,10 +26,15 @@ type content struct {
 	TableSum [16]byte // it differs between two encodings of the same chunks
 }
 
+// namesOf gives one name, or two while the cluster's key is being rotated.
+func (s *Server) namesOf(ref bundle.Ref) []string {
+	return s.paths.Names(content{Hash: ref.Hash, TableSum: ref.TableSum})
+}
+
 // contentName names the chunks at offsets of one generation, as another sends them. It has a second
 // part if the two are encoded differently.
 func (s *Server) contentName(asked, sent bundle.Ref) string {
-	name := s.paths.Name(content{Hash: asked.Hash, TableSum: asked.TableSum})
+	name := s.namesOf(asked)[0]
 	if sent.TableSum != asked.TableSum {
 		name += "-" + s.contentName(sent, sent)
 	}
@@ -98,19 +103,21 @@ func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 	}
 	asked, _, redirected := strings.Cut(name, "-")
 	p.redirected = redirected
-	return p, ok && asked == s.contentName(p.Ref, p.Ref)
+	return p, ok && slices.Contains(s.namesOf(p.Ref), asked)
 }
 
 // redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
 // path of the first release is left alone: reconstructions seldom share one, and a gateway
 // of that release would not know the new one.
 func (s *Server) redirected(w http.ResponseWriter, r *http.Request, asked, sent bundle.Ref) bool {
-	name, right := r.PathValue("bundle"), s.contentName(asked, sent)
-	if _, isReleased := s.releasedURLs.Open(name); isReleased || name == right {
+	name := r.PathValue("bundle")
+	_, encoding, other := strings.Cut(name, "-") // openURL has checked the first part
+	named := !other && sent.TableSum == asked.TableSum || other && sent.TableSum != asked.TableSum && slices.Contains(s.namesOf(sent), encoding)
+	if _, isReleased := s.releasedURLs.Open(name); isReleased || named {
 		return false
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(w, r, dataPath+right+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
+	http.Redirect(w, r, dataPath+s.contentName(asked, sent)+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
 	return true
 }
 

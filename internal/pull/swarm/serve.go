@@ -62,7 +62,7 @@ func (n *Node) admit(r *http.Request) (*session, time.Duration) {
 	if g == nil {
 		return nil, 0
 	}
-	ticket, ok := peering.OpenTicket(r.Header.Get(ticketHeader), g.Signer)
+	ticket, ok := peering.OpenTicket(r.Header.Get(ticketHeader), append([]peering.Key{g.Signer}, g.Others...)...)
 	if !ok || ticket.Swarm != g.own.Swarm || ticket.Holder != caller {
 		return nil, 0
 	}

@@ -1,0 +1,25 @@
+package storage
+
+import (
+	"slices"
+
+	"granary/internal/catalog"
+)
+
+var lastRotation = catalog.NewTable[NoteRotation](0xc4).AddedIn(catalog.V2) // one row
+
+func init() { catalog.RegisterCommand(catalog.V2, "NoteRotation", NoteRotation{}) }
+
+// NoteRotation records a step in the rotation of the cluster's key, once. No node acts on it.
+type NoteRotation struct {
+	Step string
+	Keys []string // the public names of the keys that are accepted after it
+}
+
+// Apply implements Command.
+func (c NoteRotation) Apply(tx *catalog.Tx) (struct{}, error) {
+	if last, _ := lastRotation.Get(tx.View, nil); last.Step != c.Step || !slices.Equal(last.Keys, c.Keys) {
+		lastRotation.Put(tx, nil, c)
+	}
+	return struct{}{}, nil
+}
