@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/node"
 	"granary/internal/rpc"
@@ -61,11 +62,17 @@ func checkUpgraded(ctx context.Context, leader *remote.Client) error {
 	if _, err := leader.Versions(asking); err != nil {
 		return nil //nolint:nilerr // see above
 	}
+	ctx, cancel = context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// A new cluster reaches version 2 a moment after its last control node has started.
+	for range clock.Tries(ctx, 100, clock.Steady(100*time.Millisecond)) {
+		if _, err := leader.Versions(ctx); err != nil || leader.Version() >= catalog.V2 {
+			break
+		}
+	}
 	if err := leader.Version().Allows(catalog.V2); err != nil {
 		return err
 	}
-	ctx, cancel = context.WithTimeout(ctx, time.Minute)
-	defer cancel()
 	st, err := remote.Call(ctx, leader, leaderapi.StatusMethod, struct{}{})
 	if err == nil && len(st.Keys.OldHosts) > 0 {
 		err = fmt.Errorf("upgrade these hosts first, since the first release takes only the cluster's key: %s", some(st.Keys.OldHosts))

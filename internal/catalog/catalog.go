@@ -112,6 +112,9 @@ var (
 	resultRing = NewTable[[16]byte](0x12) // command number modulo remembered
 )
 
+// ReplyTo returns the reply that an entry got, if it has run lately.
+func (v *View) ReplyTo(e Entry) (_ Reply, ran bool) { return results.Get(v, e.ID[:]) }
+
 // Machine applies log entries. It panics if the disk fails or an entry comes
 // from a newer release: a replica that passed over an entry would differ for ever.
 type Machine struct {
@@ -161,7 +164,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	tx := newTx(b, e.Time)
 	tx.entry = e.ID
 	meta := tx.Meta()
-	if first, ok := results.Get(tx.View, e.ID[:]); ok {
+	if first, ok := tx.ReplyTo(e); ok {
 		return Marshal(first)
 	}
 	if meta.LastCommand >= e.After+remembered {

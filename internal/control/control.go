@@ -92,7 +92,7 @@ func (n *Node) Routes() http.Handler {
 	remote.PeekMethod.Handle(mux, n.peek)
 	remote.ClaimMethod.Handle(mux, n.claim)
 	remote.UpgradeMethod.Handle(mux, n.upgrade)
-	return n.checkCallers(mux)
+	return n.checkCallers(n.checkOperators(mux))
 }
 
 // Run serves until ctx ends.
@@ -135,6 +135,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		return nil
 	}); err != nil || reply.Err != nil {
 		return reply, elsewhere(err)
+	}
+	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
+		return *cmp.Or(refusal, &reply), err
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
 	era := n.Raft.Era()

@@ -12,22 +12,28 @@ import (
 // permits is all the commands and queries that a stager's or gateway's key opens.
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
-	rpc.Stager: strings.Fields(`AddNodes ListNodes GetMeta GetEpoch GetGenerations OpenAttempts RecordPieces FilterCondemned`),
-	rpc.Gateway: strings.Fields(`
-		AddNodes ListNodes DrainNode RemoveNode GetMeta
+	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetEpoch GetGenerations OpenAttempts RecordPieces FilterCondemned`),
+	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
+		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
 		GetEpoch GetUserEpoch NewUserEpoch ForgetBundles
 		RecordFiles PrepareFiles IndexFiles PromiseTerms GetFile KnownFiles WeakBundles LostFiles NewHashes
 
-		CreateRepo DeleteRepo MoveRepo SetPrivate GetRepo ListRepos GetAccess BeginDuplicate ContinueDuplicate AbandonDuplicate
-		CreateRef DeleteRef SetBranch ListRefs Resolve MayCommit ReplacedAt LastReassigned MakeCommit Squash Merge Diff
+		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles
-		ListLargeFiles GetLargeFiles Purge DropFiles PurgeChecked
-		OpenDiscussion Discuss EditComment ListDiscussions GetDiscussion
+		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
 
-		AddAccount SetMember GetAccount ListAccounts CreateToken RevokeToken RevokeSecrets ListTokens Identify KnownTokens
-		ApproveDevice ClaimDevice DeviceAnswered`),
+		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered`)),
 }
+
+// These commands of a gateway also need a user's token: see users.go.
+var (
+	forUsers = strings.Fields(`
+		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
+		CreateRef DeleteRef SetBranch MakeCommit Squash Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
+		AddAccount SetMember CreateToken RevokeToken ApproveDevice`)
+	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // which name no user whose rights the catalog would check
+)
 
 // mayAsk refuses an operation that is not for the caller's role.
 func mayAsk(from rpc.Party, op string) error {

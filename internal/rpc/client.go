@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,7 @@ const Supported = 2
 const (
 	callerHeader  = "Granary-Caller"
 	versionHeader = "Granary-Version"
+	userHeader    = "Granary-User"
 )
 
 // Text need not be UTF-8: an error may quote whatever a host has sent.
@@ -114,6 +116,13 @@ func (c *Client) Become(other *Client) {
 // Role is what the client's calls act as.
 func (c *Client) Role() Role { return c.caller.Load().self.Role }
 
+type userKey struct{}
+
+// WithUserToken makes the calls under the returned context show the hash of the token of the user that they are for.
+func WithUserToken(ctx context.Context, hash [32]byte) context.Context {
+	return context.WithValue(ctx, userKey{}, hash)
+}
+
 // Do sends a request whose URL is on peer. It follows no redirect, and turns a
 // status of 300 or more into an Error. Only the request's context bounds it.
 func (c *Client) Do(peer Peer, req *http.Request) (*http.Response, error) {
@@ -127,6 +136,9 @@ func (c *caller) do(peer Peer, req *http.Request, mayRepeat bool) (*http.Respons
 	req.Header.Set("Authorization", l.auth)
 	req.Header.Set(callerHeader, c.self.Name)
 	req.Header.Set(versionHeader, strconv.Itoa(Supported))
+	if hash, ok := req.Context().Value(userKey{}).([32]byte); ok {
+		req.Header.Set(userHeader, hex.EncodeToString(hash[:]))
+	}
 	resp, err := l.transport.RoundTrip(req)
 	who := peer.Name
 	if name, serial := presented(resp, err); name != "" {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 
@@ -33,6 +34,13 @@ func WriteError(w http.ResponseWriter, err error) {
 
 // Caller is the name of the node that sent r.
 func Caller(r *http.Request) string { return r.Header.Get(callerHeader) }
+
+// UserToken is what the sender of r gave to WithUserToken, or zero.
+func UserToken(r *http.Request) (hash [32]byte) {
+	b, _ := hex.DecodeString(r.Header.Get(userHeader)) // a damaged one is no user's
+	copy(hash[:], b)
+	return hash
+}
 
 // CallerSupports is the highest cluster version that the sender of r supports. The first release states none.
 func CallerSupports(r *http.Request) int {

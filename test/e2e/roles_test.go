@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -141,6 +143,27 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 		"a stager cleans up":    errOf(remote.Call(ctx, stager, leaderapi.GCMethod, struct{}{})),
 		"a stager moves a host": add(stager, storage.Node{Name: host.Name, Role: storage.Host, URL: host.URL}),
 	})
+
+	// A gateway acts for a user only with that user's token.
+	granary(t, c, "user", "add", "alice")
+	admin, err := remote.Read(ctx, gateway, accounts.GetAccount{Name: "admin"})
+	must(t, err)
+	asClient := remote.ForClient(ctx, func() bool { return false })
+	for _, ctx := range []context.Context{ctx, asClient, remote.WithToken(asClient, accounts.HashToken(granary(t, c, "token", "create", "alice")))} {
+		forbidden(map[string]error{
+			"make a token":        errOf(remote.Do(ctx, gateway, accounts.CreateToken{By: admin.ID, User: "admin", Hash: accounts.HashToken("mine")})),
+			"approve a device":    errOf(remote.Do(ctx, gateway, accounts.ApproveDevice{User: admin.ID, Code: "ABCD-EFGH-2345"})),
+			"make a user":         errOf(remote.Do(ctx, gateway, accounts.AddAccount{By: admin.ID})),
+			"delete a repository": errOf(remote.Do(ctx, gateway, repos.DeleteRepo{User: admin.ID})),
+			"drain a host":        errOf(remote.Do(ctx, gateway, storage.DrainNode{Name: host.Name, Draining: true})),
+			"remove a host":       errOf(remote.Do(ctx, gateway, storage.RemoveNode{Name: host.Name})),
+			"move a host":         errOf(remote.Do(ctx, gateway, storage.AddNodes{Nodes: []storage.Node{{Name: host.Name, Role: storage.Host, URL: keeper.URL}}})),
+			"clean up":            errOf(remote.CallLong(ctx, gateway, leaderapi.GCMethod, struct{}{})),
+			"check":               errOf(remote.CallLong(ctx, gateway, leaderapi.FsckMethod, leaderapi.FsckRequest{})),
+		})
+	}
+	refused(t, errOf(remote.Do(remote.WithToken(asClient, accounts.HashToken("made up")), gateway, storage.RemoveNode{Name: host.Name})), "revoked")
+
 	refused(t, put(stager, host, shard), "has other bytes")
 	for _, command := range [][]string{{"admin-token"}, {"control", "backup"}, {"host", "key", "host-99"}, {"key", "issue", "stager-9"}} {
 		refused(t, errOf(c.Granary(append(command, "--key", keyOf("gateway-0"))...)), "is not the cluster's key")

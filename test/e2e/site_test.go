@@ -130,7 +130,9 @@ func (s *site) start(name string, flags ...string) {
 		"ops-listen": fmt.Sprintf("127.0.0.1:%d", m.ops), "log-format": "json"}
 	switch role {
 	case "control":
-		config["key"] = "cluster.key"
+		if _, err := os.Stat(s.path(name + ".key")); err != nil {
+			s.installKey(name)
+		}
 	case "gateway":
 		config["public-listen"], config["stop-notice"] = fmt.Sprintf("127.0.0.1:%d", m.public), "3s"
 		config["tls-cert"], config["tls-key"], config["cache-size"] = "hub.pem", "hub.pem", "256MiB"
@@ -155,10 +157,14 @@ func (s *site) stop(name string) {
 	}
 }
 
-func (s *site) destroy(name string) {
+func (s *site) crash(name string) {
 	cmd := s.machine(name).cmd
 	must(s, cmd.Process.Kill())
 	cmd.Wait()
+}
+
+func (s *site) destroy(name string) {
+	s.crash(name)
 	must(s, os.RemoveAll(s.path(name)))
 }
 

@@ -75,7 +75,10 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 				return reply, fmt.Errorf("waiting for earlier changes: %w", err)
 			}
 		default:
-			return reply, nil
+			// The cluster may have just reached version 2, at which the leader wants the token.
+			if reply.Err.Code != catalog.Forbidden || entry.Token == token || c.Version() < catalog.V2 {
+				return reply, nil
+			}
 		}
 	}
 }

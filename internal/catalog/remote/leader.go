@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"granary/internal/catalog/accounts"
 	"granary/internal/rpc"
 )
 
@@ -126,8 +127,11 @@ func Call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp]
 	return call(ctx, c, m, in, firstTry)
 }
 
-// CallLong is Call for a method that may take as long as it likes.
+// CallLong is Call for a method that may take as long as it likes. It also passes on the token of WithToken.
 func CallLong[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req) (Resp, error) {
+	if token, ok := ctx.Value(tokenKey{}).(accounts.TokenHash); ok {
+		ctx = rpc.WithUserToken(ctx, token)
+	}
 	return call(ctx, c, m, in, 1000*time.Hour)
 }
 
