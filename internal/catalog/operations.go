@@ -3,9 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -49,8 +47,14 @@ func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
 }
 
-// Operations lists the names of all commands and queries.
-func Operations() []string { return slices.Sorted(maps.Keys(operations)) }
+// Operations gives the type of each command and query, by its name on the wire.
+func Operations() map[string]reflect.Type {
+	types := map[string]reflect.Type{}
+	for name, op := range operations {
+		types[name] = op.args
+	}
+	return types
+}
 
 // Request is an encoded command or query.
 type Request struct {

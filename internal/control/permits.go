@@ -30,7 +30,7 @@ var permits = map[rpc.Role][]string{
 var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
-		CreateRef DeleteRef SetBranch MakeCommit Squash Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
+		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
 		AddAccount SetMember CreateToken RevokeToken ApproveDevice`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // which name no user whose rights the catalog would check
 )

@@ -1,17 +1,22 @@
 package control
 
 import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
 // closed lists the operations that need the cluster's key on purpose.
 var closed = strings.Fields(`
-	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Reclaim Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
+	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards
 	BeginBackup FinishBackup AbandonBackup AdoptBackups GetBackups SkipIDs MarkRestored AdoptPieces LeaveGap InheritGenerations`)
 
@@ -26,14 +31,31 @@ func TestEachCommandForUsersNamesOne(t *testing.T) {
 
 func TestEveryOperationStatesItsRoles(t *testing.T) {
 	open := slices.Concat(permits[rpc.Stager], permits[rpc.Gateway])
-	for _, op := range catalog.Operations() {
+	for op := range catalog.Operations() {
 		if slices.Contains(open, op) == slices.Contains(closed, op) {
 			t.Errorf("who may ask for %s? Add it either to permits or forUsers in permits.go, or to closed here", op)
 		}
 	}
 	for _, op := range slices.Concat(open, closed) {
-		if !slices.Contains(catalog.Operations(), op) {
+		if catalog.Operations()[op] == nil {
 			t.Errorf("there is no operation %s", op)
+		}
+	}
+}
+
+func TestEachRoleMayAskForWhatItsCodeNames(t *testing.T) {
+	for _, role := range []rpc.Role{rpc.Stager, rpc.Gateway} {
+		var source []byte
+		must.Do(filepath.WalkDir(filepath.Join("..", string(role)), func(path string, _ fs.DirEntry, err error) error {
+			if strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") && !strings.HasSuffix(filepath.Dir(path), "test") {
+				source = append(source, must.Get(os.ReadFile(path))...)
+			}
+			return err
+		}))
+		for op, args := range catalog.Operations() {
+			if bytes.Contains(source, []byte(args.String()+"{")) && !slices.Contains(permits[role], op) {
+				t.Errorf("a %s asks for %s, which its key does not open", role, op)
+			}
 		}
 	}
 }

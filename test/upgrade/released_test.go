@@ -172,3 +172,35 @@ func TestRestoresAReleasedBackup(t *testing.T) {
 	in.tour(reader, "check", record)
 	in.expectTokens(reader, revoked)
 }
+
+func TestAReleasedKeyIsRotated(t *testing.T) {
+	in := startReleased(t)
+	record := filepath.Join(t.TempDir(), "record")
+	in.tour(in.Token, "make", record)
+	in.await(cluster.Whole)
+	backup := strings.Fields(in.granary("control", "backup", in.key()))[1]
+
+	in.install(cluster.Binary)
+	for _, role := range []string{"control", "stager", "gateway"} {
+		in.restart(in.Nodes(role)...)
+	}
+	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 && len(s.Keys.OldHosts) == 40 })
+	for _, command := range [][]string{{"issue", "gateway-0"}, {"rotate", "add", "--skip-silent"}} {
+		_, err := in.Granary(append([]string{"key", command[0], in.key(), "--out", t.TempDir()}, command[1:]...)...)
+		if err == nil || !strings.Contains(err.Error(), "the first release") {
+			t.Fatalf("key %v beside old hosts: %v", command, err)
+		}
+	}
+
+	must(t, in.Restart())
+	for _, step := range []string{"add", "switch", "retire"} {
+		in.granary("key", "rotate", step, "--quiet=0", in.key(), "--out", filepath.Join(in.Dir, "config"))
+	}
+	in.granary("key", "check", in.key())
+	must(t, in.Wipe(in.Names("control")...))
+	seed := in.Nodes("host")[0]
+	in.granary("control", "restore", in.key(), "--backup", backup, "--dir", in.NodeDir("control-0"), "--hosts", seed.Name+"="+seed.PeerURL)
+	must(t, in.Restart())
+	in.expectSound()
+	in.tour(in.Token, "check", record)
+}
