@@ -58,7 +58,7 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 type gcCmd struct{ report }
 
 func (*gcCmd) Help() string {
-	return "A pass retires what nothing refers to, and deletes what an earlier pass retired at least --gc-grace ago. It is safe beside uploads."
+	return "A pass retires what nothing refers to, and deletes or compacts what an earlier pass retired at least --gc-grace ago. It is safe beside uploads."
 }
 
 func (c *gcCmd) Run(ctx context.Context) error {
@@ -70,6 +70,12 @@ func (c *gcCmd) Run(ctx context.Context) error {
 			count(r.DeletedBundles, "bundle"), size(r.DeletedBytes), count(r.StrayPieces, "stray piece")))
 		t.row("Retired", fmt.Sprintf("%s and %s, which a pass deletes after the grace",
 			count(r.RetiredFiles, "file"), count(r.RetiredBundles, "bundle")))
+		if r.CompactedBundles > 0 {
+			t.row("Compacted", fmt.Sprintf("%s, by %s", count(r.CompactedBundles, "bundle"), size(r.CompactedBytes)))
+		}
+		if r.CompactionsLeft > 0 {
+			t.row("Still due", count(r.CompactionsLeft, "compaction")+", which will run in the background or in the next pass")
+		}
 		if r.BytesForBackups > 0 {
 			t.row("Kept", size(r.BytesForBackups)+" of deleted or replaced bundles, until the backups that need them expire")
 		}

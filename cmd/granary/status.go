@@ -40,6 +40,9 @@ func printData(t *table, st admin.Status) {
 	line := func(label, format string, args ...any) { t.row(label, fmt.Sprintf(format, args...)) }
 	line("Data", "%s of files, stored as %s before coding%s", size(st.LogicalBytes), size(st.UniqueBytes),
 		share(st.LogicalBytes-st.UniqueBytes, st.LogicalBytes, " (%.0f%% saved)"))
+	if st.DeadBytes > 0 {
+		line("Dead", "about %s of what is stored, which cleanup will free", size(st.DeadBytes))
+	}
 	damage := fmt.Sprintf("%d degraded, %d lost", st.Bundles.Degraded, st.Bundles.Lost)
 	if st.Pending.Census {
 		damage = "degraded and lost not yet counted"

@@ -25,8 +25,11 @@ type Meta struct {
 	Staged       int64 // bundles that have staged copies
 	StagedBytes  int64 // their size, counting each once
 	Placed       int64 // bundles that have had all 30 shards
-	UniqueBytes  int64 // bundles' size as uploaded
+	UniqueBytes  int64 // bundles' size as uploaded, or as compacted
 	LogicalBytes int64 // size of the committed files, counting each once in each repository
+
+	// DeadBytes is the part of UniqueBytes that no file wanted after the last cleanup pass.
+	DeadBytes int64 `cbor:",omitzero" since:"2"`
 }
 
 var metas = NewTable[Meta](0x10)

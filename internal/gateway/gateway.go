@@ -168,5 +168,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
+	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
 }

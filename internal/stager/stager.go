@@ -1,5 +1,5 @@
 // Package stager is the role that holds bundles until they are placed. It is a
-// piece store, and it runs the leader's jobs: placing, copying, repair and audits.
+// piece store, and it runs the leader's jobs: placing, copying, repair, audits and compaction.
 // Its idle room holds the copies of package kept.
 //
 // A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces

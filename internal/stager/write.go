@@ -40,6 +40,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 		return err
 	}
 	defer s.room.Release(memory)
+	if job.Compaction != nil {
+		return s.compact(ctx, job, result)
+	}
 	if !job.Kind.Writes() {
 		return s.check(ctx, job, result)
 	}
@@ -74,10 +77,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 		}
 	}
 	s.delete(ctx, recorded[0].Condemned)
-	if len(wrote.Strays) > 0 {
-		strays, _ := remote.Read(ctx, s.Cluster, storage.FilterCondemned{Pieces: wrote.Strays})
-		s.delete(ctx, strays)
-	}
+	s.deleteIfCondemned(ctx, wrote.Strays)
 	if result.Stored < len(wrote.Receipts) || failure != nil {
 		_ = s.Cluster.Refresh(ctx) // the likely cause is an old roster; if this fails, the next heartbeat renews it
 	}
@@ -157,6 +157,14 @@ func (s *Stager) delete(ctx context.Context, condemned []storage.Location) {
 				_ = s.stores.Delete(ctx, m.Peer(), []piece.Name{piece.NameAt(at)})
 			})
 		}
+	}
+}
+
+// deleteIfCondemned removes those of the pieces that the catalog says may go.
+func (s *Stager) deleteIfCondemned(ctx context.Context, pieces []storage.Location) {
+	if len(pieces) > 0 {
+		condemned, _ := remote.Read(ctx, s.Cluster, storage.FilterCondemned{Pieces: pieces})
+		s.delete(ctx, condemned)
 	}
 }
 

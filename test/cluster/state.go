@@ -15,6 +15,7 @@ type Status struct {
 	}
 	LogicalBytes int64 `json:"logical_bytes"`
 	UniqueBytes  int64 `json:"unique_bytes"`
+	DeadBytes    int64 `json:"dead_bytes"`
 	Backups      []struct{ Shards int }
 }
 

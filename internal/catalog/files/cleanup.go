@@ -12,6 +12,7 @@ import (
 func init() {
 	catalog.RegisterCommand(catalog.V1, "FinishCleanup", FinishCleanup{})
 	catalog.RegisterCommand(catalog.V1, "Sweep", Sweep{})
+	catalog.RegisterQuery(catalog.V2, "GetLastCleanup", GetLastCleanup{})
 }
 
 // Sweep is one bounded step of a cleanup pass. A pass runs repos.Release until
@@ -111,10 +112,13 @@ func deleteFile(tx *catalog.Tx, k catalog.Key) {
 var lastCleanup = catalog.NewTable[time.Time](0x30)
 
 // FinishCleanup notes that a whole pass is done.
-type FinishCleanup struct{}
+type FinishCleanup struct {
+	DeadBytes int64 `cbor:",omitzero" since:"2"`
+}
 
 // Apply implements Command.
-func (FinishCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
+func (c FinishCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
+	tx.Meta().DeadBytes = c.DeadBytes
 	lastCleanup.Put(tx, nil, tx.Now)
 	return struct{}{}, nil
 }
@@ -124,3 +128,9 @@ func LastCleanup(v *catalog.View) time.Time {
 	t, _ := lastCleanup.Get(v, nil)
 	return t
 }
+
+// GetLastCleanup is LastCleanup as a query.
+type GetLastCleanup struct{}
+
+// Run implements Query.
+func (GetLastCleanup) Run(v *catalog.View) (time.Time, error) { return LastCleanup(v), nil }

@@ -74,8 +74,9 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 // judge refuses unless a file of this origin may rest on every bundle of the recipe.
 func judge(tx *catalog.Tx, sum catalog.SHA256, r Recipe, origin Origin) error {
 	storage.PrefetchGenerations(tx, r.Bundles)
-	for _, hash := range r.Bundles {
-		if g := storage.CurrentGeneration(tx.View, hash); g.Ref.Gen == 0 {
+	generation := r.generations(tx.View)
+	for i, hash := range r.Bundles {
+		if g := generation(i); g.Ref.Gen == 0 {
 			return errCleanedUp(sum)
 		} else if !origin.accepts(tx.View, storage.HealthOf(tx.View, g)) {
 			return catalog.Refuse(storage.NotDurable, "bundle %s of file %s is short of copies", hash, sum)

@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
 
@@ -44,7 +45,9 @@ type Recipe struct {
 	// Indirect means that the list was too long for the catalog: Terms gives
 	// the bytes of the real list, whose bundles are in Bundles too.
 	Indirect bool
-	Samples  []uint64 // the Sample of each chunk that clients ask about
+	// Listed holds the chunks that the real list names, in the order of Bundles. See Recipe.Chunks.
+	Listed  []bundle.ChunkSet `cbor:",omitzero" since:"2"`
+	Samples []uint64          // the Sample of each chunk that clients ask about
 	// Home is the gateway that hashed the file, and so has it cached for the next version.
 	Home catalog.NodeID
 }
@@ -118,7 +121,7 @@ type RecordFiles struct {
 	Files []File
 }
 
-// BundleMissing refuses a file that names a bundle which is not there.
+// BundleMissing refuses a file that names a bundle or chunk which is not there.
 const BundleMissing catalog.Code = "BundleMissing"
 
 // Apply implements Command.
@@ -132,8 +135,8 @@ func (c RecordFiles) Apply(tx *catalog.Tx) (struct{}, error) {
 		} else {
 			prefetchRecipe(tx, c.Repo, f.Recipe)
 		}
-		for _, hash := range f.Bundles {
-			if !storage.KeepBundle(tx, hash) {
+		for i, chunks := range f.Chunks() {
+			if hash := f.Bundles[i]; !storage.KeepBundle(tx, hash, chunks) {
 				return struct{}{}, catalog.Refuse(BundleMissing, "bundle %s is not stored", hash)
 			}
 		}

@@ -74,8 +74,9 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		room -= len(next)
 		prefetchRecipe(tx, c.Repo, Recipe{Bundles: next})
 		storage.PrefetchGenerations(tx, next)
-		for _, hash := range next {
-			g := storage.CurrentGeneration(tx.View, hash)
+		generation := recipe.generations(tx.View)
+		for i := range next {
+			g := generation(p.Judged + i)
 			if g.Ref.Gen == 0 {
 				return out, errCleanedUp(row.SHA256)
 			}

@@ -28,12 +28,29 @@ const (
 	hostLosses   = 20
 )
 
-var fileList = []file{"a", "b", "ab", "bc"}
+// scenario is what a simulation's orders are made of, and what some of them must reach.
+type scenario struct {
+	files   []file
+	kinds   func(*simulation) []func(pause func())
+	setUp   func(*simulation)
+	reaches []string
+}
+
+var wholeBundles = scenario{
+	files: []file{"a", "b", "ab", "bc"},
+	kinds: func(s *simulation) []func(pause func()) {
+		return []func(pause func()){s.push, s.push, s.job, s.job, s.job, s.clean, s.survey, s.survey, s.fault, s.operate, s.recheck}
+	},
+	setUp: func(*simulation) {},
+	reaches: []string{"committed", "commit NotDurable", "commit FileMissing", "upload lost a race", "upload AttemptClosed",
+		"prepared commit ", "prepared commit NotDurable", "prepared commit FileMissing", "placed", "repaired", "result refused", "collected", "stray", "disk lost", "disk back", "restored"},
+}
 
 // simulation runs activities as coroutines, and at each event resumes a random
 // one. Any of them may be cut short, as if its node had died.
 type simulation struct {
 	*world
+	scenario
 	rng       *rand.Rand
 	running   []activity
 	losses    map[bool]int // by whether the node is a stager
@@ -50,9 +67,9 @@ type activity struct {
 // died unwinds an activity that is cut short.
 type died struct{}
 
-func TestRandomOrders(t *testing.T) { atEachVersion(t, randomOrders) }
+func TestRandomOrders(t *testing.T) { atEachVersion(t, wholeBundles.randomOrders) }
 
-func randomOrders(t *testing.T, version catalog.Version) {
+func (sc scenario) randomOrders(t *testing.T, version catalog.Version) {
 	db, workers := newCatalog(t), runtime.GOMAXPROCS(0)
 	var mu sync.Mutex
 	seen := map[string]int{}
@@ -61,7 +78,7 @@ func randomOrders(t *testing.T, version catalog.Version) {
 			t.Run(fmt.Sprint(worker), func(t *testing.T) {
 				t.Parallel()
 				for seed := *firstSeed + worker; seed < *firstSeed+*orders; seed += workers {
-					s := &simulation{world: newWorld(t, db, version), rng: rand.New(rand.NewPCG(uint64(seed), 0)),
+					s := &simulation{world: newWorld(t, db, version), scenario: sc, rng: rand.New(rand.NewPCG(uint64(seed), 0)),
 						losses: map[bool]int{}, snapshots: map[nodeID]disk{}, removed: map[nodeID]disk{}, seen: map[string]int{}}
 					s.run(seed)
 					mu.Lock()
@@ -74,8 +91,7 @@ func randomOrders(t *testing.T, version catalog.Version) {
 		}
 	})
 	t.Logf("%d orders: %v", *orders, seen)
-	for _, what := range []string{"committed", "commit NotDurable", "commit FileMissing", "upload lost a race", "upload AttemptClosed",
-		"prepared commit ", "prepared commit NotDurable", "prepared commit FileMissing", "placed", "repaired", "result refused", "collected", "stray", "disk lost", "disk back", "restored"} {
+	for _, what := range sc.reaches {
 		if seen[what] == 0 && *orders >= 500 && !t.Failed() {
 			t.Errorf("no order reached %q", what)
 		}
@@ -89,8 +105,9 @@ func (s *simulation) run(seed int) {
 			s.t.Logf("replay with -seed %d -orders 1", seed)
 		}
 	}()
+	s.setUp(s)
 	// Each order has its own mix, so that rare activities are common in some.
-	kinds := []func(pause func()){s.push, s.push, s.job, s.job, s.job, s.clean, s.survey, s.survey, s.fault, s.operate, s.recheck}
+	kinds := s.kinds(s)
 	mix := slices.Clone(kinds)
 	for range 8 {
 		mix = append(mix, pick(s, kinds))
@@ -152,8 +169,8 @@ func (s *simulation) note(what string, happened bool) {
 }
 
 func (s *simulation) push(pause func()) {
-	f, i := pick(s, fileList), s.rng.IntN(len(s.repos))
-	for _, letter := range f {
+	f, i := pick(s, s.files), s.rng.IntN(len(s.repos))
+	for _, letter := range f.letters() {
 		if s.generation(letter).Ref.Gen != 0 && s.rng.IntN(3) > 0 {
 			continue // a dedup match
 		}
@@ -161,12 +178,16 @@ func (s *simulation) push(pause func()) {
 		pause()
 		receipts := s.stage(ref.Gen, ref.Gen, slices.DeleteFunc([]nodeID{1, 2, 3, 4}, func(n nodeID) bool { return n == skip })...)
 		pause()
+		compacted := len(s.dropped[s.generation(letter).Ref.Gen]) > 0
 		out, err := s.recordUpload(ref, receipts)
+		s.note("whole again", err == nil && compacted)
 		s.note("upload "+string(catalog.CodeOf(err)), err != nil)
 		s.note("upload lost a race", err == nil && out.Ref != ref)
 		s.later(out.Condemned)
 	}
-	if pause(); s.recordFile(s.repos[i], f) == nil {
+	pause()
+	err := s.recordFile(s.repos[i], f)
+	if s.note("record "+string(catalog.CodeOf(err)), err != nil); err == nil {
 		prepared := false
 		for pause(); s.rng.IntN(2) == 0; pause() {
 			prepared = s.prepare(i, f) == nil

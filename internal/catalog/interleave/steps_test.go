@@ -16,7 +16,8 @@ import (
 
 // openUpload opens a generation whose body has the given length, as if compressed in its own way.
 func (w *world) openUpload(letter rune, length uint32) bundle.Ref {
-	return bundle.Ref{Gen: must(w, storage.OpenUpload{Hash: hashOf(letter)}).Gen, Hash: hashOf(letter), BodyLen: length}
+	return bundle.Ref{Gen: must(w, storage.OpenUpload{Hash: hashOf(letter)}).Gen, Hash: hashOf(letter), BodyLen: length,
+		TableLen: uint32(bundle.TableLen(chunksInBundle))}
 }
 
 func (w *world) stage(gen, attempt uint64, on ...nodeID) (receipts []storage.Receipt) {
@@ -37,8 +38,11 @@ func (w *world) recordFile(repo catalog.RepoID, f file) error { return w.recordA
 // recordAs records f as made of the bundles of another file.
 func (w *world) recordAs(repo catalog.RepoID, f, bundles file) error {
 	record := files.File{FileInfo: files.FileInfo{SHA256: f.sum(), Hash: [32]byte(f.sum()), Size: 1}}
-	for _, letter := range bundles {
+	for i, letter := range bundles.letters() {
 		record.Bundles = append(record.Bundles, hashOf(letter))
+		for _, c := range bundles.chunks() {
+			record.Terms = append(record.Terms, files.Term{Bundle: uint32(i), Start: c, End: c + 1})
+		}
 	}
 	_, err := do(w, files.RecordFiles{Repo: repo, User: w.user, Files: []files.File{record}})
 	return err
@@ -71,7 +75,7 @@ func (w *world) add(i int, f file, size int64, safe func(storage.Health) bool) e
 		Changes: []repos.Change{{Path: string(f), Kind: repos.Large, SHA256: f.sum(), Size: size}}})
 	if err == nil {
 		w.saved[i][f] = true
-		for _, letter := range f {
+		for _, letter := range f.letters() {
 			h := storage.HealthOf(w.view, w.generation(letter))
 			w.expect(safe(h), "file %q was committed on %+v", f, h)
 		}

@@ -3,10 +3,12 @@
 package interleave
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 )
 
@@ -39,8 +42,23 @@ type disk struct {
 	pieces map[location]bool
 }
 
-// file is a file's bundles, each named by a letter.
+// file is a file's bundles, each named by a letter. Digits after a colon are the only chunks that it has of each.
 type file string
+
+const chunksInBundle = 4
+
+func (f file) letters() string {
+	letters, _, _ := strings.Cut(string(f), ":")
+	return letters
+}
+
+func (f file) chunks() (chunks []uint32) {
+	_, digits, _ := strings.Cut(string(f), ":")
+	for _, digit := range cmp.Or(digits, "0123") {
+		chunks = append(chunks, uint32(digit-'0'))
+	}
+	return chunks
+}
 
 func (f file) sum() (s catalog.SHA256) { copy(s[:], f); return s }
 
@@ -66,6 +84,8 @@ type world struct {
 	disks     [1 + stagers + hosts]disk
 	saved     [2]map[file]bool  // by repository: files whose commit succeeded
 	condemned map[location]bool // every piece that the catalog has ever said may go
+
+	dropped map[uint64]bundle.ChunkSet // by generation: what was really left out of it
 }
 
 // newCatalog returns a store with an account and the nodes, from which many worlds can start.
@@ -94,7 +114,8 @@ func newCatalog(t *testing.T) *pebble.DB {
 }
 
 func newWorld(t *testing.T, db *pebble.DB, version catalog.Version) *world {
-	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{}}
+	w := &world{t: t, version: version, batch: db.NewIndexedBatch(), now: time.Unix(1e9, 0), condemned: map[location]bool{},
+		dropped: map[uint64]bundle.ChunkSet{}}
 	w.view = catalog.NewView(w.batch)
 	if version > catalog.V1 {
 		must(w, catalog.RaiseVersion{To: version})
@@ -311,6 +332,7 @@ func (w *world) check() {
 	w.expect(m.Bundles == sum.Bundles && m.UniqueBytes == sum.UniqueBytes && m.Placed == sum.Placed && m.Staged == sum.Staged && staged == sum.Staged,
 		"the counters say %+v, but the rows %+v", m, sum)
 
+	w.checkChunks()
 	for i, fileList := range w.saved {
 		for f := range fileList {
 			found, err := files.GetFile{Repo: w.repos[i], SHA256: f.sum()}.Run(w.view)

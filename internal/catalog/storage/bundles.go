@@ -22,6 +22,8 @@ type bundleRow struct {
 	Gen    uint64 `cbor:"1,keyasint"`
 	Refs   int64  `cbor:"2,keyasint"`           // committed or prepared files that use it
 	Single bool   `cbor:"3,keyasint,omitempty"` // it has one chunk
+
+	Chunks ChunkState `cbor:"4,keyasint,omitzero" since:"2"`
 }
 
 // NotDurable refuses a step that would rest on too few pieces. Topping the
@@ -41,9 +43,15 @@ func init() { catalog.RegisterQuery(catalog.V1, "GetBundles", GetBundles{}) }
 
 // CurrentGeneration is the generation that a hash stands for, or the zero Generation.
 func CurrentGeneration(v *catalog.View, hash xet.Hash) Generation {
+	g, _ := CurrentWithDropped(v, hash)
+	return g
+}
+
+// CurrentWithDropped also returns the chunks that compaction has taken out of that generation.
+func CurrentWithDropped(v *catalog.View, hash xet.Hash) (Generation, bundle.ChunkSet) {
 	b, _ := bundles.Get(v, hash[:])
 	g, _ := GenerationByID(v, b.Gen)
-	return g
+	return g, b.Chunks.Dropped
 }
 
 // AllBundles reports whether the health of every bundle passes a test.
@@ -68,13 +76,13 @@ func UploadedSingle(v *catalog.View, hash xet.Hash, user catalog.UserID) bool {
 	return singleUploaders.Has(v, catalog.Key(hash[:]).U64(uint64(user)))
 }
 
-// KeepBundle reports whether the bundle is stored, and takes it back from cleanup if it was retired.
-func KeepBundle(tx *catalog.Tx, hash xet.Hash) bool {
+// KeepBundle reports whether the bundle is stored with these chunks, and takes it and them back from cleanup if they were retired.
+func KeepBundle(tx *catalog.Tx, hash xet.Hash, chunks bundle.ChunkSet) bool {
 	b, ok := bundles.Get(tx.View, hash[:])
 	if ok && b.Refs == 0 {
 		reviveBundle(tx, hash)
 	}
-	return ok
+	return ok && keepChunks(tx, hash, b, chunks)
 }
 
 // reviveBundle gives an unreferenced bundle a whole grace period again.

@@ -164,7 +164,10 @@ var (
 	staged      = catalog.NewTable[time.Time](0x16)                // generation that has copies: since when
 )
 
-func init() { catalog.RegisterQuery(catalog.V1, "GetGenerations", GetGenerations{}) }
+func init() {
+	catalog.RegisterQuery(catalog.V1, "GetGenerations", GetGenerations{})
+	catalog.RegisterQuery(catalog.V2, "FilterGone", FilterGone{})
+}
 
 // GenerationByID reads one generation. Once it is gone it never returns.
 func GenerationByID(v *catalog.View, gen uint64) (Generation, bool) {
@@ -177,6 +180,17 @@ func Generations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {
 		for _, g := range generations.Scan(v, nil, catalog.IDKey(from)) {
 			if !yield(Generation(g)) {
+				return
+			}
+		}
+	}
+}
+
+// GenerationRefs yields the Ref of every generation.
+func GenerationRefs(v *catalog.View) iter.Seq[bundle.Ref] {
+	return func(yield func(bundle.Ref) bool) {
+		for g := range Generations(v, 0) {
+			if !yield(g.Ref) {
 				return
 			}
 		}
@@ -271,4 +285,17 @@ func (q GetGenerations) Run(v *catalog.View) ([]Generation, error) {
 		out[i], _ = GenerationByID(v, gen)
 	}
 	return out, nil
+}
+
+// FilterGone keeps the generations that do not exist and never will. That holds for ever, so any view may answer.
+type FilterGone struct{ Gens []uint64 }
+
+// Run implements Query.
+func (q FilterGone) Run(v *catalog.View) (gone []uint64, _ error) {
+	for _, gen := range q.Gens {
+		if k := catalog.IDKey(gen); gen <= v.Meta().LastID && !generations.Has(v, k) && !attempts.Has(v, k) {
+			gone = append(gone, gen)
+		}
+	}
+	return gone, nil
 }

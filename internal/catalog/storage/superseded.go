@@ -6,8 +6,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// supersession marks a generation that no hash stands for any more, because an
-// upload replaced it or cleanup deleted its bundle. A backup knows only that
+// supersession marks a generation that no hash stands for any more, because an upload
+// or compaction replaced it, or cleanup deleted its bundle. A backup knows only that
 // generation's key, and a download under way knows only its number.
 //
 // So it stays a generation like any other, which is read, audited and repaired,

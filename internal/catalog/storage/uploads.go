@@ -31,8 +31,11 @@ type Upload struct {
 func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 	id := tx.NewID()
 	openAttempt(tx, id, id, c.Owner)
-	g := CurrentGeneration(tx.View, c.Hash)
+	g, dropped := CurrentWithDropped(tx.View, c.Hash)
 	health := HealthOf(tx.View, g)
+	if len(dropped) > 0 {
+		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
+	}
 	out := Upload{Gen: id, Stored: health.Durable()}
 	if tx.Version() >= catalog.V2 && health.Readable() && !out.Stored {
 		out.Weak = &g.Ref
@@ -42,7 +45,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 
 // RecordUpload says that User sent the bundle, every chunk was checked, and it
 // is staged as the receipts say. The first generation recorded for a hash wins,
-// unless it is no longer durable. So the hash is durable after every upload.
+// unless it is no longer durable or has been compacted. So the hash is durable and whole after every upload.
 type RecordUpload struct {
 	Ref      bundle.Ref
 	Key      [32]byte
@@ -60,19 +63,21 @@ type Uploaded struct {
 // Apply leaves the attempt open if it refuses with NotDurable.
 func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 	hash, o := c.Ref.Hash, Outcome{c.Ref.Gen, c.Ref.Gen, c.Receipts}
-	if a, _ := attempts.Get(tx.View, catalog.IDKey(o.Attempt)); a.ID == 0 || a.Gen != a.ID {
-		return out, catalog.Refuse(AttemptClosed, "the upload of bundle %s took too long", hash)
+	if err := closeUpload(tx, c.Ref); err != nil {
+		return out, err
 	}
-	attempts.Delete(tx, catalog.IDKey(o.Attempt))
-	resultArrived(tx, o.Attempt)
-
+	b, exists := bundles.Get(tx.View, hash[:])
+	compacted := len(b.Chunks.Dropped) > 0
+	if compacted || b.Chunks.Retired.ID != 0 {
+		b.Chunks = ChunkState{} // the manifest that follows may name any chunk
+		bundles.Put(tx, hash[:], b)
+	}
 	winner := CurrentGeneration(tx.View, hash)
-	if health := HealthOf(tx.View, winner); !health.Readable() || tx.Version() >= catalog.V2 && !health.Durable() {
+	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Version() >= catalog.V2 && !health.Durable() {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)
 		}
-		b, exists := bundles.Get(tx.View, hash[:])
 		if !exists {
 			IdleBundles.Put(tx, hash[:], Idle{})
 		}
@@ -85,6 +90,16 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		singleUploaders.Put(tx, catalog.Key(hash[:]).U64(uint64(c.User)), struct{}{})
 	}
 	return Uploaded{winner.Ref, append(out.Condemned, unusedPieces(tx.View, o)...)}, nil
+}
+
+// closeUpload takes the result of the attempt that OpenUpload opened, if it is still open.
+func closeUpload(tx *catalog.Tx, ref bundle.Ref) error {
+	if a, _ := attempts.Get(tx.View, catalog.IDKey(ref.Gen)); a.ID == 0 || a.Gen != a.ID {
+		return catalog.Refuse(AttemptClosed, "the upload of bundle %s took too long", ref.Hash)
+	}
+	attempts.Delete(tx, catalog.IDKey(ref.Gen))
+	resultArrived(tx, ref.Gen)
+	return nil
 }
 
 // RestsOn names the bundle, whose stored generation may save the upload.

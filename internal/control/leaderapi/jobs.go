@@ -23,11 +23,14 @@ const (
 	Repair              // write those of a bundle that is not staged, and move shards off draining hosts
 	Recheck             // read pieces that are in doubt
 	Audit               // read pieces to look for damage
+	Compact             // store a bundle anew without its dead chunks
 )
 
-func (k Kind) String() string { return [...]string{"copy", "place", "repair", "recheck", "audit"}[k] }
+func (k Kind) String() string {
+	return [...]string{"copy", "place", "repair", "recheck", "audit", "compact"}[k]
+}
 
-// Writes reports whether the job needs an attempt.
+// Writes reports whether the job writes pieces of the generation that it names.
 func (k Kind) Writes() bool { return k <= Repair }
 
 // Ticket identifies a job.
@@ -47,6 +50,8 @@ type Job struct {
 	Check      []storage.Location // pieces to read in full
 	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
 	Spot       bool               // read only the last block of each, and report only the Bad
+
+	Compaction *storage.Compaction `cbor:",omitzero"`
 }
 
 // Poll asks for jobs, and shows that the stager is alive.
@@ -62,7 +67,8 @@ type Result struct {
 	Stager catalog.NodeID
 	ID     uint64
 	Error  string
-	Stored int // pieces that the catalog accepted
+	Stored int   // pieces that the catalog accepted
+	Freed  int64 `cbor:",omitzero"` // bytes that a compaction took out
 
 	Good   []storage.Location
 	Bad    []storage.Location // absent or corrupt on every try

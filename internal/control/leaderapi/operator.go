@@ -38,6 +38,8 @@ type Status struct {
 	Staging      StagingStatus `json:"staging"`
 	LogicalBytes int64         `json:"logical_bytes"`
 	UniqueBytes  int64         `json:"unique_bytes"`
+	// DeadBytes estimates the part of UniqueBytes that no file uses. In a large catalog it is as old as LastCleanup.
+	DeadBytes int64 `json:"dead_bytes"`
 	// ShardsLeft counts placed bundles by how many of their shards are within reach.
 	ShardsLeft [storage.Shards + 1]int64 `json:"shards_left"`
 	// CensusAgeSeconds is the age of Degraded, Lost and ShardsLeft, which take a while to count in a large catalog.
@@ -185,6 +187,10 @@ type GCReport struct {
 	DeletedBundles int   `json:"deleted_bundles"`
 	DeletedBytes   int64 `json:"deleted_bytes"` // as uploaded
 	StrayPieces    int   `json:"stray_pieces"`
+	// CompactedBytes is what compaction took out of CompactedBundles. CompactionsLeft are due, and have failed or go on in the background.
+	CompactedBundles int   `json:"compacted_bundles"`
+	CompactedBytes   int64 `json:"compacted_bytes"`
+	CompactionsLeft  int   `json:"compactions_left"`
 	// BytesForBackups is the size, as uploaded, of deleted and replaced bundles that stay while a backup needs them.
 	BytesForBackups int64 `json:"bytes_for_backups"`
 	// Unreached nodes keep their condemned pieces until they answer again.

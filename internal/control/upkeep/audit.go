@@ -155,8 +155,16 @@ const (
 	auditBatch   = 8 * auditsAtOnce // large enough that little time goes in waiting for a batch's slowest host
 )
 
-// auditAll runs the tasks, a bounded number at once. It passes their results to each, one at a time.
+// auditAll is runAll for checks, which it counts.
 func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each func(*task, leaderapi.Result)) {
+	l.runAll(ctx, tasks, rank, func(t *task, r leaderapi.Result) {
+		l.audited.Add(1)
+		each(t, r)
+	})
+}
+
+// runAll runs the tasks in order, a bounded number at once. It passes their results to each, one at a time.
+func (l *leader) runAll(ctx context.Context, tasks []*task, rank int, each func(*task, leaderapi.Result)) {
 	type outcome struct {
 		t *task
 		r leaderapi.Result
@@ -173,7 +181,6 @@ func (l *leader) auditAll(ctx context.Context, tasks []*task, rank int, each fun
 		select {
 		case o := <-done:
 			running--
-			l.audited.Add(1)
 			each(o.t, o.r)
 		case <-ctx.Done():
 			return

@@ -17,7 +17,7 @@ const (
 	checkShare = 0.4
 )
 
-// budget paces the jobs that can wait: repairs, rechecks and audits.
+// budget paces the jobs that can wait: repairs, rechecks, audits and compactions.
 type budget struct {
 	credit   float64 // bytes; a job may start if it is not negative
 	reserve  float64 // a check may also start if this is not negative, and repairs then wait out the debt
@@ -32,14 +32,16 @@ func (b *budget) earn(rate int64, now time.Time) {
 }
 
 func (b *budget) allows(kind leaderapi.Kind) bool {
-	return kind <= leaderapi.Place || b.credit >= 0 || kind > leaderapi.Repair && b.reserve >= 0
+	return kind <= leaderapi.Place || b.credit >= 0 || isCheck(kind) && b.reserve >= 0
 }
 
 func (b *budget) spend(kind leaderapi.Kind, bytes int64) {
 	if kind > leaderapi.Place {
 		b.credit -= float64(bytes)
 	}
-	if kind > leaderapi.Repair && b.reserve >= 0 {
+	if isCheck(kind) && b.reserve >= 0 {
 		b.reserve -= float64(bytes)
 	}
 }
+
+func isCheck(kind leaderapi.Kind) bool { return kind == leaderapi.Recheck || kind == leaderapi.Audit }

@@ -74,7 +74,7 @@ func (l *leader) cleanIfDue() error {
 	report, err := l.gc(l.ctx, struct{}{})
 	if err == nil {
 		slog.Info("cleanup pass done", "retired_bundles", report.RetiredBundles, "deleted_bundles", report.DeletedBundles,
-			"deleted_bytes", report.DeletedBytes, "stray_pieces", report.StrayPieces)
+			"deleted_bytes", report.DeletedBytes, "compacted_bytes", report.CompactedBytes, "stray_pieces", report.StrayPieces)
 	}
 	return err
 }
@@ -92,7 +92,11 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 	if err := l.sweep(ctx, files.Sweep{Grace: l.GCGrace}, &r); err != nil {
 		return r, err
 	}
-	if r.BytesForBackups > 0 {
+	dead, err := l.compact(ctx, &r)
+	if err != nil {
+		return r, err
+	}
+	if r.BytesForBackups > 0 || r.CompactedBundles > 0 {
 		// A backup that has outlived the grace goes as soon as a newer one exists.
 		if _, err := remote.CallLong(ctx, l.Cluster, backup.RenewMethod, struct{}{}); !l.failed("renewing the backups", err) {
 			r.BytesForBackups = 0
@@ -106,7 +110,7 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 		return r, err
 	}
 	r.StrayPieces, r.Unreached = found.strays, l.picture.Load().names(unreached)
-	_, err = remote.Do(ctx, l.Cluster, files.FinishCleanup{})
+	_, err = remote.Do(ctx, l.Cluster, files.FinishCleanup{DeadBytes: dead})
 	return r, err
 }
 

@@ -32,7 +32,7 @@ func (l *leader) limits(now time.Time) limits {
 	if now.Sub(l.busyAt) < busyFor && !l.queue.urgent() {
 		repair, rate = repair*busyThirds/3, rate*busyThirds/3
 	}
-	return limits{[kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair, leaderapi.Recheck: repair / 2, leaderapi.Audit: repair}, rate, p.suits}
+	return limits{[kinds]int64{leaderapi.Copy: place, leaderapi.Place: place, leaderapi.Repair: repair, leaderapi.Recheck: repair / 2, leaderapi.Audit: repair, leaderapi.Compact: repair / 2}, rate, p.suits}
 }
 
 func (l *leader) dispatch() {
@@ -153,6 +153,8 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			job, ok := p.plan(&g, t.Kind)
 			if t.topUp {
 				job, ok = p.planTopUp(&g)
+			} else if t.due != nil {
+				job, ok = p.planCompaction(v, &g, &t.due.Compaction)
 			}
 			for at := range g.Pieces() {
 				if slices.Contains(t.check, at) && !slices.Contains(job.Check, at) {
@@ -160,7 +162,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 				}
 			}
 			if !ok {
-				if l.queue.end(t, t.ID); t.lane() == leaderapi.Repair {
+				if l.queue.end(t, t.ID); t.lane() == leaderapi.Repair || t.due != nil {
 					l.queue.credit += float64(t.traffic) // it has moved nothing
 				}
 				if dropped = true; t.report != nil {

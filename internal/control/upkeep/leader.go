@@ -59,11 +59,13 @@ type leader struct {
 	counting   chan struct{} // held during a census
 	cleaning   chan struct{} // held during a cleanup pass
 	rescuing   chan struct{} // held during a round of rescues
+	compactor  *compactor    // of the last pass; only a pass uses this field
 	orphans    *orphans
 	listed     sync.Map // the ids of the nodes that are known to have had an inventory since the last roll call
 
 	marks                       atomic.Int64 // grows whenever pieces are marked or cleared, which makes the last census out of date
 	spares                      atomic.Int64 // grows whenever an inventory spares pieces
+	surveyTook                  atomic.Int64 // the duration of the last survey of chunks
 	rebuilt, audited, badPieces atomic.Int64
 
 	mu       sync.Mutex

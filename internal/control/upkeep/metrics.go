@@ -55,7 +55,7 @@ func (l *leader) publishMetrics() error {
 			used, capacity = used+n.Used, capacity+n.Capacity
 		}
 	}
-	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "staging_used": st.Staging.Used,
+	for of, n := range map[string]int64{"logical": st.LogicalBytes, "unique": st.UniqueBytes, "dead": st.DeadBytes, "staging_used": st.Staging.Used,
 		"staging_capacity": st.Staging.Capacity, "backlog": st.Staging.BacklogBytes, "awaiting_repair": st.Repair.WaitingBytes,
 		"hosts_used": used, "hosts_capacity": capacity} {
 		bytesGauge.WithLabelValues(of).Set(float64(n))

@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
@@ -26,7 +27,7 @@ const (
 )
 
 // kinds is the number of kinds of job.
-const kinds = leaderapi.Audit + 1
+const kinds = leaderapi.Compact + 1
 
 // Tasks wait in lanes. Each kind of job has one, and top-ups have another.
 const (
@@ -35,7 +36,7 @@ const (
 )
 
 // laneOrder is the order in which lanes get a stager's room.
-var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Place, leaderapi.Repair, leaderapi.Recheck, leaderapi.Audit}
+var laneOrder = [lanes]leaderapi.Kind{leaderapi.Copy, topUps, leaderapi.Place, leaderapi.Repair, leaderapi.Recheck, leaderapi.Audit, leaderapi.Compact}
 
 // depth is how thoroughly a task checks its pieces.
 type depth uint8
@@ -60,6 +61,8 @@ type task struct {
 	check  []storage.Location
 	depth  depth
 	report func(leaderapi.Result)
+
+	due *compaction.Due // set for a compaction
 
 	notBefore time.Time
 	failures  int
@@ -110,7 +113,7 @@ type limits struct {
 type queue struct {
 	waiting    [lanes][]*task
 	unsorted   [lanes]bool
-	unique     map[taskKey]*task // every waiting or running task, except audits
+	unique     map[taskKey]*task // every waiting or running task, except audits and compactions
 	running    [lanes]int
 	used       [lanes]int64
 	workers    map[catalog.NodeID]*worker
@@ -178,7 +181,7 @@ func (q *queue) replace(kind leaderapi.Kind, tasks []*task) {
 }
 
 func (q *queue) wait(t *task) {
-	if t.Kind != leaderapi.Audit {
+	if t.Kind < leaderapi.Audit {
 		q.unique[taskKey{t.Kind, t.Gen}] = t
 	}
 	q.waiting[t.lane()], q.unsorted[t.lane()] = append(q.waiting[t.lane()], t), true
@@ -318,6 +321,9 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any 
 	kind := lane
 	if lane == topUps {
 		kind = leaderapi.Place // top-ups may take as much as placement, and spend no credit either
+	}
+	if lane == leaderapi.Compact && q.repairsWait(now) {
+		return false
 	}
 	for _, t := range q.waiting[lane] {
 		if now.Before(t.notBefore) {

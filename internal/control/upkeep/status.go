@@ -24,7 +24,11 @@ func (l *leader) status(ctx context.Context, _ struct{}) (leaderapi.Status, erro
 			return leaderapi.Status{}, err
 		}
 	}
-	return l.describe()
+	st, err := l.describe()
+	if err == nil {
+		st.DeadBytes, err = l.deadBytes(ctx, st.DeadBytes)
+	}
+	return st, err
 }
 
 // smallFleet is the most nodes that are all probed for each status.
@@ -60,7 +64,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		out.Bundles = leaderapi.BundleCounts{Total: m.Bundles, Staged: m.Staged, Placed: m.Placed,
 			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
-		out.LastCleanup = files.LastCleanup(v)
+		out.LastCleanup, out.DeadBytes = files.LastCleanup(v), min(m.DeadBytes, m.UniqueBytes)
 		out.UnauditedAgeSeconds = unauditedAge(v, now).Seconds()
 		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time

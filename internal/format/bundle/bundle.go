@@ -29,6 +29,9 @@ type Ref struct {
 // Len is the stored length: the body, then the table.
 func (r Ref) Len() int64 { return int64(r.BodyLen) + int64(r.TableLen) }
 
+// Chunks is the number of entries in the table.
+func (r Ref) Chunks() int { return max(int(r.TableLen)-headerLen, 0) / entryLen }
+
 // A table is a 4-byte version, then for each chunk its hash, the end of its
 // frame in the body, its end after decoding, its frame's CRC-32C, and its lead.
 const (

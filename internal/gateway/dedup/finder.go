@@ -55,7 +55,11 @@ func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash
 
 // RecordMemory is what a file's record takes, as the catalog sends it and decoded.
 func RecordMemory(f files.Located) int64 {
-	return int64(512 + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
+	listed := 0
+	for _, chunks := range f.Listed {
+		listed += 32 + 2*len(chunks)
+	}
+	return int64(512 + listed + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
 }
 
 // EachFound runs a FindFiles query in as many parts as the catalog needs, and visits each part's

@@ -13,20 +13,11 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// termListVersion is the first byte of a term list that is stored in bundles. The list follows in
-// the catalog's encoding.
-const termListVersion = 1
-
 // termListID names a stored term list by its content.
 type termListID struct {
 	file  catalog.SHA256
 	first files.Term
 	last  [32]byte
-}
-
-// EncodeTerms returns the bytes under which a long term list is stored.
-func EncodeTerms(terms []files.Term) []byte {
-	return append([]byte{termListVersion}, catalog.Marshal(terms)...)
 }
 
 // Layout returns the file's terms, reading the list from its bundles if it is not in the catalog.
@@ -48,12 +39,9 @@ func (r *Reader) storedTerms(ctx context.Context, f files.Located) ([]files.Term
 	if err := r.Copy(ctx, &raw, list, 0, list.Size()); err != nil {
 		return nil, err
 	}
-	if version, _ := raw.ReadByte(); version != termListVersion {
-		return nil, fmt.Errorf("the term list of file %s has version %d, which this release cannot read", f.SHA256, version)
-	}
-	var terms []files.Term
-	if err := catalog.Unmarshal(raw.Bytes(), &terms); err != nil {
-		return nil, err
+	terms, err := files.DecodeTerms(raw.Bytes())
+	if err != nil {
+		return nil, fmt.Errorf("file %s: %w", f.SHA256, err)
 	}
 	r.termLists.Add(id, terms)
 	return terms, nil

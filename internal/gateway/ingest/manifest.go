@@ -206,7 +206,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	err := s.Reader.EachTerm(ctx, stored, func(i int, table bundle.Table) error {
 		t := f.Terms[i]
 		start, end := int(t.Start), int(t.End)
-		if end > table.Chunks() || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
+		if end > table.Chunks() || table.Lacks(start, end) || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
 			xet.VerificationHash(start, end, table.Hash) != t.Verification {
 			return errForgotten
 		}

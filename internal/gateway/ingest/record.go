@@ -10,7 +10,6 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
 )
 
@@ -54,7 +53,7 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	var list pendingTerms
 	e := encoders.Get()
 	defer encoders.Put(e)
-	for chunk := range slices.Chunk(fileread.EncodeTerms(r.Terms), xet.MaxChunkLen) {
+	for chunk := range slices.Chunk(files.EncodeTerms(r.Terms), xet.MaxChunkLen) {
 		at, err := p.add(ctx, xet.ChunkHash(chunk), e.Append(nil, chunk, xet.LZ4), len(chunk))
 		if err != nil {
 			return err
@@ -63,6 +62,9 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	}
 	if err := p.finish(ctx); err != nil {
 		return err
+	}
+	if s.Cluster.Version() >= catalog.V2 {
+		r.Listed = files.ListedChunks(len(r.Bundles), r.Terms)
 	}
 	r.Bundles, r.Terms = list.terms(slices.Clip(r.Bundles))
 	r.Indirect = true

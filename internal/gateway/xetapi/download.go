@@ -105,7 +105,7 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p url
 func (p urlPass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
 	for _, r := range ranges {
 		i := slices.IndexFunc(p.Spans, func(s chunkRange) bool { return s.From == r.From && s.To == r.To })
-		if i < 0 || p.released {
+		if i < 0 || p.released || to.Lacks(p.Spans[i].Start, p.Spans[i].End) {
 			return nil, errStoredAnew
 		}
 		moved = append(moved, byteRange{From: int64(to.Offset(p.Spans[i].Start)), To: int64(to.Offset(p.Spans[i].End))})

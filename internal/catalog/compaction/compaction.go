@@ -1,0 +1,116 @@
+// Package compaction decides which chunks to take out of bundles that files still use in part.
+//
+// A compacted bundle keeps its hash and its chunks' numbers, so no file's terms change. It gets a new generation,
+// with a new key, that lacks the dead chunks. The catalog counts no references to chunks. Instead each cleanup
+// pass surveys one snapshot of it, on the leader and outside the log, and compaction takes two passes as deletion does:
+//
+//  1. A pass retires the chunks that no file wants (storage.RetireChunks). Clients then forget the bundles they know.
+//  2. A later pass finds the retired chunks that no recorded file has. That decision is a storage.Compaction.
+//  3. A stager writes the bundle without them, reads all 30 shards back, and swaps it in (storage.RecordCompaction).
+//
+// # Why it is safe
+//
+// The invariant is that the current generation of a bundle has every chunk that any recorded file has in it,
+// whether that file is committed, prepared, only uploaded, or purged and not yet forgotten. Two kinds of command could break it.
+//
+// Recording a file cannot. RecordFiles refuses a file that names a dropped chunk, and every other
+// command that records a file copies a recipe that is recorded already.
+//
+// Nor can the swap. In the survey's snapshot its chunks were retired, and no recorded file had any of them. The
+// first file to have one afterwards cannot be a copy, so it comes through RecordFiles, which in the same command
+// takes that chunk out of the retired ones. Only RetireChunks puts chunks in, and it changes the retirement's ID.
+// So if the ID is the same and the chunks are all still retired, no file has had one since. The swap is refused otherwise.
+// It is also refused after a storage.Gap, since the snapshot may then be of commands that were lost.
+//
+// None of this rests on a clock, on which chunks were retired, or on the snapshot being recent. The grace
+// only spares uploads in progress.
+//
+// # What follows from the other rules
+//
+//   - Until the swap the new shards belong to an open attempt. A crash at any step leaves only strays.
+//   - The old generation is superseded, like one that an upload replaces. It is repaired, and stays until no kept backup
+//     names it and the grace has passed. A download that outlasts it goes on by chunk numbers in the new one.
+//   - An upload of the whole bundle replaces a compacted generation, and ends any retirement.
+//   - A file whose term list lies in bundles has its chunks in Recipe.Listed. Until that is filled in, it has them all.
+//
+// Whatever is to be restorable must therefore keep its file's record, or else come back through RecordFiles.
+package compaction
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+)
+
+const (
+	// A bundle is worth rewriting once that frees this share of it, so stored bytes settle within 1.25 times the live ones.
+	worthwhile = 0.2
+	// After this many graces it is rewritten whatever that frees, so that purged bytes leave in a known time.
+	overdueGraces = 2
+	// mostPerPass bounds each of a Plan's lists. It is 32 TB of full bundles.
+	mostPerPass = 1 << 19
+)
+
+// Due is a compaction that should run now.
+type Due struct {
+	storage.Compaction
+	Ref     bundle.Ref // of the generation to replace
+	Yield   float64    // the share of its chunks that go
+	Overdue bool
+}
+
+// Plan is what one cleanup pass should do.
+type Plan struct {
+	Retire []storage.Unwanted
+	Due    []Due // the overdue first, and then by yield
+	// DeadBytes is the part of the bundles that no file wants. The catalog does not know
+	// chunks' sizes, so each is taken to have the mean size of its bundle's.
+	DeadBytes int64
+}
+
+// Survey reads every file's record and every generation. v must be one snapshot, and have no budget.
+func Survey(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
+	gap := storage.LastGap(v).To
+	err := eachPartlyUsed(ctx, v, mostRuns, func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
+		if storage.IsSuperseded(v, ref.Gen) {
+			return
+		}
+		state := storage.ChunksOf(v, ref.Hash)
+		stored := bundle.Chunks(0, ref.Chunks()).Minus(state.Dropped)
+		dead, retired := stored.Minus(wanted), state.Retired
+		p.DeadBytes += int64(ref.BodyLen) * int64(dead.Len()) / int64(max(stored.Len(), 1))
+		if !stored.Meets(wanted) || !storage.IsReferenced(v, ref.Hash) {
+			return // cleanup deletes it whole
+		}
+		drop, age := retired.Chunks.Minus(recorded), now.Sub(retired.Since)
+		due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: gap},
+			ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*grace}
+		switch {
+		case len(drop) > 0 && (due.Overdue || age >= grace && due.Yield >= worthwhile):
+			if p.Due = append(p.Due, due); len(p.Due) == 2*mostPerPass {
+				p.keepBest()
+			}
+		case !bytes.Equal(dead, retired.Chunks) && len(p.Retire) < mostPerPass:
+			p.Retire = append(p.Retire, storage.Unwanted{Hash: ref.Hash, Gen: ref.Gen, Chunks: dead})
+		}
+	})
+	p.keepBest()
+	return p, err
+}
+
+func (p *Plan) keepBest() {
+	rank := func(d Due) float64 {
+		if d.Overdue {
+			return 1 + d.Yield
+		}
+		return d.Yield
+	}
+	slices.SortFunc(p.Due, func(a, b Due) int { return cmp.Compare(rank(b), rank(a)) })
+	p.Due = p.Due[:min(len(p.Due), mostPerPass)]
+}

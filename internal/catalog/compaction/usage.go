@@ -1,0 +1,131 @@
+package compaction
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+// mostRuns bounds a survey's memory to 256 MB. A larger catalog is read several times, for one window of bundles each.
+const mostRuns = 1 << 24
+
+// run is chunks [from, to) of a bundle, which some recorded file has.
+type run struct {
+	bundle   uint64 // the start of its hash; a collision only keeps more chunks
+	from, to uint16
+	leaving  uint8 // 1 if the file is not wanted any more
+}
+
+func shortHash(hash xet.Hash) uint64 { return catalog.Key(hash[:]).U64At(0) }
+
+// window holds the runs of every bundle whose short hash is in [first, last].
+type window struct {
+	first, last uint64
+	runs        []run
+}
+
+func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle <= w.last }
+
+// eachPartlyUsed visits each generation of whose bundle wanted files do not have every chunk. It passes the chunks
+// that they have, and those that any recorded file has. It holds little more than most runs at a time.
+func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(ref bundle.Ref, wanted, recorded bundle.ChunkSet)) error {
+	for w := (window{}); ; w.first = w.last + 1 {
+		if err := w.fill(ctx, v, most); err != nil {
+			return err
+		}
+		for ref := range storage.GenerationRefs(v) {
+			id := shortHash(ref.Hash)
+			if !w.covers(id) {
+				continue
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if runs := w.runsOf(id); len(runs) == 0 || runs[0].leaving != 0 || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
+				var wanted, recorded bundle.ChunkSet
+				for _, r := range runs {
+					if recorded.Add(int(r.from), int(r.to)); r.leaving == 0 {
+						wanted.Add(int(r.from), int(r.to))
+					}
+				}
+				visit(ref, wanted, recorded)
+			}
+		}
+		if w.last == math.MaxUint64 {
+			return nil
+		}
+	}
+}
+
+// fill reads every recipe, and makes the window as wide as its memory allows.
+func (w *window) fill(ctx context.Context, v *catalog.View, most int) error {
+	w.last, w.runs = math.MaxUint64, w.runs[:0]
+	for recipe, wanted := range files.Recorded(v) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		for i, chunks := range recipe.Chunks() {
+			r := run{bundle: shortHash(recipe.Bundles[i])}
+			if !wanted {
+				r.leaving = 1
+			}
+			if !w.covers(r.bundle) {
+				continue
+			}
+			for from, to := range chunks.Runs() {
+				r.from, r.to = uint16(from), uint16(to)
+				w.runs = append(w.runs, r)
+			}
+			if len(w.runs) >= most {
+				w.shrinkTo(most * 3 / 4)
+			}
+		}
+	}
+	w.merge()
+	return nil
+}
+
+// shrinkTo leaves the last bundles to a later window, if merging does not free enough.
+func (w *window) shrinkTo(n int) {
+	if w.merge(); len(w.runs) > n {
+		for w.last = w.runs[n].bundle; n < len(w.runs) && w.runs[n].bundle == w.last; {
+			n++
+		}
+		w.runs = w.runs[:n]
+	}
+}
+
+// merge sorts the runs, and joins those that touch.
+func (w *window) merge() {
+	slices.SortFunc(w.runs, func(a, b run) int {
+		if a.bundle != b.bundle {
+			return cmp.Compare(a.bundle, b.bundle)
+		}
+		return cmp.Or(cmp.Compare(a.leaving, b.leaving), cmp.Compare(a.from, b.from))
+	})
+	out := w.runs[:0]
+	for _, r := range w.runs {
+		if n := len(out) - 1; n >= 0 && out[n].bundle == r.bundle && out[n].leaving == r.leaving && r.from <= out[n].to {
+			out[n].to = max(out[n].to, r.to)
+		} else {
+			out = append(out, r)
+		}
+	}
+	w.runs = out
+}
+
+func (w *window) runsOf(bundle uint64) []run {
+	from, _ := slices.BinarySearchFunc(w.runs, bundle, func(r run, id uint64) int { return cmp.Compare(r.bundle, id) })
+	to := from
+	for to < len(w.runs) && w.runs[to].bundle == bundle {
+		to++
+	}
+	return w.runs[from:to]
+}

@@ -1,0 +1,68 @@
+package compaction
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
+	const bundles, chunks = 200, 24
+	r, rng := catalogtest.New(t), rand.New(rand.NewPCG(1, 0))
+	var stagers storage.AddNodes
+	var receipts []storage.Receipt
+	for i := range storage.Copies {
+		stagers.Nodes = append(stagers.Nodes, storage.Node{Name: fmt.Sprint("stager-", i), Role: storage.Stager, URL: "http://node", BootID: 1})
+		receipts = append(receipts, storage.Receipt{Node: catalog.NodeID(i + 1), BootID: 1, Index: storage.CopyIndex})
+	}
+	catalogtest.Do(r, stagers)
+	var hashes []xet.Hash
+	for i := range bundles {
+		hash := xet.ChunkHash([]byte{byte(i)})
+		gen := catalogtest.Do(r, storage.OpenUpload{Hash: hash}).Gen
+		catalogtest.Do(r, storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hash, TableLen: uint32(bundle.TableLen(chunks))}, Receipts: receipts})
+		hashes = append(hashes, hash)
+	}
+
+	// The first half of the files is retired before the second is recorded.
+	repo, used := r.NewRepo("admin/model"), map[xet.Hash]*[2]bundle.ChunkSet{}
+	for _, hash := range hashes {
+		used[hash] = new([2]bundle.ChunkSet)
+	}
+	for i := range 600 {
+		if i == 300 {
+			catalogtest.Do(r, files.Sweep{})
+		}
+		hash, from := hashes[rng.IntN(bundles)], max(rng.IntN(chunks+8)-8, 0)
+		to := min(from+1+rng.IntN(chunks), chunks)
+		f := files.File{FileInfo: files.FileInfo{SHA256: catalog.SHA256{byte(i), byte(i >> 8)}},
+			Recipe: files.Recipe{Bundles: []xet.Hash{hash}, Terms: []files.Term{{Start: uint32(from), End: uint32(to)}}}}
+		catalogtest.Do(r, files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{f}})
+		if used[hash][1].Add(from, to); i >= 300 {
+			used[hash][0].Add(from, to)
+		}
+	}
+	want := map[xet.Hash]string{}
+	for hash, sets := range used {
+		if sets[0].Len() < chunks {
+			want[hash] = fmt.Sprint(sets[0], sets[1])
+		}
+	}
+	for _, most := range []int{8, 100, mostRuns} {
+		got := map[xet.Hash]string{}
+		err := eachPartlyUsed(t.Context(), r.View(), most, func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
+			got[ref.Hash] += fmt.Sprint(wanted, recorded)
+		})
+		if err != nil || !maps.Equal(got, want) || len(want) == bundles {
+			t.Errorf("with %d runs, %d bundles are partly used and not %d, or their chunks differ: %v", most, len(got), len(want), err)
+		}
+	}
+}

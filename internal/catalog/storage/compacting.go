@@ -1,0 +1,133 @@
+package storage
+
+// These are the catalog's steps of compaction. Package compaction explains why they are safe.
+
+import (
+	"bytes"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V2, "RetireChunks", RetireChunks{})
+	catalog.RegisterCommand(catalog.V2, "RecordCompaction", RecordCompaction{})
+}
+
+// Retirement marks the chunks of a bundle that compaction may come to drop.
+type Retirement struct {
+	ID     uint64          // new whenever chunks may have been added
+	Chunks bundle.ChunkSet // recording a file takes its chunks out
+	Since  time.Time       // when the first was marked
+}
+
+// ChunkState is what the catalog knows of a bundle's chunks.
+type ChunkState struct {
+	Dropped bundle.ChunkSet `cbor:",omitempty"` // the current generation lacks these
+	Retired Retirement      `cbor:",omitzero"`
+}
+
+// ChunksOf reads a bundle's ChunkState.
+func ChunksOf(v *catalog.View, hash xet.Hash) ChunkState {
+	b, _ := bundles.Get(v, hash[:])
+	return b.Chunks
+}
+
+// keepChunks takes chunks back from compaction. It reports false if one of them is gone already.
+func keepChunks(tx *catalog.Tx, hash xet.Hash, b bundleRow, chunks bundle.ChunkSet) bool {
+	if retired := &b.Chunks.Retired; retired.Chunks.Meets(chunks) {
+		if retired.Chunks = retired.Chunks.Minus(chunks); len(retired.Chunks) == 0 {
+			*retired = Retirement{}
+		}
+		bundles.Put(tx, hash[:], b)
+	}
+	return !b.Chunks.Dropped.Meets(chunks)
+}
+
+// Unwanted is the chunks of a bundle's current generation that no file wants.
+type Unwanted struct {
+	Hash   xet.Hash
+	Gen    uint64
+	Chunks bundle.ChunkSet
+}
+
+// RetireChunks sets the retired chunks of at most SweepDeletes bundles. A mark drops nothing, so it is safe to be wrong or late.
+type RetireChunks struct{ Bundles []Unwanted }
+
+// Apply passes over bundles that have another generation by now.
+func (c RetireChunks) Apply(tx *catalog.Tx) (struct{}, error) {
+	for _, u := range c.Bundles {
+		b, _ := bundles.Get(tx.View, u.Hash[:])
+		if b.Gen != u.Gen || b.Gen == 0 {
+			continue
+		}
+		was, now := b.Chunks.Retired, Retirement{}
+		if chunks := u.Chunks.Minus(b.Chunks.Dropped); len(chunks) > 0 {
+			if now = (Retirement{tx.NewID(), chunks, was.Since}); was.ID == 0 {
+				now.Since = tx.Now
+			}
+		}
+		b.Chunks.Retired = now
+		bundles.Put(tx, u.Hash[:], b)
+		if m := tx.Meta(); len(now.Chunks.Minus(was.Chunks)) > 0 && m.DedupEpochPass != m.CleanupPass {
+			m.DedupEpochPass = m.CleanupPass
+			NewDedupEpoch(tx)
+		}
+	}
+	return struct{}{}, nil
+}
+
+// Compaction is a decision to drop chunks. It was made from one state of the catalog, in
+// which they were all retired and no recorded file had any of them.
+type Compaction struct {
+	Hash       xet.Hash
+	Gen        uint64
+	Drop       bundle.ChunkSet
+	Retirement uint64 // the ID of the bundle's, in that state
+	Gap        uint64 // LastGap.To, in that state
+}
+
+// Holds reports whether the chunks have stayed retired ever since, so that still no file has any.
+func (c Compaction) Holds(v *catalog.View) bool {
+	b, _ := bundles.Get(v, c.Hash[:])
+	retired := b.Chunks.Retired
+	return c.Gap == LastGap(v).To && b.Gen == c.Gen && retired.ID != 0 && retired.ID == c.Retirement && len(c.Drop.Minus(retired.Chunks)) == 0
+}
+
+// Overtaken refuses a compaction that no longer holds.
+const Overtaken catalog.Code = "Overtaken"
+
+// RecordCompaction swaps in a compacted generation, which OpenUpload opened and whose 30 shards have been read back.
+type RecordCompaction struct {
+	Compaction Compaction
+	Ref        bundle.Ref
+	Key        [32]byte
+	Dropped    bundle.ChunkSet // all that the new generation's table lacks
+	Receipts   []Receipt
+}
+
+// Apply leaves the attempt open if it refuses. The old generation is superseded, and so stays for backups and downloads.
+func (c RecordCompaction) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	hash, o := c.Compaction.Hash, Outcome{c.Ref.Gen, c.Ref.Gen, c.Receipts}
+	if err := closeUpload(tx, c.Ref); err != nil {
+		return none, err
+	}
+	if !c.Compaction.Holds(tx.View) {
+		return none, catalog.Refuse(Overtaken, "bundle %s has changed, or a file has come to use its retired chunks", hash)
+	}
+	b, _ := bundles.Get(tx.View, hash[:])
+	if c.Ref.Hash != hash || !bytes.Equal(c.Dropped.Minus(b.Chunks.Dropped), c.Compaction.Drop) || len(b.Chunks.Dropped.Minus(c.Dropped)) > 0 {
+		return none, catalog.Refuse(catalog.Invalid, "generation %d is not what the compaction of bundle %s gives", c.Ref.Gen, hash)
+	}
+	fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
+	if !fresh.Placed {
+		return none, catalog.Refuse(NotDurable, "the compacted bundle %s has fewer than %d shards", hash, Shards)
+	}
+	old := CurrentGeneration(tx.View, hash)
+	b.Chunks = ChunkState{Dropped: c.Dropped}
+	bundles.Put(tx, hash[:], b)
+	replaceGeneration(tx, old, fresh)
+	return none, nil
+}

@@ -1,0 +1,65 @@
+package bundle
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A compacted generation lacks some chunks. Each keeps its number and its decoded length, so files' terms stay as they
+// are. Its frame is empty, and its hash, checksum and lead are zero, so that nothing of its content remains.
+
+// Dropped lists the chunks that compaction has taken out.
+func (t Table) Dropped() (dropped ChunkSet) {
+	for i := range t.Chunks() {
+		if t.Lacks(i, i+1) {
+			dropped.Add(i, i+1)
+		}
+	}
+	return dropped
+}
+
+// Lacks reports whether compaction has taken out any of chunks [from, to).
+func (t Table) Lacks(from, to int) bool {
+	for i := from; i < to; i++ {
+		if t.Offset(i) == t.Offset(i+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// without returns the table of the same bundle with these chunks dropped too.
+func (t Table) without(drop ChunkSet) Table {
+	out, end := slices.Clone(t), 0
+	for i := range t.Chunks() {
+		entry := out.entry(i)
+		if drop.Has(i) {
+			clear(entry)
+			le.PutUint32(entry[36:], uint32(t.DecodedOffset(i+1)))
+		} else {
+			end += t.Offset(i+1) - t.Offset(i)
+		}
+		le.PutUint32(entry[32:], uint32(end))
+	}
+	return out
+}
+
+// Compact takes chunks out of a stored bundle, in place, and returns it as generation gen.
+// The result is checked against the old table, and that against the old Ref.
+func Compact(old Ref, stored []byte, drop ChunkSet, gen uint64) (Ref, []byte, error) {
+	was, err := ParseTable(old, slices.Clone(stored[old.BodyLen:]))
+	if err != nil {
+		return Ref{}, nil, err
+	}
+	table, out := was.without(drop), stored[:0]
+	for from, to := range Chunks(0, was.Chunks()).Minus(drop).Runs() {
+		out = append(out, stored[was.Offset(from):was.Offset(to)]...)
+	}
+	out = append(out, table...)
+	// The new digest would cover any bit that has flipped in memory, so the table is derived a second time.
+	ref := table.Ref(gen, old.Hash)
+	if was.without(drop).Ref(gen, old.Hash) != ref || was.sum() != old.TableSum || int64(len(out)) != ref.Len() {
+		return Ref{}, nil, fmt.Errorf("the chunk table of generation %d changed in memory: %w", old.Gen, ErrCorrupt)
+	}
+	return ref, out, CheckStored(ref, out)
+}

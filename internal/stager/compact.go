@@ -1,0 +1,81 @@
+package stager
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
+	"granary/internal/pool"
+	"granary/internal/shardio"
+)
+
+// compact stores the job's bundle anew without its dead chunks, and swaps that generation in. See package compaction.
+func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
+	open, err := remote.Do(ctx, s.Cluster, storage.OpenUpload{Hash: job.Generation.Ref.Hash, Owner: s.Cluster.Self().ID})
+	if err != nil {
+		return err
+	}
+	writing, cancel := context.WithTimeout(ctx, 2*patience(job))
+	defer cancel()
+	swap := storage.RecordCompaction{Compaction: *job.Compaction}
+	wrote, err := s.writeCompacted(writing, job.Generation, open.Gen, &swap, result)
+	result.Unkept = wrote.Unkept
+
+	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key, Shards: make(storage.Pieces, storage.Shards)}
+	for _, r := range wrote.Receipts {
+		fresh.Shards[r.Index] = storage.Piece{Node: r.Node, Attempt: open.Gen}
+	}
+	shards, unused := shardio.Locations(fresh), wrote.Strays
+	if err == nil {
+		err = s.readBackWhole(writing, fresh)
+	}
+	if err == nil {
+		_, err = remote.Do(ctx, s.Cluster, swap)
+	}
+	if err == nil {
+		result.Stored, result.Written = len(shards), shards
+		result.Freed = int64(job.Generation.Ref.BodyLen) - int64(fresh.Ref.BodyLen)
+	} else {
+		// The swap may have run though its answer was lost, so the catalog says which shards may go.
+		// If these calls fail, the leader closes the attempt and its inventories find the shards.
+		_, _ = remote.Do(ctx, s.Cluster, storage.CloseAttempts{IDs: []uint64{open.Gen}})
+		_ = s.Cluster.Refresh(ctx)
+		unused = slices.Concat(unused, shards)
+	}
+	s.deleteIfCondemned(ctx, unused)
+	return err
+}
+
+// writeCompacted places the shards of generation gen, and fills in the rest of the swap.
+func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen uint64, swap *storage.RecordCompaction, result *leaderapi.Result) (wrote shardio.Placement, err error) {
+	stored, release := pool.Bytes(old.Ref.Len())
+	defer release()
+	if err := s.load(ctx, old, stored, result); err != nil {
+		return wrote, err
+	}
+	if swap.Ref, stored, err = bundle.Compact(old.Ref, stored, swap.Compaction.Drop, gen); err != nil {
+		return wrote, err
+	}
+	_, _ = rand.Read(swap.Key[:]) // it never fails
+	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key}
+	if wrote, err = s.fleet.Place(ctx, fresh, gen, stored, nil); err == nil {
+		s.offerToKeeper(ctx, fresh, stored) // the next push is likely to read what is left
+	}
+	swap.Dropped, swap.Receipts = bundle.Table(stored[swap.Ref.BodyLen:]).Dropped(), wrote.Receipts
+	return wrote, err
+}
+
+// readBackWhole fails unless every shard can be read, and is what the bundle that they rebuild gives.
+func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation) error {
+	var found leaderapi.Result
+	err := s.check(ctx, leaderapi.Job{Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)
+	if err != nil || len(found.Right) < storage.Shards {
+		return fmt.Errorf("generation %d was not read back whole: %d shards are bad, %d wrong and %d silent", g.Ref.Gen, len(found.Bad), len(found.Wrong), len(found.Silent))
+	}
+	return nil
+}
