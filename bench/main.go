@@ -27,6 +27,7 @@ var cli struct {
 	Release  releaseCmd  `cmd:"" help:"Pull with a crowd while a gateway dies or others push."`
 	Ranges   rangesCmd   `cmd:"" help:"Time plain GETs of small ranges and of a file, cold and warm."`
 	Chain    chainCmd    `cmd:"" help:"Push many versions of a checkpoint, and measure what the scraps cost."`
+	Space    spaceCmd    `cmd:"" help:"Push many versions with the stock client, keep only the last, and measure what cleanup frees and moves."`
 	Record   recordCmd   `cmd:"" help:"Push, pull and delete while something else breaks the cluster, and record what clients saw."`
 	Audit    auditCmd    `cmd:"" help:"Read back every commit in a record, and check the record against the promises."`
 	Place    placeCmd    `cmd:"" help:"Place and read full bundles on the hosts directly, with and without slow ones."`

@@ -25,8 +25,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var cli struct {
-		Load loadCmd `cmd:"" help:"Build a catalog with the real state machine."`
-		Run  runCmd  `cmd:"" help:"Start five control nodes on it, and time commits through a series of events."`
+		Load   loadCmd   `cmd:"" help:"Build a catalog with the real state machine."`
+		Run    runCmd    `cmd:"" help:"Start five control nodes on it, and time commits through a series of events."`
+		Survey surveyCmd `cmd:"" help:"Time the search for dead chunks."`
 	}
 	k := kong.Parse(&cli, kong.BindTo(ctx, (*context.Context)(nil)))
 	k.FatalIfErrorf(k.Run())
@@ -86,7 +87,11 @@ func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.
 		f := files.File{FileInfo: files.FileInfo{SHA256: digest('s', n), Hash: digest('f', n), Size: int64(len(part)) * bundleSize}}
 		f.Bundles = part
 		for j, hash := range part {
-			f.Terms = append(f.Terms, files.Term{Bundle: uint32(j), End: 1024, Size: bundleSize})
+			term := files.Term{Bundle: uint32(j), End: 1024, Size: bundleSize}
+			if hash[31] < 4 { // one bundle in 64 is half dead
+				term.End /= 2
+			}
+			f.Terms = append(f.Terms, term)
 			f.Samples = append(f.Samples, binary.BigEndian.Uint64(hash[16:]))
 		}
 		record.Files = append(record.Files, f)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,29 +22,9 @@ import (
 
 // pushChunks sends the chunks as one bundle, and commits the listed ones as weights.bin.
 func (u tenant) pushChunks(chunks [][]byte, scheme xet.Scheme, listed ...int) (data []byte) {
-	var body []byte
-	var whole, used xet.Tree
-	for _, chunk := range chunks {
-		whole.Add(xet.ChunkHash(chunk), len(chunk))
-		body = new(xet.Encoder).Append(body, chunk, scheme)
-	}
-	var file xet.File
-	bundle := whole.BundleHash()
-	for _, i := range listed {
-		hash := xet.ChunkHash(chunks[i])
-		used.Add(hash, len(chunks[i]))
-		data = append(data, chunks[i]...)
-		file.Terms = append(file.Terms, xet.Term{Bundle: bundle, Start: uint32(i), End: uint32(i + 1), Size: uint32(len(chunks[i])),
-			Verification: xet.VerificationHash(0, 1, func(int) xet.Hash { return hash })})
-	}
-	file.Hash, file.SHA256 = used.FileHash(), sha256.Sum256(data)
-	_, err := u.cas(http.MethodPost, "/v1/xorbs/default/"+bundle.String(), body)
-	must(u.t, err)
-	_, err = u.cas(http.MethodPost, "/v2/shards", xet.AppendManifest(nil, []xet.File{file}, nil))
-	must(u.t, err)
-	_, err = u.Commit(u.t.Context(), u.repo, hubclient.Commit{Summary: "Push",
-		Add: []hubclient.Added{{Path: "weights.bin", Size: int64(len(data)), SHA256: fmt.Sprintf("%x", file.SHA256)}}})
-	must(u.t, err)
+	file, data := hubclient.Bundle(chunks).File(listed...)
+	must(u.t, u.SendBundle(u.t.Context(), u.repo, chunks, scheme))
+	must(u.t, u.CommitFile(u.t.Context(), u.repo, "weights.bin", file))
 	return data
 }
 

@@ -28,7 +28,7 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "releases" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "releases", "pruning" and "guests". It is for finding the cause of a violation.
 	Only []string
 }
 
@@ -63,6 +63,7 @@ type Result struct {
 	Events     map[string]int // by kind and outcome
 	DiskChecks int
 	Cleanups   int
+	Compacted  int64 // bundles
 	Staged     int64 // the most bytes seen on one stager
 	Space      int64 // the most bytes seen in the cluster's folder
 	// Recovery is the longest time from the end of a storm until everything was repaired.

@@ -25,6 +25,7 @@ const (
 	stockStream
 	releaserStream
 	guestStream
+	prunerStream
 )
 
 type run struct {
@@ -37,6 +38,8 @@ type run struct {
 
 	cold   atomic.Bool // while set, caches are dropped, so that most reads go to stagers and hosts
 	backup backup
+
+	compacted atomic.Int64 // bundles
 
 	mu     sync.Mutex
 	result Result
@@ -74,6 +77,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 		}
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
+	r.result.Compacted = r.compacted.Load()
 	return r.result, err
 }
 
@@ -143,6 +147,11 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 			})
 		}
 	}
+	for i := range pruners {
+		if r.plan.has("pruning") {
+			background.Go(func() { (&pruner{user: w.newUser(prunerStream + uint64(i)), name: i}).run(ctx) })
+		}
+	}
 	if r.plan.has("stock clients") {
 		m := &mover{user: w.newUser(moverStream)}
 		background.Go(func() { m.run(ctx) })
@@ -185,8 +194,9 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		}
 	})
 	every(time.Second, func() {
-		if _, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
+		if did, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
+			r.compacted.Add(int64(did.CompactedBundles))
 		}
 	})
 }
@@ -231,11 +241,15 @@ func (r *run) storm(ctx context.Context, i int) error {
 	}
 	r.cold.Store(i%2 == 0)
 	defer r.cold.Store(false)
+	compacted := r.compacted.Load()
 	if err := storm(drawn, mishaps); err != nil {
 		return err
 	}
+	r.logf("%d bundles were compacted during the storm", r.compacted.Load()-compacted)
 	r.result.Space = max(r.result.Space, r.nemesis.disks.space())
 	r.check()
-	r.recover(ctx)
+	if r.recover(ctx); r.plan.has("pruning") && !r.plan.Restore { // a run with a restore is over before its grace is
+		r.awaitCompaction(ctx, compacted)
+	}
 	return nil
 }

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"granary/bench/checkpoint"
+	"granary/internal/control/leaderapi"
+)
+
+type spaceCmd struct {
+	Data     dataFlags         `embed:""`
+	Versions int               `default:"50" help:"Versions to push."`
+	Change   checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything" help:"The kind of each change: ${enum}."`
+	Grace    time.Duration     `default:"30s" help:"The cluster's --gc-grace. It must outlast a pass, or bundles of poor yield are compacted at once too."`
+	Target   targetFlags       `embed:""`
+}
+
+// Run takes the first version's stored size for the live bytes, since all versions compress alike.
+func (c *spaceCmd) Run(ctx context.Context, out *figures) error {
+	if !c.Target.isNew() {
+		return errors.New("this benchmark needs a cluster of its own")
+	}
+	c.Target.Up = append(c.Target.Up, "--gc-grace="+c.Grace.String())
+	cp := c.Data.checkpoint(c.Data.random(out))
+	return c.Target.with(func(t *target) error {
+		f, err := t.folder(cp)
+		if err != nil {
+			return err
+		}
+		s := &spaceRun{spaceCmd: c, hub: t, user: t.researcher(t.repo()), folder: f, out: out}
+		if _, err := s.user.upload(ctx, 0, f); err != nil {
+			return err
+		}
+		if s.live, s.liveOnHosts, err = s.stored(); err != nil {
+			return err
+		}
+		for range c.Versions - 2 {
+			if _, err := s.pushNext(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.timeClients(ctx, "before"); err != nil {
+			return err
+		}
+		if err := errors.Join(t.client(0, nil).Squash(ctx, s.user.repo), s.cleanUp()); err != nil {
+			return err
+		}
+		return s.timeClients(ctx, "after")
+	})
+}
+
+type spaceRun struct {
+	*spaceCmd
+	hub               *target
+	user              *researcher
+	folder            *folder
+	out               *figures
+	live, liveOnHosts float64
+}
+
+func (s *spaceRun) pushNext(ctx context.Context) (seconds float64, _ error) {
+	if err := s.folder.change(s.Change); err != nil {
+		return 0, err
+	}
+	return s.user.upload(ctx, 0, s.folder)
+}
+
+// timeClients pushes one more version, and pulls it from cold caches.
+func (s *spaceRun) timeClients(ctx context.Context, when string) error {
+	pushed, err := s.pushNext(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := s.hub.drain(); err != nil {
+		return err
+	}
+	if err := s.hub.dropCaches(); err != nil {
+		return err
+	}
+	var pulled float64
+	spent, err := s.hub.spend(func() (err error) {
+		pulled, err = s.hub.download(ctx, 1, s.user.repo, digests(s.folder.Checkpoint))
+		return err
+	})
+	s.out.set(when+"_push_s", pushed)
+	s.out.set(when+"_cold_pull_s", pulled)
+	s.out.set(when+"_pull_host_bytes_x", float64(spent.hostOut)/s.live)
+	return err
+}
+
+// stored returns the bundles' size, and what the hosts hold.
+func (s *spaceRun) stored() (unique, onHosts float64, _ error) {
+	status, err := s.hub.drain()
+	if err != nil {
+		return 0, 0, err
+	}
+	sum, _, err := s.hub.cluster.Stats()
+	return float64(status.UniqueBytes), float64(sum.StoredBytes), err
+}
+
+// cleanUp runs four passes, a grace apart. The first retires. The second deletes whole bundles, and compacts those of good
+// yield. The third compacts the rest, and the last deletes their old generations. A pass that compacts reports
+// what the hosts sent and received, for each byte by which it shrinks their shards.
+func (s *spaceRun) cleanUp() error {
+	for i, name := range []string{"retired", "by_yield", "overdue", "end"} {
+		if i > 0 {
+			time.Sleep(s.Grace)
+		}
+		var r leaderapi.GCReport
+		spent, err := s.hub.spend(func() error { return s.hub.cluster.JSON(&r, "gc", "--json") })
+		if err != nil {
+			return err
+		}
+		unique, onHosts, err := s.stored()
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%-9s %+v\n", name, r)
+		s.out.set(name+"_bundles_x", unique/s.live)
+		s.out.set(name+"_hosts_x", onHosts/s.liveOnHosts)
+		if freed := float64(r.CompactedBytes) * s.liveOnHosts / s.live; freed > 0 {
+			s.out.set(name+"_read_per_freed", float64(spent.hostOut)/freed)
+			s.out.set(name+"_written_per_freed", float64(spent.hostIn)/freed)
+		}
+	}
+	return nil
+}
