@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,20 +12,23 @@ import (
 	"sync"
 	"time"
 
+	"granary/internal/catalog"
+	controls "granary/internal/catalog/remote"
 	"granary/internal/dev/hubclient"
 )
 
 const (
 	pruners = 3
-	// lateBy bounds how long a manifest is held back. Cleanup takes about half as long to drop its chunks.
-	lateBy = 5 * time.Second
+	// lateBy bounds how long a manifest is held back.
+	lateBy = 20 * time.Second
 )
 
 // pruner gives compaction work, and races with it. It starts an upload that builds on a whole file. Before that
 // upload's manifest is sent, it replaces the file with one that has only its first part, and squashes the history.
-// So the manifest arrives before, while or after the rest is dropped.
+// The manifest follows in the second cleanup pass from then, so just before, while or after the rest is dropped.
 type pruner struct {
 	user
+	catalog       *controls.Client
 	name, givenUp int
 }
 
@@ -52,7 +56,8 @@ func (p *pruner) prune(ctx context.Context) {
 		if push(c, whole[:2*weightsSize]).failure() == nil && p.History.squash(pushing, c, repo).Outcome == Unknown {
 			p.givenUp++
 		}
-		p.think(lateBy / 2)
+		p.awaitPasses(ctx, 2)
+		p.think(150 * time.Millisecond)
 	}))
 	push(late, whole)
 
@@ -66,6 +71,19 @@ func (p *pruner) prune(ctx context.Context) {
 		}
 		return p.History.pull(ctx, c, mainOf(repo), head.Commit, p.rng.IntN(2) == 0, nil)
 	})
+}
+
+// awaitPasses returns when n more cleanup passes have begun, or after lateBy.
+func (p *pruner) awaitPasses(ctx context.Context, n uint64) {
+	ctx, cancel := context.WithTimeout(ctx, lateBy)
+	defer cancel()
+	for until := uint64(0); ctx.Err() == nil; time.Sleep(25 * time.Millisecond) {
+		if m, err := controls.Peek(ctx, p.catalog, catalog.GetMeta{}); err == nil {
+			if until = cmp.Or(until, m.CleanupPass+n); m.CleanupPass >= until {
+				return
+			}
+		}
+	}
 }
 
 func (u user) noise(n int) []byte {

@@ -149,7 +149,9 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	}
 	for i := range pruners {
 		if r.plan.has("pruning") {
-			background.Go(func() { (&pruner{user: w.newUser(prunerStream + uint64(i)), name: i}).run(ctx) })
+			background.Go(func() {
+				(&pruner{user: w.newUser(prunerStream + uint64(i)), catalog: r.watcher.catalog, name: i}).run(ctx)
+			})
 		}
 	}
 	if r.plan.has("stock clients") {
