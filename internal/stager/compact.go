@@ -3,6 +3,7 @@ package stager
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
+	"granary/internal/format/erasure"
 	"granary/internal/pool"
 	"granary/internal/shardio"
 )
@@ -24,7 +26,9 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	defer cancel()
 	swap := storage.RecordCompaction{Compaction: *job.Compaction}
 	wrote, err := s.writeCompacted(writing, job.Generation, open.Gen, &swap, result)
-	result.Unkept = wrote.Unkept
+	if result.Unkept = wrote.Unkept; errors.Is(err, erasure.ErrMemory) {
+		memoryFaults.Inc()
+	}
 
 	fresh := storage.Generation{Ref: swap.Ref, Key: swap.Key, Shards: make(storage.Pieces, storage.Shards)}
 	for _, r := range wrote.Receipts {
