@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,7 +22,7 @@ const (
 	lateBy = 20 * time.Second
 )
 
-// pruner gives compaction work, and races with it. It starts an upload that builds on a whole file. Before that
+// pruner gives compaction work, and races with it. It starts to upload a file again, which sends no chunk. Before that
 // upload's manifest is sent, it replaces the file with one that has only its first part, and squashes the history.
 // The manifest follows in the second cleanup pass from then, so just before, while or after the rest is dropped.
 type pruner struct {
@@ -43,8 +42,8 @@ func (p *pruner) prune(ctx context.Context) {
 	pushing, cancel := context.WithTimeout(context.Background(), atHome+lateBy)
 	defer cancel()
 	c, whole := p.anyGateway(repo), p.noise(4*weightsSize)
-	push := func(c *hubclient.Client, start []byte) Event {
-		return p.pushGivenModel(pushing, c, mainOf(repo), model{p.newMarker(), slices.Concat(start, p.noise(100))})
+	push := func(c *hubclient.Client, weights []byte) Event {
+		return p.pushGivenModel(pushing, c, mainOf(repo), model{p.newMarker(), weights})
 	}
 	p.History.create(pushing, c, repo)
 	if push(c, whole).failure() != nil {
