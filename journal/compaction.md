@@ -1,0 +1,59 @@
+# Compaction
+
+## Problem
+
+A bundle stayed whole while any chunk lived. After 50 versions of which the last was kept, the hosts held 3.4 to 9.6 times the live
+bytes, and a purged file's bytes stayed for as long as any neighbour. [Space](../docs/performance/space.md) has the figures, and the
+comment of `internal/catalog/compaction` the argument for safety. The options below were weighed by reasoning, and only the chosen ones were built.
+
+## Who knows which chunks live
+
+| Option | Verdict |
+|---|---|
+| A count for each chunk in the catalog | 27 billion counters, a write for each bundle whenever a file is recorded, and a migration of the first release's data |
+| An index from bundles to their files | The same writes and migration. A bundle of a long run has thousands of files, so no step that reads them is bounded |
+| Survey a snapshot, and refuse the swap if any file has named the bundle since | Simple, but a run that is still training names its old bundles at every push, and those are the ones to compact |
+| **Survey a snapshot, and guard the swap by a mark on the chunks** | No new table or migration, and a push writes nothing more unless it names a retired chunk. It costs a survey a pass, and `dead_bytes` is an estimate |
+
+A long file's terms lie in a bundle, where no command can see them. Reading every such list in every pass would still not let
+`RecordFiles` check chunks. So the recipe has a bitmap for each bundle, and the leader reads each of the first release's lists once.
+A file whose bitmaps would pass 8 MiB gets none. It keeps its bundles whole, and is refused if one is compacted already.
+
+## When
+
+Purged bytes could have had a flag that forces a rewrite. But deleting a repository or squashing a branch asks the same, and
+daily retention would then rewrite every bundle of a run every day, with each old generation kept for a week. So there is one rule
+for all dead chunks: a fifth of the bundle after one grace, or anything after two. A bundle whose chunks keep dying is rewritten
+every 7 to 14 days, and for 7 of those has two generations. For 12 TB of checkpoints in use, that is at most 84 TB of traffic a
+week, or 4% of the background budget of 600 hosts.
+
+Reading only the live chunks would save a third of a byte or so for each byte freed. The job reads the whole bundle, as repair does.
+
+## Small bundles
+
+A 5 kB file that is pushed alone takes 30 files and 120 KiB on the hosts. Clients pack the files of one push into shared bundles, and
+text up to 1 MiB lies in the catalog, so the cost is for each push and not for each file. It is at most 120 KiB of rounding for a bundle,
+and half that on average. Compaction adds no bundles, though it can leave small ones.
+
+| Larkspur, by arithmetic | Bundles | Rounding on the hosts | Of 5.4 PB | Files on each of 600 hosts |
+|---|---|---|---|---|
+| Its full bundles | 27 million | 1.7 TB | 0.03% | 1.35 million |
+| 100 runs that each push a small file every 10 minutes, for a year | 5.3 million more | 0.65 TB | 0.012% | 0.26 million more |
+| 9,000 repositories with 100 small pushes each | 0.9 million more | 0.11 TB | 0.002% | 0.05 million more |
+
+The space does not matter. The rows do, a little: the second case adds a fifth to the catalog's 9 GB and to each host's listing in
+a year, unless old commits are squashed. Nothing was built for it.
+
+## What failed
+
+- Checking chunks in a commit with a read of its own made the largest commit too large. It now uses the bundle's row that it reads anyway.
+- The planted bug, in which a manifest does not save retired chunks, twice went unseen for about seven minutes. The late manifests
+  first came at random times. They then came at the right time, but named a small bundle of their own, which cleanup had deleted.
+  They now name only old chunks, and wait for the pass that compacts.
+
+## Left as it is
+
+- If control nodes start from disks that are older than the grace, they may list generations that compaction has deleted, and lack the new keys.
+  Before, such disks lost only later commits. A backup still has everything.
+- A failed compaction waits for the next pass, and so do those that a leader had not started when it lost its place.
+- The fault runs that end in a restore have a grace of a day, so they compact nothing. A test of its own restores from before a compaction.
