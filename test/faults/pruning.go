@@ -43,7 +43,7 @@ func (p *pruner) prune(ctx context.Context) {
 	defer cancel()
 	c, whole := p.anyGateway(repo), p.noise(4*weightsSize)
 	push := func(c *hubclient.Client, weights []byte) Event {
-		return p.pushGivenModel(pushing, c, mainOf(repo), model{p.newMarker(), weights})
+		return p.pushGivenModel(pushing, c, mainOf(repo), model{marker: p.newMarker(), weights: weights})
 	}
 	p.History.create(pushing, c, repo)
 	if push(c, whole).failure() != nil {
