@@ -53,13 +53,13 @@ func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
 	want := map[xet.Hash]string{}
 	for hash, sets := range used {
 		if sets[0].Len() < chunks {
-			want[hash] = fmt.Sprint(sets[0], sets[1])
+			want[hash] = fmt.Sprintf("%x %x", sets[0], sets[1])
 		}
 	}
 	for _, most := range []int{8, 100, mostRuns} {
 		got := map[xet.Hash]string{}
 		err := eachPartlyUsed(t.Context(), r.View(), most, func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
-			got[ref.Hash] += fmt.Sprint(wanted, recorded)
+			got[ref.Hash] += fmt.Sprintf("%x %x", wanted, recorded)
 		})
 		if err != nil || !maps.Equal(got, want) || len(want) == bundles {
 			t.Errorf("with %d runs, %d bundles are partly used and not %d, or their chunks differ: %v", most, len(got), len(want), err)

@@ -73,10 +73,12 @@ func (s ChunkSet) Runs() iter.Seq2[int, int] {
 		return i
 	}
 	return func(yield func(int, int) bool) {
-		for from, to := next(0, 0), 0; from/8 < len(s); from = next(to, 0) {
-			if to = next(from, 0xff); !yield(from, to) {
+		for from := next(0, 0); from/8 < len(s); {
+			to := next(from, 0xff)
+			if !yield(from, to) {
 				return
 			}
+			from = next(to, 0)
 		}
 	}
 }

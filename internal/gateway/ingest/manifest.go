@@ -75,7 +75,9 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	}
 	stageDone("sha256")
 
-	if err := s.record(ctx, to, files); err != nil {
+	if err := s.record(ctx, to, files); catalog.CodeOf(err) == catalog.CodeOf(errForgotten) {
+		return errForgotten // cleanup took the chunks during the check
+	} else if err != nil {
 		return err
 	}
 	stageDone("record")
