@@ -28,7 +28,7 @@ import (
 type runCmd struct {
 	shape
 	Binary string        `default:"bin/granary" type:"existingfile"`
-	Events []string      `default:"census,steady,kill,freeze,wipe,census,lose-host,restart-host,cleanup" enum:"census,steady,kill,freeze,wipe,lose-host,restart-host,cleanup" help:"Any of ${enum}."`
+	Events []string      `default:"census,steady,kill,freeze,wipe,census,lose-host,restart-host,space,cleanup" enum:"census,steady,kill,freeze,wipe,lose-host,restart-host,space,cleanup" help:"Any of ${enum}."`
 	Steady time.Duration `default:"30s" help:"How long the steady event lasts."`
 	Keep   bool          `help:"Keep the nodes' folders and logs."`
 
@@ -215,6 +215,8 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int) (note stri
 	switch event {
 	case "census": // a new leader's first, for which it builds its index
 		c.awaitStatus(ctx, func(st leaderapi.Status) bool { return !st.Pending.Census })
+	case "space":
+		note, err = c.space(ctx)
 	case "steady":
 		end := time.Now().Add(c.Steady)
 		until(ctx, func() bool { return time.Now().After(end) })

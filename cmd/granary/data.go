@@ -66,6 +66,9 @@ func (c *gcCmd) Run(ctx context.Context) error {
 	r, err := admin.GCRoute.Call(ctx, c.Client, struct{}{})
 	stop()
 	return c.print(r, err, func(t *table) {
+		if r.ExpiredFiles > 0 {
+			t.row("Purged", fmt.Sprintf("%s (%s) that retention rules do not keep", count(r.ExpiredFiles, "file"), size(r.ExpiredBytes)))
+		}
 		t.row("Deleted", fmt.Sprintf("%s and %s (%s), and %s", count(r.DeletedFiles, "file"),
 			count(r.DeletedBundles, "bundle"), size(r.DeletedBytes), count(r.StrayPieces, "stray piece")))
 		t.row("Retired", fmt.Sprintf("%s and %s, which a pass deletes after the grace",

@@ -159,7 +159,7 @@ func (q LostFiles) Run(v *catalog.View) (map[catalog.SHA256]bool, error) {
 }
 
 // NewHashes asks which files have another Xet hash than their entries say,
-// having been purged and then pushed by a client that cuts chunks elsewhere.
+// having been purged and then pushed by a client that cuts chunks elsewhere. It may be cached by Versions.Names.
 type NewHashes struct {
 	Repo   catalog.RepoID
 	Listed map[xet.Hash]catalog.SHA256

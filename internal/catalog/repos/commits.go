@@ -112,6 +112,9 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		}
 	}
 	if c.NewPull {
+		if head.ID != ref.Commit {
+			noteRefsChanged(tx, &repo)
+		}
 		d, err := openDiscussion(tx, &repo, c.User, c.Summary, c.Description, ref.Name, head.ID)
 		if err != nil {
 			return out, err
@@ -155,6 +158,9 @@ func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, 
 	before, f := tx.Meta().LogicalBytes, newForest(tx.View, repo.ID)
 	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref}).apply(head.Root, changes)
 	if err != nil {
+		return next, err
+	}
+	if err := checkQuota(tx.View, repo.Owner, tx.Meta().LogicalBytes-before); err != nil {
 		return next, err
 	}
 	if repo.Bytes += tx.Meta().LogicalBytes - before; root.Page == head.Root {

@@ -240,7 +240,10 @@ func (c Discuss) Apply(tx *catalog.Tx) (e Event, _ error) {
 	case d.Status == Merged || d.Status == status:
 		err = catalog.Refuse(catalog.Invalid, "discussion %d is already %s", d.Num, d.Status)
 	default:
-		d.Status = status
+		if d.Status = status; status == Open && d.Target != "" && tx.Version() >= catalog.V2 {
+			noteRefsChanged(tx, &repo)
+			putRepo(tx, repo)
+		}
 	}
 	if err != nil {
 		return e, err

@@ -118,10 +118,11 @@ func (c ContinueDuplicate) Apply(tx *catalog.Tx) (out Duplicated, _ error) {
 		err = cmp.Or(err, failure)
 		return false
 	})
-	if err != nil {
+	job.Repo.Bytes += tx.Meta().LogicalBytes - before
+	if err = cmp.Or(err, checkQuota(tx.View, job.Repo.Owner, job.Repo.Bytes)); err != nil {
 		return out, err
 	}
-	if job.Repo.Bytes += tx.Meta().LogicalBytes - before; more {
+	if more {
 		if tx.Version() >= catalog.V2 {
 			job.Stepped = tx.Now
 		}
@@ -166,6 +167,9 @@ func copyObject(tx *catalog.Tx, job repoCopy, o object) (held []object, _ error)
 		if found = fileRefs.Has(tx.View, from); found {
 			copied, err := files.Copy(tx, job.Repo.Creator, job.Source, repo, catalog.SHA256(o[1:]))
 			if !copied {
+				if why, ok := removals.Get(tx.View, from); ok {
+					removals.Put(tx, to, why)
+				}
 				return nil, err
 			}
 			if large, ok := largeFiles.Get(tx.View, from); ok {

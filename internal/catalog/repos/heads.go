@@ -24,6 +24,18 @@ const StaleCheck catalog.Code = "StaleCheck"
 
 var errStaleCheck = catalog.Refuse(StaleCheck, "the repository changed while its files were being checked: try again")
 
+// noteRefsChanged leaves it to the caller to store the repository's row.
+func noteRefsChanged(tx *catalog.Tx, repo *Repo) {
+	if tx.Version() >= catalog.V2 {
+		repo.RefsChanged = tx.Meta().LastCommand
+	}
+}
+
+// refsChangedSince reports whether a ref may have gained a file since the command checked, other than by committing it.
+func refsChangedSince(tx *catalog.Tx, repo Repo, checked uint64) bool {
+	return repo.RefsChanged > checked || checked >= tx.Meta().LastCommand
+}
+
 // Limits of one answer.
 const (
 	maxHeads     = 1000

@@ -180,7 +180,7 @@ func (c PurgeChecked) Apply(tx *catalog.Tx) (Purged, error) {
 	if err != nil {
 		return Purged{}, err
 	}
-	if repo.RefsChanged > c.Checked || c.Checked >= tx.Meta().LastCommand {
+	if refsChangedSince(tx, repo, c.Checked) {
 		return Purged{}, errStaleCheck
 	}
 	for _, sum := range c.SHA256s[:min(len(c.SHA256s), MaxLargeFiles)] {
@@ -192,18 +192,21 @@ func (c PurgeChecked) Apply(tx *catalog.Tx) (Purged, error) {
 }
 
 func (c Purge) step(tx *catalog.Tx, repo Repo) (out Purged) {
+	why := Removal{By: accounts.ByID(tx.View, c.User).Name}
 	for _, sum := range c.SHA256s[:min(len(c.SHA256s), MaxLargeFiles)] {
-		if largeFiles.Has(tx.View, files.Key(c.Repo, sum)) {
-			out.Add(purgeFile(tx, c.Repo, sum))
-		}
+		out.Add(removeLarge(tx, c.Repo, sum, why))
 		if out.Done++; tx.Spent() {
 			break
 		}
 	}
-	repo.Bytes -= out.Bytes
+	notePurge(tx, repo, out.Freed)
+	return out
+}
+
+func notePurge(tx *catalog.Tx, repo Repo, freed Freed) {
+	repo.Bytes -= freed.Bytes
 	repo.Purges++
 	putRepo(tx, repo)
-	return out
 }
 
 // NameFile gives a file's repository, and the path under which it was first committed there.

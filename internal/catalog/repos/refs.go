@@ -180,9 +180,7 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	case c.Tag && c.Purges != repo.Purges && tx.Version() >= catalog.V2:
 		err = errStaleCheck
 	default:
-		if tx.Version() >= catalog.V2 {
-			repo.RefsChanged = tx.Meta().LastCommand
-		}
+		noteRefsChanged(tx, &repo)
 		err = addRef(tx, &repo, Ref{own, from.ID, c.Message})
 		putRepo(tx, repo)
 	}

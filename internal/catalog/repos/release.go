@@ -55,7 +55,7 @@ func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	}
 	for _, t := range []catalog.Table[cbor.RawMessage]{
 		refs.Raw(), commits.Raw(), commitSeqs.Raw(), pages.Raw(), blobs.Raw(), objectRefs.Raw(), unheld.Raw(),
-		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(),
+		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(), removals.Raw(), rules.Raw(),
 	} {
 		for k := range t.Scan(tx.View, catalog.IDKey(repo), nil) {
 			if tx.Spent() {
@@ -101,6 +101,7 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 	if out.Bytes > 0 {
 		repo, _ := ByID(tx.View, id)
 		repo.Bytes -= out.Bytes
+		account(tx, id, repo)
 		repoRows.Put(tx, catalog.IDKey(id), repo)
 	}
 	return out
@@ -122,6 +123,9 @@ func removeObject(tx *catalog.Tx, repo catalog.RepoID, o object, freed *Freed) (
 		blobs.Delete(tx, k)
 	case fileObject:
 		largeFiles.Delete(tx, k)
+		if removals.Has(tx.View, k) {
+			removals.Delete(tx, k)
+		}
 		freed.Add(purgeFile(tx, repo, catalog.SHA256(o[1:])))
 	}
 	return nil

@@ -11,6 +11,7 @@ package repos
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -46,7 +47,8 @@ type Repo struct {
 	Commits           uint64 // the last Commit.Seq
 	Refs, Discussions int
 	Purges            int // how often files were purged from under its commits
-	// RefsChanged is the last command that made a branch or a tag, or moved a branch without a commit.
+	// RefsChanged is the last command that made a branch or a tag, moved a branch without a commit,
+	// reopened a pull request, or opened one on an earlier commit.
 	RefsChanged uint64 `cbor:"RefsStep,omitzero" since:"2"`
 }
 
@@ -110,7 +112,10 @@ func nameRepo(v *catalog.View, user catalog.UserID, repo *Repo, full string) err
 	return nil
 }
 
-func putRepo(tx *catalog.Tx, repo Repo) { repoRows.Put(tx, catalog.IDKey(repo.ID), repo) }
+func putRepo(tx *catalog.Tx, repo Repo) {
+	account(tx, repo.ID, repo)
+	repoRows.Put(tx, catalog.IDKey(repo.ID), repo)
+}
 
 // publish stores the repository, and makes its name lead to it.
 func publish(tx *catalog.Tx, repo Repo) {
@@ -171,6 +176,7 @@ func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	for _, name := range append(repo.Former, repo.Name) {
 		forgetName(tx, repo, name)
 	}
+	account(tx, c.Repo, Repo{})
 	repoRows.Delete(tx, catalog.IDKey(c.Repo))
 	deadRepos.Put(tx, catalog.IDKey(c.Repo), struct{}{})
 	return none, nil
@@ -197,6 +203,9 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 		return repo, err
 	}
 	if repo.Owner != owner {
+		if err := checkQuota(tx.View, repo.Owner, repo.Bytes); err != nil {
+			return repo, err
+		}
 		repo.Creator = c.User
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })
@@ -244,6 +253,17 @@ func (q GetRepo) Run(v *catalog.View) (Repo, error) {
 
 // ByID finds a repository by its id.
 func ByID(v *catalog.View, id catalog.RepoID) (Repo, bool) { return repoRows.Get(v, catalog.IDKey(id)) }
+
+// All yields every repository, by id.
+func All(v *catalog.View) iter.Seq[Repo] {
+	return func(yield func(Repo) bool) {
+		for _, repo := range repoRows.Scan(v, nil, nil) {
+			if !yield(repo) {
+				return
+			}
+		}
+	}
+}
 
 // MaxRepoPage is the most that ListRepos returns.
 const MaxRepoPage = 10_000

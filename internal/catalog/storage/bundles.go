@@ -52,9 +52,12 @@ func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
 }
 
 // IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
-func IsReferenced(v *catalog.View, hash xet.Hash) bool {
+func IsReferenced(v *catalog.View, hash xet.Hash) bool { return References(v, hash) > 0 }
+
+// References counts those files.
+func References(v *catalog.View, hash xet.Hash) int64 {
 	b, _ := bundles.Get(v, hash[:])
-	return b.Refs > 0
+	return b.Refs
 }
 
 // IsSingle reports whether the bundle has only one chunk.

@@ -185,6 +185,9 @@ type GCReport struct {
 	DeletedBundles int   `json:"deleted_bundles"`
 	DeletedBytes   int64 `json:"deleted_bytes"` // as uploaded
 	StrayPieces    int   `json:"stray_pieces"`
+	// ExpiredFiles were purged by retention rules. ExpiredBytes is their logical size.
+	ExpiredFiles int   `json:"expired_files"`
+	ExpiredBytes int64 `json:"expired_bytes"`
 	// BytesForBackups is the size, as uploaded, of deleted and replaced bundles that stay while a backup needs them.
 	BytesForBackups int64 `json:"bytes_for_backups"`
 	// Unreached nodes keep their condemned pieces until they answer again.

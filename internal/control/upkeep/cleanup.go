@@ -73,7 +73,7 @@ func (l *leader) cleanIfDue() error {
 	}
 	report, err := l.gc(l.ctx, struct{}{})
 	if err == nil {
-		slog.Info("cleanup pass done", "retired_bundles", report.RetiredBundles, "deleted_bundles", report.DeletedBundles,
+		slog.Info("cleanup pass done", "expired_files", report.ExpiredFiles, "retired_bundles", report.RetiredBundles, "deleted_bundles", report.DeletedBundles,
 			"deleted_bytes", report.DeletedBytes, "stray_pieces", report.StrayPieces)
 	}
 	return err
@@ -87,6 +87,9 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 	}
 	defer func() { <-l.cleaning }()
 	if err := l.release(ctx); err != nil {
+		return r, err
+	}
+	if err := l.retain(ctx, &r); err != nil {
 		return r, err
 	}
 	if err := l.sweep(ctx, files.Sweep{Grace: l.GCGrace}, &r); err != nil {

@@ -59,6 +59,8 @@ type leader struct {
 	counting   chan struct{} // held during a census
 	cleaning   chan struct{} // held during a cleanup pass
 	rescuing   chan struct{} // held during a round of rescues
+	planning   chan struct{} // held during a dry run
+	space      spaceCounts
 	orphans    *orphans
 	listed     sync.Map // the ids of the nodes that are known to have had an inventory since the last roll call
 
@@ -77,8 +79,9 @@ func newLeader(ctx context.Context, cfg Config) *leader {
 	now := time.Now()
 	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
 		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), rescuing: make(chan struct{}, 1), orphans: newOrphans(),
-		index: &index{built: make(chan struct{}), buckets: map[uint64]*bucket{}},
-		live:  newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
+		planning: make(chan struct{}, 1),
+		index:    &index{built: make(chan struct{}), buckets: map[uint64]*bucket{}},
+		live:     newLiveness(cfg.Settings), queue: newQueue(cfg.HostLostAfter / 2)}
 }
 
 // Register adds the leader's routes.
@@ -92,6 +95,8 @@ func (k *Service) Register(mux *http.ServeMux) {
 	handle(k, mux, leaderapi.InspectMethod, (*leader).inspect)
 	handle(k, mux, leaderapi.GCMethod, (*leader).gc)
 	handle(k, mux, leaderapi.FsckMethod, (*leader).fsck)
+	handle(k, mux, leaderapi.FreeableMethod, (*leader).freeable)
+	handle(k, mux, leaderapi.DryRunMethod, (*leader).dryRun)
 }
 
 // handle serves m during a tenure, and sends the caller elsewhere if the tenure ends first.

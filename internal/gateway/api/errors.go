@@ -53,6 +53,7 @@ var statuses = map[catalog.Code]int{
 	repos.RevisionNotFound: http.StatusNotFound,
 	repos.EntryNotFound:    http.StatusNotFound,
 	repos.StaleParent:      http.StatusPreconditionFailed,
+	repos.OverQuota:        http.StatusRequestEntityTooLarge,
 	catalog.Exists:         http.StatusConflict,
 	catalog.Forbidden:      http.StatusForbidden,
 	catalog.Expired:        http.StatusServiceUnavailable,
@@ -99,7 +100,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	e = preventFallback(w, r, e)
 	h := w.Header()
-	h.Set("X-Error-Message", headerText(e.Message))
+	h.Set("X-Error-Message", HeaderText(e.Message))
 	if e.Code != "" {
 		h.Set("X-Error-Code", e.Code)
 	}
@@ -111,8 +112,8 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	_ = JSON(w, e.Status, body)
 }
 
-// headerText escapes all but printable ASCII, since a message may quote a user's text.
-func headerText(s string) string {
+// HeaderText escapes all but printable ASCII, since a message may quote a user's text.
+func HeaderText(s string) string {
 	quoted := strconv.QuoteToASCII(s[:min(len(s), 1000)])
 	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }

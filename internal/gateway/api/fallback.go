@@ -67,7 +67,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 		return e
 	}
 	// The client's exception will not give the real reason, but recent releases print this.
-	w.Header().Set("X-Hf-Warning", "granary-refusal; "+headerText(e.Message))
+	w.Header().Set("X-Hf-Warning", "granary-refusal; "+HeaderText(e.Message))
 	return &reworded
 }
 

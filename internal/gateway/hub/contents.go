@@ -2,7 +2,6 @@ package hub
 
 import (
 	"io"
-	"net/http"
 	"strings"
 
 	"granary/internal/catalog"
@@ -34,8 +33,7 @@ func (c Contents) open(e repos.TreeEntry) (content, error) {
 	}
 	file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.Repo, SHA256: e.SHA256})
 	if catalog.CodeOf(err) == catalog.NotFound {
-		// Clients would remember EntryNotFound, although the file can be committed again.
-		return nil, api.Errorf(http.StatusGone, "%s was permanently deleted from this repository", e.Name)
+		return nil, api.Removed(c.Lookup, c.Repo, e.SHA256, e.Name)
 	}
 	return func(w io.Writer, offset, length int64) error {
 		return c.Reader.Read(c.Request.Context(), w, file, offset, length)

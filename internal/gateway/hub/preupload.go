@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/upload"
 )
 
 func (c *call) mayCommit() (repos.Commit, error) {
@@ -28,6 +29,9 @@ func (c *call) writeToken() error {
 		if _, err := c.mayCommit(); err != nil {
 			return err
 		}
+	}
+	if err := api.CheckQuota(c.Lookup, c.repo, 1); err != nil {
+		return err
 	}
 	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
@@ -95,6 +99,7 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	out := make([]object, len(req.Files))
 	var large []int64
+	var offered int64
 	matching, cancel := context.WithTimeout(c.Request.Context(), matchWithin)
 	defer cancel()
 	for i, f := range req.Files {
@@ -110,8 +115,13 @@ func (c *call) preupload(req preuploadRequest) error {
 			out[i]["oid"] = etag(e)
 		}
 		if out[i]["uploadMode"] == "lfs" {
-			large = append(large, f.Size)
+			if large = append(large, f.Size); !ignored {
+				offered += min(max(f.Size, 0), upload.MaxFileSize)
+			}
 		}
+	}
+	if err := api.CheckQuota(c.Lookup, c.repo, offered); err != nil {
+		return err
 	}
 	c.Hasher.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})

@@ -199,7 +199,7 @@ func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, change
 			q.Listed[e.Xet] = e.SHA256
 		}
 	}
-	now, err := api.Read(c.Lookup, q)
+	now, err := api.Fresh(c.Lookup, q)
 	if len(now) == 0 {
 		return entries, "", err
 	}

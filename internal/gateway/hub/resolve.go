@@ -18,6 +18,7 @@ import (
 
 func (c *call) readToken() error {
 	c.noteXetUser()
+	c.warnOfRemoved()
 	return c.Xet.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 

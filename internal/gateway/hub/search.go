@@ -9,7 +9,6 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
@@ -35,21 +34,12 @@ func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out [
 	}
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	for q := (repos.ListRepos{}); ; {
-		page, err := remote.Fresh(ctx, auth.Cluster, q)
-		if err != nil {
-			return nil, err
+	err := api.EachRepo(ctx, auth.Cluster, func(repo *repos.Repo) {
+		if f.matches(repo, words) && repos.AccessOf(caller.Bearer.Identity, *repo) >= accounts.Read {
+			out = append(out, repo)
 		}
-		for i := range page {
-			if repo := &page[i]; f.matches(repo, words) && repos.AccessOf(caller.Bearer.Identity, *repo) >= accounts.Read {
-				out = append(out, repo)
-			}
-		}
-		if len(page) < repos.MaxRepoPage {
-			return out, nil
-		}
-		q.After = page[len(page)-1].ID
-	}
+	})
+	return out, err
 }
 
 func (f Filter) matches(repo *repos.Repo, words []string) bool {

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
 
@@ -63,8 +64,12 @@ func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry,
 	if err != nil {
 		return err
 	}
+	entries, removed, err := c.withoutRemovedHashes(entries)
+	if err != nil {
+		return err
+	}
 	sums := c.flag("sha256")
-	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes, which)
+	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes+removed, which)
 	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits, sums) })
 	if err != nil {
 		return err
@@ -86,7 +91,9 @@ func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit, sum
 			out[i].Type, out[i].Size = "directory", 0
 		case repos.Large:
 			out[i].LFS = &lfsJSON{e.SHA256.String(), e.Size, len(gitobj.Pointer(e.SHA256, e.Size))}
-			out[i].XetHash = e.Xet.String()
+			if e.Xet != (xet.Hash{}) {
+				out[i].XetHash = e.Xet.String()
+			}
 		default:
 			if sums {
 				out[i].SHA256 = e.SHA256.String()

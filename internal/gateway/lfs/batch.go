@@ -124,6 +124,15 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	if err != nil {
 		return err
 	}
+	var missing int64
+	for i, o := range req.Objects {
+		if stored[i].SHA256 != sums[i] {
+			missing += o.Size
+		}
+	}
+	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.files.Cluster}, repo, missing); err != nil {
+		return err
+	}
 
 	transfer, actionFor := "basic", func(t ticket) action { return action{Href: s.url(r, t, 0)} }
 	if slices.Contains(req.Transfers, "xet") {

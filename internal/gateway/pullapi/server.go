@@ -79,7 +79,7 @@ func (s *Server) route(serve func(*call) error) api.Handler {
 func (c *call) file(repo catalog.RepoID, sum catalog.SHA256) (files.Located, error) {
 	f, err := api.Stable(c.Lookup, files.GetFile{Repo: repo, SHA256: sum})
 	if catalog.CodeOf(err) == catalog.NotFound {
-		err = api.Errorf(http.StatusGone, "the file with SHA-256 %s was permanently deleted from this repository, or was never in it", sum)
+		err = api.Removed(c.Lookup, repo, sum, "")
 	}
 	return f, err
 }

@@ -92,7 +92,7 @@ func (p *webPage) file(e repos.TreeEntry) error {
 	defer cancel()
 	stored, err := p.operators.Inspect(ctx, p.Repo.ID, e)
 	if catalog.CodeOf(err) == catalog.NotFound {
-		data["Purged"] = true
+		data["Purged"] = api.Explain(api.Removed(p.Lookup, p.Repo.ID, e.SHA256, e.Name)).Message
 		return p.show("file", e.Name, data)
 	} else if err != nil {
 		return err

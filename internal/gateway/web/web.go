@@ -58,6 +58,7 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 		"POST /logout":                 (*webPage).logout,
 		"GET " + hub.DevicePage:        guarded(api.Caller.SignedIn, (*webPage).deviceForm),
 		"POST " + hub.DevicePage:       guarded(api.Caller.MayChange, (*webPage).answerDevice),
+		"GET /settings/space":          guarded(api.Caller.SignedIn, (*webPage).space),
 		"GET /settings/tokens":         guarded(api.Caller.SignedIn, (*webPage).tokens),
 		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
 		"POST /settings/tokens/revoke": guarded(api.Caller.MayChange, (*webPage).revokeToken),

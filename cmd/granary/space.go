@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/control/leaderapi"
+	"granary/internal/gateway/admin"
+	"granary/internal/node"
+)
+
+func init() {
+	addCommand(operating, "space", "Show who uses the space, and what deleting it would free.", &spaceCmd{})
+	addCommand(operating, "retain", "Show, try or set which old large files a repository keeps.", &retainCmd{})
+	addCommand(operating, "quota", "Set or remove an owner's quota.", &quotaCmd{})
+}
+
+type spaceCmd struct {
+	report
+	Owner string `arg:"" optional:"" help:"Show only this user or organisation."`
+}
+
+func (c *spaceCmd) Run(ctx context.Context) error {
+	s, err := admin.SpaceRoute.Call(ctx, c.Client, c.Owner)
+	freed := func(u admin.Usage) string {
+		if u.FreedBytes == nil {
+			return "-"
+		}
+		return size(*u.FreedBytes)
+	}
+	return c.print(s, err, func(t *table) {
+		t.row("OWNER", "LOGICAL", "DELETING FREES", "QUOTA")
+		for _, u := range s.Owners {
+			quota := "-"
+			if u.QuotaBytes > 0 {
+				quota = size(u.QuotaBytes) + share(u.LogicalBytes, u.QuotaBytes, " (%.0f%% used)")
+			}
+			t.row(u.Name, size(u.LogicalBytes), freed(u), quota)
+		}
+		t.row()
+		t.row("REPOSITORY", "LOGICAL", "DELETING FREES")
+		for _, u := range s.Repos {
+			t.row(u.Name, size(u.LogicalBytes), freed(u))
+		}
+		if t.row(); s.Counted.IsZero() {
+			t.row("What deleting frees is still being counted. Ask again in a few minutes.")
+		} else {
+			t.row("What deleting frees is as of " + when(s.Counted) + ", before erasure coding.")
+		}
+	})
+}
+
+type retainCmd struct {
+	report
+	Repo     string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
+	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
+	Last     *int           `placeholder:"N" xor:"last" help:"Keep each branch as it stood after each of its last N pushes of large files."`
+	Within   *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
+	KeepAll  bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
+	Remove   bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`
+	DryRun   bool           `help:"Change nothing, and say what would go and how much that frees."`
+}
+
+func (*retainCmd) Help() string {
+	return "From the next cleanup pass on, large files that the rule does not keep are purged. " +
+		"What a tag, a branch's head or an open pull request has always stays. With no flag, this shows the rule."
+}
+
+func (c *retainCmd) request() (admin.Retain, error) {
+	in, rule := admin.Retain{Remove: c.Remove, DryRun: c.DryRun}, repos.Rule{}
+	if in.Type, in.Repo = (revision{Repo: c.Repo, RepoType: c.RepoType}).repo(); !strings.Contains(c.Repo, "/") {
+		in.Repo, in.Owner = "", c.Repo
+	}
+	if c.Last != nil {
+		rule.Last = *c.Last
+	}
+	if c.Within != nil {
+		rule.Within = *c.Within
+	}
+	if c.Last != nil && rule.Last <= 0 || c.Within != nil && rule.Within <= 0 {
+		return in, errors.New("--last and --within must be above zero; --remove takes a rule away")
+	}
+	if c.KeepAll || rule != (repos.Rule{}) {
+		in.Rule = &rule
+	}
+	return in, nil
+}
+
+func (c *retainCmd) Run(ctx context.Context) error {
+	in, err := c.request()
+	if err != nil {
+		return err
+	}
+	r, err := admin.RetainRoute.Call(ctx, c.Client, in)
+	return c.print(r, err, func(t *table) {
+		switch {
+		case r.DryRun != nil:
+			printDryRun(t, *r.DryRun)
+			return
+		case in.Repo == "":
+			t.row(fmt.Sprintf("Repositories of %s that have no rule of their own keep %s.", c.Repo, r.Rule))
+		case r.Own || r.Rule == repos.Rule{}:
+			t.row(fmt.Sprintf("%s keeps %s.", c.Repo, r.Rule))
+		default:
+			t.row(fmt.Sprintf("%s keeps %s, by its owner's default.", c.Repo, r.Rule))
+		}
+		if r.Rule != (repos.Rule{}) {
+			t.row("Each cleanup pass purges the other large files, unless a tag, a branch's head or an open pull request has them. --dry-run lists them.")
+		}
+	})
+}
+
+func printDryRun(t *table, d leaderapi.DryRun) {
+	if d.Files == 0 {
+		t.row("Nothing would go. What a tag, a branch's head or an open pull request has always stays.")
+		return
+	}
+	t.row("PUSHED", "SIZE", "REPOSITORY", "FILE")
+	for _, f := range d.Listed {
+		t.row(when(f.Pushed), size(f.Size), f.Repo, f.Path)
+	}
+	if more := d.Files - len(d.Listed); more > 0 {
+		t.row("... and " + count(more, "other file"))
+	}
+	t.row(fmt.Sprintf("%s of %s would go, which frees %s of stored data. Nothing was changed.", count(d.Files, "file"), size(d.LogicalBytes), size(d.FreedBytes)))
+}
+
+type quotaCmd struct {
+	admin.Client
+	Owner  string    `arg:"" help:"The user or organisation."`
+	Size   node.Size `arg:"" optional:"" help:"The most logical bytes that its repositories may have, such as 50TB."`
+	Remove bool      `help:"Remove the quota."`
+}
+
+func (c *quotaCmd) Run(ctx context.Context) error {
+	if c.Remove == (c.Size > 0) {
+		return errors.New("give either a size above zero or --remove; `granary space` shows the quotas")
+	}
+	q, err := admin.SetQuotaRoute.Call(ctx, c.Client, admin.NewQuota{Owner: c.Owner, Bytes: int64(c.Size)})
+	if c.Remove {
+		return confirm(err, "%s has no quota.", q.Owner)
+	}
+	return confirm(err, "%s has a quota of %s, and uses %s.", q.Owner, size(q.Bytes), size(q.Used))
+}

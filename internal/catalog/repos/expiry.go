@@ -1,0 +1,155 @@
+package repos
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/format/gitobj"
+)
+
+// Expiry decides which large files a rule takes. It reads whole trees and histories, so it
+// runs on a snapshot and never in a command. Expire then confirms its choice.
+type Expiry struct {
+	Rule Rule
+	Now  time.Time
+	// Settle is for how long a branch's newest push may still be half done. Until then the one before it stays too.
+	Settle time.Duration
+}
+
+// Plan lists the files that the rule takes, the oldest first.
+func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []LargeFile, _ error) {
+	if x.Rule == (Rule{}) {
+		return nil, nil
+	}
+	k := keeper{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}}
+	for _, ref := range refs.Scan(v, catalog.IDKey(repo.ID), nil) {
+		if strings.HasPrefix(ref.Name, PullPrefix) {
+			if d, _ := pullByRef(v, repo.ID, ref.Name); d.Status != Open {
+				continue
+			}
+		}
+		head, _ := commitByID(v, repo.ID, ref.Commit)
+		if k.keep(head.Root); strings.HasPrefix(ref.Name, BranchPrefix) {
+			k.keepHistory(x, ref.Name, head)
+		}
+	}
+	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
+		if sum := catalog.SHA256(key[8:]); !k.kept[sum] && !x.isRecent(f.Pushed) {
+			if info, ok := files.Committed(v, repo.ID, sum); ok {
+				doomed = append(doomed, LargeFile{info, f.Path, pushedTo(v, repo.ID, f), f.Pushed})
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err // the walks ended early, so not everything that stays was found
+	}
+	slices.SortFunc(doomed, func(a, b LargeFile) int { return cmp.Or(a.Pushed.Compare(b.Pushed), cmp.Compare(a.Path, b.Path)) })
+	return doomed, nil
+}
+
+func (x Expiry) isRecent(t time.Time) bool { return x.Rule.Within > 0 && x.Now.Sub(t) < x.Rule.Within }
+
+// keeper collects the files of the revisions that stay.
+type keeper struct {
+	ctx    context.Context
+	v      *catalog.View
+	repo   Repo
+	walked map[PageID]bool
+	kept   map[catalog.SHA256]bool
+	onMain map[gitobj.Oid]bool // main's history, once it is needed
+}
+
+func (k *keeper) keep(id PageID) {
+	if k.walked[id] || k.ctx.Err() != nil {
+		return
+	}
+	k.walked[id] = true
+	for _, e := range newForest(k.v, k.repo.ID).page(id).Entries {
+		if !e.IsFile() {
+			k.keep(e.Page)
+		} else if e.Kind != Inline {
+			k.kept[e.SHA256] = true
+		}
+	}
+}
+
+// keepHistory keeps a branch's commits back to the oldest that the rule asks for. Another branch
+// than main has no history of its own before the commit at which it left main.
+func (k *keeper) keepHistory(x Expiry, branch string, c Commit) {
+	var seen pushes
+	for wanted := x.Rule.Last; k.ctx.Err() == nil && (branch == MainRef || !k.isOnMain(c.ID)); {
+		parent, ok := commitByID(k.v, k.repo.ID, c.Parent)
+		if !ok {
+			return
+		}
+		if seen.count < wanted {
+			seen.add(newForest(k.v, k.repo.ID).diff(nil, "", parent.Root, c.Root))
+			if wanted == 1 && seen.count == 1 && x.Now.Sub(c.Time) < x.Settle {
+				wanted = 2
+			}
+		}
+		// The parent was the head until c was made.
+		if seen.count >= wanted && !x.isRecent(c.Time) {
+			return
+		}
+		k.keep(parent.Root)
+		c = parent
+	}
+}
+
+func (k *keeper) isOnMain(id gitobj.Oid) bool {
+	if k.onMain == nil {
+		k.onMain = map[gitobj.Oid]bool{}
+		for c, ok := commitByID(k.v, k.repo.ID, k.repo.Head); ok && k.ctx.Err() == nil; c, ok = commitByID(k.v, k.repo.ID, c.Parent) {
+			k.onMain[c.ID] = true
+		}
+	}
+	return k.onMain[id]
+}
+
+// pushes counts the pushes in a history, which it is given from the newest commit back.
+//
+// Nothing marks the commits of one upload, but an upload changes each path only once. So a push is
+// as long a run of commits as that allows. This can take two uploads for one, and then keeps more.
+type pushes struct {
+	count   int
+	counted bool            // the current run has added a large file
+	changed map[string]bool // the paths of large files that it has changed
+	added   map[string]bool // those at which it has added one, without their step numbers
+}
+
+// stepNumber matches what tells one checkpoint's paths from the next one's. Other numbers,
+// such as a shard's or a rank's, tell the files of one checkpoint apart.
+var stepNumber = regexp.MustCompile(`(?i)(?:\b|_)(step|checkpoint|ckpt|epoch|iter|iteration)s?[-_=/]?\d+([-_]of[-_]\d+)?`)
+
+func withoutStep(path string) string {
+	return stepNumber.ReplaceAllStringFunc(path, func(match string) string {
+		if parts := stepNumber.FindStringSubmatch(match); parts[2] == "" {
+			return parts[1] + "#"
+		}
+		return match // as in checkpoint-00001-of-00004
+	})
+}
+
+func (p *pushes) add(commit []Difference) {
+	commit = slices.DeleteFunc(commit, func(d Difference) bool { return d.Old.Kind != Large && d.New.Kind != Large })
+	if p.changed == nil || slices.ContainsFunc(commit, func(d Difference) bool {
+		return p.changed[d.Path] || d.New.Kind == Large && p.added[withoutStep(d.Path)]
+	}) {
+		p.counted, p.changed, p.added = false, map[string]bool{}, map[string]bool{}
+	}
+	for _, d := range commit {
+		if p.changed[d.Path] = true; d.New.Kind != Large {
+			continue
+		}
+		if p.added[withoutStep(d.Path)] = true; !p.counted {
+			p.count, p.counted = p.count+1, true
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package repos_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
+	"granary/internal/must"
+)
+
+// history makes commits a day apart. In each, "path=content" adds a large file, "-path" deletes,
+// "readme" changes a small file, and "@branch" chooses the branch, which starts at main if it is new.
+func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
+	contents = map[catalog.SHA256]string{}
+	for i, text := range commits {
+		c := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: fmt.Sprint(i)}
+		for word := range strings.FieldsSeq(text) {
+			if path, content, adds := strings.Cut(word, "="); adds {
+				change := r.Put(repo, path, repos.Large, content)
+				c.Changes, contents[change.SHA256] = append(c.Changes, change), content
+			} else if word == "readme" {
+				c.Changes = append(c.Changes, r.Put(repo, repos.CardPath, repos.Inline, c.Summary))
+			} else if word[0] == '@' {
+				c.Rev = word[1:]
+				catalogtest.Do(r, repos.SetBranch{User: r.Admin, Repo: repo, Name: c.Rev, Overwrite: true})
+			} else {
+				c.Changes = append(c.Changes, repos.Change{Path: word[1:]})
+			}
+		}
+		r.Now = r.Now.Add(24 * time.Hour)
+		catalogtest.Do(r, c)
+	}
+	return contents
+}
+
+func TestWhatARuleTakes(t *testing.T) {
+	last := func(n int) repos.Expiry { return repos.Expiry{Rule: repos.Rule{Last: n}} }
+	for name, c := range map[string]struct {
+		x       repos.Expiry
+		commits string
+		takes   string
+	}{
+		"no rule":                            {last(0), "a=1, a=2", ""},
+		"the same paths":                     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
+		"cards in between":                   {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
+		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a 1b"},
+		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b", "1a"},
+		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
+		"a folder for each step":             {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
+		"each step replaces the last":        {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", "1a 1b"},
+		"names that say nothing":             {last(2), "x/a=1, -x y/a=2, -y z/a=3", "1"},
+		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4", "1"},
+		"ranks are not steps":                {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
+		"nor are shards":                     {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
+		"nor the ends of other words":        {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
+		"a deletion is no push":              {last(1), "a=1, a=2, -a", "1"},
+		"only the head":                      {last(1), "a=1, a=2, a=3", "1 2"},
+		"an upload that may be half done":    {repos.Expiry{Rule: repos.Rule{Last: 1}, Settle: time.Hour}, "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
+		"each branch has its own pushes":     {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
+		"a branch that only pins a commit":   {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
+		"age counts from being replaced":     {repos.Expiry{Rule: repos.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
+		"either part of a rule keeps a file": {repos.Expiry{Rule: repos.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := catalogtest.New(t)
+			id := r.NewRepo("admin/run")
+			contents := history(r, id, strings.Split(c.commits, ","))
+			repo, _ := repos.ByID(r.View(), id)
+			c.x.Now = r.Now
+			var taken []string
+			for _, f := range must.Get(c.x.Plan(t.Context(), r.View(), repo)) {
+				taken = append(taken, contents[f.SHA256])
+			}
+			if slices.Sort(taken); strings.Join(taken, " ") != c.takes {
+				t.Errorf("it takes %q, want %q", taken, c.takes)
+			}
+		})
+	}
+}
+
+func TestOnlyThoseWhoMayPurgeSetRules(t *testing.T) {
+	r, rule := catalogtest.New(t), &repos.Rule{Last: 1}
+	lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+	repo, ann := r.NewRepo("lab/run"), r.NewUser("ann")
+	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "ann", Access: accounts.Read})
+	catalogtest.Refuses(r, catalog.Forbidden, repos.SetRule{User: ann, Repo: repo, Rule: rule})
+	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "ann", Access: accounts.Write})
+	catalogtest.Do(r, repos.SetRule{User: ann, Repo: repo, Rule: rule})
+	catalogtest.Refuses(r, catalog.Forbidden, repos.SetRule{User: ann, Owner: lab, Rule: rule})
+	catalogtest.Refuses(r, catalog.Invalid, repos.SetRule{User: ann, Repo: repo, Rule: &repos.Rule{Last: -1}})
+}

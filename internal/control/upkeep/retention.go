@@ -1,0 +1,113 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/control/leaderapi"
+	"granary/internal/rpc"
+)
+
+// expiry applies a rule now. An upload's commits may be an hour apart, or less on a hub whose grace is scaled down.
+func (l *leader) expiry(rule repos.Rule) repos.Expiry {
+	return repos.Expiry{Rule: rule, Now: time.Now(), Settle: min(time.Hour, l.GCGrace/100)}
+}
+
+// retain purges what the retention rules do not keep, and adds to the report.
+func (l *leader) retain(ctx context.Context, r *leaderapi.GCReport) error {
+	var ruled []catalog.RepoID
+	err := l.read(func(v *catalog.View) {
+		for repo := range repos.All(v) {
+			if rule, _ := repos.RuleOf(v, repo); rule != (repos.Rule{}) {
+				ruled = append(ruled, repo.ID)
+			}
+		}
+	})
+	for _, id := range ruled {
+		const tries = 10
+		for try := 1; ; try++ {
+			if err = l.expire(ctx, id, r); catalog.CodeOf(err) != repos.StaleCheck || try == tries {
+				break
+			}
+		}
+		if catalog.CodeOf(err) != "" {
+			slog.Warn("a repository's retention waits for the next pass", "repo", id, "error", err)
+			err = nil
+		} else if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// expire plans on a snapshot what a repository's rule takes, and has the catalog confirm and do it in steps.
+func (l *leader) expire(ctx context.Context, id catalog.RepoID, r *leaderapi.GCReport) error {
+	step := repos.Expire{Repo: id}
+	var left []catalog.SHA256
+	err := l.View(func(v *catalog.View) error {
+		repo, _ := repos.ByID(v, id)
+		step.Rule, _ = repos.RuleOf(v, repo)
+		step.Checked = v.Meta().LastCommand
+		doomed, err := l.expiry(step.Rule).Plan(ctx, v, repo)
+		for _, f := range doomed {
+			left = append(left, f.SHA256)
+		}
+		return err
+	})
+	for err == nil && len(left) > 0 {
+		var did repos.Purged
+		step.SHA256s = left[:min(len(left), repos.MaxLargeFiles)]
+		did, err = remote.Do(ctx, l.Cluster, step)
+		r.ExpiredFiles, r.ExpiredBytes, left = r.ExpiredFiles+did.Files, r.ExpiredBytes+did.Bytes, left[did.Done:]
+	}
+	return err
+}
+
+// dryRun runs one at a time, since any writer may ask for one.
+func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.DryRun, _ error) {
+	if err := acquire(ctx, l.planning); err != nil {
+		return out, err
+	}
+	defer func() { <-l.planning }()
+	if err := l.confirm(ctx); err != nil {
+		return out, err
+	}
+	out.Listed = []leaderapi.Expiring{}
+	var freeing files.Freeing
+	err := l.View(func(v *catalog.View) error {
+		if err := c.Check(v); err != nil {
+			return rpc.Errorf(http.StatusForbidden, "%v", err)
+		}
+		for repo := range repos.All(v) {
+			if _, own := repos.RuleOf(v, repo); repo.ID != c.Repo && (c.Repo != 0 || repo.Owner != c.Owner || own) {
+				continue
+			}
+			var inherited repos.Rule
+			if c.Repo != 0 {
+				inherited, _ = repos.RuleOf(v, repos.Repo{Owner: repo.Owner})
+			}
+			doomed, err := l.expiry(*cmp.Or(c.Rule, &inherited)).Plan(ctx, v, repo)
+			if err != nil {
+				return err
+			}
+			for _, f := range doomed {
+				freeing.AddFile(v, repo.ID, f.SHA256)
+				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
+					out.Listed = append(out.Listed, leaderapi.Expiring{
+						Repo: strings.TrimPrefix(repo.Path(), "/"), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
+				}
+			}
+		}
+		return nil
+	})
+	out.FreedBytes = freeing.Bytes
+	return out, err
+}

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"net/http"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/control/leaderapi"
+	"granary/internal/gateway/api"
+)
+
+// RetainRoute shows a rule to whoever can read what it covers. The catalog decides who may change or try one.
+const RetainRoute Route[Retain, Retention] = "retain"
+
+// Retain asks about a repository's retention rule, or an owner's default. With neither Rule nor Remove, it changes nothing.
+type Retain struct {
+	Type   repos.RepoType `json:"type"`
+	Repo   string         `json:"repo"`
+	Owner  string         `json:"owner"` // if Repo is empty
+	Rule   *repos.Rule    `json:"rule"`
+	Remove bool           `json:"remove"`
+	DryRun bool           `json:"dry_run"`
+}
+
+// Retention is the rule in force, which a dry run leaves as it was.
+type Retention struct {
+	Rule repos.Rule `json:"rule"`
+	// Own is false if the rule is the owner's default.
+	Own    bool              `json:"own"`
+	DryRun *leaderapi.DryRun `json:"dry_run,omitempty"`
+}
+
+func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention, _ error) {
+	l, changes := api.Lookup{Request: r, Cluster: s.cluster}, in.Rule != nil || in.Remove
+	if in.Rule != nil && in.Remove {
+		return out, api.Invalid("a rule cannot be both set and removed")
+	}
+	scope, err := s.ruleScope(l, c, in)
+	if err != nil {
+		return out, err
+	}
+	cmd := repos.SetRule{User: c.ID, Repo: scope.Repo, Owner: scope.Owner, Rule: in.Rule}
+	if changes && !in.DryRun {
+		if err := c.MayChange(); err != nil {
+			return out, err
+		}
+		if _, err := api.Do(l, cmd); err != nil {
+			return out, err
+		}
+	}
+	now, err := api.Read(l, scope)
+	if out.Rule, out.Own = now.Rule, now.Own; err != nil || !in.DryRun {
+		return out, err
+	}
+	if !changes {
+		cmd.Rule = &now.Rule
+	}
+	plan, err := remote.CallLong(r.Context(), s.cluster, leaderapi.DryRunMethod, cmd)
+	out.DryRun = &plan
+	return out, err
+}
+
+// ruleScope finds the repository or owner that a request names, if the caller may see its rule.
+func (s *Server) ruleScope(l api.Lookup, c api.Caller, in Retain) (repos.GetRule, error) {
+	if in.Repo != "" {
+		repo, err := s.auth.Repo(l.Request, c, in.Type, in.Repo, accounts.Read)
+		return repos.GetRule{Repo: repo.ID, Owner: repo.Owner}, err
+	}
+	owner, err := api.Fresh(l, accounts.GetAccount{Name: in.Owner})
+	if err == nil && c.AccessIn(owner.ID) == accounts.NoAccess {
+		err = api.Errorf(http.StatusForbidden, "only %s and its members may see its default rule", owner.Name)
+	}
+	return repos.GetRule{Owner: owner.ID}, err
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+)
+
+// CheckQuota refuses an upload of so many bytes if the repository's owner has no room for it.
+// This only saves sending them: the commit decides.
+func CheckQuota(l Lookup, repo repos.Repo, bytes int64) error {
+	if bytes == 0 || l.Cluster.Version() < catalog.V2 {
+		return nil
+	}
+	quota, err := Fresh(l, repos.GetQuota{Owner: repo.Owner})
+	return cmp.Or(err, quota.Admit(bytes))
+}
+
+// Removed is the refusal of a file that a repository has not committed, or no longer has. name may be
+// empty. It is not EntryNotFound, which clients would remember although the file can be committed again.
+func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) error {
+	var why repos.Removal
+	if l.Cluster.Version() >= catalog.V2 {
+		found, err := Fresh(l, repos.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
+		if err != nil {
+			return err
+		}
+		why = found[sum]
+	}
+	if name = cmp.Or(name, why.Path); name == "" {
+		return Errorf(http.StatusGone, "%s, or was never in this repository", why.Explain("the file with SHA-256 "+sum.String()))
+	}
+	return Errorf(http.StatusGone, "%s", why.Explain(name))
+}

@@ -1,0 +1,51 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
+)
+
+// The Xet client shows no server's message. So a removed file is listed without its
+// Xet hash, which makes a download ask for it by HTTP, and be told why it is gone.
+
+// withoutRemovedHashes clears the Xet hash of removed files. It also returns their positions as text.
+func (c *call) withoutRemovedHashes(entries []repos.TreeEntry) (_ []repos.TreeEntry, which string, _ error) {
+	if c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
+		return entries, "", nil
+	}
+	q := repos.GetRemovals{Repo: c.repo.ID}
+	for _, e := range entries {
+		if e.Kind == repos.Large {
+			q.SHA256s = append(q.SHA256s, e.SHA256)
+		}
+	}
+	removed, err := api.Fresh(c.Lookup, q)
+	if len(removed) == 0 {
+		return entries, "", err
+	}
+	entries = slices.Clone(entries) // they are shared with the cache
+	var positions []int
+	for i, e := range entries {
+		if _, gone := removed[e.SHA256]; gone {
+			entries[i].Xet, positions = xet.Hash{}, append(positions, i)
+		}
+	}
+	return entries, fmt.Sprint(positions), nil
+}
+
+// warnOfRemoved is for a client that kept a revision's listing from before a removal. Its
+// request for a Xet token is the last whose answer it can show.
+func (c *call) warnOfRemoved() {
+	if c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
+		return
+	}
+	// The token does not depend on the revision, so it is given even if this fails.
+	if why, _ := api.Fresh(c.Lookup, repos.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()}); why != "" {
+		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(why))
+	}
+}
