@@ -128,9 +128,10 @@ func TestEveryWayOfDownloadingARemovedFileSaysWhy(t *testing.T) {
 	const name, why = "w.safetensors", "w.safetensors was removed: admin permanently deleted it on 20"
 	older := pushNoise(t, writer, repo, name)
 	removed := pushNoise(t, writer, repo, name)
+	partly := pushNoise(t, writer, repo, "left.bin")
 	pushNoise(t, writer, repo, name)
 
-	// Each client has an older copy. These two also keep the listing from before the purge.
+	// Each of these clients has an older copy.
 	var warm []*cluster.Client
 	for _, version := range stockClients {
 		for _, env := range [][]string{nil, {"HF_HUB_DISABLE_XET=1"}} {
@@ -141,10 +142,13 @@ func TestEveryWayOfDownloadingARemovedFileSaysWhy(t *testing.T) {
 			warm = append(warm, client)
 		}
 	}
+	// These keep the listings from before the purge.
 	listed := []*cluster.Client{c.Client(cluster.Current), c.Client(cluster.V132)}
 	for _, client := range listed {
-		_, err := client.HF("download", repo, "--revision", removed, "--include", "*.json")
-		must(t, err)
+		for _, commit := range []string{removed, partly} {
+			_, err := client.HF("download", repo, "--revision", commit, "--include", "*.json")
+			must(t, err)
+		}
 	}
 	hubCall(t, writer, fmt.Sprintf(`sha = api.get_paths_info(%q, %q, revision=%q)[0].lfs.sha256
 api.permanently_delete_lfs_files(%[1]q, [f for f in api.list_lfs_files(%[1]q) if f.file_oid == sha])
@@ -157,17 +161,21 @@ api.create_branch(%[1]q, branch="old", revision=%[3]q)`, repo, name, removed))
 			if refused(t, err, why); client.Version != cluster.V036 && strings.Contains(err.Error(), "Traceback (") {
 				t.Errorf("%s %v %v printed a traceback: %v", client.Version, client.Env, args, err)
 			}
-			t.Log(client.Version, client.Env, args, err)
 		}
 	}
 	for _, client := range listed {
 		_, err := client.HF("download", repo, "--revision", removed)
+		if refused(t, err, why); strings.Contains(err.Error(), "Traceback (") {
+			t.Errorf("%s printed a traceback: %v", client.Version, err)
+		}
+		// With another large file left, the reason comes as a warning, and that file can be had.
+		_, err = client.HF("download", repo, "--revision", partly)
 		refused(t, err, why)
-		t.Log("listed", err)
+		_, err = client.HF("download", repo, "left.bin", "--revision", partly, "--force-download")
+		must(t, err)
 	}
 	_, err := c.Client(cluster.Current).Pull(repo, "--revision", removed)
 	refused(t, err, why)
-	t.Log(err)
 	mentions(t, pageText(t, c, c.Token, "/"+repo+"/blob/old/"+name), why)
 }
 
@@ -197,7 +205,7 @@ func TestSpaceSaysWhatDeletingFreesToThoseWhoMayKnow(t *testing.T) {
 	}
 	mentions(t, granary(t, c, "space", "lab", "--json"), `"freed_bytes": 0`)
 	mentions(t, pageText(t, c, c.Token, "/settings/space"), `lab/secret</a></td><td class="number">2.1 MB</td><td class="number">0 B`)
-	t.Log("\n" + granary(t, c, "space"))
+	mentions(t, granary(t, c, "space"), "lab/secret   2.1 MB   0 B")
 
 	ann := granary(t, c, "token", "create", "ann")
 	if logical, freed := figures(ann); len(logical) != 4 || logical["lab"] != 2*mib || len(freed) != 0 {
@@ -230,7 +238,6 @@ func TestQuotaRefusesUploadsBeforeTheirBytesAndHoldsAtTheCommit(t *testing.T) {
 			client.Env = env
 			_, err := client.HF("upload", repo, noiseFolder(t, "a.bin", "b.bin"), ".")
 			refused(t, err, why+" 2.1 MB more")
-			t.Log(version, env, err)
 		}
 	}
 	batch := fmt.Sprintf(`from huggingface_hub.lfs import UploadInfo, post_lfs_batch_info

@@ -72,18 +72,30 @@ type FirstRemoved struct {
 	Rev  string
 }
 
-// Run answers with the file's explanation, or "" if there is none.
-func (q FirstRemoved) Run(v *catalog.View) (string, error) {
+// Gaps says what a revision has lost.
+type Gaps struct {
+	Why string // the first removed file's explanation, or "" if there is none
+	All bool   // none of its large files is left
+}
+
+// Run implements Query.
+func (q FirstRemoved) Run(v *catalog.View) (out Gaps, _ error) {
 	c, err := Resolve(q).Run(v)
 	if err != nil {
-		return "", err
+		return out, err
 	}
 	list, err := ListTree{Repo: q.Repo, Root: c.Root, Recursive: true}.Run(v)
+	someLeft := list.Next != ""
 	for _, e := range list.Entries {
-		if e.Kind == Large && !files.IsCommitted(v, q.Repo, e.SHA256) {
+		switch {
+		case e.Kind != Large:
+		case files.IsCommitted(v, q.Repo, e.SHA256):
+			someLeft = true
+		case out.Why == "":
 			why, _ := removals.Get(v, files.Key(q.Repo, e.SHA256))
-			return why.Explain(e.Name), nil
+			out.Why = why.Explain(e.Name)
 		}
 	}
-	return "", err
+	out.All = out.Why != "" && !someLeft
+	return out, err
 }

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 
 	"granary/internal/catalog"
@@ -38,14 +39,19 @@ func (c *call) withoutRemovedHashes(entries []repos.TreeEntry) (_ []repos.TreeEn
 	return entries, fmt.Sprint(positions), nil
 }
 
-// warnOfRemoved is for a client that kept a revision's listing from before a removal. Its
-// request for a Xet token is the last whose answer it can show.
-func (c *call) warnOfRemoved() {
-	if c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
-		return
+// tellOfRemoved is for a stock client that kept a commit's listing from before a removal. Its request
+// for a Xet token is the last whose answer it can show. That is refused if the token could fetch none
+// of the commit's files, and otherwise carries a warning.
+func (c *call) tellOfRemoved() error {
+	if _, stock := api.Stock(c.Request); !stock || c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
+		return nil
 	}
 	// The token does not depend on the revision, so it is given even if this fails.
-	if why, _ := api.Fresh(c.Lookup, repos.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()}); why != "" {
-		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(why))
+	gaps, _ := api.Fresh(c.Lookup, repos.FirstRemoved{Repo: c.repo.ID, Rev: c.rev()})
+	if gaps.All {
+		return api.Errorf(http.StatusGone, "%s", gaps.Why)
+	} else if gaps.Why != "" {
+		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(gaps.Why))
 	}
+	return nil
 }

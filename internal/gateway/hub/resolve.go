@@ -18,7 +18,9 @@ import (
 
 func (c *call) readToken() error {
 	c.noteXetUser()
-	c.warnOfRemoved()
+	if err := c.tellOfRemoved(); err != nil {
+		return err
+	}
 	return c.Xet.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
 }
 
