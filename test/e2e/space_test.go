@@ -273,3 +273,27 @@ post_lfs_batch_info([UploadInfo.from_bytes(bytes(2 << 20))], token=None, repo_ty
 	granary(t, c, "quota", "admin", "--remove")
 	pushNoise(t, client, repo, "a.bin")
 }
+
+func TestDryRunForeseesWhatCompactionFrees(t *testing.T) {
+	c := start(t, "--gc-grace="+grace.String())
+	client, dir := c.Client(cluster.Current), t.TempDir()
+	// Each version replaces the same half of the file, so the first one's bundle can only be compacted.
+	content := noise(1, 16*mib)
+	for version := range byte(3) {
+		copy(content, noise(2+version, 8*mib))
+		must(t, os.WriteFile(filepath.Join(dir, "w.bin"), content, 0o600))
+		_, err := client.HF("upload", repo, dir, ".")
+		must(t, err)
+	}
+	before := await(t, c, cluster.Whole).UniqueBytes
+	var tried admin.Retention
+	must(t, c.JSON(&tried, "retain", repo, "--last", "1", "--dry-run", "--json"))
+	granary(t, c, "retain", repo, "--last", "1")
+	for range 3 {
+		collect(t, c)
+	}
+	freed, foreseen := before-status(t, c).UniqueBytes, tried.DryRun.FreedBytes
+	if t.Logf("freed %d, foreseen %d", freed, foreseen); freed < 15*mib || foreseen < freed*9/10 || foreseen > freed*11/10 {
+		t.Fatal("the dry run was off by more than a tenth")
+	}
+}

@@ -3,6 +3,7 @@ package compaction
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -20,7 +21,7 @@ const mostRuns = 1 << 24
 type run struct {
 	bundle   uint64 // the start of its hash; a collision only keeps more chunks
 	from, to uint16
-	leaving  uint8 // 1 if the file is not wanted any more
+	holder   uint32
 }
 
 func shortHash(hash xet.Hash) uint64 { return catalog.Key(hash[:]).U64At(0) }
@@ -33,11 +34,41 @@ type window struct {
 
 func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle <= w.last }
 
+// heldRecipes yields recipes, each with the number of whatever holds its chunks. It may be run several times.
+type heldRecipes = iter.Seq2[files.Recipe, uint32]
+
 // eachPartlyUsed visits each generation of whose bundle wanted files do not have every chunk. It passes the chunks
 // that they have, and those that any recorded file has. It holds little more than most runs at a time.
 func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(ref bundle.Ref, wanted, recorded bundle.ChunkSet)) error {
+	const staying, leaving = 0, 1
+	recipes := func(yield func(files.Recipe, uint32) bool) {
+		for recipe, wanted := range files.Recorded(v) {
+			holder := uint32(leaving)
+			if wanted {
+				holder = staying
+			}
+			if !yield(recipe, holder) {
+				return
+			}
+		}
+	}
+	return eachGeneration(ctx, v, most, recipes, func(ref bundle.Ref, runs []run) {
+		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
+			var wanted, recorded bundle.ChunkSet
+			for _, r := range runs {
+				if recorded.Add(int(r.from), int(r.to)); r.holder == staying {
+					wanted.Add(int(r.from), int(r.to))
+				}
+			}
+			visit(ref, wanted, recorded)
+		}
+	})
+}
+
+// eachGeneration visits every generation with the runs that the recipes have of its bundle, sorted by holder and then by position.
+func eachGeneration(ctx context.Context, v *catalog.View, most int, recipes heldRecipes, visit func(bundle.Ref, []run)) error {
 	for w := (window{}); ; w.first = w.last + 1 {
-		if err := w.fill(ctx, v, most); err != nil {
+		if err := w.fill(ctx, recipes, most); err != nil {
 			return err
 		}
 		for ref := range storage.GenerationRefs(v) {
@@ -48,15 +79,7 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if runs := w.runsOf(id); len(runs) == 0 || runs[0].leaving != 0 || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
-				var wanted, recorded bundle.ChunkSet
-				for _, r := range runs {
-					if recorded.Add(int(r.from), int(r.to)); r.leaving == 0 {
-						wanted.Add(int(r.from), int(r.to))
-					}
-				}
-				visit(ref, wanted, recorded)
-			}
+			visit(ref, w.runsOf(id))
 		}
 		if w.last == math.MaxUint64 {
 			return nil
@@ -65,17 +88,14 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 }
 
 // fill reads every recipe, and makes the window as wide as its memory allows.
-func (w *window) fill(ctx context.Context, v *catalog.View, most int) error {
+func (w *window) fill(ctx context.Context, recipes heldRecipes, most int) error {
 	w.last, w.runs = math.MaxUint64, w.runs[:0]
-	for recipe, wanted := range files.Recorded(v) {
+	for recipe, holder := range recipes {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		for i, chunks := range recipe.Chunks() {
-			r := run{bundle: shortHash(recipe.Bundles[i])}
-			if !wanted {
-				r.leaving = 1
-			}
+			r := run{bundle: shortHash(recipe.Bundles[i]), holder: holder}
 			if !w.covers(r.bundle) {
 				continue
 			}
@@ -108,11 +128,11 @@ func (w *window) merge() {
 		if a.bundle != b.bundle {
 			return cmp.Compare(a.bundle, b.bundle)
 		}
-		return cmp.Or(cmp.Compare(a.leaving, b.leaving), cmp.Compare(a.from, b.from))
+		return cmp.Or(cmp.Compare(a.holder, b.holder), cmp.Compare(a.from, b.from))
 	})
 	out := w.runs[:0]
 	for _, r := range w.runs {
-		if n := len(out) - 1; n >= 0 && out[n].bundle == r.bundle && out[n].leaving == r.leaving && r.from <= out[n].to {
+		if n := len(out) - 1; n >= 0 && out[n].bundle == r.bundle && out[n].holder == r.holder && r.from <= out[n].to {
 			out[n].to = max(out[n].to, r.to)
 		} else {
 			out = append(out, r)

@@ -110,6 +110,17 @@ func Recorded(v *catalog.View) iter.Seq2[Recipe, bool] {
 	}
 }
 
+// CommittedRecipes yields the recipe of every committed file, with the number that label gives the file.
+func CommittedRecipes(v *catalog.View, label func(catalog.RepoID, catalog.SHA256) uint32) iter.Seq2[Recipe, uint32] {
+	return func(yield func(Recipe, uint32) bool) {
+		for k, recipe := range recipes.Scan(v, nil, nil) {
+			if !idleFiles.Has(v, k) && !yield(recipe, label(splitFileKey(k))) {
+				return
+			}
+		}
+	}
+}
+
 // Opaque yields the files whose terms lie in bundles, and whose recipe does not say which chunks they have.
 // The first release recorded long files so.
 func Opaque(v *catalog.View) iter.Seq[Located] {

@@ -60,12 +60,9 @@ func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
 }
 
 // IsReferenced reports whether a committed file, or one whose commit is prepared, uses the bundle.
-func IsReferenced(v *catalog.View, hash xet.Hash) bool { return References(v, hash) > 0 }
-
-// References counts those files.
-func References(v *catalog.View, hash xet.Hash) int64 {
+func IsReferenced(v *catalog.View, hash xet.Hash) bool {
 	b, _ := bundles.Get(v, hash[:])
-	return b.Refs
+	return b.Refs > 0
 }
 
 // IsSingle reports whether the bundle has only one chunk.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
+	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
 )
@@ -64,24 +64,25 @@ func (l *leader) freeable(ctx context.Context, _ struct{}) (none leaderapi.Freea
 func (l *leader) countSpace(v *catalog.View) error {
 	c := &spaceCount{of: v.Meta().Versions,
 		Freeable: leaderapi.Freeable{Counted: time.Now(), Repos: map[catalog.RepoID]int64{}, Owners: map[catalog.UserID]int64{}}}
-	owned := map[catalog.UserID][]catalog.RepoID{}
+	// Repositories and owners are numbered from 1, which leaves 0 for repositories that are being copied or erased.
+	repoNumbers, ownerNumbers, groups := map[catalog.RepoID]uint32{}, map[catalog.UserID]uint32{}, map[uint32]uint32{}
+	next := func() uint32 { return uint32(1 + len(repoNumbers) + len(ownerNumbers)) }
 	for repo := range repos.All(v) {
-		owned[repo.Owner] = append(owned[repo.Owner], repo.ID)
-	}
-	for owner, ids := range owned {
-		var all files.Freeing
-		for _, id := range ids {
-			var one files.Freeing
-			for _, f := range files.ListCommitted(v, id, 0, catalog.SHA256{}) {
-				if err := l.ctx.Err(); err != nil {
-					return err
-				}
-				one.AddFile(v, id, f.SHA256)
-			}
-			c.Repos[id] = one.Bytes
-			all.Add(v, one)
+		if ownerNumbers[repo.Owner] == 0 {
+			ownerNumbers[repo.Owner] = next()
 		}
-		c.Owners[owner] = all.Bytes
+		n := next()
+		repoNumbers[repo.ID], groups[n] = n, ownerNumbers[repo.Owner]
+	}
+	freed, err := compaction.Freeable(l.ctx, v, func(id catalog.RepoID, _ catalog.SHA256) uint32 { return repoNumbers[id] }, groups)
+	if err != nil {
+		return err
+	}
+	for id, n := range repoNumbers {
+		c.Repos[id] = freed[n]
+	}
+	for id, n := range ownerNumbers {
+		c.Owners[id] = freed[n]
 	}
 	c.took = time.Since(c.Counted)
 	l.space.last.Store(c)

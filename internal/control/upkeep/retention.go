@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
@@ -81,7 +82,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 		return out, err
 	}
 	out.Listed = []leaderapi.Expiring{}
-	var freeing files.Freeing
+	going := map[string]uint32{} // 1 for each file that would go, by its key
 	err := l.View(func(v *catalog.View) error {
 		if err := c.Check(v); err != nil {
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
@@ -99,15 +100,19 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 				return err
 			}
 			for _, f := range doomed {
-				freeing.AddFile(v, repo.ID, f.SHA256)
+				going[string(files.Key(repo.ID, f.SHA256))] = 1
 				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
 					out.Listed = append(out.Listed, leaderapi.Expiring{
 						Repo: strings.TrimPrefix(repo.Path(), "/"), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
 				}
 			}
 		}
-		return nil
+		if len(going) == 0 {
+			return nil
+		}
+		freed, err := compaction.Freeable(ctx, v, func(id catalog.RepoID, sum catalog.SHA256) uint32 { return going[string(files.Key(id, sum))] }, nil)
+		out.FreedBytes = freed[1]
+		return err
 	})
-	out.FreedBytes = freeing.Bytes
 	return out, err
 }

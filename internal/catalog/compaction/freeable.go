@@ -1,0 +1,62 @@
+package compaction
+
+import (
+	"context"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+)
+
+// Freeable says how many stored bytes cleanup and compaction would free if all of one holder's committed files went.
+// holderOf numbers the holders. groups gives some of them a further number, for which the same is worked out.
+// Nothing is worked out for holder 0. v must be one snapshot, and have no budget.
+//
+// A bundle that only one holder uses counts in full. Of any other, each chunk that only it has counts at the bundle's mean.
+func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, groups map[uint32]uint32) (map[uint32]int64, error) {
+	freed := map[uint32]int64{}
+	add := func(ref bundle.Ref, runs []run, as func(holder uint32) uint32) {
+		first := as(runs[0].holder)
+		if !slices.ContainsFunc(runs, func(r run) bool { return as(r.holder) != first }) {
+			freed[first] += int64(ref.BodyLen)
+			return
+		}
+		stored := max(ref.Chunks()-storage.ChunksOf(v, ref.Hash).Dropped.Len(), 1)
+		for holder, n := range soleChunks(ref.Chunks(), runs, as) {
+			freed[holder] += int64(ref.BodyLen) * int64(min(n, stored)) / int64(stored)
+		}
+	}
+	err := eachGeneration(ctx, v, mostRuns, files.CommittedRecipes(v, holderOf), func(ref bundle.Ref, runs []run) {
+		if len(runs) > 0 && !storage.IsSuperseded(v, ref.Gen) {
+			add(ref, runs, func(holder uint32) uint32 { return holder })
+			add(ref, runs, func(holder uint32) uint32 { return groups[holder] })
+		}
+	})
+	delete(freed, 0)
+	return freed, err
+}
+
+// soleChunks counts, for each holder, the chunks that no other has.
+func soleChunks(chunks int, runs []run, as func(holder uint32) uint32) map[uint32]int {
+	type use struct {
+		by           uint32
+		used, shared bool
+	}
+	uses := make([]use, chunks)
+	for _, r := range runs {
+		holder := as(r.holder)
+		for i := int(r.from); i < min(int(r.to), chunks); i++ {
+			u := uses[i]
+			uses[i] = use{holder, true, u.shared || u.used && u.by != holder}
+		}
+	}
+	counts := map[uint32]int{}
+	for _, u := range uses {
+		if u.used && !u.shared {
+			counts[u.by]++
+		}
+	}
+	return counts
+}
