@@ -8,10 +8,10 @@
 | Versions of each path | Each checkpoint has its own folder, so every path has one version for ever | Not built |
 | The same, ignoring all digits in folder names | `rank_0/` and `rank_1/` become versions of each other, and a kept checkpoint loses shards | Not built |
 | Commits that are close in time, or by their message | A script uploads each shard by itself, or pushes faster than the gap | Not built |
-| Runs of commits that change no path twice | Uploads that change different files are taken for one, which only keeps more | Built |
+| Runs of commits that replace or delete nothing that they added | Uploads that change different files are taken for one, which only keeps more | Built |
 
-Going back from the head and making each run as long as possible, N runs cover at least N uploads. Deleting a path is a change
-to it, so folders with any names work. Step numbers are ignored as well, because a trainer that keeps a window of three folders
+Going back from the head and making each run as long as possible, N runs cover at least N uploads. A deletion ends a run as a
+replacement does, so folders with any names work. Step numbers are ignored as well, because a trainer that keeps a window of three folders
 would otherwise make one run of three uploads.
 
 A run that only deletes does not count. The client sends its deletions first, and with `--last 1` a pass in between would take the only checkpoint.

@@ -115,8 +115,8 @@ func (k *keeper) isOnMain(id gitobj.Oid) bool {
 
 // pushes counts the pushes in a history, which it is given from the newest commit back.
 //
-// Nothing marks the commits of one upload, but an upload changes each path only once. So a push is
-// as long a run of commits as that allows. This can take two uploads for one, and then keeps more.
+// Nothing marks the commits of one upload, but an upload never replaces or deletes what it has added. So a push
+// is as long a run of commits as that allows. This can take two uploads for one, and then keeps more.
 type pushes struct {
 	count   int
 	counted bool            // the current run has added a large file
@@ -140,7 +140,7 @@ func withoutStep(path string) string {
 func (p *pushes) add(commit []Difference) {
 	commit = slices.DeleteFunc(commit, func(d Difference) bool { return d.Old.Kind != Large && d.New.Kind != Large })
 	if p.changed == nil || slices.ContainsFunc(commit, func(d Difference) bool {
-		return p.changed[d.Path] || d.New.Kind == Large && p.added[withoutStep(d.Path)]
+		return d.New.Kind == Large && (p.changed[d.Path] || p.added[withoutStep(d.Path)])
 	}) {
 		p.counted, p.changed, p.added = false, map[string]bool{}, map[string]bool{}
 	}

@@ -2,6 +2,8 @@ package repos_test
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +52,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"the same paths":                     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
 		"cards in between":                   {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
 		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a 1b"},
+		"an upload that deletes first":       {last(2), "a=1a b=1b, -b a=2a, b=2b, -b a=3a, b=3b", "1a 1b"},
 		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b", "1a"},
 		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
 		"a folder for each step":             {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
@@ -94,4 +97,34 @@ func TestOnlyThoseWhoMayPurgeSetRules(t *testing.T) {
 	catalogtest.Do(r, repos.SetRule{User: ann, Repo: repo, Rule: rule})
 	catalogtest.Refuses(r, catalog.Forbidden, repos.SetRule{User: ann, Owner: lab, Rule: rule})
 	catalogtest.Refuses(r, catalog.Invalid, repos.SetRule{User: ann, Repo: repo, Rule: &repos.Rule{Last: -1}})
+}
+
+func TestTheLastUploadsStayWholeHoweverTheyAreSplit(t *testing.T) {
+	for seed := range uint64(200) {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), catalogtest.New(t)
+		id, last := r.NewRepo("admin/run"), 1+rng.IntN(4)
+		var commits []string
+		var uploads []map[int]string // every shard's content after each
+		shards := map[int]string{}
+		for upload := range 8 {
+			commit := "readme"
+			for _, shard := range rng.Perm(5)[:1+rng.IntN(5)] {
+				if rng.IntN(2) == 0 {
+					commits, commit = append(commits, commit), ""
+				}
+				shards[shard] = fmt.Sprint(upload, "/", shard)
+				commit += fmt.Sprintf(" shard%d=%s", shard, shards[shard])
+			}
+			commits, uploads = append(commits, commit), append(uploads, maps.Clone(shards))
+		}
+		contents := history(r, id, commits)
+		repo, _ := repos.ByID(r.View(), id)
+		for _, f := range must.Get(repos.Expiry{Rule: repos.Rule{Last: last}, Now: r.Now}.Plan(t.Context(), r.View(), repo)) {
+			for _, kept := range uploads[len(uploads)-last:] {
+				if slices.Contains(slices.Collect(maps.Values(kept)), contents[f.SHA256]) {
+					t.Fatalf("keeping %d of %q takes %s", last, commits, contents[f.SHA256])
+				}
+			}
+		}
+	}
 }
