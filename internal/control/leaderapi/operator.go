@@ -187,6 +187,9 @@ type GCReport struct {
 	DeletedBundles int   `json:"deleted_bundles"`
 	DeletedBytes   int64 `json:"deleted_bytes"` // as uploaded
 	StrayPieces    int   `json:"stray_pieces"`
+	// ExpiredFiles were purged by retention rules. ExpiredBytes is their logical size.
+	ExpiredFiles int   `json:"expired_files"`
+	ExpiredBytes int64 `json:"expired_bytes"`
 	// CompactedBytes is what compaction took out of CompactedBundles. CompactionsLeft are due, and have failed or go on in the background.
 	CompactedBundles int   `json:"compacted_bundles"`
 	CompactedBytes   int64 `json:"compacted_bytes"`
