@@ -19,16 +19,23 @@ func init() {
 
 // revision is embedded by commands that name a repository at some revision.
 type revision struct {
-	Repo     string         `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
-	Revision string         `default:"main" help:"A branch, tag or commit id."`
+	Repo     string `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
+	Revision string `default:"main" help:"A branch, tag or commit id."`
+	repoType
+}
+
+func (r revision) repo() (repos.RepoType, string) { return r.split(r.Repo) }
+
+// repoType is embedded by commands that name a repository.
+type repoType struct {
 	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
 }
 
-func (r revision) repo() (repos.RepoType, string) {
-	if name, ok := strings.CutPrefix(r.Repo, "datasets/"); ok {
-		return repos.Dataset, name
+func (r repoType) split(path string) (repos.RepoType, string) {
+	if kind, name := repos.SplitPath(path); kind == repos.Dataset {
+		return kind, name
 	}
-	return r.RepoType, r.Repo
+	return r.RepoType, path
 }
 
 type inspectCmd struct {

@@ -36,10 +36,16 @@ type Entry struct {
 	Allowance Work `cbor:",omitzero" since:"2"`
 }
 
-var checkToken func(*Tx, [32]byte) error
+// Bearer is the id of a token, and its user.
+type Bearer struct {
+	User  UserID
+	Token uint64
+}
+
+var checkToken func(*Tx, [32]byte) (Bearer, error)
 
 // RegisterTokenCheck says how to check an Entry's Token.
-func RegisterTokenCheck(check func(*Tx, [32]byte) error) { checkToken = check }
+func RegisterTokenCheck(check func(*Tx, [32]byte) (Bearer, error)) { checkToken = check }
 
 // Versions tells a cache whether anything it holds may be out of date.
 type Versions struct {
@@ -133,7 +139,7 @@ func (m Machine) Apply(b *pebble.Batch, _ uint64, raw []byte) []byte {
 			return nil, err
 		}
 		if e.Token != [32]byte{} {
-			if err := checkToken(tx, e.Token); err != nil {
+			if tx.bearer, err = checkToken(tx, e.Token); err != nil {
 				return nil, err
 			}
 		}

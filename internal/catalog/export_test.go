@@ -32,3 +32,20 @@ func DryRun(db *pebble.DB, now time.Time, cmd any, prepare func(*Tx)) (Work, err
 	_, err := tx.run(e, func(tx *Tx) (any, error) { return op.apply(tx, args) })
 	return tx.WorkDone(), err
 }
+
+// KeepActs lowers ActsKept for a test that does not run beside others.
+func KeepActs(n uint64) (restore func()) {
+	actsKept = n
+	return func() { actsKept = ActsKept }
+}
+
+// Commands reports of each registered command whether it is audited.
+func Commands() map[string]bool {
+	all := map[string]bool{}
+	for name, op := range operations {
+		if op.apply != nil {
+			all[name] = op.audited
+		}
+	}
+	return all
+}

@@ -19,6 +19,7 @@ type operation struct {
 	name         string  // on the wire and in the log; it never changes
 	since        Version // the first version that has it
 	args, result reflect.Type
+	audited      bool
 	apply        func(*Tx, any) (any, error)
 	run          func(*View, any) (any, error)
 }
@@ -36,9 +37,16 @@ func register(op *operation) {
 }
 
 // RegisterCommand makes a command known under its name on the wire, from the given version on.
-func RegisterCommand[C Command[R], R any](since Version, name string, _ C) {
-	register(&operation{name: name, since: since, args: reflect.TypeFor[C](), result: reflect.TypeFor[R](),
-		apply: func(tx *Tx, args any) (any, error) { return args.(C).Apply(tx) }})
+func RegisterCommand[C Command[R], R any](since Version, name string, command C) {
+	_, audited := any(command).(Audited[R])
+	register(&operation{name: name, since: since, args: reflect.TypeFor[C](), result: reflect.TypeFor[R](), audited: audited,
+		apply: func(tx *Tx, args any) (any, error) {
+			result, err := args.(C).Apply(tx)
+			if audited && err == nil && len(tx.undo) > 0 && tx.Version() >= V2 {
+				args.(Audited[R]).Audit(tx, result)
+			}
+			return result, err
+		}})
 }
 
 // RegisterQuery is RegisterCommand for a query.

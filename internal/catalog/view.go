@@ -61,7 +61,10 @@ func (v *View) load(k []byte) []byte {
 type Tx struct {
 	*View
 	// Now is the leader's clock. Safety never depends on it.
-	Now   time.Time
+	Now time.Time
+
+	bearer Bearer // of the entry's token, if it has one
+
 	entry [16]byte // the id of the log entry
 	batch *pebble.Batch
 	feed  *Feed

@@ -45,11 +45,12 @@ var (
 
 func init() {
 	tokens.GrantsAccess(nil)
-	catalog.RegisterTokenCheck(func(tx *catalog.Tx, hash [32]byte) error {
-		if t, ok := tokens.Get(tx.View, hash[:]); !ok || t.ExpiredAt(tx.Now) {
-			return ErrTokenEnded
+	catalog.RegisterTokenCheck(func(tx *catalog.Tx, hash [32]byte) (catalog.Bearer, error) {
+		t, ok := tokens.Get(tx.View, hash[:])
+		if !ok || t.ExpiredAt(tx.Now) {
+			return catalog.Bearer{}, ErrTokenEnded
 		}
-		return nil
+		return catalog.Bearer{User: t.User, Token: t.ID}, nil
 	})
 	catalog.RegisterCommand(catalog.V1, "CreateToken", CreateToken{})
 	catalog.RegisterCommand(catalog.V1, "RevokeToken", RevokeToken{})

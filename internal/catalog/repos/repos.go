@@ -58,6 +58,14 @@ func (r Repo) Path() string {
 	return "/" + r.Name
 }
 
+// SplitPath reads a repository's name as people write it, such as admin/model or datasets/admin/corpus.
+func SplitPath(path string) (RepoType, string) {
+	if name, ok := strings.CutPrefix(path, "datasets/"); ok {
+		return Dataset, name
+	}
+	return Model, path
+}
+
 // APIPath starts the URLs of the repository's API.
 func (r Repo) APIPath() string { return "/api/" + string(r.Type) + "s/" + r.Name }
 

@@ -369,6 +369,9 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			defer it.Close()
 			const reassignments = 0x78 // its rows belong to no repository, and their number is bounded
 			for it.First(); it.Valid(); it.Next() {
+				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb {
+					continue // the audit trail outlives repositories
+				}
 				if it.Key()[0] != reassignments {
 					t.Fatalf("rows are left in table %#x", it.Key()[0])
 				}

@@ -29,6 +29,7 @@ func New(auth *api.Auth) *Server {
 	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()
+	s.registerSafeguards()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
 	s.mux.Handle("/", api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "this gateway has no such operator route; it may be older than your granary command")

@@ -61,6 +61,7 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 		"GET /settings/tokens":         guarded(api.Caller.SignedIn, (*webPage).tokens),
 		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
 		"POST /settings/tokens/revoke": guarded(api.Caller.MayChange, (*webPage).revokeToken),
+		"GET /settings/audit":          guarded(api.Caller.SignedIn, (*webPage).audit),
 		"GET " + deviceResultPage:      guarded(api.Caller.SignedIn, (*webPage).deviceResult),
 	} {
 		fixed.Handle(pattern, s.route(show))

@@ -1,0 +1,69 @@
+package accounts
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// Audit implements catalog.Audited.
+func (Found) Audit(tx *catalog.Tx, _ bool) {
+	admin, _ := ByName(tx.View, "admin")
+	AddAccount{}.Audit(tx, admin)
+	auditTokens(tx, 0, "")
+}
+
+// Audit implements catalog.Audited.
+func (c AddAccount) Audit(tx *catalog.Tx, a Account) {
+	act := catalog.Act{User: c.By, Action: string(a.Kind) + ".add", Owner: a.ID, Detail: a.Name}
+	if a.Operator {
+		act.Detail += ", an operator"
+	}
+	tx.Record(act)
+}
+
+// Audit implements catalog.Audited.
+func (c SetMember) Audit(tx *catalog.Tx, _ struct{}) {
+	for k, role := range members.Written(tx) {
+		org, user := ByID(tx.View, catalog.UserID(k.U64At(0))), ByID(tx.View, catalog.UserID(k.U64At(8)))
+		tx.Record(catalog.Act{User: c.By, Action: "member.set", Owner: org.ID,
+			Detail: fmt.Sprintf("%s in %s: %s, was %s", user.Name, org.Name, c.Access, *cmp.Or(role.Old, new(NoAccess)))})
+	}
+}
+
+// Audit implements catalog.Audited.
+func (c CreateToken) Audit(tx *catalog.Tx, _ Token) { auditTokens(tx, c.By, "") }
+
+// Audit implements catalog.Audited.
+func (c RevokeToken) Audit(tx *catalog.Tx, _ struct{}) { auditTokens(tx, c.By, "") }
+
+// Audit implements catalog.Audited.
+func (ClaimDevice) Audit(tx *catalog.Tx, _ bool) { auditTokens(tx, 0, ", by a device login") }
+
+// Audit implements catalog.Audited.
+func (RevokeSecrets) Audit(tx *catalog.Tx, _ struct{}) {
+	auditTokens(tx, 0, ", by someone who had its secret")
+}
+
+// auditTokens records the tokens that the command has made or ended. If by is zero, each counts as its own user's act.
+func auditTokens(tx *catalog.Tx, by catalog.UserID, how string) {
+	for _, w := range tokens.Written(tx) {
+		t, action := w.Now, "token.create"
+		if t == nil {
+			if t, action = w.Old, "token.revoke"; t.ExpiredAt(tx.Now) {
+				continue
+			}
+		}
+		detail := fmt.Sprintf("token %d of %s", t.ID, ByID(tx.View, t.User).Name) // not its label, into which a secret may have been pasted
+		if t.ReadOnly {
+			detail += ", read-only"
+		}
+		if !t.Expires.IsZero() {
+			detail += ", until " + t.Expires.UTC().Format(time.RFC3339)
+		}
+		user := cmp.Or(by, t.User)
+		tx.Record(catalog.Act{User: user, Action: action, Owner: t.User, Detail: detail + how, Routine: user == t.User})
+	}
+}

@@ -1,0 +1,110 @@
+package repos
+
+import (
+	"strings"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+)
+
+func init() { catalog.RegisterQuery(catalog.V2, "ReadTrail", ReadTrail{}) }
+
+const (
+	// TrailPage is the most entries that one ReadTrail looks at.
+	TrailPage = 1000
+	// clockSkew is how far out of order the times of entries may be, since each leader stamps them by its own clock.
+	clockSkew = time.Hour
+)
+
+// ReadTrail lists the audit entries that User may read, the newest first. Operators read all. Others read
+// those about the repositories and accounts that they administer now, or did until a deletion.
+type ReadTrail struct {
+	User catalog.UserID
+	// Repo keeps the entries made under this name, and all those of the repository that had it last.
+	Type         RepoType
+	Repo         string
+	Actor        string // keeps this user's acts
+	Since, Until time.Time
+	Before       uint64 // Trail.Next of the last page
+}
+
+// Trail is one page of ReadTrail, perhaps empty.
+type Trail struct {
+	Entries []TrailEntry
+	Next    uint64 // zero at the end
+}
+
+// TrailEntry is an audit entry as people and scripts see it.
+type TrailEntry struct {
+	ID       uint64    `json:"id"`
+	Time     time.Time `json:"time"`
+	User     string    `json:"user"` // "" for the hub itself
+	Token    uint64    `json:"token_id,omitempty"`
+	Action   string    `json:"action"`
+	Repo     string    `json:"repo"` // its name at the time
+	RepoType RepoType  `json:"repo_type,omitempty"`
+	Detail   string    `json:"detail"`
+}
+
+// Run implements Query.
+func (q ReadTrail) Run(v *catalog.View) (out Trail, err error) {
+	reader := accounts.IdentityOf(v, q.User)
+	var subjects []catalog.Subject
+	var actor accounts.Account
+	if q.Actor != "" {
+		if actor, err = accounts.ByName(v, q.Actor); err != nil {
+			return out, err
+		}
+		subjects = []catalog.Subject{catalog.OfUser(actor.ID)}
+	}
+	if q.Repo != "" {
+		if subjects, err = q.repoSubjects(v, reader); err != nil {
+			return out, err
+		}
+	}
+	page := catalog.Acts(v, q.Before, TrailPage, subjects...)
+	for _, a := range page {
+		switch {
+		case a.Time.Add(clockSkew).Before(q.Since):
+			return out, nil
+		case a.Time.Before(q.Since), !q.Until.IsZero() && a.Time.After(q.Until), actor.ID != 0 && a.User != actor.ID, !mayRead(v, reader, a):
+			continue
+		}
+		kind, name, _ := strings.Cut(a.RepoName, "/")
+		out.Entries = append(out.Entries, TrailEntry{a.Number, a.Time.UTC(), accounts.ByID(v, a.User).Name, a.Token, a.Action, name, RepoType(kind), a.Detail})
+	}
+	if len(page) == TrailPage {
+		out.Next = page[TrailPage-1].Number
+	}
+	return out, nil
+}
+
+func (q ReadTrail) repoSubjects(v *catalog.View, reader accounts.Identity) ([]catalog.Subject, error) {
+	name := catalog.OfRepoName(string(q.Type) + "/" + q.Repo)
+	repo, missing := GetRepo{q.Type, q.Repo}.Run(v)
+	holder := repo.Act(0, "", "")
+	if last := catalog.Acts(v, 0, 1, name); missing != nil && len(last) > 0 {
+		holder = last[0]
+	}
+	ownerName, _, _ := strings.Cut(q.Repo, "/")
+	owner, _ := accounts.ByName(v, ownerName)
+	switch {
+	case mayRead(v, reader, holder), holder.Owner != 0 && reader.AccessIn(owner.ID) == accounts.Admin:
+		return []catalog.Subject{name, catalog.OfRepo(holder.Repo)}, nil
+	case missing != nil:
+		return nil, missing
+	}
+	return nil, Require(reader, repo, accounts.Admin)
+}
+
+func mayRead(v *catalog.View, reader accounts.Identity, a catalog.Act) bool {
+	if reader.Operator {
+		return true
+	}
+	repo, exists := ByID(v, a.Repo)
+	if !exists {
+		repo = Repo{Owner: a.Owner, Creator: a.Creator}
+	}
+	return AccessOf(reader, repo) == accounts.Admin
+}

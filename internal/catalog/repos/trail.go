@@ -1,0 +1,176 @@
+package repos
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/format/gitobj"
+)
+
+// Act starts an audit entry about the repository.
+func (r Repo) Act(user catalog.UserID, action, detail string) catalog.Act {
+	return catalog.Act{User: user, Action: action, Detail: detail,
+		Repo: r.ID, RepoName: string(r.Type) + "/" + r.Name, Owner: r.Owner, Creator: r.Creator}
+}
+
+// record adds an audit entry about a repository that exists.
+func record(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, action, format string, args ...any) {
+	repo, _ := ByID(tx.View, id)
+	tx.Record(repo.Act(user, action, fmt.Sprintf(format, args...)))
+}
+
+// recordRoutine is record for everyday work.
+func recordRoutine(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, action, format string, args ...any) {
+	repo, _ := ByID(tx.View, id)
+	act := repo.Act(user, action, fmt.Sprintf(format, args...))
+	act.Routine = true
+	tx.Record(act)
+}
+
+// repoBefore is the one repository whose row the command has changed, as it was.
+func repoBefore(tx *catalog.Tx) (old Repo) {
+	for _, w := range repoRows.Written(tx) {
+		old = *w.Old
+	}
+	return old
+}
+
+func visibility(private bool) string {
+	if private {
+		return "private"
+	}
+	return "public"
+}
+
+// Audit implements catalog.Audited.
+func (c CreateRepo) Audit(tx *catalog.Tx, repo Repo) {
+	tx.Record(repo.Act(c.User, "repo.create", visibility(repo.Private)))
+}
+
+// Audit implements catalog.Audited.
+func (c DeleteRepo) Audit(tx *catalog.Tx, _ struct{}) {
+	repo := repoBefore(tx)
+	tx.Record(repo.Act(c.User, "repo.delete", "main was at "+repo.Head.String()))
+}
+
+// Audit implements catalog.Audited. A move to another owner also leaves an entry under the old name.
+func (c MoveRepo) Audit(tx *catalog.Tx, repo Repo) {
+	old := repoBefore(tx)
+	if old.Owner != repo.Owner {
+		left := old.Act(c.User, "repo.leave", "to "+repo.Name)
+		left.Repo = 0 // it is for the admins of the old owner, who are no longer the repository's
+		tx.Record(left)
+	}
+	tx.Record(repo.Act(c.User, "repo.move", "from "+old.Name))
+}
+
+// Audit implements catalog.Audited.
+func (c SetPrivate) Audit(tx *catalog.Tx, _ struct{}) {
+	if repoBefore(tx).Private != c.Private {
+		record(tx, c.User, c.Repo, "repo.visibility", "%s", visibility(c.Private))
+	}
+}
+
+// Audit implements catalog.Audited.
+func (c BeginDuplicate) Audit(tx *catalog.Tx, id catalog.RepoID) {
+	job, _ := repoCopies.Get(tx.View, catalog.IDKey(id))
+	if src, _ := ByID(tx.View, c.Source); src.Private {
+		record(tx, c.User, c.Source, "repo.copy", "to %s, which is %s", job.Repo.Name, visibility(c.Private))
+	}
+}
+
+// Audit implements catalog.Audited.
+func (c ContinueDuplicate) Audit(tx *catalog.Tx, out Duplicated) {
+	if out.Done {
+		tx.Record(out.Repo.Act(c.User, "repo.create", visibility(out.Repo.Private)+", as a copy"))
+	}
+}
+
+// splitRef gives "branch", "tag" or "pull", and the name that users know.
+func splitRef(full string) (kind, name string) {
+	if name, ok := strings.CutPrefix(full, BranchPrefix); ok {
+		return "branch", name
+	}
+	if name, ok := strings.CutPrefix(full, TagPrefix); ok {
+		return "tag", name
+	}
+	return "pull", full
+}
+
+// auditRefs records each branch and tag that the command has made, deleted or moved. moved is the verb for the last.
+func auditRefs(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, moved string) {
+	for _, w := range refs.Written(tx) {
+		switch kind, name := splitRef(cmp.Or(w.Now, w.Old).Name); {
+		case kind == "pull":
+		case w.Old == nil:
+			record(tx, user, repo, kind+".create", "%s at %s", name, w.Now.Commit)
+		case w.Now == nil:
+			record(tx, user, repo, kind+".delete", "%s, was at %s", name, w.Old.Commit)
+		case w.Now.Commit != w.Old.Commit:
+			record(tx, user, repo, kind+"."+moved, "%s to %s, was at %s", name, w.Now.Commit, w.Old.Commit)
+		}
+	}
+}
+
+// Each of these implements catalog.Audited.
+func (c CreateRef) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "move") }
+func (c SetBranch) Audit(tx *catalog.Tx, _ gitobj.Oid) { auditRefs(tx, c.User, c.Repo, "move") }
+func (c DeleteRef) Audit(tx *catalog.Tx, _ struct{})   { auditRefs(tx, c.User, c.Repo, "move") }
+func (c Squash) Audit(tx *catalog.Tx, _ gitobj.Oid)    { auditRefs(tx, c.User, c.Repo, "squash") }
+
+// auditCommit records the commit that the command has made, if any.
+func auditCommit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, note string) {
+	for _, w := range refs.Written(tx) {
+		_, name := splitRef(w.Now.Name)
+		recordRoutine(tx, user, repo, "commit", "%s on %s%s", w.Now.Commit, name, note)
+	}
+}
+
+// Audit implements catalog.Audited.
+func (c MakeCommit) Audit(tx *catalog.Tx, _ Committed) {
+	deleted := 0
+	for _, change := range c.Changes {
+		if change.Kind == NoEntry {
+			deleted++
+		}
+	}
+	auditCommit(tx, c.User, c.Repo, fmt.Sprintf(": paths written %d, deleted %d", len(c.Changes)-deleted, deleted))
+}
+
+// Audit implements catalog.Audited.
+func (c DropFiles) Audit(tx *catalog.Tx, _ Committed) {
+	auditCommit(tx, c.User, c.Repo, ", which deletes files that are to be purged")
+}
+
+// Audit implements catalog.Audited.
+func (c Merge) Audit(tx *catalog.Tx, head gitobj.Oid) {
+	recordRoutine(tx, c.User, c.Repo, "pull.merge", "#%d as %s", c.Num, head)
+}
+
+// Audit implements catalog.Audited, for PurgeChecked too.
+func (c Purge) Audit(tx *catalog.Tx, out Purged) {
+	if out.Files > 0 {
+		record(tx, c.User, c.Repo, "files.purge", "files %d, bytes %d", out.Files, out.Bytes)
+	}
+}
+
+// Audit implements catalog.Audited.
+func (c OpenDiscussion) Audit(tx *catalog.Tx, d Discussion) {
+	recordRoutine(tx, c.User, c.Repo, "discussion.open", "#%d", d.Num)
+}
+
+// Audit implements catalog.Audited.
+func (c Discuss) Audit(tx *catalog.Tx, e Event) {
+	recordRoutine(tx, c.User, c.Repo, "discussion."+string(e.Type), "#%d", c.Num)
+}
+
+// Audit implements catalog.Audited.
+func (c EditComment) Audit(tx *catalog.Tx, e Event) {
+	action := "discussion.edit"
+	if c.Hide {
+		action = "discussion.hide"
+	}
+	recordRoutine(tx, c.User, c.Repo, action, "a comment by %s in #%d", e.Author, c.Num)
+}

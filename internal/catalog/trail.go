@@ -1,0 +1,157 @@
+package catalog
+
+// This file is the audit trail. Its entries are written by the command that makes the
+// change, so they survive exactly what the change survives. It starts at version 2.
+//
+// To audit a command, give it an Audit method (see Audited) that calls Tx.Record.
+// trail_test.go fails for a command that has none and is not listed there with a reason.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Audited is a command whose changes go in the audit trail. Audit runs in the same step, once Apply has
+// succeeded and has written something. It does not run when another command calls Apply.
+type Audited[R any] interface{ Audit(tx *Tx, result R) }
+
+// Act is an entry of the audit trail. It must hold no secret. Operators read it, so
+// it must not hold the contents or the paths of a private repository either.
+type Act struct {
+	// User is who acted. If it is zero, Record takes the holder of the request's token. It stays zero for the hub itself.
+	User   UserID `cbor:",omitzero"`
+	Action string // such as "tag.delete"
+	Detail string `cbor:",omitzero"`
+	// Routine marks everyday work, which is counted apart so that it cannot push out the user's other entries.
+	Routine bool `cbor:",omitzero"`
+
+	Owner    UserID `cbor:",omitzero"` // the account that it concerns, whose admins may read it
+	Repo     RepoID `cbor:",omitzero"`
+	RepoName string `cbor:",omitzero"` // its type, a slash, and its name at the time
+	Creator  UserID `cbor:",omitzero"` // of the repository
+
+	// Record sets the rest.
+	Number uint64
+	Time   time.Time
+	Token  uint64 `cbor:",omitzero"` // the id of the request's token
+}
+
+const (
+	// ActsKept is how many routine entries the trail keeps of each user, and how many others.
+	ActsKept  = 100_000
+	maxDetail = 1000 // bytes
+)
+
+var (
+	actsKept uint64 = ActsKept
+
+	// Numbers are inverted in keys, so that the newest comes first.
+	acts      = NewTable[Act](0xb8).AddedIn(V2)      // number
+	actIndex  = NewTable[struct{}](0xb9).AddedIn(V2) // subject, number
+	actCounts = NewTable[uint64](0xba).AddedIn(V2)   // user, whether routine: how many there have been
+	actRings  = NewTable[uint64](0xbb).AddedIn(V2)   // the same, then that count modulo actsKept: the entry's number
+)
+
+// A Subject is something by which entries are looked up.
+type Subject Key
+
+// OfUser, OfRepo and OfRepoName make the subjects. A name is in the form of Act.RepoName.
+func OfUser(id UserID) Subject { return Subject(Key{'u'}.U64(uint64(id))) }
+func OfRepo(id RepoID) Subject { return Subject(Key{'r'}.U64(uint64(id))) }
+func OfRepoName(name string) Subject {
+	sum := sha256.Sum256([]byte(strings.ToLower(name)))
+	return Subject(Key{'n'}.Bytes(sum[:16]))
+}
+
+func (a Act) indexKeys() []Key {
+	keys := []Key{Key(OfUser(a.User)).U64(^a.Number)}
+	if a.Repo != 0 {
+		keys = append(keys, Key(OfRepo(a.Repo)).U64(^a.Number))
+	}
+	if a.RepoName != "" {
+		keys = append(keys, Key(OfRepoName(a.RepoName)).U64(^a.Number))
+	}
+	return keys
+}
+
+// Record adds an entry to the trail. If its user has too many of its kind, their oldest goes.
+func (tx *Tx) Record(a Act) {
+	if tx.Version() < V2 {
+		return
+	}
+	tx.meta.LastAct++
+	a.Number, a.Time, a.Token, a.User = tx.meta.LastAct, tx.Now, tx.bearer.Token, cmp.Or(a.User, tx.bearer.User)
+	a.Detail = strings.ToValidUTF8(a.Detail[:min(len(a.Detail), maxDetail)], "\uFFFD")
+	ring := IDKey(a.User)
+	if a.Routine {
+		ring = ring.Str("r")
+	}
+	count, _ := actCounts.Get(tx.View, ring)
+	slot := ring.U64(count % actsKept)
+	if oldest, full := actRings.Get(tx.View, slot); full {
+		old, _ := acts.Get(tx.View, IDKey(^oldest))
+		for _, k := range old.indexKeys() {
+			actIndex.Delete(tx, k)
+		}
+		acts.Delete(tx, IDKey(^oldest))
+	}
+	actCounts.Put(tx, ring, count+1)
+	actRings.Put(tx, slot, a.Number)
+	acts.Put(tx, IDKey(^a.Number), a)
+	for _, k := range a.indexKeys() {
+		actIndex.Put(tx, k, struct{}{})
+	}
+}
+
+// Acts returns the newest entries whose numbers are below before, or any if that is zero. They are
+// those of any of the subjects, or all if there are none.
+func Acts(v *View, before uint64, limit int, subjects ...Subject) (out []Act) {
+	from := ^(before - 1)
+	if len(subjects) == 0 {
+		for _, a := range acts.Scan(v, nil, IDKey(from)) {
+			if out = append(out, a); len(out) == limit {
+				break
+			}
+		}
+		return out
+	}
+	var inverted []uint64
+	for _, s := range subjects {
+		end := len(inverted) + limit
+		for k := range actIndex.Scan(v, Key(s), Key(s).U64(from)) {
+			if inverted = append(inverted, k.U64At(len(s))); len(inverted) == end {
+				break
+			}
+		}
+	}
+	slices.Sort(inverted)
+	inverted = slices.Compact(inverted)
+	for _, n := range inverted[:min(len(inverted), limit)] {
+		a, _ := acts.Get(v, IDKey(n))
+		out = append(out, a)
+	}
+	return out
+}
+
+// Written is a row as it was before the command, and as it is now. A row that does not exist is nil.
+type Written[V any] struct{ Old, Now *V }
+
+// Written yields the table's rows that the command has written so far, in the order of their first writes.
+func (t Table[V]) Written(tx *Tx) iter.Seq2[Key, Written[V]] {
+	return func(yield func(Key, Written[V]) bool) {
+		seen := map[string]bool{}
+		for _, u := range tx.undo {
+			if u[0][0] != t.prefix || seen[string(u[0])] {
+				continue
+			}
+			seen[string(u[0])] = true
+			if k, old, now := t.Change(RowChange{key: u[0], old: u[1], now: tx.rows[string(u[0])]}); !yield(k, Written[V]{old, now}) {
+				return
+			}
+		}
+	}
+}
