@@ -56,13 +56,13 @@ func (c *spaceCmd) Run(ctx context.Context) error {
 
 type retainCmd struct {
 	report
-	Repo     string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
-	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
-	Last     *int           `placeholder:"N" xor:"last" help:"Keep each branch as it stood after each of its last N pushes of large files."`
-	Within   *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
-	KeepAll  bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
-	Remove   bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`
-	DryRun   bool           `help:"Change nothing, and say what would go and how much that frees."`
+	repoType
+	Repo    string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
+	Last    *int           `placeholder:"N" xor:"last" help:"Keep each branch as it stood after each of its last N pushes of large files."`
+	Within  *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
+	KeepAll bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
+	Remove  bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`
+	DryRun  bool           `help:"Change nothing, and say what would go and how much that frees."`
 }
 
 func (*retainCmd) Help() string {
@@ -72,7 +72,7 @@ func (*retainCmd) Help() string {
 
 func (c *retainCmd) request() (admin.Retain, error) {
 	in, rule := admin.Retain{Remove: c.Remove, DryRun: c.DryRun}, repos.Rule{}
-	if in.Type, in.Repo = (revision{Repo: c.Repo, RepoType: c.RepoType}).repo(); !strings.Contains(c.Repo, "/") {
+	if in.Type, in.Repo = c.split(c.Repo); !strings.Contains(c.Repo, "/") {
 		in.Repo, in.Owner = "", c.Repo
 	}
 	if c.Last != nil {

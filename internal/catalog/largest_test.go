@@ -54,6 +54,13 @@ func TestLargestFileFitsEveryStep(t *testing.T) {
 	for catalogtest.Do(r, repos.Reclaim{User: r.Admin, Repo: repo}).More {
 	}
 	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: copied})
+	for catalogtest.Do(r, repos.Release{}) {
+	}
+	for _, u := range catalogtest.Ask(r, repos.ListUndoable{User: r.Admin}).Changes {
+		for !catalogtest.Do(r, repos.Undo{User: r.Admin, Repo: u.RepoID, ID: u.ID}).Done {
+		}
+		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: u.RepoID})
+	}
 	if cleanUp(r); r.View().Meta().Bundles != 0 || r.View().Meta().LogicalBytes != 0 {
 		t.Errorf("cleanup left %+v", r.View().Meta())
 	}

@@ -59,6 +59,9 @@ var (
 // A Subject is something by which entries are looked up.
 type Subject Key
 
+// Key is the key in an index for the subject and a number.
+func (s Subject) Key(number uint64) Key { return Key(s).U64(^number) }
+
 // OfUser, OfRepo and OfRepoName make the subjects. A name is in the form of Act.RepoName.
 func OfUser(id UserID) Subject { return Subject(Key{'u'}.U64(uint64(id))) }
 func OfRepo(id RepoID) Subject { return Subject(Key{'r'}.U64(uint64(id))) }
@@ -68,12 +71,12 @@ func OfRepoName(name string) Subject {
 }
 
 func (a Act) indexKeys() []Key {
-	keys := []Key{Key(OfUser(a.User)).U64(^a.Number)}
+	keys := []Key{OfUser(a.User).Key(a.Number)}
 	if a.Repo != 0 {
-		keys = append(keys, Key(OfRepo(a.Repo)).U64(^a.Number))
+		keys = append(keys, OfRepo(a.Repo).Key(a.Number))
 	}
 	if a.RepoName != "" {
-		keys = append(keys, Key(OfRepoName(a.RepoName)).U64(^a.Number))
+		keys = append(keys, OfRepoName(a.RepoName).Key(a.Number))
 	}
 	return keys
 }
@@ -107,32 +110,34 @@ func (tx *Tx) Record(a Act) {
 	}
 }
 
-// Acts returns the newest entries whose numbers are below before, or any if that is zero. They are
-// those of any of the subjects, or all if there are none.
+// Newest returns the highest numbers that an index has for any of the subjects. They are below before, unless that is zero.
+func Newest(v *View, index Table[struct{}], before uint64, limit int, subjects ...Subject) (numbers []uint64) {
+	for _, s := range subjects {
+		end := len(numbers) + limit
+		for k := range index.Scan(v, Key(s), s.Key(before-1)) {
+			if numbers = append(numbers, ^k.U64At(len(s))); len(numbers) == end {
+				break
+			}
+		}
+	}
+	slices.Sort(numbers)
+	slices.Reverse(numbers)
+	numbers = slices.Compact(numbers)
+	return numbers[:min(len(numbers), limit)]
+}
+
+// Acts is Newest for the trail's entries. With no subject, it takes them all.
 func Acts(v *View, before uint64, limit int, subjects ...Subject) (out []Act) {
-	from := ^(before - 1)
+	for _, n := range Newest(v, actIndex, before, limit, subjects...) {
+		a, _ := acts.Get(v, IDKey(^n))
+		out = append(out, a)
+	}
 	if len(subjects) == 0 {
-		for _, a := range acts.Scan(v, nil, IDKey(from)) {
+		for _, a := range acts.Scan(v, nil, IDKey(^(before - 1))) {
 			if out = append(out, a); len(out) == limit {
 				break
 			}
 		}
-		return out
-	}
-	var inverted []uint64
-	for _, s := range subjects {
-		end := len(inverted) + limit
-		for k := range actIndex.Scan(v, Key(s), Key(s).U64(from)) {
-			if inverted = append(inverted, k.U64At(len(s))); len(inverted) == end {
-				break
-			}
-		}
-	}
-	slices.Sort(inverted)
-	inverted = slices.Compact(inverted)
-	for _, n := range inverted[:min(len(inverted), limit)] {
-		a, _ := acts.Get(v, IDKey(n))
-		out = append(out, a)
 	}
 	return out
 }

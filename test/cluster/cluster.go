@@ -191,8 +191,11 @@ func (c *Cluster) Gateways() (urls []string) {
 func (c *Cluster) Log(name string) string { return filepath.Join(c.Dir, "logs", name+".log") }
 
 // Granary runs an operator's command as the admin, and returns its trimmed output.
-func (c *Cluster) Granary(args ...string) (string, error) {
-	return run(c.opts.Binary, args, append(cleanEnv(), "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+c.Token))
+func (c *Cluster) Granary(args ...string) (string, error) { return c.GranaryAs(c.Token, args...) }
+
+// GranaryAs is Granary with another token.
+func (c *Cluster) GranaryAs(token string, args ...string) (string, error) {
+	return run(c.opts.Binary, args, append(cleanEnv(), "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token))
 }
 
 // Sim runs `granary sim`, as in Sim("set", "host-3", "--stall", "1").

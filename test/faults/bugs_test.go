@@ -54,6 +54,8 @@ var plantedBugs = []struct {
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
+	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
+		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{

@@ -43,7 +43,7 @@ func (v Violation) String() string {
 
 // Check judges what the clients saw.
 func Check(events []Event) []Violation {
-	c := checker{sent: map[string]Event{}, markers: map[commitID]string{}, heldAfter: map[heldCommit]int64{}, deletions: deletionsIn(events)}
+	c := checker{sent: map[string]Event{}, markers: map[commitID]string{}, heldAfter: map[heldCommit]int64{}, undone: map[ref]Event{}, deletions: deletionsIn(events)}
 	byRef := map[string][]Event{}
 	for _, e := range events {
 		c.learn(e)
@@ -65,6 +65,7 @@ type checker struct {
 	sent       map[string]Event // commits, by marker
 	markers    map[commitID]string
 	heldAfter  map[heldCommit]int64 // the ref reached the commit at some moment after this one
+	undone     map[ref]Event        // a repository has at most one Undo, which brings all its commits back
 	deletions  deletions
 	violations []Violation
 }
@@ -83,6 +84,8 @@ func (c *checker) report(p Promise, format string, args ...any) {
 func (c *checker) learn(e Event) {
 	if e.Kind == Commit {
 		c.sent[e.Marker] = e
+	} else if e.Kind == Undo && e.Outcome == OK {
+		c.undone[e.ref()] = e
 	}
 	if e.Outcome != OK || e.Commit == "" || e.Kind == Download {
 		return
@@ -125,7 +128,12 @@ func (c *checker) checkRefusal(e Event) {
 		return
 	}
 	after, exists := c.heldAfter[heldCommit{e.ref(), e.Commit}]
+	if undo, ok := c.undone[e.ref()]; ok && undo.Return < e.Call {
+		after = max(after, undo.Call) // what it undid is no excuse
+	}
 	switch {
+	case e.Kind == Undo && e.InTime:
+		c.report(KeepsUsed, "a mistake could not be undone within the grace: %v", e)
 	case e.Kind == Head && e.Outcome == Refused && !c.deletions.between(e.ref(), e.Call, e.Return):
 		c.report(RightBytes, "a lookup was refused for good: %v", e)
 	case e.Kind == Download && !c.deletions.between(e.ref(), 0, e.Return):

@@ -31,6 +31,8 @@ const (
 	Delete Kind = "delete" // a repository, or else its Ref
 	Purge  Kind = "purge"  // ask to remove a file that a tag holds
 	Squash Kind = "squash" // deletes the history, and leaves the files of main
+	Forget Kind = "forget" // purge a file that only the history has
+	Undo   Kind = "undo"   // of the Delete, Squash or Forget in a repository, whose head is then Commit
 	Upload Kind = "upload"
 	Commit Kind = "commit"
 	Head   Kind = "head"  // look up a ref
@@ -41,7 +43,7 @@ const (
 	Peek     Kind = "peek"     // a guest tries a private repository
 )
 
-func (k Kind) deletes() bool { return k == Delete || k == Squash }
+func (k Kind) deletes() bool { return k == Delete || k == Squash || k == Forget }
 
 // Outcome is what the client learnt.
 type Outcome string
@@ -83,6 +85,7 @@ type Event struct {
 	HungUp  bool `json:",omitempty"` // the client of a Commit lost patience and closed its connection to the gateway
 	Outage  bool `json:",omitempty"` // the gateway of a Download was dead or frozen for part of it
 	Allowed bool `json:",omitempty"` // the guest who made a Peek had the right to
+	InTime  bool `json:",omitempty"` // an Undo was answered within the grace
 }
 
 // ref is a branch or tag of a repository. The empty name is main, which also stands
@@ -207,7 +210,7 @@ func (h *History) Saved() (commits []Event) {
 	defer h.mu.Unlock()
 	deletions := deletionsIn(h.events)
 	for _, e := range h.events {
-		if (e.Kind == Commit || e.Kind == Point) && e.Outcome == OK && h.deleting[e.ref()] == 0 && !deletions.between(e.ref(), e.Call, now()) {
+		if (e.Kind == Commit || e.Kind == Point || e.Kind == Undo) && e.Outcome == OK && h.deleting[e.ref()] == 0 && !deletions.between(e.ref(), e.Call, now()) {
 			commits = append(commits, e)
 		}
 	}

@@ -34,6 +34,8 @@ var refModel = porcupine.Model{
 			return head == "" || s.Outcome == Unknown, cmp.Or(head, noMarker)
 		case s.Kind == Point:
 			return head == "" || s.Outcome == Unknown, cmp.Or(head, s.marker)
+		case s.Kind == Undo:
+			return true, cmp.Or(head, s.marker)
 		case s.Kind == Delete:
 			return head != "" || s.Outcome == Unknown, ""
 		case s.Kind == Commit && s.HungUp && s.sent[head].Call > s.Return:
@@ -68,7 +70,7 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 		case s.Kind == Download && (s.Outage || c.deletions.between(s.ref(), 0, s.Return)):
 			continue // no answer could have kept the client from falling back to its cache
 		case s.Outcome == OK || s.Outcome == Absent || s.Kind == Create && s.Status == http.StatusConflict:
-		case s.Outcome == Unknown && (s.Kind == Create || s.Kind == Point || s.Kind == Delete):
+		case s.Outcome == Unknown && (s.Kind == Create || s.Kind == Point || s.Kind == Delete || s.Kind == Undo):
 			end = math.MaxInt64
 		case s.Outcome == Unknown && s.Kind == Commit && seenBy[s.marker] != 0:
 			end = max(seenBy[s.marker], s.Call)

@@ -15,6 +15,7 @@ const (
 	faultsInRound = drawnInStorm + mishapsInStorm + 2
 
 	stagingCap = 128 << 20
+	leastGrace = time.Second
 )
 
 // Plan is the size of a run.
@@ -28,7 +29,7 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "releases", "pruning" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "releases", "undos", "pruning" and "guests". It is for finding the cause of a violation.
 	Only []string
 }
 
@@ -36,7 +37,7 @@ func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func (p Plan) Options() cluster.Options {
-	grace := time.Second
+	grace := leastGrace
 	if p.Restore {
 		grace = 24 * time.Hour // a backup is good for as long as the grace
 	}

@@ -25,6 +25,7 @@ const (
 	stockStream
 	releaserStream
 	guestStream
+	undoStream
 	prunerStream
 )
 
@@ -139,6 +140,9 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	background.Go(func() { w.Run(ctx) })
 	if r.plan.has("guests") {
 		background.Go(func() { w.newUser(guestStream).hostGuests(ctx) })
+	}
+	if r.plan.has("undos") {
+		background.Go(func() { w.newUser(undoStream).undoMistakes(ctx) })
 	}
 	for i := range uint64(releasers) {
 		if r.plan.has("releases") {

@@ -18,7 +18,7 @@ func init() {
 // Sweep is one bounded step of a cleanup pass. A pass runs repos.Release until
 // nothing is left, then starts with Sweep{Grace: g} and follows Swept.Next.
 // It retires what has no references, and deletes what an earlier pass retired
-// at least Grace ago. Last it drops the superseded generations that nothing needs.
+// at least Grace ago, unless an undo may need it (undo.go). Last it drops the superseded generations that nothing needs.
 type Sweep struct {
 	Grace   time.Duration
 	Pass    uint64
@@ -48,6 +48,9 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 		return out, nil
 	}
 	if c.Pass == 0 {
+		if closeOldWindows(tx, c.Grace) {
+			return Swept{Next: &c}, nil
+		}
 		tx.Meta().CleanupPass++
 		c.Pass = tx.Meta().CleanupPass
 	}
@@ -55,7 +58,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	if c.Bundles {
 		marks, retired = storage.IdleBundles, &out.RetiredBundles
 	}
-	rows := 0
+	rows, oldestWindow := 0, OldestWindow(tx.View)
 	for k, mark := range marks.Scan(tx.View, nil, c.From) {
 		if rows++; rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
 			c.From, out.Next = k, &c
@@ -70,7 +73,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 			if *retired++; !c.Bundles {
 				releaseHeld(tx, k) // so that this same pass retires its bundles
 			}
-		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace:
+		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace || isSpared(mark, oldestWindow):
 			continue
 		case c.Bundles:
 			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(mark.LastID, tx.Meta().LastID))

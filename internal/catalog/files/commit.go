@@ -60,15 +60,22 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		}
 	}
 	if !row.Committed {
-		storage.RefBundles(tx, recipe.Bundles[row.Prepared.Held:], +1)
-		indexSamples(tx, repo, sum, now)
-		row.Committed, row.Uploaders, row.Prepared.Held, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
-		fileRows.Put(tx, k, row)
-		idleFiles.Delete(tx, k)
-		tx.Meta().LogicalBytes += row.Size
-		tx.NamesChanged()
+		markCommitted(tx, k, row, recipe, now)
 	}
 	return row.FileInfo, nil
+}
+
+// markCommitted indexes the samples in now, and leaves the others to IndexFiles.
+func markCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
+	repo, sum := splitFileKey(k)
+	row.Purged = 0
+	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Held:], +1)
+	indexSamples(tx, repo, sum, now)
+	row.Committed, row.Uploaders, row.Prepared.Held, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
+	fileRows.Put(tx, k, row)
+	idleFiles.Delete(tx, k)
+	tx.Meta().LogicalBytes += row.Size
+	tx.NamesChanged()
 }
 
 // judge refuses unless a file of this origin may rest on every bundle of the recipe.
@@ -99,7 +106,9 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
-	row.Committed = false
+	if row.Committed = false; tx.Version() >= catalog.V2 {
+		row.Purged = tx.Meta().LastCommand
+	}
 	fileRows.Put(tx, k, row)
 	idleFiles.Put(tx, k, storage.Idle{})
 	storage.RefBundles(tx, recipe.Bundles, -1)

@@ -69,6 +69,7 @@ type fileRow struct {
 	Uploaders []catalog.UserID
 	Prepared  preparation `cbor:",omitzero" since:"2"`
 	Unindexed int         `cbor:",omitzero" since:"2"` // the first this many samples wait for IndexFiles
+	Purged    uint64      `cbor:",omitzero" since:"2"` // the command that purged it, unless it has been committed since
 }
 
 const maxUploaders = 64

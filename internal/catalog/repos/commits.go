@@ -1,6 +1,7 @@
 package repos
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -193,7 +194,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	}
 	// Every commit gets an id of its own, even one that git would call the same as
 	// another: to git a large file is no different from the text of its pointer.
-	for c.ID = c.gitID(); commits.Has(tx.View, catalog.IDKey(repo.ID).Bytes(c.ID[:])); {
+	for c.ID = c.gitID(); isTaken(tx.View, repo.ID, c.ID); {
 		c.Time = c.Time.Add(time.Second)
 		c.ID = c.gitID()
 	}
@@ -237,5 +238,5 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	next := addCommit(tx, &repo, c.User, ref.Name, Commit{
 		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary,
 	})
-	return next.ID, checkMessage(c.Summary, "")
+	return next.ID, cmp.Or(checkMessage(c.Summary, ""), settleRefs(tx, c.User, c.Repo, "squash"))
 }

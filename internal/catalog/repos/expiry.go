@@ -28,6 +28,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 		return nil, nil
 	}
 	k := keeper{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}}
+	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if strings.HasPrefix(ref.Name, PullPrefix) {
 			if d, _ := pullByRef(v, repo.ID, ref.Name); d.Status != Open {
@@ -37,6 +38,9 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 		head, _ := commitByID(v, repo.ID, ref.Commit)
 		if k.keep(head.Root); strings.HasPrefix(ref.Name, BranchPrefix) {
 			k.keepHistory(x, ref.Name, head)
+			for ok := protected.covers(ref.Name); ok && ctx.Err() == nil; head, ok = commitByID(v, repo.ID, head.Parent) {
+				k.keep(head.Root)
+			}
 		}
 	}
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {

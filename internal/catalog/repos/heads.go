@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/format/gitobj"
 )
 
 // A purge must not take a file from a tag, and a tag must not name a purged file.
@@ -31,9 +32,10 @@ func noteRefsChanged(tx *catalog.Tx, repo *Repo) {
 	}
 }
 
-// refsChangedSince reports whether a ref may have gained a file since the command checked, other than by committing it.
+// refsChangedSince reports whether a ref may have gained a file since the command checked, other than by committing it,
+// or may have become protected.
 func refsChangedSince(tx *catalog.Tx, repo Repo, checked uint64) bool {
-	return repo.RefsChanged > checked || checked >= tx.Meta().LastCommand
+	return repo.RefsChanged > checked || checked >= tx.Meta().LastCommand || protectionsOf(tx.View, repo).setSince(checked)
 }
 
 // Limits of one answer.
@@ -54,6 +56,8 @@ type Head struct {
 	Ref  string
 	Root PageID
 	Base PageID // of a pull request, the tree that it started from
+	// Protected is the head of a protected branch, whose whole history keeps its files.
+	Protected gitobj.Oid
 }
 
 // ListHeads lists the branches, tags and open pull requests by name, from the given one on.
@@ -72,6 +76,8 @@ type Heads struct {
 // Run implements Query.
 func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 	out, n, text := Heads{LastCommand: v.Meta().LastCommand}, 0, 0
+	repo, _ := ByID(v, q.Repo)
+	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(q.Repo), refKey(q.Repo, q.From)) {
 		if n++; n > maxHeads || text > maxHeadText {
 			out.Next = ref.Name
@@ -87,7 +93,11 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 		}
 		head, _ := commitByID(v, q.Repo, ref.Commit)
 		text += len(ref.Message) + len(head.Summary) + len(head.Description) + len(base.Summary) + len(base.Description)
-		out.Heads = append(out.Heads, Head{ref.Name, head.Root, base.Root})
+		h := Head{Ref: ref.Name, Root: head.Root, Base: base.Root}
+		if strings.HasPrefix(ref.Name, BranchPrefix) && protected.covers(ref.Name) {
+			h.Protected = head.ID
+		}
+		out.Heads = append(out.Heads, h)
 	}
 	return out, nil
 }

@@ -16,7 +16,7 @@ func TestAPurgeIsRefusedIfItsCheckIsOutOfDate(t *testing.T) {
 	r.Commit(repo, repos.Change{Path: "w.bin"})
 	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: "side"})
 	check := func() repos.PurgeChecked {
-		return repos.PurgeChecked{repos.Purge{r.Admin, repo, []catalog.SHA256{weights.SHA256}}, catalogtest.Ask(r, repos.ListHeads{Repo: repo}).LastCommand}
+		return repos.PurgeChecked{repos.Purge{r.Admin, repo, []catalog.SHA256{weights.SHA256}}, catalogtest.Ask(r, repos.ListHeads{Repo: repo}).LastCommand, 0}
 	}
 	commitAs := func(kind repos.EntryKind, path string) {
 		c := weights

@@ -122,6 +122,8 @@ type DropFiles struct {
 	Repo   catalog.RepoID
 	Branch string
 	Files  []Change // only Path and SHA256 count
+	// Request is the same in all the steps of one purge, so that they are undone together.
+	Request uint64
 }
 
 // Apply implements Command.
@@ -132,11 +134,13 @@ func (c DropFiles) Apply(tx *catalog.Tx) (Committed, error) {
 	}
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
 	commit, f := MakeCommit{User: c.User, Repo: c.Repo, Rev: c.Branch, Summary: "Permanently delete large files"}, newForest(tx.View, c.Repo)
+	var dropped []Change
 	for _, file := range c.Files {
 		if e := f.file(head.Root, file.Path); e.Kind == Large && e.SHA256 == file.SHA256 {
-			commit.Changes = append(commit.Changes, Change{Path: file.Path})
+			commit.Changes, dropped = append(commit.Changes, Change{Path: file.Path}), append(dropped, file)
 		}
 	}
+	rememberDropped(tx, c, ref.Name, dropped)
 	return commit.Apply(tx)
 }
 
@@ -161,10 +165,10 @@ func (c Purge) Apply(tx *catalog.Tx) (Purged, error) {
 	if err != nil {
 		return Purged{}, err
 	}
-	if _, tagged := refs.First(tx.View, refKey(c.Repo, TagPrefix)); tagged && tx.Version() >= catalog.V2 {
+	if _, tagged := refs.First(tx.View, refKey(c.Repo, TagPrefix)); tagged && tx.Version() >= catalog.V2 || len(protectionsOf(tx.View, repo)) > 0 {
 		return Purged{}, errStaleCheck
 	}
-	return c.step(tx, repo), nil
+	return c.step(tx, repo, 0), nil
 }
 
 // PurgeChecked is Purge for a caller that has found no ref to protect the files,
@@ -172,6 +176,7 @@ func (c Purge) Apply(tx *catalog.Tx) (Purged, error) {
 type PurgeChecked struct {
 	Purge
 	Checked uint64
+	Request uint64 // as in DropFiles
 }
 
 // Apply implements Command.
@@ -188,10 +193,10 @@ func (c PurgeChecked) Apply(tx *catalog.Tx) (Purged, error) {
 			return Purged{}, errStaleCheck
 		}
 	}
-	return c.step(tx, repo), nil
+	return c.step(tx, repo, c.Request), nil
 }
 
-func (c Purge) step(tx *catalog.Tx, repo Repo) (out Purged) {
+func (c Purge) step(tx *catalog.Tx, repo Repo, request uint64) (out Purged) {
 	why := Removal{By: accounts.ByID(tx.View, c.User).Name}
 	for _, sum := range c.SHA256s[:min(len(c.SHA256s), MaxLargeFiles)] {
 		out.Add(removeLarge(tx, c.Repo, sum, why))
@@ -200,6 +205,7 @@ func (c Purge) step(tx *catalog.Tx, repo Repo) (out Purged) {
 		}
 	}
 	notePurge(tx, repo, out.Freed)
+	rememberPurged(tx, c.User, c.Repo, request)
 	return out
 }
 

@@ -81,14 +81,13 @@ func (q ReadTrail) Run(v *catalog.View) (out Trail, err error) {
 }
 
 func (q ReadTrail) repoSubjects(v *catalog.View, reader accounts.Identity) ([]catalog.Subject, error) {
-	name := catalog.OfRepoName(string(q.Type) + "/" + q.Repo)
+	name := catalog.OfRepoName(Repo{Type: q.Type, Name: q.Repo}.typedName())
 	repo, missing := GetRepo{q.Type, q.Repo}.Run(v)
 	holder := repo.Act(0, "", "")
 	if last := catalog.Acts(v, 0, 1, name); missing != nil && len(last) > 0 {
 		holder = last[0]
 	}
-	ownerName, _, _ := strings.Cut(q.Repo, "/")
-	owner, _ := accounts.ByName(v, ownerName)
+	owner, _ := accounts.ByName(v, ownerName(q.Repo))
 	switch {
 	case mayRead(v, reader, holder), holder.Owner != 0 && reader.AccessIn(owner.ID) == accounts.Admin:
 		return []catalog.Subject{name, catalog.OfRepo(holder.Repo)}, nil

@@ -198,6 +198,11 @@ type SetBranch struct {
 
 // Apply returns the branch's head.
 func (c SetBranch) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
+	head, err := c.set(tx)
+	return head, cmp.Or(err, settleRefs(tx, c.User, c.Repo, "move"))
+}
+
+func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	if c.Empty && c.From != "" {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "an empty branch cannot have a starting point")
 	}
@@ -252,7 +257,7 @@ func (c DeleteRef) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	dropRef(tx, &repo, ref)
 	noteReassigned(tx, refKey(c.Repo, name))
 	putRepo(tx, repo)
-	return none, nil
+	return none, settleRefs(tx, c.User, c.Repo, "")
 }
 
 // ListRefs lists refs by name, without their messages. It may be cached by Versions.Names.

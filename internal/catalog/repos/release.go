@@ -21,7 +21,9 @@ type Release struct{}
 
 // Apply reports whether there is more to do.
 func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
-	abandonCopies(tx)
+	if abandonCopies(tx); releaseUndone(tx) {
+		return true, nil
+	}
 	for k := range deadRepos.Scan(tx.View, nil, nil) {
 		if eraseRepo(tx, catalog.RepoID(k.U64At(0))) {
 			return true, nil
@@ -29,8 +31,8 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 		deadRepos.Delete(tx, k)
 	}
 	for {
-		k, ok := unheld.First(tx.View, nil)
-		if !ok || reclaim(tx, catalog.RepoID(k.U64At(0))).More {
+		repo, ok := nextUnheld(tx.View)
+		if !ok || reclaim(tx, repo).More {
 			return ok, nil
 		}
 	}
@@ -55,7 +57,7 @@ func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 	}
 	for _, t := range []catalog.Table[cbor.RawMessage]{
 		refs.Raw(), commits.Raw(), commitSeqs.Raw(), pages.Raw(), blobs.Raw(), objectRefs.Raw(), unheld.Raw(),
-		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(), removals.Raw(), rules.Raw(),
+		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(), removals.Raw(), rules.Raw(), protectionRows.Raw(),
 	} {
 		for k := range t.Scan(tx.View, catalog.IDKey(repo), nil) {
 			if tx.Spent() {
@@ -82,7 +84,7 @@ type Reclaimed struct {
 
 // Apply implements Command.
 func (c Reclaim) Apply(tx *catalog.Tx) (Reclaimed, error) {
-	if _, err := openRepo(tx.View, c.User, c.Repo, accounts.Write); err != nil {
+	if _, err := openRepo(tx.View, c.User, c.Repo, accounts.Write); err != nil || isBeingUndone(tx.View, c.Repo) {
 		return Reclaimed{}, err
 	}
 	return reclaim(tx, c.Repo), nil
@@ -98,8 +100,7 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 		}
 		return false
 	})
-	if out.Bytes > 0 {
-		repo, _ := ByID(tx.View, id)
+	if repo, exists := ByID(tx.View, id); exists && out.Bytes > 0 {
 		repo.Bytes -= out.Bytes
 		account(tx, id, repo)
 		repoRows.Put(tx, catalog.IDKey(id), repo)
@@ -109,6 +110,7 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 
 // removeObject deletes an object that nothing holds, and returns what it held.
 func removeObject(tx *catalog.Tx, repo catalog.RepoID, o object, freed *Freed) (held []object) {
+	keepScrap(tx, repo, o)
 	switch k := catalog.IDKey(repo).Bytes(o[1:]); o[0] {
 	case commitObject:
 		c, _ := commits.Get(tx.View, k)

@@ -11,6 +11,7 @@ package repos
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -178,7 +179,7 @@ func (DeleteRepo) ChangesRepoNames() {}
 // Apply implements Command.
 func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Admin)
-	if err != nil {
+	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return none, err
 	}
 	for _, name := range append(repo.Former, repo.Name) {
@@ -186,7 +187,7 @@ func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	}
 	account(tx, c.Repo, Repo{})
 	repoRows.Delete(tx, catalog.IDKey(c.Repo))
-	deadRepos.Put(tx, catalog.IDKey(c.Repo), struct{}{})
+	bury(tx, c.User, repo)
 	return none, nil
 }
 
@@ -203,7 +204,7 @@ func (MoveRepo) ChangesRepoNames() {}
 // Apply implements Command.
 func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Admin)
-	if err != nil {
+	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return repo, err
 	}
 	former, owner := append(repo.Former, repo.Name), repo.Owner
@@ -215,6 +216,7 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 			return repo, err
 		}
 		repo.Creator = c.User
+		noteRefsChanged(tx, &repo) // the new owner may protect other refs
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })
 	if len(repo.Former) > maxFormerNames {

@@ -138,6 +138,7 @@ func (c Expire) Apply(tx *catalog.Tx) (out Purged, _ error) {
 	}
 	if out.Files > 0 {
 		notePurge(tx, repo, out.Freed)
+		rememberPurged(tx, 0, c.Repo, c.Checked)
 	}
 	return out, nil
 }

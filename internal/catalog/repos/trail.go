@@ -6,14 +6,17 @@ import (
 	"strings"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/format/gitobj"
 )
 
 // Act starts an audit entry about the repository.
 func (r Repo) Act(user catalog.UserID, action, detail string) catalog.Act {
 	return catalog.Act{User: user, Action: action, Detail: detail,
-		Repo: r.ID, RepoName: string(r.Type) + "/" + r.Name, Owner: r.Owner, Creator: r.Creator}
+		Repo: r.ID, RepoName: r.typedName(), Owner: r.Owner, Creator: r.Creator}
 }
+
+func (r Repo) typedName() string { return string(r.Type) + "/" + r.Name }
 
 // record adds an audit entry about a repository that exists.
 func record(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, action, format string, args ...any) {
@@ -27,6 +30,15 @@ func recordRoutine(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, actio
 	act := repo.Act(user, action, fmt.Sprintf(format, args...))
 	act.Routine = true
 	tx.Record(act)
+}
+
+// recordScoped adds an audit entry about a repository, or if that is zero about all of an owner's.
+func recordScoped(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, owner catalog.UserID, action, detail string) {
+	if repo != 0 {
+		record(tx, user, repo, action, "%s", detail)
+	} else {
+		tx.Record(catalog.Act{User: user, Action: action, Owner: owner, Detail: accounts.ByID(tx.View, owner).Name + ": " + detail})
+	}
 }
 
 // repoBefore is the one repository whose row the command has changed, as it was.
@@ -152,7 +164,28 @@ func (c Merge) Audit(tx *catalog.Tx, head gitobj.Oid) {
 // Audit implements catalog.Audited, for PurgeChecked too.
 func (c Purge) Audit(tx *catalog.Tx, out Purged) {
 	if out.Files > 0 {
-		record(tx, c.User, c.Repo, "files.purge", "files %d, bytes %d", out.Files, out.Bytes)
+		record(tx, c.User, c.Repo, purgeAction, "files %d, bytes %d", out.Files, out.Bytes)
+	}
+}
+
+// Audit implements catalog.Audited. A writer can make a rule take files at every pass, so this is routine.
+func (c Expire) Audit(tx *catalog.Tx, out Purged) {
+	recordRoutine(tx, 0, c.Repo, purgeAction, "files %d, bytes %d, by the rule that keeps %s", out.Files, out.Bytes, c.Rule)
+}
+
+// Audit implements catalog.Audited.
+func (c SetRule) Audit(tx *catalog.Tx, _ struct{}) {
+	detail := "no rule"
+	if c.Rule != nil {
+		detail = "keeps " + c.Rule.String()
+	}
+	recordScoped(tx, c.User, c.Repo, c.Owner, "retention.set", detail)
+}
+
+// Audit implements catalog.Audited.
+func (c SetQuota) Audit(tx *catalog.Tx, q Quota) {
+	if owner, _ := accounts.ByName(tx.View, c.Owner); q.Uncounted == 0 {
+		recordScoped(tx, c.By, 0, owner.ID, "quota.set", fmt.Sprintf("bytes %d", q.Limit))
 	}
 }
 

@@ -255,7 +255,7 @@ func (w *treeWorld) step() {
 	case n < 86:
 		if large := catalogtest.Ask(w.Rig, repos.ListLargeFiles{Repo: p.id}).Files; len(large) > 0 {
 			f := pickOne(w.rng, large)
-			if got := catalogtest.Do(w.Rig, repos.PurgeChecked{repos.Purge{w.Admin, p.id, []catalog.SHA256{f.SHA256}}, w.View().Meta().LastCommand}); got.Bytes != f.Size {
+			if got := catalogtest.Do(w.Rig, repos.PurgeChecked{repos.Purge{w.Admin, p.id, []catalog.SHA256{f.SHA256}}, w.View().Meta().LastCommand, 0}); got.Bytes != f.Size {
 				w.T.Fatalf("purging %d bytes freed %d", f.Size, got.Bytes)
 			}
 			p.purged[f.SHA256] = true
@@ -363,6 +363,8 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 				catalogtest.Do(w.Rig, repos.DeleteRepo{w.Admin, p.id})
 			}
 			w.repos = nil
+			w.settle()
+			sweep(w.Rig, 0) // nothing can be undone any more
 			w.settle()
 			const firstRepoTable = 0x48
 			it := must.Get(w.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{firstRepoTable}}))

@@ -3,7 +3,6 @@ package admin
 import (
 	"net/http"
 
-	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
@@ -36,11 +35,11 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 	if in.Rule != nil && in.Remove {
 		return out, api.Invalid("a rule cannot be both set and removed")
 	}
-	scope, err := s.ruleScope(l, c, in)
+	repo, owner, err := s.findScope(l, c, Scope{in.Type, in.Repo, in.Owner})
 	if err != nil {
 		return out, err
 	}
-	cmd := repos.SetRule{User: c.ID, Repo: scope.Repo, Owner: scope.Owner, Rule: in.Rule}
+	cmd := repos.SetRule{User: c.ID, Repo: repo, Owner: owner, Rule: in.Rule}
 	if changes && !in.DryRun {
 		if err := c.MayChange(); err != nil {
 			return out, err
@@ -49,7 +48,7 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 			return out, err
 		}
 	}
-	now, err := api.Read(l, scope)
+	now, err := api.Read(l, repos.GetRule{Repo: repo, Owner: owner})
 	if out.Rule, out.Own = now.Rule, now.Own; err != nil || !in.DryRun {
 		return out, err
 	}
@@ -59,17 +58,4 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 	plan, err := remote.CallLong(r.Context(), s.cluster, leaderapi.DryRunMethod, cmd)
 	out.DryRun = &plan
 	return out, err
-}
-
-// ruleScope finds the repository or owner that a request names, if the caller may see its rule.
-func (s *Server) ruleScope(l api.Lookup, c api.Caller, in Retain) (repos.GetRule, error) {
-	if in.Repo != "" {
-		repo, err := s.auth.Repo(l.Request, c, in.Type, in.Repo, accounts.Read)
-		return repos.GetRule{Repo: repo.ID, Owner: repo.Owner}, err
-	}
-	owner, err := api.Fresh(l, accounts.GetAccount{Name: in.Owner})
-	if err == nil && c.AccessIn(owner.ID) == accounts.NoAccess {
-		err = api.Errorf(http.StatusForbidden, "only %s and its members may see its default rule", owner.Name)
-	}
-	return repos.GetRule{Owner: owner.ID}, err
 }

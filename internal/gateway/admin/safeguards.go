@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
@@ -12,7 +15,11 @@ import (
 
 // The routes that guard against mistakes. The catalog decides who may see and do what.
 const (
-	AuditRoute Route[AuditFilter, AuditPage] = "audit"
+	AuditRoute           Route[AuditFilter, AuditPage]      = "audit"
+	ListUndoableRoute    Route[UndoFilter, repos.Undoables] = "undo/list"
+	UndoRoute            Route[Undo, string]                = "undo/apply" // answers with what it did
+	ProtectRoute         Route[Protect, struct{}]           = "protections/set"
+	ListProtectionsRoute Route[Scope, []Protection]         = "protections/list"
 )
 
 // AuditFilter asks for a page of the audit trail. An empty field keeps everything.
@@ -31,10 +38,52 @@ type AuditPage struct {
 	Next    uint64             `json:"next"` // zero at the end
 }
 
+// UndoFilter asks for a page of the changes that the caller can undo, in one repository if Repo is set.
+type UndoFilter struct {
+	Type   repos.RepoType `json:"type"`
+	Repo   string         `json:"repo"`
+	Before uint64         `json:"before"` // the last page's next
+}
+
+// Undo asks for a change to be undone. See repos.Undo.
+type Undo struct {
+	ID    uint64 `json:"id"`
+	As    string `json:"as"`
+	Force bool   `json:"force"`
+}
+
+// Scope is a repository, or if Repo is empty all of an owner's.
+type Scope struct {
+	Type  repos.RepoType `json:"type"`
+	Repo  string         `json:"repo"`
+	Owner string         `json:"owner"`
+}
+
+// Protect sets or lifts a protection.
+type Protect struct {
+	Scope
+	Tag     bool   `json:"tag"`
+	Pattern string `json:"pattern"`
+	Lift    bool   `json:"lift"`
+}
+
+// Protection is a pattern that is in force.
+type Protection struct {
+	Kind      string `json:"kind"` // branch or tag
+	Pattern   string `json:"pattern"`
+	OwnerWide bool   `json:"owner_wide"`
+}
+
 func (s *Server) registerSafeguards() {
 	AuditRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in AuditFilter) (AuditPage, error) {
 		return s.Audit(r.Context(), c, in)
 	})
+	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (repos.Undoables, error) {
+		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before})
+	})
+	UndoRoute.handleSlow(s, writer, s.undo)
+	ProtectRoute.handle(s, writer, s.protect)
+	ListProtectionsRoute.handle(s, anyone, s.listProtections)
 }
 
 // Audit reads a page of the trail. It passes over some pages that have nothing for the caller.
@@ -47,4 +96,58 @@ func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (Audit
 			return AuditPage(page), err
 		}
 	}
+}
+
+func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
+	l := api.Lookup{Request: r, Cluster: s.cluster}
+	found, err := api.Read(l, repos.ListUndoable{User: c.ID, ID: in.ID})
+	if err != nil || in.ID == 0 || len(found.Changes) == 0 {
+		return "", cmp.Or(err, repos.ErrNotUndoable)
+	}
+	cmd := repos.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
+	var step repos.Undone
+	for err == nil && !step.Done {
+		step, err = api.Do(l, cmd)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(remote.InAnyOrder(context.WithoutCancel(r.Context())), 10*time.Second)
+		defer cancel()
+		_, _ = remote.Do(ctx, s.cluster, repos.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID}) // if this fails, cleanup finds the job idle
+	}
+	return step.Result, err
+}
+
+func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct{}, _ error) {
+	repo, owner, err := s.findScope(api.Lookup{Request: r, Cluster: s.cluster}, c, in.Scope)
+	if err != nil {
+		return none, err
+	}
+	return remote.Do(r.Context(), s.cluster, repos.Protect{User: c.ID, Repo: repo, Owner: owner, Tag: in.Tag, Pattern: in.Pattern, Lift: in.Lift})
+}
+
+func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Protection, error) {
+	repo, owner, err := s.findScope(api.Lookup{Request: r, Cluster: s.cluster}, c, in)
+	if err != nil {
+		return nil, err
+	}
+	all, err := remote.Read(r.Context(), s.cluster, repos.ListProtections{Repo: repo, Owner: owner})
+	out := []Protection{}
+	for _, p := range all {
+		kind, pattern := p.Split()
+		out = append(out, Protection{kind, pattern, p.Owner != 0})
+	}
+	return out, err
+}
+
+// findScope finds the repository or owner that a request names, if the caller may see its settings.
+func (s *Server) findScope(l api.Lookup, c api.Caller, in Scope) (catalog.RepoID, catalog.UserID, error) {
+	if in.Repo != "" {
+		repo, err := s.auth.Repo(l.Request, c, in.Type, in.Repo, accounts.Read)
+		return repo.ID, repo.Owner, err
+	}
+	owner, err := api.Fresh(l, accounts.GetAccount{Name: in.Owner})
+	if err == nil && c.AccessIn(owner.ID) == accounts.NoAccess {
+		err = api.Errorf(http.StatusForbidden, "only %s and its members may see its settings", owner.Name)
+	}
+	return 0, owner.ID, err
 }

@@ -10,12 +10,13 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 )
 
 // A ref holds a file if its newest commit has it. Older commits do not count, since a purge is
-// meant to take files out of history. An open pull request holds only the files that it puts
+// meant to take files out of history, unless the branch is protected. An open pull request holds only the files that it puts
 // at a path, because merging it does not need the others, and any reader can open one.
 // repos.PurgeChecked confirms that what is read here is still true.
 
@@ -28,6 +29,8 @@ type holders struct {
 	// asRegular is set if the protector is that branch after all, because a regular file there has
 	// the same bytes.
 	asRegular bool
+	// byPattern is set if the protector is a protected branch, which has the file in some commit.
+	byPattern bool
 }
 
 const maxHoldersNamed = 100
@@ -51,8 +54,12 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 	}
 	out := holderReport{step, make([]holders, len(files)), map[string]bool{}}
 	var roots []repos.PageID
+	histories := map[string][]repos.PageID{}
 	for _, head := range heads {
-		roots, out.refs[head.Ref] = append(roots, head.Root, head.Base), true
+		if histories[head.Ref], err = c.historyRoots(head.Protected); err != nil {
+			return holderReport{}, err
+		}
+		roots, out.refs[head.Ref] = append(append(roots, head.Root, head.Base), histories[head.Ref]...), true
 	}
 	below, err := c.filesBelow(roots, files)
 	if err != nil {
@@ -77,8 +84,32 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 				h.protector, h.asRegular = head.Ref, true
 			}
 		}
+		ever := new(big.Int)
+		for _, root := range histories[head.Ref] {
+			ever.Or(ever, below(root))
+		}
+		for i := range min(ever.BitLen(), len(files)) {
+			if h := &out.holders[i]; ever.Bit(i) == 1 {
+				h.protector, h.asRegular, h.byPattern = head.Ref, false, true
+			}
+		}
 	}
 	return out, nil
+}
+
+// historyRoots lists the trees of a commit and its ancestors, or none for the zero id.
+func (c *call) historyRoots(from gitobj.Oid) (roots []repos.PageID, _ error) {
+	for from != (gitobj.Oid{}) {
+		page, err := api.Forever(c.Lookup, repos.HistoryRoots{Repo: c.repo.ID, From: from})
+		if err == nil {
+			err = memory.Use(c.Request.Context(), int64(len(page.Roots))*4*int64(len(repos.PageID{})))
+		}
+		if err != nil {
+			return nil, staleIfRemoved(err)
+		}
+		roots, from = append(roots, page.Roots...), page.Next
+	}
+	return roots, nil
 }
 
 // heldBy says which of the files a ref holds, in the bits of filesBelow.
@@ -224,7 +255,9 @@ func untilCurrent(checkAndDo func() error) error {
 func refusePurge(f repos.LargeFile, h holders) error {
 	protector := h.protector
 	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
-	if h.asRegular {
+	if h.byPattern {
+		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", shortRef(protector))
+	} else if h.asRegular {
 		why = fmt.Sprintf("a regular file on the branch %s has the same bytes. Delete that file first", shortRef(protector))
 	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)

@@ -3,6 +3,7 @@ package hub
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -67,6 +68,7 @@ type purging struct {
 	*call
 	left    []catalog.SHA256
 	rewrite bool
+	request uint64 // see repos.DropFiles
 	freed   repos.Freed
 }
 
@@ -77,14 +79,14 @@ type deletionsRequest struct {
 	}
 }
 
-// purge deletes large files for good. It never changes an existing commit's id. Instead of
+// purge deletes large files, for good unless an admin undoes it in time. It never changes an existing commit's id. Instead of
 // rewriting history it adds a commit to each branch that has the files, so the newest commit of
 // every branch can still be downloaded.
 func (c *call) purge(req deletionsRequest) error {
 	if len(req.Deletions.SHA) > repos.MaxLargeFiles {
 		return api.Invalid("delete at most %d files at a time", repos.MaxLargeFiles)
 	}
-	p := purging{call: c, rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
+	p := purging{call: c, request: rand.Uint64(), rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
 	seen := map[catalog.SHA256]bool{}
 	for _, s := range req.Deletions.SHA {
 		sum, err := api.ParseSHA256(s)
@@ -110,14 +112,14 @@ func (p *purging) try() error {
 	}
 	for _, branch := range branches {
 		if p.rewrite {
-			if err := p.removeFrom(branch, p.left); err != nil {
+			if err := p.removeFrom(branch, p.left, p.request); err != nil {
 				return err
 			}
 		}
 	}
 	for len(p.left) > 0 {
 		purge := repos.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
-		step, err := api.Do(p.Lookup, repos.PurgeChecked{Purge: purge, Checked: checked})
+		step, err := api.Do(p.Lookup, repos.PurgeChecked{Purge: purge, Checked: checked, Request: p.request})
 		if err != nil {
 			return err
 		}
@@ -151,7 +153,7 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 
 // removeFrom deletes the files from a branch. If one is committed again meanwhile, the purge that
 // follows is refused and everything is checked anew.
-func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
+func (c *call) removeFrom(branch string, sums []catalog.SHA256, request uint64) error {
 	doomed := map[catalog.SHA256]bool{}
 	for _, sum := range sums {
 		doomed[sum] = true
@@ -171,7 +173,7 @@ func (c *call) removeFrom(branch string, sums []catalog.SHA256) error {
 		}
 	}
 	for batch := range slices.Chunk(found, repos.MaxChanges) {
-		if _, err := api.Do(c.Lookup, repos.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch}); err != nil {
+		if _, err := api.Do(c.Lookup, repos.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch, Request: request}); err != nil {
 			return staleIfRemoved(err)
 		}
 	}
