@@ -14,7 +14,8 @@ A deleted file must stay for the grace, and its space must still come back two p
 The rule costs a sweep one row a step. One window holds up every later deletion in the hub, which loses nothing while all have one grace.
 Objects come back bottom up, because copying top down, as a duplicate does, would let a commit be found by id before its tree exists.
 
-Backups do not keep the files that could be undone when they were taken. That would hold a deleted file for two graces.
+Backups do not keep the files that could be undone when they were taken. That would hold a deleted file for two graces. So a restored catalog
+refuses to undo a change that is older than the grace, whose bytes the lost one may have deleted.
 
 ## Protected branches and purging
 

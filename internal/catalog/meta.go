@@ -14,7 +14,8 @@ type Meta struct {
 	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
 	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
 
-	LastAct uint64 `cbor:",omitzero" since:"2"` // the number of the newest audit entry
+	LastAct  uint64 `cbor:",omitzero" since:"2"` // the number of the newest audit entry
+	Controls uint64 `cbor:",omitzero" since:"2"` // a digest of the control nodes that the trail last named
 
 	DedupEpoch     uint64 `cbor:"Epoch"`     // counts the times that all clients had to forget the bundles they know; it is part of casUrl
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun

@@ -17,13 +17,14 @@ import (
 var unaudited = map[string][]string{
 	"it is part of an upload or a copy, which changes nothing that anyone sees until an audited command ends it": {
 		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate"},
+	"it writes no row, and records its own entry":            {"NoteControls"},
 	"it gives no access until ClaimDevice, which is audited": {"ApproveDevice"},
 	"it clears away what an audited command has given up":    {"Release", "Reclaim", "Sweep", "FinishCleanup", "AbandonUndo", "RetireChunks", "RecordCompaction"},
 	"it moves, checks or repairs pieces, and changes no file": {
 		"OpenAttempts", "CloseAttempts", "RecordPieces", "MarkPieces", "RestorePieces", "RecordListing", "JudgeShards", "NoteAudit",
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences"},
 	"it is the hub's own bookkeeping": {
-		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "LeaveGap", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups"},
+		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups"},
 }
 
 func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {

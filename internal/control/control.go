@@ -100,6 +100,7 @@ func (n *Node) Run(ctx context.Context) error {
 	g.Go(func() error { n.Raft.Lead(ctx, n.upkeep.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.noteControls); return nil })
 	return g.Wait()
 }
 

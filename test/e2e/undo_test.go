@@ -234,6 +234,7 @@ api.delete_repo("lab/b")`)
 	if got := acts(c.Token, "--user", "admin", "--last", "3"); !slices.Equal(got, []string{"admin member.set", "admin token.create", "admin node.drain"}) {
 		t.Errorf("the admin last did %q", got)
 	}
+	mentions(t, granary(t, c, "audit"), "the control nodes are control-0, control-1")
 	page := pageText(t, c, c.Token, "/settings/audit?repo=lab/b")
 	mentions(t, page, "&lt;script&gt;alert(1), was at")
 	if all := granary(t, c, "audit") + page; strings.Contains(all, writer.Token) || strings.Contains(page, "<script>alert") {

@@ -34,6 +34,13 @@ func CloseWindow(tx *catalog.Tx, id uint64) { undoWindows.Delete(tx, catalog.IDK
 // IsOpen reports whether a window is open.
 func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog.IDKey(id)) }
 
+// MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept.
+func MayHaveClosed(tx *catalog.Tx, id uint64) bool {
+	opened, _ := undoWindows.Get(tx.View, catalog.IDKey(id))
+	grace := storage.ReadBackups(tx.View).Grace
+	return id < storage.LastGap(tx.View).To && grace > 0 && tx.Now.Sub(opened) >= grace
+}
+
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
 func OldestWindow(v *catalog.View) uint64 {
 	if v.Version() >= catalog.V2 {

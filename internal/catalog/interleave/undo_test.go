@@ -181,3 +181,13 @@ func TestUndoingRetention(t *testing.T) {
 	must(r.world, r.undoNewest())
 	r.leaves("abcp")
 }
+
+func TestARestoredCatalogUndoesOnlyWhatTheLostOneCannotHaveDeleted(t *testing.T) {
+	for age, want := range map[time.Duration]catalog.Code{grace / 2: "", grace: catalog.NotFound} {
+		w, undo := afterMistake(t, mistakes["delete"])
+		backup := storage.Backup{ID: must(w, storage.BeginBackup{KeepFor: grace}).Latest}
+		w.now = w.now.Add(age)
+		must(w, storage.MarkRestored{Backup: backup, Floor: w.view.Meta().LastCommand + 1000})
+		w.refused(w.undo(undo), want)
+	}
+}

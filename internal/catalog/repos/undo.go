@@ -124,7 +124,7 @@ type undoer struct {
 func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	ch, open := undoable(tx.View, c.ID)
 	repo, may := ch.repoFor(tx.View, accounts.IdentityOf(tx.View, c.User))
-	if !open || !may || ch.Repo != c.Repo {
+	if !open || !may || ch.Repo != c.Repo || files.MayHaveClosed(tx, c.ID) {
 		return Undone{}, ErrNotUndoable
 	}
 	k := catalog.IDKey(c.Repo)

@@ -41,6 +41,8 @@ type Backups struct {
 	InheritedAt uint64 `cbor:",omitzero" since:"2"`
 	// Foreign lists the numbers of other catalogs that overlap this one's: see passBackups.
 	Foreign []span `cbor:",omitzero" since:"2"`
+	// Grace is the cleanup grace when Latest began, which a catalog restored from it thus knows.
+	Grace time.Duration `cbor:",omitzero" since:"2"`
 }
 
 func (b Backups) keeps(id uint64) bool {
@@ -94,7 +96,9 @@ func (c BeginBackup) Apply(tx *catalog.Tx) (Backups, error) {
 	if b.Unsearched != 0 {
 		return b, catalog.Refuse(AttemptClosed, "the hosts must first be asked which backups they have")
 	}
-	b.Latest, b.Abandoned = tx.NewID(), false
+	if b.Latest, b.Abandoned = tx.NewID(), false; tx.Version() >= catalog.V2 {
+		b.Grace = c.KeepFor
+	}
 	return putBackups(tx, b, c.KeepFor), nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"net/url"
 
 	"granary/internal/catalog"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Each of these implements catalog.Audited.
@@ -66,4 +68,30 @@ func (c RaiseHostKeys) Audit(tx *catalog.Tx, _ struct{}) {
 // Audit implements catalog.Audited.
 func (MarkRestored) Audit(tx *catalog.Tx, _ struct{}) {
 	tx.Record(catalog.Act{Action: "hub.restore", Detail: "from a backup: later changes and their entries are lost"})
+}
+
+// Audit implements catalog.Audited.
+func (c LeaveGap) Audit(tx *catalog.Tx, _ struct{}) {
+	if c.Lossy {
+		tx.Record(catalog.Act{Action: "hub.accept-loss", Detail: "the latest changes and their entries may be lost"})
+	}
+}
+
+func init() { catalog.RegisterCommand(catalog.V2, "NoteControls", NoteControls{}) }
+
+// NoteControls tells the audit trail which control nodes there are.
+type NoteControls struct{ Names string }
+
+// IsNews reports whether the command would leave an entry.
+func (c NoteControls) IsNews(v *catalog.View) bool {
+	return v.Version() >= catalog.V2 && v.Meta().Controls != xxhash.Sum64String(c.Names)
+}
+
+// Apply implements Command.
+func (c NoteControls) Apply(tx *catalog.Tx) (struct{}, error) {
+	if c.IsNews(tx.View) {
+		tx.Meta().Controls = xxhash.Sum64String(c.Names)
+		tx.Record(catalog.Act{Action: "node.controls", Detail: "the control nodes are " + c.Names})
+	}
+	return struct{}{}, nil
 }
