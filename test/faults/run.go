@@ -27,6 +27,7 @@ const (
 	guestStream
 	fleetStream
 	prunerStream
+	undoStream
 )
 
 type run struct {
@@ -143,6 +144,9 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	background.Go(func() { w.Run(ctx) })
 	if r.plan.has("guests") {
 		background.Go(func() { w.newUser(guestStream).hostGuests(ctx) })
+	}
+	if r.plan.has("undos") {
+		background.Go(func() { w.newUser(undoStream).undoMistakes(ctx) })
 	}
 	for i := range uint64(releasers) {
 		if r.plan.has("releases") {
