@@ -43,6 +43,10 @@ func (w *Writer) tend(ctx context.Context) {
 		}
 		if err = errors.Join(err, w.Mend(ctx, false)); err == nil {
 			failures, due = 0, time.Now().Add(usualPeriod)
+			// Mend goes by the roster, which trails the catalog. A change that it has not seen needs another turn.
+			if report := w.Report(); report != nil && len(state.Kept) > 0 {
+				seenHosts = report.hosts
+			}
 		} else if ctx.Err() == nil {
 			slog.Warn("looking after the catalog's backups failed", "err", err)
 			failures++

@@ -17,6 +17,7 @@ type layout struct {
 // Report is what the last mending found. It is never modified. The nil Report knows nothing.
 type Report struct {
 	layouts  []layout
+	hosts    []storage.Node // as the roster had them
 	draining map[catalog.NodeID]Drain
 }
 
@@ -27,7 +28,7 @@ type Drain struct{ Left, Stuck int64 }
 // the mending has ended, and has covered every backup. Only then is a host first called empty. It stays empty while
 // it drains, since new backups pass it by.
 func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[string]bool, settled bool) *Report {
-	next := &Report{draining: map[catalog.NodeID]Drain{}}
+	next := &Report{hosts: hosts, draining: map[catalog.NodeID]Drain{}}
 	for _, l := range layouts {
 		l.segments = slices.Clone(l.segments)
 		next.layouts = append(next.layouts, l)
