@@ -32,10 +32,10 @@ func atEachVersion(t *testing.T, test func(*testing.T, *rig)) {
 // seal places a bundle of real shards, and returns its generation.
 func (r *rig) seal() storage.Generation {
 	data := []byte(strings.Repeat(rand.Text(), 100))
-	return r.sealBytes(bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}, data)
+	return r.sealOn(r.picture.Load().roster, bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}, data)
 }
 
-func (r *rig) sealBytes(ref bundle.Ref, data []byte) (g storage.Generation) {
+func (r *rig) sealOn(roster *remote.Roster, ref bundle.Ref, data []byte) (g storage.Generation) {
 	g.Ref = ref
 	g.Ref.Gen = must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{Hash: g.Ref.Hash})).Gen
 	rand.Read(g.Key[:])
@@ -43,7 +43,7 @@ func (r *rig) sealBytes(ref bundle.Ref, data []byte) (g storage.Generation) {
 	for i := range storage.Shards {
 		indexes = append(indexes, i)
 	}
-	hosts := shardio.NewWithRoster(r.Cluster.RPC, func() *remote.Roster { return r.picture.Load().roster })
+	hosts := shardio.NewWithRoster(r.Cluster.RPC, func() *remote.Roster { return roster })
 	placed := must.Get(hosts.Place(r.ctx, g, g.Ref.Gen, data, indexes))
 	must.Get(remote.Do(r.ctx, r.Cluster, storage.RecordUpload{Ref: g.Ref, Key: g.Key, Receipts: placed.Receipts}))
 	r.control.View(func(v *catalog.View) { g, _ = storage.GenerationByID(v, g.Ref.Gen) })

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
@@ -25,7 +26,9 @@ func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
 			frame := []byte(rand.Text())
 			table := bundle.Table(nil).Append(xet.ChunkHash(frame), frame, frame)
 			stored := append(frame, table...)
-			g := r.sealBytes(table.Ref(0, xet.ChunkHash(frame)), stored)
+			// A spare host could take a hedged send, and would then hold one shard more than the case says.
+			thirty := remote.NewRoster(r.picture.Load().roster.WithRole(storage.Host)[:storage.Shards], 0)
+			g := r.sealOn(thirty, table.Ref(0, xet.ChunkHash(frame)), stored)
 			r.displace(g, c.displaced)
 			for i, at := range shardio.Locations(g)[:c.gone+c.wrong] {
 				if must.Do(r.disks[at.Node].Delete(piece.NameAt(at))); i >= c.gone {
