@@ -19,16 +19,23 @@ func init() {
 
 // revision is embedded by commands that name a repository at some revision.
 type revision struct {
-	Repo     string         `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
-	Revision string         `default:"main" help:"A branch, tag or commit id."`
+	Repo     string `arg:"" help:"Such as admin/model, or datasets/admin/corpus."`
+	Revision string `default:"main" help:"A branch, tag or commit id."`
+	repoType
+}
+
+func (r revision) repo() (repos.RepoType, string) { return r.split(r.Repo) }
+
+// repoType is embedded by commands that name a repository.
+type repoType struct {
 	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
 }
 
-func (r revision) repo() (repos.RepoType, string) {
-	if name, ok := strings.CutPrefix(r.Repo, "datasets/"); ok {
-		return repos.Dataset, name
+func (r repoType) split(path string) (repos.RepoType, string) {
+	if kind, name := repos.SplitPath(path); kind == repos.Dataset {
+		return kind, name
 	}
-	return r.RepoType, r.Repo
+	return r.RepoType, path
 }
 
 type inspectCmd struct {
@@ -58,7 +65,7 @@ func (c *inspectCmd) Run(ctx context.Context) error {
 type gcCmd struct{ report }
 
 func (*gcCmd) Help() string {
-	return "A pass retires what nothing refers to, and deletes what an earlier pass retired at least --gc-grace ago. It is safe beside uploads."
+	return "A pass retires what nothing refers to, and deletes or compacts what an earlier pass retired at least --gc-grace ago. It is safe beside uploads."
 }
 
 func (c *gcCmd) Run(ctx context.Context) error {
@@ -66,10 +73,19 @@ func (c *gcCmd) Run(ctx context.Context) error {
 	r, err := admin.GCRoute.Call(ctx, c.Client, struct{}{})
 	stop()
 	return c.print(r, err, func(t *table) {
+		if r.ExpiredFiles > 0 {
+			t.row("Purged", fmt.Sprintf("%s (%s) that retention rules do not keep", count(r.ExpiredFiles, "file"), size(r.ExpiredBytes)))
+		}
 		t.row("Deleted", fmt.Sprintf("%s and %s (%s), and %s", count(r.DeletedFiles, "file"),
 			count(r.DeletedBundles, "bundle"), size(r.DeletedBytes), count(r.StrayPieces, "stray piece")))
 		t.row("Retired", fmt.Sprintf("%s and %s, which a pass deletes after the grace",
 			count(r.RetiredFiles, "file"), count(r.RetiredBundles, "bundle")))
+		if r.CompactedBundles > 0 {
+			t.row("Compacted", fmt.Sprintf("%s, by %s", count(r.CompactedBundles, "bundle"), size(r.CompactedBytes)))
+		}
+		if r.CompactionsLeft > 0 {
+			t.row("Still due", count(r.CompactionsLeft, "compaction")+", which will run in the background or in the next pass")
+		}
 		if r.BytesForBackups > 0 {
 			t.row("Kept", size(r.BytesForBackups)+" of deleted or replaced bundles, until the backups that need them expire")
 		}

@@ -23,14 +23,14 @@ func init() {
 }
 
 type importCmd struct {
-	Source   string         `arg:"" help:"Such as lab/model, datasets/lab/corpus, or lab for all its models and datasets."`
-	From     *url.URL       `required:"" placeholder:"URL" help:"The other hub. Its token, if it needs one, is read from GRANARY_SOURCE_TOKEN."`
-	To       string         `placeholder:"OWNER[/NAME]" help:"The name here (default: the same). The owner must exist."`
-	RepoType repos.RepoType `default:"model" enum:"model,dataset" help:"model or dataset."`
-	Revision []string       `placeholder:"REV" sep:"none" help:"A branch, tag or commit id to bring besides main. May be repeated."`
-	Tags     bool           `default:"true" negatable:"" help:"Bring every tag."`
-	Parallel int64          `default:"8" help:"How many transfers to run at once. Each holds about 64 MiB."`
-	JSON     bool           `help:"Print a list in JSON."`
+	Source string   `arg:"" help:"Such as lab/model, datasets/lab/corpus, or lab for all its models and datasets."`
+	From   *url.URL `required:"" placeholder:"URL" help:"The other hub. Its token, if it needs one, is read from GRANARY_SOURCE_TOKEN."`
+	To     string   `placeholder:"OWNER[/NAME]" help:"The name here (default: the same). The owner must exist."`
+	repoType
+	Revision []string `placeholder:"REV" sep:"none" help:"A branch, tag or commit id to bring besides main. May be repeated."`
+	Tags     bool     `default:"true" negatable:"" help:"Bring every tag."`
+	Parallel int64    `default:"8" help:"How many transfers to run at once. Each holds about 64 MiB."`
+	JSON     bool     `help:"Print a list in JSON."`
 }
 
 func (*importCmd) Help() string {
@@ -74,7 +74,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 }
 
 func (c *importCmd) jobs(ctx context.Context) (jobs []*importer.Job, _ error) {
-	kind, source := revision{Repo: c.Source, RepoType: c.RepoType}.repo()
+	kind, source := c.split(c.Source)
 	owner, name, single := strings.Cut(source, "/")
 	newOwner, newName, renamed := strings.Cut(cmp.Or(strings.TrimPrefix(c.To, "datasets/"), owner), "/")
 	switch {

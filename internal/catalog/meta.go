@@ -14,6 +14,9 @@ type Meta struct {
 	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
 	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
 
+	LastAct  uint64 `cbor:",omitzero" since:"2"` // the number of the newest audit entry
+	Controls uint64 `cbor:",omitzero" since:"2"` // a digest of the control nodes that the trail last named
+
 	DedupEpoch     uint64 `cbor:"Epoch"`     // counts the times that all clients had to forget the bundles they know; it is part of casUrl
 	CleanupPass    uint64 `cbor:"Pass"`      // counts the cleanup passes that have begun
 	DedupEpochPass uint64 `cbor:"EpochPass"` // the last cleanup pass that raised DedupEpoch
@@ -25,8 +28,11 @@ type Meta struct {
 	Staged       int64 // bundles that have staged copies
 	StagedBytes  int64 // their size, counting each once
 	Placed       int64 // bundles that have had all 30 shards
-	UniqueBytes  int64 // bundles' size as uploaded
+	UniqueBytes  int64 // bundles' size as uploaded, or as compacted
 	LogicalBytes int64 // size of the committed files, counting each once in each repository
+
+	// DeadBytes is the part of UniqueBytes that no file wanted after the last cleanup pass.
+	DeadBytes int64 `cbor:",omitzero" since:"2"`
 }
 
 var metas = NewTable[Meta](0x10)

@@ -175,5 +175,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx, g.cfg.Cluster) })
+	group.Go(func() error { return g.cache.FollowCleanup(ctx, g.cfg.Cluster) })
 	return group.Wait()
 }

@@ -50,8 +50,12 @@ var plantedBugs = []struct {
 		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
 		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
+	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, orGone: true, edits: []edit{
+		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
+	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
+		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{

@@ -26,6 +26,8 @@ const (
 	releaserStream
 	guestStream
 	fleetStream
+	prunerStream
+	undoStream
 )
 
 type run struct {
@@ -39,6 +41,8 @@ type run struct {
 
 	cold   atomic.Bool // while set, caches are dropped, so that most reads go to stagers and hosts
 	backup backup
+
+	compacted atomic.Int64 // bundles
 
 	mu     sync.Mutex
 	result Result
@@ -78,6 +82,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
 	r.result.Pulls = r.fleet.summary()
+	r.result.Compacted = r.compacted.Load()
 	return r.result, err
 }
 
@@ -140,10 +145,20 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 	if r.plan.has("guests") {
 		background.Go(func() { w.newUser(guestStream).hostGuests(ctx) })
 	}
+	if r.plan.has("undos") {
+		background.Go(func() { w.newUser(undoStream).undoMistakes(ctx) })
+	}
 	for i := range uint64(releasers) {
 		if r.plan.has("releases") {
 			background.Go(func() {
 				(&releaser{user: w.newUser(releaserStream + i), repo: w.releasesRepo(), name: fmt.Sprint(i, "-")}).run(ctx)
+			})
+		}
+	}
+	for i := range pruners {
+		if r.plan.has("pruning") {
+			background.Go(func() {
+				(&pruner{user: w.newUser(prunerStream + uint64(i)), catalog: r.watcher.catalog, name: i}).run(ctx)
 			})
 		}
 	}
@@ -193,8 +208,9 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		}
 	})
 	every(time.Second, func() {
-		if _, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
+		if did, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
+			r.compacted.Add(int64(did.CompactedBundles))
 		}
 	})
 }
@@ -239,11 +255,15 @@ func (r *run) storm(ctx context.Context, i int) error {
 	}
 	r.cold.Store(i%2 == 0)
 	defer r.cold.Store(false)
+	compacted := r.compacted.Load()
 	if err := storm(drawn, mishaps); err != nil {
 		return err
 	}
+	r.logf("%d bundles were compacted during the storm", r.compacted.Load()-compacted)
 	r.result.Space = max(r.result.Space, r.nemesis.disks.space())
 	r.check()
-	r.recover(ctx)
+	if r.recover(ctx); r.plan.has("pruning") && !r.plan.Restore { // a run with a restore is over before its grace is
+		r.awaitCompaction(ctx, compacted)
+	}
 	return nil
 }

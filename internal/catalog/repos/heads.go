@@ -5,6 +5,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/format/gitobj"
 )
 
 // A purge must not take a file from a tag, and a tag must not name a purged file.
@@ -24,6 +25,19 @@ const StaleCheck catalog.Code = "StaleCheck"
 
 var errStaleCheck = catalog.Refuse(StaleCheck, "the repository changed while its files were being checked: try again")
 
+// noteRefsChanged leaves it to the caller to store the repository's row.
+func noteRefsChanged(tx *catalog.Tx, repo *Repo) {
+	if tx.Version() >= catalog.V2 {
+		repo.RefsChanged = tx.Meta().LastCommand
+	}
+}
+
+// refsChangedSince reports whether a ref may have gained a file since the command checked, other than by committing it,
+// or may have become protected.
+func refsChangedSince(tx *catalog.Tx, repo Repo, checked uint64) bool {
+	return repo.RefsChanged > checked || checked >= tx.Meta().LastCommand || protectionsOf(tx.View, repo).setSince(checked)
+}
+
 // Limits of one answer.
 const (
 	maxHeads     = 1000
@@ -42,6 +56,8 @@ type Head struct {
 	Ref  string
 	Root PageID
 	Base PageID // of a pull request, the tree that it started from
+	// Protected is the head of a protected branch, whose whole history keeps its files.
+	Protected gitobj.Oid
 }
 
 // ListHeads lists the branches, tags and open pull requests by name, from the given one on.
@@ -60,6 +76,8 @@ type Heads struct {
 // Run implements Query.
 func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 	out, n, text := Heads{LastCommand: v.Meta().LastCommand}, 0, 0
+	repo, _ := ByID(v, q.Repo)
+	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(q.Repo), refKey(q.Repo, q.From)) {
 		if n++; n > maxHeads || text > maxHeadText {
 			out.Next = ref.Name
@@ -75,7 +93,11 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 		}
 		head, _ := commitByID(v, q.Repo, ref.Commit)
 		text += len(ref.Message) + len(head.Summary) + len(head.Description) + len(base.Summary) + len(base.Description)
-		out.Heads = append(out.Heads, Head{ref.Name, head.Root, base.Root})
+		h := Head{Ref: ref.Name, Root: head.Root, Base: base.Root}
+		if strings.HasPrefix(ref.Name, BranchPrefix) && protected.covers(ref.Name) {
+			h.Protected = head.ID
+		}
+		out.Heads = append(out.Heads, h)
 	}
 	return out, nil
 }

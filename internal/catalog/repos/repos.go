@@ -11,6 +11,8 @@ package repos
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -46,7 +48,8 @@ type Repo struct {
 	Commits           uint64 // the last Commit.Seq
 	Refs, Discussions int
 	Purges            int // how often files were purged from under its commits
-	// RefsChanged is the last command that made a branch or a tag, or moved a branch without a commit.
+	// RefsChanged is the last command that made a branch or a tag, moved a branch without a commit,
+	// reopened a pull request, or opened one on an earlier commit.
 	RefsChanged uint64 `cbor:"RefsStep,omitzero" since:"2"`
 }
 
@@ -56,6 +59,14 @@ func (r Repo) Path() string {
 		return "/datasets/" + r.Name
 	}
 	return "/" + r.Name
+}
+
+// SplitPath reads a repository's name as people write it, such as admin/model or datasets/admin/corpus.
+func SplitPath(path string) (RepoType, string) {
+	if name, ok := strings.CutPrefix(path, "datasets/"); ok {
+		return Dataset, name
+	}
+	return Model, path
 }
 
 // APIPath starts the URLs of the repository's API.
@@ -110,7 +121,10 @@ func nameRepo(v *catalog.View, user catalog.UserID, repo *Repo, full string) err
 	return nil
 }
 
-func putRepo(tx *catalog.Tx, repo Repo) { repoRows.Put(tx, catalog.IDKey(repo.ID), repo) }
+func putRepo(tx *catalog.Tx, repo Repo) {
+	account(tx, repo.ID, repo)
+	repoRows.Put(tx, catalog.IDKey(repo.ID), repo)
+}
 
 // publish stores the repository, and makes its name lead to it.
 func publish(tx *catalog.Tx, repo Repo) {
@@ -165,14 +179,15 @@ func (DeleteRepo) ChangesRepoNames() {}
 // Apply implements Command.
 func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Admin)
-	if err != nil {
+	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return none, err
 	}
 	for _, name := range append(repo.Former, repo.Name) {
 		forgetName(tx, repo, name)
 	}
+	account(tx, c.Repo, Repo{})
 	repoRows.Delete(tx, catalog.IDKey(c.Repo))
-	deadRepos.Put(tx, catalog.IDKey(c.Repo), struct{}{})
+	bury(tx, c.User, repo)
 	return none, nil
 }
 
@@ -189,7 +204,7 @@ func (MoveRepo) ChangesRepoNames() {}
 // Apply implements Command.
 func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	repo, err := openRepo(tx.View, c.User, c.Repo, accounts.Admin)
-	if err != nil {
+	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return repo, err
 	}
 	former, owner := append(repo.Former, repo.Name), repo.Owner
@@ -197,7 +212,11 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 		return repo, err
 	}
 	if repo.Owner != owner {
+		if err := checkQuota(tx.View, repo.Owner, repo.Bytes); err != nil {
+			return repo, err
+		}
 		repo.Creator = c.User
+		noteRefsChanged(tx, &repo) // the new owner may protect other refs
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })
 	if len(repo.Former) > maxFormerNames {
@@ -244,6 +263,17 @@ func (q GetRepo) Run(v *catalog.View) (Repo, error) {
 
 // ByID finds a repository by its id.
 func ByID(v *catalog.View, id catalog.RepoID) (Repo, bool) { return repoRows.Get(v, catalog.IDKey(id)) }
+
+// All yields every repository, by id.
+func All(v *catalog.View) iter.Seq[Repo] {
+	return func(yield func(Repo) bool) {
+		for _, repo := range repoRows.Scan(v, nil, nil) {
+			if !yield(repo) {
+				return
+			}
+		}
+	}
+}
 
 // MaxRepoPage is the most that ListRepos returns.
 const MaxRepoPage = 10_000

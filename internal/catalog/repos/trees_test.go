@@ -255,7 +255,7 @@ func (w *treeWorld) step() {
 	case n < 86:
 		if large := catalogtest.Ask(w.Rig, repos.ListLargeFiles{Repo: p.id}).Files; len(large) > 0 {
 			f := pickOne(w.rng, large)
-			if got := catalogtest.Do(w.Rig, repos.PurgeChecked{repos.Purge{w.Admin, p.id, []catalog.SHA256{f.SHA256}}, w.View().Meta().LastCommand}); got.Bytes != f.Size {
+			if got := catalogtest.Do(w.Rig, repos.PurgeChecked{repos.Purge{w.Admin, p.id, []catalog.SHA256{f.SHA256}}, w.View().Meta().LastCommand, 0}); got.Bytes != f.Size {
 				w.T.Fatalf("purging %d bytes freed %d", f.Size, got.Bytes)
 			}
 			p.purged[f.SHA256] = true
@@ -364,11 +364,16 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			}
 			w.repos = nil
 			w.settle()
+			sweep(w.Rig, 0) // nothing can be undone any more
+			w.settle()
 			const firstRepoTable = 0x48
 			it := must.Get(w.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{firstRepoTable}}))
 			defer it.Close()
 			const reassignments, changes = 0x78, 0x9a // their rows belong to no repository, and their number is bounded
 			for it.First(); it.Valid(); it.Next() {
+				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb {
+					continue // the audit trail outlives repositories
+				}
 				if it.Key()[0] != reassignments && it.Key()[0] != changes {
 					t.Fatalf("rows are left in table %#x", it.Key()[0])
 				}
