@@ -12,7 +12,8 @@ import (
 // permits is all the commands and queries that a stager's or gateway's key opens.
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
-	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetEpoch GetGenerations OpenAttempts RecordPieces FilterCondemned`),
+	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetEpoch GetGenerations
+		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
@@ -22,6 +23,7 @@ var permits = map[rpc.Role][]string{
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
+		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FirstRemoved FilterGone GetLastCleanup
 
 		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered`)),
 }
@@ -31,6 +33,7 @@ var (
 	forUsers = strings.Fields(`
 		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
+		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken RevokeToken ApproveDevice`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // which name no user whose rights the catalog would check
 )

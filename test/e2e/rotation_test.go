@@ -235,6 +235,9 @@ func TestRotationsSurviveCrashesAndKeepEveryBackup(t *testing.T) {
 	rotate(t, c, "retire", "--quiet=0")
 	granary(t, c, "key", "check", keyFlag(c))
 	granary(t, c, "fsck", "--deep")
+	if trail := granary(t, c, "audit", "--json"); strings.Count(trail, "hub.rotate-key") != 6 {
+		t.Errorf("the audit trail should have each of six steps once:\n%s", trail)
+	}
 
 	must(t, c.Wipe(c.Names("control")...))
 	seed := c.Nodes("host")[0]

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"strings"
 
 	"granary/internal/catalog"
 )
@@ -10,7 +11,7 @@ var lastRotation = catalog.NewTable[NoteRotation](0xc4).AddedIn(catalog.V2) // o
 
 func init() { catalog.RegisterCommand(catalog.V2, "NoteRotation", NoteRotation{}) }
 
-// NoteRotation records a step in the rotation of the cluster's key, once. No node acts on it.
+// NoteRotation tells the audit trail of a step in the rotation of the cluster's key, once. No node acts on it.
 type NoteRotation struct {
 	Step string
 	Keys []string // the public names of the keys that are accepted after it
@@ -22,4 +23,9 @@ func (c NoteRotation) Apply(tx *catalog.Tx) (struct{}, error) {
 		lastRotation.Put(tx, nil, c)
 	}
 	return struct{}{}, nil
+}
+
+// Audit implements catalog.Audited.
+func (c NoteRotation) Audit(tx *catalog.Tx, _ struct{}) {
+	tx.Record(catalog.Act{Action: "hub.rotate-key", Detail: c.Step + ": key files now accept " + strings.Join(c.Keys, " and ")})
 }
