@@ -115,10 +115,4 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 }
 
 // some lists the first few names.
-func some(names []string) string {
-	const most = 5
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
-}
+func some(names []string) string { return leaderapi.Few(names) }

@@ -65,21 +65,24 @@ func actorOf(command any) (_ catalog.UserID, named bool) {
 
 // withBearer calls f with the token's holder, or with nobody. Only a token that seems unknown costs a confirmation.
 func (n *Node) withBearer(ctx context.Context, token accounts.TokenHash, f func(*catalog.View, accounts.Bearer)) error {
-	for confirmed := false; ; confirmed = true {
-		done := false
-		if err := n.view(func(v *catalog.View) error {
-			bearer, unknown := accounts.Identify{Hash: token}.Run(v)
-			if done = unknown == nil || confirmed; done {
-				f(v, bearer)
-			}
-			return nil
-		}); done || err != nil {
-			return elsewhere(err)
+	var unknown error
+	err := n.view(func(v *catalog.View) error {
+		var bearer accounts.Bearer
+		if bearer, unknown = (accounts.Identify{Hash: token}).Run(v); unknown == nil {
+			f(v, bearer)
 		}
-		if err := n.Raft.Confirm(ctx); err != nil {
-			return elsewhere(err)
+		return nil
+	})
+	if err == nil && unknown != nil {
+		if err = n.Raft.Confirm(ctx); err == nil {
+			err = n.view(func(v *catalog.View) error {
+				bearer, _ := accounts.Identify{Hash: token}.Run(v)
+				f(v, bearer)
+				return nil
+			})
 		}
 	}
+	return elsewhere(err)
 }
 
 // checkOperators refuses a gateway that starts a cleanup or a check without an operator's token.

@@ -22,17 +22,17 @@ func (k Keys) Warnings() (all []string) {
 	}
 	switch {
 	case len(k.Shared) > 0 && len(k.OldHosts) > 0:
-		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", few(k.Shared), few(k.OldHosts)))
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", Few(k.Shared), Few(k.OldHosts)))
 	case len(k.Shared) > 0:
-		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", few(k.Shared)))
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", Few(k.Shared)))
 	case len(k.OldHosts) > 0:
-		all = append(all, fmt.Sprintf("Upgrade %s: stagers and gateways with keys of their own cannot use a host of the first release.", few(k.OldHosts)))
+		all = append(all, fmt.Sprintf("Upgrade %s: stagers and gateways with keys of their own cannot use a host of the first release.", Few(k.OldHosts)))
 	}
 	return all
 }
 
-// few lists the first of the names.
-func few(names []string) string {
+// Few lists the first of the names.
+func Few(names []string) string {
 	const most = 5
 	if len(names) > most {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
