@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
