@@ -170,7 +170,11 @@ func TestTheKeyIsRotatedUnderLoad(t *testing.T) {
 		var metrics bytes.Buffer
 		must(t, errOf(metrics.ReadFrom(resp.Body)))
 		resp.Body.Close()
-		if found := failed.FindAllString(metrics.String(), -1); found != nil || !strings.Contains(metrics.String(), "granary_gateway_request_seconds_count") {
+		// A pull that has ended hangs up on its last announce, which counts as a 503. The log has only those that a client got.
+		found := slices.DeleteFunc(failed.FindAllString(metrics.String(), -1), func(series string) bool { return strings.Contains(series, `/announce",status="503"`) })
+		log, err := os.ReadFile(s.path(name + ".log"))
+		must(t, err)
+		if found = append(found, regexp.MustCompile(`"request failed".*`).FindAllString(string(log), -1)...); len(found) > 0 || !strings.Contains(metrics.String(), "granary_gateway_request_seconds_count") {
 			t.Errorf("%s failed requests: %q", name, found)
 		}
 	}
