@@ -38,7 +38,7 @@ func Must(t testing.TB, err error) {
 	}
 }
 
-// Report fails the test if a log in dir shows a crash, and then, or if it has
+// Report fails the test if a log in dir shows a crash or replicas that differ, and then, or if it has
 // failed already, prints each log's last warnings.
 func Report(t testing.TB, dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
@@ -46,7 +46,7 @@ func Report(t testing.TB, dir string) {
 	for i, path := range paths {
 		b, _ := os.ReadFile(path)
 		logs[i] = "\n" + string(b)
-		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
+		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE", "control nodes hold different states"} {
 			if at := strings.Index(logs[i], sign); at >= 0 {
 				t.Errorf("%s: %.4000s", filepath.Base(path), logs[i][at:])
 			}

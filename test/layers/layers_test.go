@@ -1,4 +1,4 @@
-// Package layers holds the code to the table of packages in docs/architecture.md.
+// Package layers holds the code to the table of packages in docs/architecture.md, and the state machine to one order.
 package layers
 
 import (

@@ -102,10 +102,8 @@ func (in installation) expectSound() {
 	for _, name := range in.Names("control") {
 		log, err := os.ReadFile(in.Log(name))
 		must(in.t, err)
-		for _, sign := range []string{"hold different states", "a command failed"} {
-			if strings.Contains(string(log), sign) {
-				in.t.Errorf("the log of %s says %q", name, sign)
-			}
+		if strings.Contains(string(log), "a command failed") {
+			in.t.Errorf("the log of %s says that a command failed", name)
 		}
 	}
 	must(in.t, in.Sim("drop-caches"))

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"granary/internal/catalog"
@@ -147,9 +149,9 @@ type NodesBooted struct {
 
 // Apply implements Command.
 func (c NodesBooted) Apply(tx *catalog.Tx) (struct{}, error) {
-	for id, boot := range c.BootIDs {
-		if n := NodeByID(tx.View, id); n.ID != 0 && boot != 0 {
-			n.booted(boot, c.Disks[id])
+	for _, id := range slices.Sorted(maps.Keys(c.BootIDs)) {
+		if n := NodeByID(tx.View, id); n.ID != 0 && c.BootIDs[id] != 0 {
+			n.booted(c.BootIDs[id], c.Disks[id])
 			putNode(tx, n)
 		}
 	}
@@ -185,8 +187,8 @@ type NodesVerified struct {
 
 // Apply ignores a node that has restarted since.
 func (c NodesVerified) Apply(tx *catalog.Tx) (struct{}, error) {
-	for id, starts := range c.NodeStarts {
-		if n := NodeByID(tx.View, id); n.ID != 0 && n.Starts == starts {
+	for _, id := range slices.Sorted(maps.Keys(c.NodeStarts)) {
+		if n := NodeByID(tx.View, id); n.ID != 0 && n.Starts == c.NodeStarts[id] {
 			n.Verified = true
 			putNode(tx, n)
 		}
