@@ -122,6 +122,8 @@ func TestDisksThatWereAwayCountAgainWithoutRepair(t *testing.T) {
 	c := start(t)
 	cp, _ := placed(t, c)
 	hosts := c.Names("host")
+	// The stagers cannot reach the hosts, so no shard can be read or rebuilt.
+	must(t, c.Partition(c.Names("stager"), hosts, false))
 	must(t, c.Kill(hosts...))
 	for _, name := range hosts {
 		must(t, c.Snapshot(name))
@@ -132,8 +134,6 @@ func TestDisksThatWereAwayCountAgainWithoutRepair(t *testing.T) {
 		return s.Bundles.Lost > 0 && len(nodesIn(s, leaderapi.Up)) == len(s.Nodes)
 	})
 
-	// The stagers cannot reach the hosts, so no shard can be read or rebuilt.
-	must(t, c.Partition(c.Names("stager"), hosts, false))
 	for _, name := range hosts {
 		must(t, c.Rollback(name))
 	}
