@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,7 +79,8 @@ func (p proxied) outdate(name, outcome string) *outdatedClients {
 }
 
 // connect opens a connection that lasts as long as ctx. get sends a request on it, and never repeats it.
-func (p proxied) connect(ctx context.Context) (get func() error) {
+// It fails unless the answer has one of the statuses.
+func (p proxied) connect(ctx context.Context, statuses ...int) (get func() error) {
 	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", p.address, p.trust)
 	must(p, err)
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -91,7 +93,7 @@ func (p proxied) connect(ctx context.Context) (get func() error) {
 		if err != nil {
 			return err
 		}
-		if resp.Body.Close(); resp.StatusCode == http.StatusBadGateway {
+		if resp.Body.Close(); !slices.Contains(statuses, resp.StatusCode) {
 			return errors.New(resp.Status)
 		}
 		return nil
@@ -103,7 +105,7 @@ func (p proxied) occupy(n int) (release func()) {
 	ctx, release := context.WithCancel(p.Context())
 	for range n {
 		// A connection that has made a request may stay, unless the proxy is crowded.
-		must(p, p.connect(ctx)())
+		must(p, p.connect(ctx, http.StatusOK, http.StatusServiceUnavailable)())
 	}
 	return release
 }
@@ -137,7 +139,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	frozen := second.outdate("frozen", mustSucceed)
 	var used []func() error
 	for range 16 {
-		get := second.connect(t.Context())
+		get := second.connect(t.Context(), http.StatusOK)
 		must(t, get())
 		used = append(used, get)
 	}
