@@ -118,6 +118,9 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 		if len(r.Unreached) > 0 {
 			t.row("Not counted, as they did not answer: " + some(r.Unreached))
 		}
+		if r.BackupError != "" {
+			t.row("The backups are not fully checked and mended: " + r.BackupError)
+		}
 		for _, warning := range leaderapi.BackupWarnings(r.Backups) {
 			t.row(warning)
 		}

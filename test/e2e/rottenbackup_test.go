@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"granary/test/cluster"
@@ -35,4 +36,23 @@ func TestDeepCheckMendsARottingBackup(t *testing.T) {
 	must(t, c.Revive(c.Names("control")...))
 	await(t, c, cluster.Whole)
 	run("token", "create", "ann")
+}
+
+func TestDeepCheckWaitsForASlowHostsBackupPiecesOrSaysSo(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{Hosts: 32})
+	slow := c.Nodes("host")[0]
+	takeBackup(t, c)
+	if changed, err := c.Corrupt(slow.Name, 100, rand.New(rand.NewPCG(1, 1))); err != nil || changed == 0 {
+		t.Fatalf("damaged %d files: %v", changed, err)
+	}
+	must(t, c.RefuseWrites(slow.Name))
+	if out := granary(t, c, "fsck", "--deep"); !strings.Contains(out, "The backups are not fully checked and mended") {
+		t.Fatalf("fsck says:\n%s", out)
+	}
+	must(t, c.AllowWrites(slow.Name))
+	must(t, c.Sim("set", slow.Name, "--latency", "1500ms"))
+	granary(t, c, "fsck", "--deep")
+	must(t, c.Sim("reset", "host"))
+	restoreCatalog(t, c, slow)
 }

@@ -104,7 +104,8 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 }
 
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
-// It renews the Report as it goes, also if it fails. If deep, it reads every piece and takes a damaged one for lost.
+// It renews the Report as it goes, also if it fails. If deep, it waits for slow hosts, reads every piece,
+// and takes a damaged one for lost.
 func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 	w.mending.Lock()
 	defer w.mending.Unlock()
@@ -117,7 +118,11 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 	}
 	all, up := w.hosts()
 	s := newSurvey(w.store, w.cfg.Secret)
-	if answered := s.ask(ctx, onMost, up); answered < len(up) {
+	on := fanOut(onMost)
+	if deep {
+		on = onEach
+	}
+	if answered := s.ask(ctx, on, up); answered < len(up) {
 		failure = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
 	maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return state.Condemned(name.Gen &^ Reserved) })
@@ -158,7 +163,7 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 		}
 	}
 	up = slices.DeleteFunc(up, func(n storage.Node) bool { return !s.asked[n.Name] })
-	errs := onMost(ctx, up, func(ctx context.Context, host storage.Node) (err error) {
+	errs := on(ctx, up, func(ctx context.Context, host storage.Node) (err error) {
 		for id, index := range sealed {
 			if err == nil && !slices.ContainsFunc(s.holdings[indexName(id)], func(h holding) bool { return h.host.ID == host.ID }) {
 				err = w.putIndex(ctx, host, id, index)

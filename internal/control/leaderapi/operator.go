@@ -218,6 +218,8 @@ type FsckReport struct {
 	Unreached []string      `json:"unreached"`
 	// Backups lists the kept backups, oldest first.
 	Backups []BackupHealth `json:"backups,omitempty"`
+	// BackupError says why some of their pieces were not checked or not mended.
+	BackupError string `json:"backup_error,omitempty"`
 }
 
 // FileProblem is a file and its weakest bundle.

@@ -35,7 +35,8 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	if _, c.unreached, err = l.inventoryAll(ctx); err != nil {
 		return r, err
 	}
-	l.failed("mending the backups", l.Backups.Mend(ctx, req.Deep))
+	unmended := l.Backups.Mend(ctx, req.Deep)
+	l.failed("mending the backups", unmended)
 	counted, err := l.recount(ctx)
 	if err == nil {
 		err = l.rescueAll(ctx, counted.unreadable)
@@ -65,6 +66,9 @@ func (l *leader) fsck(ctx context.Context, req leaderapi.FsckRequest) (r leadera
 	}
 	p := l.picture.Load()
 	r = leaderapi.FsckReport{Bundles: p.bundles, BadPieces: l.badPieces.Load() - bad, Unreached: p.names(c.unreached), Problems: []leaderapi.FileProblem{}}
+	if unmended != nil {
+		r.BackupError = unmended.Error()
+	}
 	if err := l.read(func(v *catalog.View) { r.Backups = l.backupHealth(v, p) }); err != nil {
 		return r, err
 	}
