@@ -3,7 +3,9 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -58,8 +60,8 @@ func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 // Operations gives the type of each command and query, by its name on the wire.
 func Operations() map[string]reflect.Type {
 	types := map[string]reflect.Type{}
-	for name, op := range operations {
-		types[name] = op.args
+	for _, name := range slices.Sorted(maps.Keys(operations)) {
+		types[name] = operations[name].args
 	}
 	return types
 }
