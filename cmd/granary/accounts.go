@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"granary/internal/catalog/accounts"
@@ -9,14 +12,19 @@ import (
 )
 
 func init() {
-	addCommand(operating, "user", "Add and list users and service accounts.", &struct {
-		Add  userAdd  `cmd:"" help:"Add a user. Give them a token with 'token create'."`
-		List userList `cmd:"" help:"List users, service accounts and organisations."`
+	addCommand(operating, "user", "Manage users and service accounts.", &struct {
+		Add      userAdd      `cmd:"" help:"Add a user. Give them a token with 'token create'."`
+		Disable  userDisable  `cmd:"" help:"End a user's tokens and logins on every gateway at once, and let them have no more."`
+		Enable   userEnable   `cmd:"" help:"Let a disabled user have tokens again. Their old ones stay ended."`
+		HandOver userHandOver `cmd:"" help:"Move a disabled user's repositories to another user or an organisation."`
+		Operator userOperator `cmd:"" help:"Make a user an operator, or take that away."`
+		List     userList     `cmd:"" help:"List users, service accounts and organisations."`
 	}{})
 	addCommand(operating, "org", "Add organisations and manage their members.", &struct {
 		Add          orgAdd          `cmd:"" help:"Add an organisation, with you as its first admin."`
 		AddMember    orgAddMember    `cmd:"" help:"Add a member, or change their role."`
 		RemoveMember orgRemoveMember `cmd:"" help:"Remove a member."`
+		Default      orgDefault      `cmd:"" help:"Say whether new repositories are private or public when their creator does not."`
 		Members      orgMembers      `cmd:"" help:"List the members."`
 	}{})
 	addCommand(operating, "token", "Create, list and revoke access tokens.", &struct {
@@ -42,14 +50,66 @@ func (c *userAdd) Run(ctx context.Context) error {
 	return confirm(err, "Added %s. To give them a token: granary token create %[1]s", c.Name)
 }
 
+type namedUser struct {
+	admin.Client
+	Name string `arg:"" help:"The user or service account."`
+}
+
+type userDisable struct{ namedUser }
+
+func (c *userDisable) Run(ctx context.Context) error {
+	_, err := admin.SetDisabledRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name, On: true})
+	return confirm(err, "Disabled %s. To move their repositories: granary user hand-over %[1]s OWNER", c.Name)
+}
+
+type userEnable struct{ namedUser }
+
+func (c *userEnable) Run(ctx context.Context) error {
+	_, err := admin.SetDisabledRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name})
+	return confirm(err, "%s can sign in and be given tokens.", c.Name)
+}
+
+type userOperator struct {
+	namedUser
+	Remove bool `help:"Take it away. Only another operator can."`
+}
+
+func (c *userOperator) Run(ctx context.Context) error {
+	_, err := admin.SetOperatorRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name, On: !c.Remove})
+	if c.Remove {
+		return confirm(err, "%s is not an operator.", c.Name)
+	}
+	return confirm(err, "%s is an operator.", c.Name)
+}
+
+type userHandOver struct {
+	report
+	Name  string `arg:"" help:"The disabled user."`
+	Owner string `arg:"" help:"The new owner."`
+}
+
+func (c *userHandOver) Run(ctx context.Context) error {
+	moves, err := admin.HandOverRoute.Call(ctx, c.Client, admin.Transfer{From: c.Name, To: c.Owner})
+	err = c.print(moves, err, func(t *table) {
+		t.row("FROM", "TO")
+		for _, m := range moves {
+			t.row(m.From, cmp.Or(m.To, "not moved: "+m.Problem))
+		}
+	})
+	if err == nil && slices.ContainsFunc(moves, func(m admin.Transfer) bool { return m.Problem != "" }) {
+		return errors.New("some repositories have not moved: put that right, and run this again")
+	}
+	return err
+}
+
 type userList struct{ report }
 
 func (c *userList) Run(ctx context.Context) error {
 	accounts, err := admin.ListAccountsRoute.Call(ctx, c.Client, struct{}{})
 	return c.print(accounts, err, func(t *table) {
-		t.row("NAME", "KIND", "OPERATOR")
+		t.row("NAME", "KIND", "OPERATOR", "DISABLED", "PRIVATE BY DEFAULT")
 		for _, a := range accounts {
-			t.row(a.Name, a.Kind, yesNo(a.Operator))
+			t.row(a.Name, a.Kind, yesNo(a.Operator), yesNo(a.Disabled), yesNo(a.PrivateByDefault))
 		}
 	})
 }
@@ -62,6 +122,17 @@ type orgAdd struct {
 func (c *orgAdd) Run(ctx context.Context) error {
 	_, err := admin.AddAccountRoute.Call(ctx, c.Client, admin.Account{Name: c.Name, Kind: accounts.Organisation})
 	return confirm(err, "Added %s.", c.Name)
+}
+
+type orgDefault struct {
+	admin.Client
+	Org        string `arg:"" help:"The organisation."`
+	Visibility string `arg:"" enum:"private,public" help:"private or public."`
+}
+
+func (c *orgDefault) Run(ctx context.Context) error {
+	_, err := admin.SetPrivateRoute.Call(ctx, c.Client, admin.Switch{Name: c.Org, On: c.Visibility == "private"})
+	return confirm(err, "New repositories of %s are %s by default.", c.Org, c.Visibility)
 }
 
 type orgRemoveMember struct {

@@ -92,6 +92,9 @@ func AdminToken(ctx context.Context, c *remote.Client) (string, error) {
 		return token, err
 	}
 	admin, err := remote.Read(ctx, c, accounts.GetAccount{Name: Admin})
+	if err == nil && (admin.Disabled || !admin.Operator) {
+		_, err = remote.Do(ctx, c, accounts.RestoreAdmin{})
+	}
 	if err == nil {
 		_, err = remote.Do(ctx, c, accounts.CreateToken{By: admin.ID, User: Admin, Hash: accounts.HashToken(token), Name: "admin-token"})
 	}

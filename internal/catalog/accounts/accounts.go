@@ -31,6 +31,10 @@ type Account struct {
 	Kind     AccountKind
 	Operator bool // an operator runs the hub and manages accounts, but gains no access to private repositories
 	Created  time.Time
+	// Disabled means that the account has no tokens, and can be given none.
+	Disabled bool `cbor:",omitzero" since:"2"`
+	// PrivateByDefault makes new repositories under the account private, unless their creator says otherwise.
+	PrivateByDefault bool `cbor:",omitzero" since:"2"`
 }
 
 // Membership is a role in an organisation, seen from either side.
@@ -100,7 +104,7 @@ func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (A
 	if accountNames.Has(tx.View, catalog.Key(lower)) {
 		return Account{}, catalog.Refuse(catalog.Exists, "the name %q is taken", name)
 	}
-	a := Account{catalog.UserID(tx.NewID()), name, kind, operator, tx.Now}
+	a := Account{ID: catalog.UserID(tx.NewID()), Name: name, Kind: kind, Operator: operator, Created: tx.Now}
 	accountRows.Put(tx, catalog.IDKey(a.ID), a)
 	accountNames.Put(tx, catalog.Key(lower), a.ID)
 	return a, nil
@@ -166,8 +170,8 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	switch by := IdentityOf(tx.View, c.By); {
-	case !by.Operator && by.AccessIn(org.ID) != Admin:
+	switch {
+	case !IdentityOf(tx.View, c.By).manages(org.ID):
 		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change its members", org.Name)
 	case org.Kind != Organisation:
 		return none, catalog.Refuse(catalog.Invalid, "%s is not an organisation", org.Name)

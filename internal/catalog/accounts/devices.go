@@ -119,6 +119,16 @@ func makeRoomAmongAllApprovals(tx *catalog.Tx) error {
 	return nil
 }
 
+// denyApprovals refuses the devices that have not yet collected the user's approval.
+func denyApprovals(tx *catalog.Tx, user catalog.UserID) {
+	for k := range userApprovals.Scan(tx.View, catalog.IDKey(user), nil) {
+		if a, _ := approvals.Get(tx.View, k[8:]); a.User == user {
+			a.Denied = true
+			approvals.Put(tx, k[8:], a)
+		}
+	}
+}
+
 // DeviceAnswered reports whether ClaimDevice has anything to claim. It may be cached by Versions.Names.
 type DeviceAnswered struct{ Code string }
 

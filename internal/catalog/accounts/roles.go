@@ -40,3 +40,6 @@ func (i Identity) AccessIn(owner catalog.UserID) Access {
 	}
 	return NoAccess
 }
+
+// manages reports whether the identity may change an account's members and settings.
+func (i Identity) manages(owner catalog.UserID) bool { return i.Operator || i.AccessIn(owner) == Admin }

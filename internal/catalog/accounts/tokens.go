@@ -65,14 +65,16 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	if len(t.Name) > maxTokenName {
 		return t, catalog.Refuse(catalog.Invalid, "a token's name can have at most %d bytes", maxTokenName)
 	}
+	if user := ByID(tx.View, t.User); user.Disabled {
+		return t, catalog.Refuse(catalog.Forbidden, "the account %s is disabled", user.Name)
+	}
 	if tokens.Has(tx.View, hash[:]) {
 		return t, catalog.Refuse(catalog.Exists, "that token exists")
 	}
 	live := 0
-	for k, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
+	for _, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
 		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) {
-			tokens.Delete(tx, h[:])
-			userTokens.Delete(tx, k)
+			dropToken(tx, h)
 		} else if live++; live == maxTokens {
 			return t, catalog.Refuse(catalog.Invalid, "a user can have at most %d tokens: revoke some", maxTokens)
 		}
@@ -81,6 +83,14 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	tokens.Put(tx, hash[:], t)
 	userTokens.Put(tx, catalog.IDKey(t.User).U64(t.ID), hash)
 	return t, nil
+}
+
+// dropToken ends a token, if there is one with the hash.
+func dropToken(tx *catalog.Tx, hash TokenHash) {
+	if t, ok := tokens.Get(tx.View, hash[:]); ok {
+		tokens.Delete(tx, hash[:])
+		userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
+	}
 }
 
 // tokenOwner finds the named account, if the user `by` may manage its tokens.
@@ -135,13 +145,11 @@ func (c RevokeToken) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	k := catalog.IDKey(owner.ID).U64(c.ID)
-	hash, ok := userTokens.Get(tx.View, k)
+	hash, ok := userTokens.Get(tx.View, catalog.IDKey(owner.ID).U64(c.ID))
 	if !ok {
 		return none, catalog.Refuse(catalog.NotFound, "%s has no token with id %d", owner.Name, c.ID)
 	}
-	userTokens.Delete(tx, k)
-	tokens.Delete(tx, hash[:])
+	dropToken(tx, hash)
 	return none, nil
 }
 
@@ -196,10 +204,7 @@ type RevokeSecrets struct{ Hashes []TokenHash }
 // Apply implements Command.
 func (c RevokeSecrets) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, hash := range c.Hashes {
-		if t, ok := tokens.Get(tx.View, hash[:]); ok {
-			tokens.Delete(tx, hash[:])
-			userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
-		}
+		dropToken(tx, hash)
 	}
 	return struct{}{}, nil
 }

@@ -207,15 +207,20 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return repo, err
 	}
+	return move(tx, c.User, repo, c.To)
+}
+
+// move gives the repository a name that the user may take.
+func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, error) {
 	former, owner := append(repo.Former, repo.Name), repo.Owner
-	if err := nameRepo(tx.View, c.User, &repo, c.To); err != nil {
+	if err := nameRepo(tx.View, user, &repo, to); err != nil {
 		return repo, err
 	}
 	if repo.Owner != owner {
 		if err := checkQuota(tx.View, repo.Owner, repo.Bytes); err != nil {
 			return repo, err
 		}
-		repo.Creator = c.User
+		repo.Creator = user
 		noteRefsChanged(tx, &repo) // the new owner may protect other refs
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })

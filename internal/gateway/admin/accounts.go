@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -14,6 +17,10 @@ import (
 const (
 	AddAccountRoute   Route[Account, Account]     = "accounts/add"
 	ListAccountsRoute Route[struct{}, []Account]  = "accounts/list"
+	SetDisabledRoute  Route[Switch, struct{}]     = "accounts/disabled"
+	SetOperatorRoute  Route[Switch, struct{}]     = "accounts/operator"
+	SetPrivateRoute   Route[Switch, struct{}]     = "accounts/private-by-default"
+	HandOverRoute     Route[Transfer, []Transfer] = "accounts/hand-over"
 	SetMemberRoute    Route[Membership, struct{}] = "members/set"
 	ListMembersRoute  Route[string, []Membership] = "members/list"
 	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
@@ -26,6 +33,23 @@ type Account struct {
 	Name     string               `json:"name"`
 	Kind     accounts.AccountKind `json:"kind"`
 	Operator bool                 `json:"operator"`
+
+	// These two are only listed.
+	Disabled         bool `json:"disabled"`
+	PrivateByDefault bool `json:"private_by_default"`
+}
+
+// Switch turns one of an account's settings on or off.
+type Switch struct {
+	Name string `json:"name"`
+	On   bool   `json:"on"`
+}
+
+// Transfer names two accounts in a request, and a repository before and after in a reply.
+type Transfer struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Problem string `json:"problem,omitempty"` // why the repository has not moved
 }
 
 // Membership is a user's role in an organisation: read, write, admin or none.
@@ -66,6 +90,16 @@ func (s *Server) registerAccounts() {
 		return in, err
 	})
 	ListAccountsRoute.handle(s, observer, s.listAccounts)
+	SetDisabledRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetDisabled{By: c.ID, User: in.Name, Disabled: in.On})
+	})
+	SetOperatorRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetOperator{By: c.ID, User: in.Name, Operator: in.On})
+	})
+	SetPrivateRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetPrivateByDefault{By: c.ID, Owner: in.Name, Private: in.On})
+	})
+	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
 		role, ok := roles[in.Role]
 		if !ok {
@@ -93,11 +127,51 @@ func (s *Server) registerAccounts() {
 	})
 }
 
+// change runs a command whose result the reply leaves out.
+func change[R any](s *Server, r *http.Request, cmd catalog.Command[R]) (struct{}, error) {
+	_, err := remote.Do(r.Context(), s.cluster, cmd)
+	return struct{}{}, err
+}
+
+// handOver moves the repositories one by one, and goes on past those that the catalog refuses.
+func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfer, error) {
+	l := api.Lookup{Request: r, Cluster: s.cluster}
+	from, errFrom := api.Fresh(l, accounts.GetAccount{Name: in.From})
+	to, errTo := api.Fresh(l, accounts.GetAccount{Name: in.To})
+	if err := cmp.Or(errFrom, errTo, repos.CheckHandOver(from.Account, to.Account)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	var owned []*repos.Repo
+	err := api.EachRepo(ctx, s.cluster, func(repo *repos.Repo) {
+		if repo.Owner == from.ID {
+			owned = append(owned, repo)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	out := make([]Transfer, len(owned))
+	for i, repo := range owned {
+		out[i].From = repo.Path()[1:]
+		switch moved, err := api.Do(l, repos.HandOver{By: c.ID, Repo: repo.ID, From: from.ID, To: to.ID}); {
+		case err == nil:
+			out[i].To = moved.Path()[1:]
+		case catalog.CodeOf(err) != "":
+			out[i].Problem = err.Error()
+		default:
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
 func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []Account, _ error) {
 	for q := (accounts.ListAccounts{}); ; {
 		page, err := remote.Read(r.Context(), s.cluster, q)
 		for _, a := range page {
-			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator}), a.Name
+			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator, a.Disabled, a.PrivateByDefault}), a.Name
 		}
 		if len(page) < accounts.MaxAccountPage {
 			return out, err

@@ -20,7 +20,7 @@ func (c *call) duplicate(req duplicateRequest) error {
 	if req.ResourceGroupID != "" {
 		return notImplemented("resource groups")
 	}
-	private, err := req.private(c.repo.Private)
+	private, err := c.newPrivate(req.visibility, req.Repository, c.repo.Private)
 	if err != nil {
 		return err
 	}

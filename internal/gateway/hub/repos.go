@@ -45,6 +45,21 @@ func (v visibility) private(otherwise bool) (bool, error) {
 	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
 }
 
+// newPrivate is private for a repository that is to have the given name. Older clients send `private: false`
+// when their user has said nothing, so only the field visibility overrides an owner's default.
+func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, error) {
+	private, err := v.private(otherwise)
+	if private || err != nil || v.Visibility != "" {
+		return private, err
+	}
+	ownerName, _, _ := strings.Cut(name, "/")
+	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: ownerName})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		return true, nil // the command refuses, unless the owner has just been added
+	}
+	return owner.PrivateByDefault, err
+}
+
 type repoRequest struct {
 	Name, Organization, Type string
 	ResourceGroupID, Region  string
@@ -90,7 +105,7 @@ func (c *call) createRepo() error {
 	case req.Template != "":
 		return notImplemented("templates: duplicate a repository instead")
 	}
-	private, err := req.private(false)
+	private, err := c.newPrivate(req.visibility, name, false)
 	if err != nil {
 		return err
 	}
