@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog/accounts"
@@ -175,12 +176,17 @@ type tokenCreate struct {
 	admin.Client
 	User     string        `arg:"" name:"name" help:"The user or service account that the token stands for."`
 	ReadOnly bool          `help:"The token can change nothing."`
+	Scope    []string      `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME. Repeat it for more."`
 	Expires  time.Duration `placeholder:"TIME" help:"How long the token lasts, such as 720h (default: for ever)."`
 	Label    string        `default:"cli" help:"What the token is for."`
 }
 
 func (c *tokenCreate) Run(ctx context.Context) error {
-	t, err := admin.CreateTokenRoute.Call(ctx, c.Client, admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Lifetime: c.Expires})
+	route := admin.CreateTokenRoute
+	if len(c.Scope) > 0 {
+		route = admin.CreateScopedTokenRoute
+	}
+	t, err := route.Call(ctx, c.Client, admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Lifetime: c.Expires, Scope: c.Scope})
 	return confirm(err, "%s", t.Secret)
 }
 
@@ -192,9 +198,9 @@ type tokenList struct {
 func (c *tokenList) Run(ctx context.Context) error {
 	tokens, err := admin.ListTokensRoute.Call(ctx, c.Client, c.User)
 	return c.print(tokens, err, func(t *table) {
-		t.row("ID", "LABEL", "READ-ONLY", "CREATED", "EXPIRES")
+		t.row("ID", "LABEL", "READ-ONLY", "CREATED", "EXPIRES", "SCOPE")
 		for _, token := range tokens {
-			t.row(token.ID, token.Name, yesNo(token.ReadOnly), when(token.Created), when(token.Expires))
+			t.row(token.ID, token.Name, yesNo(token.ReadOnly), when(token.Created), when(token.Expires), cmp.Or(strings.Join(token.Scope, " "), "everything"))
 		}
 	})
 }

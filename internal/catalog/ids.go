@@ -6,7 +6,32 @@ import "encoding/hex"
 type NodeID uint32
 
 // UserID names an account for ever. Zero is a caller with no token.
+//
+// A scoped token acts under an id of its own, which stands for its user with less access. So whatever
+// is judged, cached or remembered by the caller's id keeps within the scope, and need not know of scopes.
 type UserID uint64
+
+// A scoped id is the top bit, the low bits of the user's id, and then serialBits of a serial number.
+const (
+	scopedBit  = 1 << 63
+	serialBits = 40
+)
+
+// WithScope makes an id for one of the user's scoped tokens. The caller checks that it is unused.
+func (u UserID) WithScope(serial uint64) UserID {
+	return scopedBit | u<<serialBits | UserID(serial%(1<<serialBits))
+}
+
+// Scoped reports whether the id is that of a scoped token.
+func (u UserID) Scoped() bool { return u&scopedBit != 0 }
+
+// Share is the id under which the caller takes turns with others. All of a user's scoped tokens have one share between them.
+func (u UserID) Share() UserID {
+	if u.Scoped() {
+		return u >> serialBits << serialBits
+	}
+	return u
+}
 
 // RepoID names a repository for ever, whatever it is called.
 type RepoID uint64

@@ -86,6 +86,9 @@ func (tx *Tx) Record(a Act) {
 	if tx.Version() < V2 {
 		return
 	}
+	if a.User.Scoped() {
+		a.User = tx.bearer.User
+	}
 	tx.meta.LastAct++
 	a.Number, a.Time, a.Token, a.User = tx.meta.LastAct, tx.Now, tx.bearer.Token, cmp.Or(a.User, tx.bearer.User)
 	a.Detail = strings.ToValidUTF8(a.Detail[:min(len(a.Detail), maxDetail)], "\uFFFD")

@@ -87,9 +87,9 @@ func ByName(v *catalog.View, name string) (Account, error) {
 	return ByID(v, id), nil
 }
 
-// ByID returns the zero Account if there is none with that id.
+// ByID returns the zero Account if there is none with that id. For a scoped id it returns the holder's.
 func ByID(v *catalog.View, id catalog.UserID) Account {
-	a, _ := accountRows.Get(v, catalog.IDKey(id))
+	a, _ := accountRows.Get(v, catalog.IDKey(Holder(v, id)))
 	return a
 }
 

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type Token struct {
 	ReadOnly bool
 	Created  time.Time
 	Expires  time.Time `cbor:",omitzero"` // zero for never
+	// ScopedID is the id under which the token acts, if it has a scope.
+	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
 }
 
 // ExpiredAt reports whether the token has run out by then.
@@ -90,6 +93,9 @@ func dropToken(tx *catalog.Tx, hash TokenHash) {
 	if t, ok := tokens.Get(tx.View, hash[:]); ok {
 		tokens.Delete(tx, hash[:])
 		userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
+		if t.ScopedID != 0 {
+			scopedIDs.Put(tx, catalog.IDKey(t.ScopedID), scopedID{User: t.User})
+		}
 	}
 }
 
@@ -99,6 +105,8 @@ func tokenOwner(v *catalog.View, by catalog.UserID, name string) (Account, error
 	caller := IdentityOf(v, by)
 	a, err := ByName(v, name)
 	switch {
+	case by.Scoped():
+		return a, catalog.Refuse(catalog.Forbidden, "a scoped token cannot make, list or revoke tokens")
 	case !caller.Operator && (err != nil || a.ID != by || a.Kind != Person):
 		return a, catalog.Refuse(catalog.Forbidden, "only an operator may manage the tokens of %.100s", name)
 	case a.Kind == Organisation:
@@ -118,7 +126,10 @@ type CreateToken struct {
 }
 
 // Apply implements Command.
-func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) {
+func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) { return c.WithScope(tx, nil) }
+
+// WithScope is Apply for a token whose scope is found by scopeFor, unless that is nil.
+func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID) (Scope, error)) (Token, error) {
 	owner, err := tokenOwner(tx.View, c.By, c.User)
 	if err != nil {
 		return Token{}, err
@@ -128,6 +139,13 @@ func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) {
 		return t, catalog.Refuse(catalog.Invalid, "a token's lifetime cannot be negative")
 	} else if c.Lifetime > 0 {
 		t.Expires = tx.Now.Add(c.Lifetime)
+	}
+	if scopeFor != nil {
+		scope, err := scopeFor(owner.ID)
+		if err != nil {
+			return t, err
+		}
+		t.ScopedID = addScopedID(tx, owner.ID, scope)
 	}
 	return addToken(tx, c.Hash, t)
 }
@@ -195,7 +213,7 @@ func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	if !ok {
 		return Bearer{}, catalog.Refuse(catalog.NotFound, "unknown token")
 	}
-	return Bearer{IdentityOf(v, t.User), t}, nil
+	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t}, nil
 }
 
 // RevokeSecrets ends tokens on behalf of anyone who holds them, such as the finder of a leak.

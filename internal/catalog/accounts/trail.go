@@ -60,6 +60,9 @@ func auditTokens(tx *catalog.Tx, by catalog.UserID, how string) {
 		if t.ReadOnly {
 			detail += ", read-only"
 		}
+		if t.ScopedID != 0 {
+			detail += ", scoped"
+		}
 		if !t.Expires.IsZero() {
 			detail += ", until " + t.Expires.UTC().Format(time.RFC3339)
 		}

@@ -6,13 +6,14 @@ import (
 )
 
 // AccessOf is the role in one repository. A writer administers the repositories
-// they created. Whether a caller needs a token at all is the gateway's to check.
+// they created, and a scoped token has no role outside its scope, even in a public repository.
+// Whether a caller needs a token at all is the gateway's to check.
 func AccessOf(i accounts.Identity, repo Repo) accounts.Access {
-	role := i.AccessIn(repo.Owner)
+	role, inScope := i.AccessTo(repo.Owner, repo.ID)
 	switch {
-	case role == accounts.Write && repo.Creator == i.ID:
+	case role == accounts.Write && repo.Creator == i.HolderID():
 		return accounts.Admin
-	case !repo.Private:
+	case !repo.Private && inScope:
 		return max(role, accounts.Read)
 	}
 	return role

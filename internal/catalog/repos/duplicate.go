@@ -62,7 +62,7 @@ func (c BeginDuplicate) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 		return 0, err
 	}
 	repo := Repo{
-		ID: catalog.RepoID(tx.NewID()), Type: src.Type, Creator: c.User, Private: c.Private, Created: tx.Now, Modified: tx.Now,
+		ID: catalog.RepoID(tx.NewID()), Type: src.Type, Creator: accounts.Holder(tx.View, c.User), Private: c.Private, Created: tx.Now, Modified: tx.Now,
 		Head: src.Head, Card: src.Card, Commits: src.Commits, Purges: src.Purges,
 	}
 	if err := nameRepo(tx.View, c.User, &repo, c.Name); err != nil {
@@ -96,7 +96,7 @@ type Duplicated struct {
 // Apply implements Command.
 func (c ContinueDuplicate) Apply(tx *catalog.Tx) (out Duplicated, _ error) {
 	job, ok := repoCopies.Get(tx.View, catalog.IDKey(c.Repo))
-	if !ok || job.Repo.Creator != c.User {
+	if !ok || job.Repo.Creator != accounts.Holder(tx.View, c.User) {
 		return out, catalog.Refuse(catalog.NotFound, "the copy was abandoned")
 	}
 	src, err := openRepo(tx.View, c.User, job.Source, accounts.Read)
@@ -193,7 +193,7 @@ type AbandonDuplicate struct {
 
 // Apply implements Command.
 func (c AbandonDuplicate) Apply(tx *catalog.Tx) (struct{}, error) {
-	if job, ok := repoCopies.Get(tx.View, catalog.IDKey(c.Repo)); ok && job.Repo.Creator == c.User {
+	if job, ok := repoCopies.Get(tx.View, catalog.IDKey(c.Repo)); ok && job.Repo.Creator == accounts.Holder(tx.View, c.User) {
 		abandonCopy(tx, job)
 		tx.NamesChanged() // the leader looks for something to release whenever Versions.Names advances
 	}

@@ -101,9 +101,12 @@ func mayRead(v *catalog.View, reader accounts.Identity, a catalog.Act) bool {
 	if reader.Operator {
 		return true
 	}
+	if reader.ID.Scoped() && a.RepoName == "" {
+		return false // it is about an account
+	}
 	repo, exists := ByID(v, a.Repo)
 	if !exists {
-		repo = Repo{Owner: a.Owner, Creator: a.Creator}
+		repo = Repo{ID: a.Repo, Owner: a.Owner, Creator: a.Creator}
 	}
 	return AccessOf(reader, repo) == accounts.Admin
 }

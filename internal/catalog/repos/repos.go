@@ -153,7 +153,7 @@ type CreateRepo struct {
 
 // Apply implements Command.
 func (c CreateRepo) Apply(tx *catalog.Tx) (Repo, error) {
-	repo := Repo{ID: catalog.RepoID(tx.NewID()), Type: c.Type, Creator: c.User, Private: c.Private, Created: tx.Now, Refs: 1}
+	repo := Repo{ID: catalog.RepoID(tx.NewID()), Type: c.Type, Creator: accounts.Holder(tx.View, c.User), Private: c.Private, Created: tx.Now, Refs: 1}
 	if c.Type != Model && c.Type != Dataset {
 		return repo, catalog.Refuse(catalog.Invalid, "unknown repository type %.20q", c.Type)
 	}
@@ -220,7 +220,7 @@ func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, erro
 		if err := checkQuota(tx.View, repo.Owner, repo.Bytes); err != nil {
 			return repo, err
 		}
-		repo.Creator = user
+		repo.Creator = accounts.Holder(tx.View, user)
 		noteRefsChanged(tx, &repo) // the new owner may protect other refs
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })

@@ -188,7 +188,11 @@ func (u *undoer) undelete() (done bool, _ error) {
 	if !strings.EqualFold(ownerName(name), ownerName(u.repo.Name)) {
 		return false, catalog.Refuse(catalog.Invalid, "the new name must start with %s/. Move the repository afterwards", ownerName(u.repo.Name))
 	}
-	if err := nameRepo(tx.View, u.repo.Owner, &u.repo, name); catalog.CodeOf(err) == catalog.Exists {
+	namer := u.repo.Owner
+	if u.As != "" && u.User.Scoped() {
+		namer = u.User // a new name must be within its scope
+	}
+	if err := nameRepo(tx.View, namer, &u.repo, name); catalog.CodeOf(err) == catalog.Exists {
 		return false, catalog.Refuse(catalog.Exists, "%v: move it away first, or give another name with --as", err)
 	} else if err = cmp.Or(err, checkQuota(tx.View, u.repo.Owner, u.repo.Bytes)); err != nil {
 		return false, err

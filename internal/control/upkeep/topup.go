@@ -49,7 +49,7 @@ func (l *leader) topUp(ctx context.Context, req leaderapi.TopUp) (out leaderapi.
 	}
 	for gens, until := req.Gens, time.Now().Add(pollHold); ; gens = out.Pending {
 		began := time.Now()
-		if out, err = l.startTopUps(req.User, gens); err != nil || !req.Wait || len(out.Pending) == 0 || len(out.Stuck) > 0 || began.After(until) {
+		if out, err = l.startTopUps(req.User.Share(), gens); err != nil || !req.Wait || len(out.Pending) == 0 || len(out.Stuck) > 0 || began.After(until) {
 			return out, err
 		}
 		if err := clock.Sleep(ctx, max(tick/10, 4*time.Since(began))); err != nil {

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"net/http"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -24,8 +23,10 @@ const (
 	SetMemberRoute    Route[Membership, struct{}] = "members/set"
 	ListMembersRoute  Route[string, []Membership] = "members/list"
 	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
-	ListTokensRoute   Route[string, []Token]      = "tokens/list"
-	RevokeTokenRoute  Route[Token, struct{}]      = "tokens/revoke"
+	// A gateway that knows no scopes would ignore one, and so must not find this route.
+	CreateScopedTokenRoute Route[NewToken, Token] = "tokens/create-scoped"
+	ListTokensRoute        Route[string, []Token] = "tokens/list"
+	RevokeTokenRoute       Route[Token, struct{}] = "tokens/revoke"
 )
 
 // Account is a user, a service account or an organisation.
@@ -61,29 +62,6 @@ type Membership struct {
 
 var roles = map[string]accounts.Access{"none": accounts.NoAccess, "read": accounts.Read, "write": accounts.Write, "admin": accounts.Admin}
 
-// NewToken asks for a token.
-type NewToken struct {
-	User     string        `json:"user"`
-	Name     string        `json:"name"`
-	ReadOnly bool          `json:"read_only"`
-	Lifetime time.Duration `json:"lifetime_ns"` // zero for no end
-}
-
-// Token describes a token. Only the reply that creates it has the secret.
-type Token struct {
-	ID       uint64    `json:"id"`
-	User     string    `json:"user"`
-	Name     string    `json:"name"`
-	ReadOnly bool      `json:"read_only"`
-	Created  time.Time `json:"created"`
-	Expires  time.Time `json:"expires,omitzero"`
-	Secret   string    `json:"secret,omitempty"`
-}
-
-func describeToken(user string, t accounts.Token, secret string) Token {
-	return Token{t.ID, user, t.Name, t.ReadOnly, t.Created, t.Expires, secret}
-}
-
 func (s *Server) registerAccounts() {
 	AddAccountRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Account) (Account, error) {
 		_, err := remote.Do(r.Context(), s.cluster, accounts.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
@@ -108,20 +86,9 @@ func (s *Server) registerAccounts() {
 		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
 	ListMembersRoute.handle(s, anyone, s.listMembers)
-	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
-		secret := api.NewToken()
-		t, err := remote.Do(r.Context(), s.cluster, accounts.CreateToken{By: c.ID, User: in.User,
-			Hash: accounts.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
-		return describeToken(in.User, t, secret), err
-	})
-	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
-		tokens, err := remote.Read(r.Context(), s.cluster, accounts.ListTokens{By: c.ID, User: user})
-		out := []Token{}
-		for _, t := range tokens {
-			out = append(out, describeToken(user, t, ""))
-		}
-		return out, err
-	})
+	CreateTokenRoute.handle(s, writer, s.CreateToken)
+	CreateScopedTokenRoute.handle(s, writer, s.CreateToken)
+	ListTokensRoute.handle(s, anyone, s.ListTokens)
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
 		return remote.Do(r.Context(), s.cluster, accounts.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
 	})

@@ -80,7 +80,7 @@ func Serve(r *http.Request, route func() error) error {
 // admit records whose token a request carries, which decides its share of memory and how slowly it
 // may send. The user is zero if it carries none.
 func admit(ctx context.Context, user catalog.UserID) {
-	memory.Identify(ctx, user)
+	memory.Identify(ctx, user.Share())
 	if a, ok := ctx.Value(acceptedKey{}).(accepted); ok {
 		a.body.hasToken.Store(user != 0)
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -21,8 +22,11 @@ type Auth struct {
 	AnonymousRead bool
 }
 
-// Caller is who sent a request. Its ID is zero if there was no token.
-type Caller struct{ accounts.Bearer }
+// Caller is who sent a request. Its ID is zero if there was no token, and scoped if the token is.
+type Caller struct {
+	accounts.Bearer
+	outOfScope bool // see Auth.Enter
+}
 
 // NewToken returns a fresh secret. Store only accounts.HashToken of it.
 func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
@@ -127,7 +131,9 @@ type Guard func(Caller) error
 
 // SignedIn refuses a caller with no token.
 func (c Caller) SignedIn() error {
-	if c.ID == 0 {
+	if c.outOfScope {
+		return Errorf(http.StatusForbidden, "this repository is outside the token's scope")
+	} else if c.ID == 0 {
 		return errNoToken
 	}
 	return nil
@@ -189,4 +195,18 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 		return repos.Repo{}, err
 	}
 	return repo, nil
+}
+
+// Enter is Repo for a request that concerns one repository alone. If that is outside the scope of the
+// caller's token and open to callers with no token, c becomes such a caller.
+func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
+	repo, err := a.Repo(r, *c, t, name, need)
+	if c.ID.Scoped() && catalog.CodeOf(err) == repos.RepoNotFound {
+		outsider := Caller{outOfScope: true}
+		if open, openErr := a.Repo(r, outsider, t, name, need); !errors.Is(openErr, errHidden) {
+			*c = outsider
+			return open, openErr
+		}
+	}
+	return repo, err
 }

@@ -43,7 +43,7 @@ var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown 
 func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	memory.Identify(ctx, to.User)
+	memory.Identify(ctx, to.User.Share())
 	likely, err := d.likelyFiles(ctx, to, chunk, offerHead)
 	if err != nil {
 		return err

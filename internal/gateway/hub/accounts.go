@@ -3,6 +3,8 @@ package hub
 import (
 	"cmp"
 	"fmt"
+	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -31,8 +33,10 @@ func (c *call) whoami() error {
 	if token.ReadOnly {
 		role = "read"
 	}
-	out := accountJSON(c.caller.ID, c.caller.Name, "user")
-	out["orgs"] = orgsJSON(c.caller.Orgs)
+	out := accountJSON(c.caller.HolderID(), c.caller.Name, "user")
+	out["orgs"] = orgsJSON(slices.DeleteFunc(slices.Clone(c.caller.Orgs), func(m accounts.Membership) bool {
+		return c.caller.AccessIn(m.ID) == accounts.NoAccess
+	}))
 	out["auth"] = object{"type": "access_token", "accessToken": object{
 		"displayName": cmp.Or(token.Name, fmt.Sprint("token-", token.ID)), "role": role, "createdAt": api.Time(token.Created),
 	}}
@@ -40,7 +44,12 @@ func (c *call) whoami() error {
 }
 
 func (c *call) profile() (accounts.Profile, error) {
-	return api.Fresh(c.Lookup, accounts.GetAccount{Name: c.Request.PathValue("account")})
+	p, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: c.Request.PathValue("account")})
+	if c.caller.ID.Scoped() && (err == nil || catalog.CodeOf(err) == catalog.NotFound) &&
+		(p.Kind != accounts.Organisation || c.caller.AccessIn(p.ID) == accounts.NoAccess) {
+		return accounts.Profile{}, api.Errorf(http.StatusForbidden, "a scoped token can look up only the organisations in its scope")
+	}
+	return p, err
 }
 
 func (c *call) overview() error {

@@ -49,7 +49,7 @@ func (s *Server) route(t repos.RepoType, serve func(*call) error) api.Handler {
 func inRepo(need accounts.Access, serve func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
 		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
-		if c.repo, err = c.Auth.Repo(c.Request, c.caller, c.kind, name, need); err != nil {
+		if c.repo, err = c.Auth.Enter(c.Request, &c.caller, c.kind, name, need); err != nil {
 			return err
 		}
 		return serve(c)

@@ -11,7 +11,7 @@ import (
 // Track adds the route by which servers find each other.
 func (s *Server) Track(mux *http.ServeMux, t *tracker.Tracker) {
 	mux.Handle("POST "+Prefix+"/announce", s.route(func(c *call) error {
-		return t.Serve(c.w, c.Request, tracker.Reader{User: c.caller.ID, Repo: c.repo.ID, MayRead: c.mayRead})
+		return t.Serve(c.w, c.Request, tracker.Reader{User: c.caller.ID.Share(), Repo: c.repo.ID, MayRead: c.mayRead})
 	}))
 }
 

@@ -82,7 +82,7 @@ func (c *call) patch() error {
 		}
 	}
 	key := sha256.Sum256([]byte(sum.String() + req.Query()))
-	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID), string(key[:]), req, ranges)
+	wire, err := c.patches.get(c.Request.Context(), uint64(c.caller.ID.Share()), string(key[:]), req, ranges)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c *call) held(sum catalog.SHA256) (none files.Located, _ error) {
 	if err != nil || found[0].Size == 0 {
 		return none, err
 	}
-	// The search also finds uploads that were never committed, and does not know the caller's token.
+	// The search also finds uploads that were never committed.
 	ctx, cancel := api.Hold(c.Request)
 	defer cancel()
 	if err = api.NewPass(c.Request, c.caller, repos.Repo{ID: found[0].Repo}).Holds(ctx, c.Cluster); err == nil {

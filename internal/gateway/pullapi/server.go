@@ -67,7 +67,7 @@ func (s *Server) route(serve func(*call) error) api.Handler {
 		if kind != repos.Model && kind != repos.Dataset {
 			return api.Invalid("a repository's type is model or dataset")
 		}
-		repo, err := s.auth.Repo(r, caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
+		repo, err := s.auth.Enter(r, &caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
 		if err != nil {
 			return err
 		}

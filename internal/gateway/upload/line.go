@@ -48,7 +48,7 @@ func (l *line) join(flow Flow, size int64) *ticket {
 	for _, t := range l.tickets {
 		if t.flow == flow {
 			start = max(start, t.tag)
-		} else if t.flow.User == flow.User {
+		} else if t.flow.User.Share() == flow.User.Share() {
 			flows[t.flow] = true
 		}
 	}

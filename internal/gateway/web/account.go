@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 )
 
@@ -64,7 +65,7 @@ const tokensPage = "/settings/tokens"
 const newTokenCookie = "granary_new_token"
 
 func (p *webPage) tokens() error {
-	list, err := p.ownTokens()
+	list, err := p.operators.ListTokens(p.Request, p.Caller, p.Caller.Name)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (p *webPage) tokens() error {
 		made, err := api.Read(p.Lookup, accounts.Identify{Hash: accounts.HashToken(cookie.Value)})
 		if err != nil && catalog.CodeOf(err) != catalog.NotFound {
 			return err
-		} else if made.ID == p.Caller.ID {
+		} else if made.HolderID() == p.Caller.ID {
 			data["Secret"] = cookie.Value
 		}
 		p.setCookie(newTokenCookie, "", tokensPage, 0)
@@ -82,23 +83,19 @@ func (p *webPage) tokens() error {
 	return p.show("tokens", "Access tokens", data)
 }
 
-func (p *webPage) ownTokens() ([]accounts.Token, error) {
-	return api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
-}
-
 func (p *webPage) createToken() error {
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
 		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
 	}
-	secret := api.NewToken()
-	if _, err := api.Do(p.Lookup, accounts.CreateToken{
-		By: p.Caller.ID, User: p.Caller.Name, Hash: accounts.HashToken(secret), Name: p.Request.PostFormValue("name"),
-		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: p.Caller.Lifetime(time.Duration(days) * 24 * time.Hour),
-	}); err != nil {
+	made, err := p.operators.CreateToken(p.Request, p.Caller, admin.NewToken{
+		User: p.Caller.Name, Name: p.Request.PostFormValue("name"), Scope: strings.Fields(p.Request.PostFormValue("scope")),
+		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: time.Duration(days) * 24 * time.Hour,
+	})
+	if err != nil {
 		return err
 	}
-	p.setCookie(newTokenCookie, secret, tokensPage, 2*time.Minute)
+	p.setCookie(newTokenCookie, made.Secret, tokensPage, 2*time.Minute)
 	return p.redirect(tokensPage)
 }
 

@@ -35,7 +35,7 @@ func (p *webPage) deviceCode() (string, error) {
 
 // deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
 func (p *webPage) deviceToken(code string) (accounts.Token, error) {
-	list, err := p.ownTokens()
+	list, err := api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 	i := slices.IndexFunc(list, func(t accounts.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
 	if i < 0 {
 		return accounts.Token{}, err

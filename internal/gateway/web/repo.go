@@ -25,7 +25,7 @@ const (
 func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 	return func(p *webPage) (err error) {
 		r := p.Request
-		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read); err != nil {
+		if p.Repo, err = p.auth.Enter(r, &p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read); err != nil {
 			return err
 		}
 		rev := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main")
