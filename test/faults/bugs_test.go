@@ -50,7 +50,7 @@ var plantedBugs = []struct {
 		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
 		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
-	{name: "a manifest does not save chunks that were retired", breaks: KeepsUsed, edits: []edit{
+	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, orGone: true, edits: []edit{
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
@@ -59,7 +59,7 @@ var plantedBugs = []struct {
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
-		{"moving := c.rev() != at.ID.String(); {", "moving := false; {"}}},
+		{"moving := c.rev() != c.idOf(at); {", "moving := false; {"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
 		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
@@ -74,4 +74,20 @@ var plantedBugs = []struct {
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
+	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
+		{"if sum.Sum() != p.Hash {", "if false {"},
+		{"hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {", `hex.EncodeToString(sum.Sum(nil)) == "" {`}}},
+	{name: "granary pull moves the ref before it has the files", breaks: AllOrNone, edits: []edit{
+		{"targets := c.targets(rev.Chosen, blob)", `_ = c.replace(context.Background(), "refs/"+rev.Name, []byte(rev.Commit))
+		targets := c.targets(rev.Chosen, blob)`}}},
+	{name: "granary pull trusts a ref that is under a second old", breaks: NeverOlder, edits: []edit{
+		{"(folder).\npackage pull\n", "(folder).\npackage pull\nimport (\"os\"; \"time\")\n"},
+		{"commit, err := p.Hub.Commit(ctx, p.Revision)", `refs, _ := filepath.Glob(p.CacheDir + "/*--" + filepath.Base(p.Hub.Repo) + "/refs/main")
+		for _, ref := range refs {
+			if info, err := os.Stat(ref); err == nil && time.Since(info.ModTime()) < time.Second {
+				commit, err := os.ReadFile(ref)
+				return string(commit), err
+			}
+		}
+		commit, err := p.Hub.Commit(ctx, p.Revision)`}}},
 }

@@ -29,7 +29,7 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "releases", "undos", "pruning" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "servers", "releases", "undos", "pruning" and "guests". It is for finding the cause of a violation.
 	Only []string
 }
 
@@ -62,6 +62,7 @@ type Result struct {
 	Violations []Violation
 	Faults     map[string]int // by kind and role
 	Events     map[string]int // by kind and outcome
+	Pulls      map[string]int // what the servers that run `granary pull` did and suffered
 	DiskChecks int
 	Cleanups   int
 	Compacted  int64 // bundles

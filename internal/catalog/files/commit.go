@@ -75,7 +75,7 @@ func markCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, no
 	fileRows.Put(tx, k, row)
 	idleFiles.Delete(tx, k)
 	tx.Meta().LogicalBytes += row.Size
-	tx.NamesChanged()
+	tx.ReposChanged()
 }
 
 // judge refuses unless a file of this origin may rest on every bundle of the recipe.
@@ -118,7 +118,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 		}
 	}
 	tx.Meta().LogicalBytes -= row.Size
-	tx.NamesChanged()
+	tx.ReposChanged()
 	tx.DataChanged()
 	return freed
 }
