@@ -49,6 +49,13 @@ test: clients
 test-extra: clients $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt))
 	go test -tags extra -timeout 20m -count 1 ./test/extra
 
+# An OpenID Connect provider, to sign in with.
+test-extra: $(GRANARY_VENVS)/provider/node_modules/.package-lock.json
+$(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/package-lock.json
+	mkdir -p $(GRANARY_VENVS)/provider
+	cp test/extra/provider/package*.json $(GRANARY_VENVS)/provider
+	cd $(GRANARY_VENVS)/provider && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error
+
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
 	$@ install --quiet --disable-pip-version-check -r test/extra/$*.txt || { rm $@; exit 1; }

@@ -19,12 +19,17 @@ func init() {
 		Enable   userEnable   `cmd:"" help:"Let a disabled user have tokens again. Their old ones stay ended."`
 		HandOver userHandOver `cmd:"" help:"Move a disabled user's repositories to another user or an organisation."`
 		Operator userOperator `cmd:"" help:"Make a user an operator, or take that away."`
+		Link     userLink     `cmd:"" help:"Let a person at the OpenID Connect provider sign in as a user."`
+		Unlink   userUnlink   `cmd:"" help:"Undo that. It ends the user's sessions, and the roles that groups gave them."`
 		List     userList     `cmd:"" help:"List users, service accounts and organisations."`
 	}{})
 	addCommand(operating, "org", "Add organisations and manage their members.", &struct {
 		Add          orgAdd          `cmd:"" help:"Add an organisation, with you as its first admin."`
 		AddMember    orgAddMember    `cmd:"" help:"Add a member, or change their role."`
 		RemoveMember orgRemoveMember `cmd:"" help:"Remove a member."`
+		AddGroup     orgAddGroup     `cmd:"" help:"Give a role to the people in one of the provider's groups, as they sign in."`
+		RemoveGroup  orgRemoveGroup  `cmd:"" help:"Take a group's role away, at once."`
+		Groups       orgGroups       `cmd:"" help:"List the groups that have a role."`
 		Default      orgDefault      `cmd:"" help:"Say whether new repositories are private or public when their creator does not."`
 		Members      orgMembers      `cmd:"" help:"List the members."`
 	}{})

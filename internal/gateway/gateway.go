@@ -28,6 +28,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/rollout"
+	"granary/internal/gateway/signin"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -49,6 +50,7 @@ type Config struct {
 	Secret        rpc.Secret
 	Cluster       *remote.Client
 	AnonymousRead bool
+	Provider      *signin.Provider
 	CacheSize     int64
 	Memory        int64
 	PlacementWait time.Duration
@@ -104,7 +106,7 @@ func New(cfg Config) (g *Gateway, err error) {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
-	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
+	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
 	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache, Kept: reader.Kept,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store

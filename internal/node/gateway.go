@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/signal"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"granary/internal/catalog/storage"
 	"granary/internal/gateway"
+	"granary/internal/gateway/signin"
 )
 
 // MinGatewayMemory leaves room for two full bundles beside the cache.
@@ -35,6 +37,8 @@ type Gateway struct {
 	StopWait      time.Duration `default:"5m" help:"How long requests under way may then go on."`
 
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For says where a server running granary pull is."`
+
+	OIDC signin.Config `embed:"" prefix:"oidc-"`
 }
 
 // Run serves until ctx ends.
@@ -58,15 +62,28 @@ func (f *Gateway) build() (service, error) {
 			return service{}, err
 		}
 	}
+	provider, err := NewProvider(f.OIDC)
+	if err != nil {
+		return service{}, err
+	}
 	g, err := gateway.New(gateway.Config{Self: m.self, Dir: f.Dir, Secret: m.secret, Cluster: m.client,
 		AnonymousRead: f.AnonymousRead, CacheSize: int64(f.CacheSize), Memory: int64(f.Memory), PlacementWait: f.PlacementWait,
-		TrustedProxies: f.TrustedProxy})
+		TrustedProxies: f.TrustedProxy, Provider: provider})
 	if err != nil {
 		return service{}, err
 	}
 	s := m.service(f.Common, g.Register, g.Run)
 	s.public = &public{listen: addr, handler: g, tls: clientTLS, notice: f.StopNotice, wait: f.StopWait}
 	return s, nil
+}
+
+// NewProvider is signin.New for an issuer that nobody on the network can pose as.
+func NewProvider(cfg signin.Config) (*signin.Provider, error) {
+	issuer, err := url.Parse(cfg.Issuer)
+	if cfg.Issuer != "" && (err != nil || issuer.Host == "" || issuer.Scheme != "https" && (issuer.Scheme != "http" || !isLoopback(issuer.Hostname()))) {
+		return nil, errors.New("--oidc-issuer must be a URL that starts with https://, or with http:// on loopback")
+	}
+	return signin.New(cfg)
 }
 
 // clientTLS serves the certificate, and reads it again on SIGHUP.

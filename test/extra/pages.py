@@ -2,20 +2,18 @@
 
 import os
 import re
-import shutil
 import sys
 from pathlib import Path
 
+from chromium import launch
 from playwright.sync_api import expect, sync_playwright
 
 shots, login_log, dead_host, printed = Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3], sys.argv[4:]
 hub = os.environ["HF_ENDPOINT"]
-chromium = shutil.which("chromium") or sys.exit("install Chromium: it is not on PATH")
-quiet = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 expect.set_options(timeout=60_000)
 
 with sync_playwright() as playwright:
-    browser = playwright.chromium.launch(executable_path=chromium, args=[*quiet, "--disable-sync", "--no-first-run"])
+    browser = launch(playwright)
     context = browser.new_context(viewport={"width": 1200, "height": 640}, permissions=["clipboard-read"])
     page = context.new_page()
     complaints: list[str] = []

@@ -1,5 +1,6 @@
 // Package accounts is the part of the catalog that says who a caller is: users,
-// organisations and their members, access tokens, and device logins.
+// organisations and their members, access tokens and their scopes, device logins,
+// and the logins and groups of an OpenID Connect provider.
 //
 // The catalog keeps only a hash of each token. Accounts are never deleted, and
 // their ids are never reused.
@@ -181,14 +182,21 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(catalog.Invalid, "unknown role")
 	}
 	setRole(tx, org.ID, user.ID, c.Access)
-	if len(IdentityOf(tx.View, user.ID).Orgs) > maxMemberships {
-		return none, catalog.Refuse(catalog.Invalid, "a user can be in at most %d organisations", maxMemberships)
+	if k := memberKey(org.ID, user.ID); tx.Version() >= catalog.V2 && groupMembers.Has(tx.View, k) {
+		groupMembers.Delete(tx, k)
 	}
-	return none, nil
+	return none, checkMemberships(tx.View, user.ID)
+}
+
+func checkMemberships(v *catalog.View, user catalog.UserID) error {
+	if len(IdentityOf(v, user).Orgs) > maxMemberships {
+		return catalog.Refuse(catalog.Invalid, "a user can be in at most %d organisations", maxMemberships)
+	}
+	return nil
 }
 
 func setRole(tx *catalog.Tx, org, user catalog.UserID, role Access) {
-	byUser, byOrg := catalog.IDKey(user).U64(uint64(org)), catalog.IDKey(org).U64(uint64(user))
+	byUser, byOrg := catalog.IDKey(user).U64(uint64(org)), memberKey(org, user)
 	if role == NoAccess {
 		memberships.Delete(tx, byUser)
 		members.Delete(tx, byOrg)

@@ -23,6 +23,8 @@ type scopedID struct {
 
 var scopedIDs = catalog.NewNamesTable[scopedID](0xc8).AddedIn(catalog.V2) // scoped id
 
+func init() { scopedIDs.GrantsAccess(nil) }
+
 // addScopedID makes the id under which a new token of the user will act.
 func addScopedID(tx *catalog.Tx, user catalog.UserID, scope Scope) catalog.UserID {
 	for {

@@ -25,7 +25,12 @@ type Token struct {
 	Expires  time.Time `cbor:",omitzero"` // zero for never
 	// ScopedID is the id under which the token acts, if it has a scope.
 	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
+	// Vouched is how long the provider's word holds, for the token of a sign-in. It bounds the tokens that this one makes.
+	Vouched time.Time `cbor:",omitzero" since:"2"`
 }
+
+// IsSession reports whether the token comes from a sign-in at the provider, so that only a browser has it.
+func (t Token) IsSession() bool { return !t.Vouched.IsZero() }
 
 // ExpiredAt reports whether the token has run out by then.
 func (t Token) ExpiredAt(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }

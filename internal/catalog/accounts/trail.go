@@ -25,11 +25,14 @@ func (c AddAccount) Audit(tx *catalog.Tx, a Account) {
 }
 
 // Audit implements catalog.Audited.
-func (c SetMember) Audit(tx *catalog.Tx, _ struct{}) {
+func (c SetMember) Audit(tx *catalog.Tx, _ struct{}) { auditMembers(tx, c.By, "") }
+
+// auditMembers records the roles that the command has set.
+func auditMembers(tx *catalog.Tx, by catalog.UserID, how string) {
 	for k, role := range members.Written(tx) {
 		org, user := ByID(tx.View, catalog.UserID(k.U64At(0))), ByID(tx.View, catalog.UserID(k.U64At(8)))
-		tx.Record(catalog.Act{User: c.By, Action: "member.set", Owner: org.ID,
-			Detail: fmt.Sprintf("%s in %s: %s, was %s", user.Name, org.Name, c.Access, *cmp.Or(role.Old, new(NoAccess)))})
+		tx.Record(catalog.Act{User: by, Action: "member.set", Owner: org.ID,
+			Detail: fmt.Sprintf("%s in %s: %s, was %s%s", user.Name, org.Name, *cmp.Or(role.Now, new(NoAccess)), *cmp.Or(role.Old, new(NoAccess)), how)})
 	}
 }
 

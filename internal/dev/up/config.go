@@ -3,14 +3,17 @@ package up
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"granary/internal/catalog/storage"
 	"granary/internal/control/upkeep"
+	"granary/internal/gateway/signin"
 	"granary/internal/linux"
 	"granary/internal/node"
 )
@@ -40,6 +43,8 @@ type Options struct {
 	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Of the nodes' logs. With debug they show every request."`
 
 	TrustedProxy []netip.Prefix `placeholder:"CIDR" help:"Load balancers whose X-Forwarded-For the gateways believe."`
+
+	OIDC signin.Config `embed:"" prefix:"oidc-"`
 }
 
 // minStaging holds a full bundle, beside the share that is kept back for repair.
@@ -64,7 +69,8 @@ func (o *Options) Validate() error {
 	case min(o.PlacementWait, o.GCGrace, o.HostLatency) < 0:
 		return fmt.Errorf("a time cannot be negative")
 	}
-	return nil
+	_, err := node.NewProvider(o.OIDC)
+	return err
 }
 
 // memoryShare divides a third of the machine's memory between the nodes of a role.
@@ -100,6 +106,13 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		flags["stop-notice"] = "0s"
 		if len(s.TrustedProxy) > 0 {
 			flags["trusted-proxy"] = s.TrustedProxy
+		}
+		if o := s.OIDC; o.Issuer != "" {
+			maps.Copy(flags, map[string]any{"oidc-issuer": o.Issuer, "oidc-client-id": o.ClientID,
+				"oidc-scopes": strings.Join(o.Scopes, ","), "oidc-groups-claim": o.GroupsClaim, "oidc-token-life": o.TokenLife.String()})
+		}
+		if s.OIDC.SecretFile != "" {
+			flags["oidc-secret-file"] = s.OIDC.SecretFile
 		}
 	case "host":
 		flags["key"] = s.hostKey(m)

@@ -62,6 +62,14 @@ type Membership struct {
 
 var roles = map[string]accounts.Access{"none": accounts.NoAccess, "read": accounts.Read, "write": accounts.Write, "admin": accounts.Admin}
 
+func parseRole(name string) (accounts.Access, error) {
+	role, ok := roles[name]
+	if !ok {
+		return role, api.Invalid("the role must be read, write, admin or none")
+	}
+	return role, nil
+}
+
 func (s *Server) registerAccounts() {
 	AddAccountRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Account) (Account, error) {
 		_, err := remote.Do(r.Context(), s.cluster, accounts.AddAccount{By: c.ID, Name: in.Name, Kind: in.Kind, Operator: in.Operator})
@@ -79,9 +87,9 @@ func (s *Server) registerAccounts() {
 	})
 	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
-		role, ok := roles[in.Role]
-		if !ok {
-			return struct{}{}, api.Invalid("the role must be read, write, admin or none")
+		role, err := parseRole(in.Role)
+		if err != nil {
+			return struct{}{}, err
 		}
 		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
@@ -146,15 +154,23 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 	}
 }
 
-func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+// ownOrg finds an organisation for one of its members, or for an operator.
+func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Profile, error) {
 	org, err := remote.Read(r.Context(), s.cluster, accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
-		return nil, err
 	case org.Kind != accounts.Organisation:
-		return nil, api.Invalid("%s is not an organisation", org.Name)
+		err = api.Invalid("%s is not an organisation", org.Name)
 	case !c.Operator && c.AccessIn(org.ID) == accounts.NoAccess:
-		return nil, api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
+		err = api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
+	}
+	return org, err
+}
+
+func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+	org, err := s.ownOrg(r, c, name)
+	if err != nil {
+		return nil, err
 	}
 	out := []Membership{}
 	for _, m := range org.Members {

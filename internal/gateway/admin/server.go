@@ -33,6 +33,7 @@ func New(auth *api.Auth) *Server {
 	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()
+	s.registerProvider()
 	s.registerSafeguards()
 	s.registerSpace()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/gateway/signin"
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a
@@ -20,6 +22,8 @@ type Auth struct {
 	Cluster *remote.Client
 	// AnonymousRead lets callers with no token read public repositories.
 	AnonymousRead bool
+	// Provider signs people in. It is nil if they sign in only with tokens.
+	Provider *signin.Provider
 }
 
 // Caller is who sent a request. Its ID is zero if there was no token, and scoped if the token is.
@@ -118,9 +122,10 @@ func WithSession(next http.Handler) http.Handler {
 }
 
 // Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
-// caller's own token.
+// caller's own token, or for a session the provider's word.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
-	if left := max(time.Until(c.Token.Expires), 1); !c.Token.Expires.IsZero() && (asked == 0 || asked > left) {
+	end := cmp.Or(c.Token.Vouched, c.Token.Expires)
+	if left := max(time.Until(end), 1); !end.IsZero() && (asked == 0 || asked > left) {
 		return left
 	}
 	return asked

@@ -44,9 +44,18 @@ func (p *webPage) login() error {
 		return err
 	}
 	if caller.ID == 0 {
-		p.write(http.StatusUnauthorized, "login", "Sign in", fields{"Next": next, "Problem": "That token is unknown, expired or revoked."})
-		return nil
+		return p.refuseLogin(next, "That token is unknown, expired or revoked.")
 	}
+	return p.enter(token, next)
+}
+
+func (p *webPage) refuseLogin(next, problem string) error {
+	p.write(http.StatusUnauthorized, "login", "Sign in", fields{"Next": next, "Problem": problem})
+	return nil
+}
+
+// enter signs the browser in, and sends it on to the page that it wanted.
+func (p *webPage) enter(token, next string) error {
 	if p.setSession(token); !ownPage.MatchString(next) {
 		next = "/"
 	}
@@ -54,6 +63,11 @@ func (p *webPage) login() error {
 }
 
 func (p *webPage) logout() error {
+	if c := p.Caller; c.Token.IsSession() {
+		if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: c.ID, User: c.Name, ID: c.Token.ID}); err != nil {
+			return err
+		}
+	}
 	p.setSession("")
 	return p.redirect("/")
 }

@@ -55,6 +55,8 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 		"GET /{owner}":                 guarded(auth.MayBrowse, (*webPage).search),
 		"GET /login":                   (*webPage).loginForm,
 		"POST /login":                  (*webPage).login,
+		"POST /login/provider":         (*webPage).beginSignIn,
+		"GET " + callbackPage:          (*webPage).finishSignIn,
 		"POST /logout":                 (*webPage).logout,
 		"GET " + hub.DevicePage:        guarded(api.Caller.SignedIn, (*webPage).deviceForm),
 		"POST " + hub.DevicePage:       guarded(api.Caller.MayChange, (*webPage).answerDevice),

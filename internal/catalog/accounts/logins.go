@@ -1,0 +1,155 @@
+package accounts
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"granary/internal/catalog"
+)
+
+// Login is a person as an OpenID Connect provider knows them. Nothing else that a provider
+// says leads to an account, since names and addresses can be chosen, changed and reused.
+type Login struct{ Issuer, Subject string }
+
+func (l Login) key() catalog.Key {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q", l.Issuer, l.Subject))
+	return sum[:]
+}
+
+var (
+	loginUsers = catalog.NewTable[catalog.UserID](0xc9).AddedIn(catalog.V2) // Login.key
+	userLogins = catalog.NewTable[Login](0xca).AddedIn(catalog.V2)          // user
+)
+
+func init() {
+	catalog.RegisterCommand(catalog.V2, "SignIn", SignIn{})
+	catalog.RegisterCommand(catalog.V2, "SetLogin", SetLogin{})
+}
+
+// link lets a login sign in as a user who has none.
+func link(tx *catalog.Tx, user Account, l Login) error {
+	switch {
+	case l.Issuer == "" || l.Subject == "" || len(l.Issuer)+len(l.Subject) > 1000:
+		return catalog.Refuse(catalog.Invalid, "an issuer and a subject are needed, of at most 1,000 bytes together")
+	case user.Kind != Person:
+		return catalog.Refuse(catalog.Invalid, "%s is not a person's account", user.Name)
+	case loginUsers.Has(tx.View, l.key()):
+		return catalog.Refuse(catalog.Exists, "that person at the provider is linked to an account already")
+	case userLogins.Has(tx.View, catalog.IDKey(user.ID)):
+		return catalog.Refuse(catalog.Exists, "%s is linked already. An operator can run: granary user unlink %[1]s", user.Name)
+	}
+	loginUsers.Put(tx, l.key(), user.ID)
+	userLogins.Put(tx, catalog.IDKey(user.ID), l)
+	return nil
+}
+
+// SignIn starts a browser's session for a person whom the provider has just vouched for, and
+// gives them the roles of their groups. It adds their account if one of those groups has a role.
+type SignIn struct {
+	Login  Login
+	Groups []string
+	Name   string         // for a new account
+	LinkTo catalog.UserID // if set, an account that the browser has a token of, and that Login is to open from now on
+	Hash   TokenHash
+	// The session lasts for Lifetime, and the tokens that it makes until TokenLife from now.
+	Lifetime, TokenLife time.Duration
+}
+
+// Apply implements Command.
+func (c SignIn) Apply(tx *catalog.Tx) (Token, error) {
+	groups := groupsWithRoles(tx.View, c.Groups)
+	id, known := loginUsers.Get(tx.View, c.Login.key())
+	var err error
+	switch {
+	case c.LinkTo != 0 && c.LinkTo != id:
+		id, err = c.LinkTo, c.linkOwn(tx)
+	case !known && len(groups) == 0:
+		err = catalog.Refuse(catalog.Forbidden, "You are in no group that may use this hub. An operator can add one with `granary org add-group`, "+
+			"or link you to an account with `granary user link NAME %.255q`.", c.Login.Subject)
+	case !known:
+		id, err = c.join(tx)
+	}
+	if err != nil {
+		return Token{}, err
+	}
+	if err := setGroups(tx, id, groups); err != nil {
+		return Token{}, err
+	}
+	return addToken(tx, c.Hash, Token{User: id, Name: "browser", Expires: tx.Now.Add(min(c.Lifetime, c.TokenLife)), Vouched: tx.Now.Add(c.TokenLife)})
+}
+
+func (c SignIn) linkOwn(tx *catalog.Tx) error {
+	user, err := tokenOwner(tx.View, c.LinkTo, ByID(tx.View, c.LinkTo).Name)
+	if err != nil {
+		return err
+	}
+	return link(tx, user, c.Login)
+}
+
+func (c SignIn) join(tx *catalog.Tx) (catalog.UserID, error) {
+	user, err := addAccount(tx, c.Name, Person, false)
+	if err != nil {
+		return 0, catalog.Refuse(catalog.CodeOf(err), "The hub cannot add an account for you: %v. If you have one, sign in with its token, and link it on the "+
+			"page of your tokens. Or an operator can link you to an account with `granary user link NAME %.255q`.", err, c.Login.Subject)
+	}
+	return user.ID, link(tx, user, c.Login)
+}
+
+// Audit implements catalog.Audited.
+func (SignIn) Audit(tx *catalog.Tx, t Token) {
+	for range accountRows.Written(tx) {
+		AddAccount{By: t.User}.Audit(tx, ByID(tx.View, t.User))
+	}
+	auditLogins(tx, t.User)
+	auditMembers(tx, t.User, ", by their groups")
+	auditTokens(tx, 0, ", by signing in at the provider")
+}
+
+// SetLogin is an operator's command. It links User to Login. With the zero Login it unlinks
+// them, which ends their browsers' sessions and the roles that groups gave them.
+type SetLogin struct {
+	By    catalog.UserID
+	User  string
+	Login Login
+}
+
+// Apply implements Command.
+func (c SetLogin) Apply(tx *catalog.Tx) (none struct{}, _ error) {
+	user, err := userFor(tx.View, c.By, c.User)
+	if err != nil {
+		return none, err
+	} else if c.Login != (Login{}) {
+		return none, link(tx, user, c.Login)
+	}
+	old, linked := userLogins.Get(tx.View, catalog.IDKey(user.ID))
+	if !linked {
+		return none, catalog.Refuse(catalog.NotFound, "%s is not linked", user.Name)
+	}
+	loginUsers.Delete(tx, old.key())
+	userLogins.Delete(tx, catalog.IDKey(user.ID))
+	for _, hash := range userTokens.Scan(tx.View, catalog.IDKey(user.ID), nil) {
+		if t, _ := tokens.Get(tx.View, hash[:]); t.IsSession() {
+			dropToken(tx, hash)
+		}
+	}
+	return none, setGroups(tx, user.ID, nil)
+}
+
+// Audit implements catalog.Audited.
+func (c SetLogin) Audit(tx *catalog.Tx, _ struct{}) {
+	auditLogins(tx, c.By)
+	auditMembers(tx, c.By, ", as they are unlinked")
+	auditTokens(tx, c.By, "")
+}
+
+func auditLogins(tx *catalog.Tx, by catalog.UserID) {
+	for k, w := range userLogins.Written(tx) {
+		user, l, action := ByID(tx.View, catalog.UserID(k.U64At(0))), cmp.Or(w.Now, w.Old), "user.link"
+		if w.Now == nil {
+			action = "user.unlink"
+		}
+		tx.Record(catalog.Act{User: by, Action: action, Owner: user.ID, Detail: fmt.Sprintf("%s: %q at %s", user.Name, l.Subject, l.Issuer)})
+	}
+}
