@@ -114,7 +114,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	xet.AnonymousRead = cfg.AnonymousRead
 	large := lfs.New(store, xet)
 
-	mux := http.NewServeMux()
+	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
 	pulls := pullapi.New(auth, g.cache, store.Reader, store.Dedup, int(heap/32))

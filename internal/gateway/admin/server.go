@@ -24,12 +24,12 @@ type Server struct {
 
 	auth    *api.Auth
 	cluster *remote.Client
-	mux     *http.ServeMux
+	mux     api.Mux
 }
 
 // New returns the API.
 func New(auth *api.Auth) *Server {
-	s := &Server{auth: auth, cluster: auth.Cluster, mux: http.NewServeMux()}
+	s := &Server{auth: auth, cluster: auth.Cluster, mux: api.NewMux()}
 	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()

@@ -52,14 +52,14 @@ type Server struct {
 	Config
 	// A model's URLs start with its owner's name, so their patterns would
 	// overlap the others on one mux.
-	fixed, datasets, models *http.ServeMux
+	fixed, datasets, models api.Mux
 	listings                *rendered
 	digests                 *digests
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, http.NewServeMux(), http.NewServeMux(), http.NewServeMux(), newRendered(renderedBytes), newDigests()}
+	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), newRendered(renderedBytes), newDigests()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     signedIn((*call).whoami),
 		"GET /api/users/{account}/overview":                      signedIn((*call).overview),
@@ -85,7 +85,7 @@ func New(cfg Config) *Server {
 	return s
 }
 
-func (s *Server) routeRepos(t repos.RepoType, pages *http.ServeMux, prefix string) {
+func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 	type route struct {
 		method, path string
 		need         accounts.Access

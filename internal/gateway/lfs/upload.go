@@ -44,7 +44,7 @@ func (s *Server) url(r *http.Request, t ticket, part int) string {
 }
 
 // Register adds the signed URLs to a gateway's public routes.
-func (s *Server) Register(mux *http.ServeMux) {
+func (s *Server) Register(mux api.Router) {
 	mux.Handle("PUT "+uploadPath, s.signedURL(s.put))
 	mux.Handle("POST "+uploadPath, s.signedURL(s.complete))
 }

@@ -2,14 +2,14 @@ package pullapi
 
 import (
 	"context"
-	"net/http"
 
+	"granary/internal/gateway/api"
 	"granary/internal/gateway/tracker"
 	"granary/internal/parallel"
 )
 
 // Track adds the route by which servers find each other.
-func (s *Server) Track(mux *http.ServeMux, t *tracker.Tracker) {
+func (s *Server) Track(mux api.Router, t *tracker.Tracker) {
 	mux.Handle("POST "+Prefix+"/announce", s.route(func(c *call) error {
 		return t.Serve(c.w, c.Request, tracker.Reader{User: c.caller.ID.Share(), Repo: c.repo.ID, MayRead: c.mayRead})
 	}))

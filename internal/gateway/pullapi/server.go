@@ -43,7 +43,7 @@ func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.
 }
 
 // Register adds the API to a gateway's public routes.
-func (s *Server) Register(mux *http.ServeMux) {
+func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))

@@ -48,7 +48,7 @@ type site struct {
 func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler {
 	s := &site{auth, files, operators}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
-	fixed, models := http.NewServeMux(), http.NewServeMux()
+	fixed, models := api.NewMux(), api.NewMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
 	for pattern, show := range map[string]func(*webPage) error{
 		"GET /{$}":                     guarded(auth.MayBrowse, (*webPage).search),

@@ -70,7 +70,7 @@ func New(store *ingest.Store) *Server {
 }
 
 // Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
-func (s *Server) Register(mux *http.ServeMux) {
+func (s *Server) Register(mux api.Router) {
 	const base = Prefix + "{era}"
 	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.putBundle))
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
@@ -79,9 +79,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction((*plan).firstVersion)))
 	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(func(p *plan) any { return p })))
 	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
-	mux.HandleFunc("POST "+base+"/v1/telemetry", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("POST "+base+"/v1/telemetry", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
-	})
+	}))
 	// hf_xet 1.2 asks with no version. It must not be served: it writes a file's parts out of order, and
 	// huggingface_hub 0.36 takes an interrupted download of the right length for a whole one. Its error
 	// shows only the last URL, so that carries the advice.
