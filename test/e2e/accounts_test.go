@@ -206,15 +206,18 @@ func TestAnOrganisationMakesNewRepositoriesPrivate(t *testing.T) {
 	_, err := c.GranaryAs(outsider.Token, "org", "default", "lab", "private")
 	refused(t, err, "only an admin")
 	granary(t, c, "org", "default", "lab", "private")
-	for _, version := range []string{cluster.Current, cluster.V036} {
+	for _, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
 		_, err := c.Client(version).HF("upload", "lab/by-"+version, "accounts_test.go")
 		must(t, err)
 	}
+	_, err = c.Client(cluster.Current).JavaScript(`import { createRepo } from "@huggingface/hub";
+await createRepo({ repo: "lab/by-js", hubUrl: process.env.HF_ENDPOINT, accessToken: process.env.HF_TOKEN });`)
+	must(t, err)
 	_, err = c.Client(cluster.Current).Python(`from huggingface_hub import *
 create_repo("lab/open", private=False)
 create_repo("admin/own")
 duplicate_repo("lab/open", "lab/copy")
-assert len(list(list_models(author="lab"))) == 4`)
+assert len(list(list_models(author="lab"))) == 6`)
 	must(t, err)
 	if got := outsider.listed(); got != "admin/own lab/open outsider/private" {
 		t.Errorf("an outsider sees %s", got)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -247,4 +248,41 @@ func TestAScopeFollowsRepositoriesAndNotNames(t *testing.T) {
 	granary(t, c, "org", "remove-member", "lab", "admin")
 	sees("", "")
 	audited(t, c, "admin token.create", "admin repo.move")
+}
+
+// An upload to an empty repository is offered the files of those that its user has used last.
+func TestAScopedTokenIsOfferedOnlySourcesInItsScope(t *testing.T) {
+	c, ctx := start(t, "--hosts=30"), t.Context()
+	granary(t, c, "org", "add", "lab")
+	full, lab, data := scoped(t, c, "lab/empty"), scoped(t, c, "lab/empty", "lab"), noise(1, 33*mib)
+	must(t, full.CreateRepo(ctx, "lab/empty", true))
+	must(t, full.CreateRepo(ctx, "lab/base", true))
+	source := describe(t, full.push("lab/base", hubclient.Bytes("w.bin", data)), "w.bin", data)
+	offered := func(who tenant) bool {
+		answer, _ := who.cas(http.MethodGet, "/v1/chunks/default/"+strings.Repeat("ab", 32), nil)
+		return bytes.Contains(answer, source.file.Terms[0].Bundle[:])
+	}
+	other := scoped(t, c, "lab/empty", "lab")
+	for _, who := range []tenant{lab, other} {
+		_, err := who.call(http.MethodGet, "/api/pull/model/lab/base/recipes?files="+source.LFS.OID, nil)
+		must(t, err)
+	}
+	if !offered(lab) || offered(scoped(t, c, "lab/empty", "lab/empty")) {
+		t.Error("only the token whose scope has the source must be offered it")
+	}
+	must(t, full.move("lab/base", "admin/base"))
+	if !offered(full) || offered(other) {
+		t.Error("once it has left the scope, only the full token must be offered it")
+	}
+
+	// An import is bound at both ends.
+	importAs := func(reader, writer tenant, to string) error {
+		cmd := exec.CommandContext(ctx, c.Program(), "import", "admin/base", "--from", c.Gateways()[1], "--to", to)
+		cmd.Env = []string{"HF_ENDPOINT=" + c.Endpoint, "HF_TOKEN=" + writer.Token, "GRANARY_SOURCE_TOKEN=" + reader.Token, "HOME=" + t.TempDir()}
+		_, err := cluster.Output(cmd)
+		return err
+	}
+	refused(t, importAs(lab, full, "lab/copy"), "not found")
+	refused(t, importAs(full, lab, "admin/copy"), "may not create")
+	must(t, importAs(full, lab, "lab/copy"))
 }
