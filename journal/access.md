@@ -1,0 +1,38 @@
+# Scopes, leaving and signing in
+
+## Where a scope is enforced
+
+A caller's id reaches about a hundred places: commands, cached queries, Xet tokens, signed URLs, the uploaders of a file, and a user's
+likely dedup sources. A scope must bind in all of them.
+
+| Option | Why not, or cost |
+|---|---|
+| Check the scope at the gateway, for the repository in the URL | Dedup, patches, copies and listings reach other repositories from inside the catalog |
+| Pass the scope beside the id | Each of those places and its wire form changes, and one that forgets leaks |
+| A service account for each scope | Roles are for whole organisations, and commits would lose their author |
+| **A scoped token acts under an id of its own** | One row for each such token, kept for ever |
+
+`Identity.AccessTo` alone reads a scope. Code that knows nothing of scopes sees a stranger with fewer roles, so forgetting them denies too much and
+never too little. The id holds its user's low bits, so that more tokens give no larger share of memory or staging. The price is that a scoped token
+cannot commit what another token of its user has uploaded, and uploads those bytes again.
+
+A scope holds ids. With names, a deleted repository's successor would be opened to old tokens. Public repositories outside the scope are closed too,
+since "public" here means the whole company.
+
+Gateways log their routes, and a test walks that list with a scoped token, a disabled user's, and a full one that must get a different answer.
+A new route is in the walk without anyone adding it.
+
+## Disabling
+
+A flag that every check reads would have to be remembered in Xet tokens, URLs and commands in flight. All of those already rest on a token, so
+one command deletes the user's tokens, and the flag only refuses new ones. A browser's session is a token for the same reason. Reads gain no lookup.
+Peers never see the catalog, so their tickets still last 2 minutes.
+
+## Signing in
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| Who gets an account | Those in a group that has a role | Anyone whom the provider knows: with a public provider, that opens every public repository to the world |
+| A name that is taken | Refuse, and link by token or by an operator | Binding by name or e-mail lets whoever picks `admin` have it. Adding `alice-2` splits every existing user in two, and lets a disabled one back in |
+| Someone whom the provider drops | Their tokens end 90 days after the sign-in | Keeping refresh tokens puts the provider's secrets in the catalog and its backups, and makes training runs depend on it. Ending with the session gives `hf auth login` a day |
+| State between the two requests | One secret in a cookie, from which state, nonce and PKCE follow | Catalog rows, which callers with no token could pile up |
