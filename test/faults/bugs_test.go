@@ -73,7 +73,7 @@ var plantedBugs = []struct {
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
-		{"case !repo.Private:", "case !repo.Private || i.ID != 0:"}}},
+		{"case !repo.Private && inScope:", "case !repo.Private && inScope || i.ID != 0:"}}},
 	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
 		{"if sum.Sum() != p.Hash {", "if false {"},
 		{"hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {", `hex.EncodeToString(sum.Sum(nil)) == "" {`}}},
