@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
-	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
 
@@ -14,11 +16,17 @@ import (
 const (
 	AddAccountRoute   Route[Account, Account]     = "accounts/add"
 	ListAccountsRoute Route[struct{}, []Account]  = "accounts/list"
+	SetDisabledRoute  Route[Switch, struct{}]     = "accounts/disabled"
+	SetOperatorRoute  Route[Switch, struct{}]     = "accounts/operator"
+	SetPrivateRoute   Route[Switch, struct{}]     = "accounts/private-by-default"
+	HandOverRoute     Route[Transfer, []Transfer] = "accounts/hand-over"
 	SetMemberRoute    Route[Membership, struct{}] = "members/set"
 	ListMembersRoute  Route[string, []Membership] = "members/list"
 	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
-	ListTokensRoute   Route[string, []Token]      = "tokens/list"
-	RevokeTokenRoute  Route[Token, struct{}]      = "tokens/revoke"
+	// A gateway that knows no scopes would ignore one, and so must not find this route.
+	CreateScopedTokenRoute Route[NewToken, Token] = "tokens/create-scoped"
+	ListTokensRoute        Route[string, []Token] = "tokens/list"
+	RevokeTokenRoute       Route[Token, struct{}] = "tokens/revoke"
 )
 
 // Account is a user, a service account or an organisation.
@@ -26,6 +34,23 @@ type Account struct {
 	Name     string               `json:"name"`
 	Kind     accounts.AccountKind `json:"kind"`
 	Operator bool                 `json:"operator"`
+
+	// These two are only listed.
+	Disabled         bool `json:"disabled"`
+	PrivateByDefault bool `json:"private_by_default"`
+}
+
+// Switch turns one of an account's settings on or off.
+type Switch struct {
+	Name string `json:"name"`
+	On   bool   `json:"on"`
+}
+
+// Transfer names two accounts in a request, and a repository before and after in a reply.
+type Transfer struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Problem string `json:"problem,omitempty"` // why the repository has not moved
 }
 
 // Membership is a user's role in an organisation: read, write, admin or none.
@@ -37,27 +62,12 @@ type Membership struct {
 
 var roles = map[string]accounts.Access{"none": accounts.NoAccess, "read": accounts.Read, "write": accounts.Write, "admin": accounts.Admin}
 
-// NewToken asks for a token.
-type NewToken struct {
-	User     string        `json:"user"`
-	Name     string        `json:"name"`
-	ReadOnly bool          `json:"read_only"`
-	Lifetime time.Duration `json:"lifetime_ns"` // zero for no end
-}
-
-// Token describes a token. Only the reply that creates it has the secret.
-type Token struct {
-	ID       uint64    `json:"id"`
-	User     string    `json:"user"`
-	Name     string    `json:"name"`
-	ReadOnly bool      `json:"read_only"`
-	Created  time.Time `json:"created"`
-	Expires  time.Time `json:"expires,omitzero"`
-	Secret   string    `json:"secret,omitempty"`
-}
-
-func describeToken(user string, t accounts.Token, secret string) Token {
-	return Token{t.ID, user, t.Name, t.ReadOnly, t.Created, t.Expires, secret}
+func parseRole(name string) (accounts.Access, error) {
+	role, ok := roles[name]
+	if !ok {
+		return role, api.Invalid("the role must be read, write, admin or none")
+	}
+	return role, nil
 }
 
 func (s *Server) registerAccounts() {
@@ -66,38 +76,77 @@ func (s *Server) registerAccounts() {
 		return in, err
 	})
 	ListAccountsRoute.handle(s, observer, s.listAccounts)
+	SetDisabledRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetDisabled{By: c.ID, User: in.Name, Disabled: in.On})
+	})
+	SetOperatorRoute.handle(s, operator, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetOperator{By: c.ID, User: in.Name, Operator: in.On})
+	})
+	SetPrivateRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Switch) (struct{}, error) {
+		return change(s, r, accounts.SetPrivateByDefault{By: c.ID, Owner: in.Name, Private: in.On})
+	})
+	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
-		role, ok := roles[in.Role]
-		if !ok {
-			return struct{}{}, api.Invalid("the role must be read, write, admin or none")
+		role, err := parseRole(in.Role)
+		if err != nil {
+			return struct{}{}, err
 		}
 		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 	})
 	ListMembersRoute.handle(s, anyone, s.listMembers)
-	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
-		secret := api.NewToken()
-		t, err := remote.Do(r.Context(), s.cluster, accounts.CreateToken{By: c.ID, User: in.User,
-			Hash: accounts.HashToken(secret), Name: in.Name, ReadOnly: in.ReadOnly, Lifetime: c.Lifetime(in.Lifetime)})
-		return describeToken(in.User, t, secret), err
-	})
-	ListTokensRoute.handle(s, anyone, func(r *http.Request, c api.Caller, user string) ([]Token, error) {
-		tokens, err := remote.Read(r.Context(), s.cluster, accounts.ListTokens{By: c.ID, User: user})
-		out := []Token{}
-		for _, t := range tokens {
-			out = append(out, describeToken(user, t, ""))
-		}
-		return out, err
-	})
+	CreateTokenRoute.handle(s, writer, s.CreateToken)
+	CreateScopedTokenRoute.handle(s, writer, s.CreateToken)
+	ListTokensRoute.handle(s, anyone, s.ListTokens)
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
 		return remote.Do(r.Context(), s.cluster, accounts.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
 	})
+}
+
+// change runs a command whose result the reply leaves out.
+func change[R any](s *Server, r *http.Request, cmd catalog.Command[R]) (struct{}, error) {
+	_, err := remote.Do(r.Context(), s.cluster, cmd)
+	return struct{}{}, err
+}
+
+// handOver moves the repositories one by one, and goes on past those that the catalog refuses.
+func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfer, error) {
+	l := api.Lookup{Request: r, Cluster: s.cluster}
+	from, errFrom := api.Fresh(l, accounts.GetAccount{Name: in.From})
+	to, errTo := api.Fresh(l, accounts.GetAccount{Name: in.To})
+	if err := cmp.Or(errFrom, errTo, repos.CheckHandOver(from.Account, to.Account)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	var owned []*repos.Repo
+	err := api.EachRepo(ctx, s.cluster, func(repo *repos.Repo) {
+		if repo.Owner == from.ID {
+			owned = append(owned, repo)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	out := make([]Transfer, len(owned))
+	for i, repo := range owned {
+		out[i].From = repo.Path()[1:]
+		switch moved, err := api.Do(l, repos.HandOver{By: c.ID, Repo: repo.ID, From: from.ID, To: to.ID}); {
+		case err == nil:
+			out[i].To = moved.Path()[1:]
+		case catalog.CodeOf(err) != "":
+			out[i].Problem = err.Error()
+		default:
+			return nil, err
+		}
+	}
+	return out, nil
 }
 
 func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []Account, _ error) {
 	for q := (accounts.ListAccounts{}); ; {
 		page, err := remote.Read(r.Context(), s.cluster, q)
 		for _, a := range page {
-			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator}), a.Name
+			out, q.After = append(out, Account{a.Name, a.Kind, a.Operator, a.Disabled, a.PrivateByDefault}), a.Name
 		}
 		if len(page) < accounts.MaxAccountPage {
 			return out, err
@@ -105,15 +154,23 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 	}
 }
 
-func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+// ownOrg finds an organisation for one of its members, or for an operator.
+func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Profile, error) {
 	org, err := remote.Read(r.Context(), s.cluster, accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
-		return nil, err
 	case org.Kind != accounts.Organisation:
-		return nil, api.Invalid("%s is not an organisation", org.Name)
+		err = api.Invalid("%s is not an organisation", org.Name)
 	case !c.Operator && c.AccessIn(org.ID) == accounts.NoAccess:
-		return nil, api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
+		err = api.Errorf(http.StatusForbidden, "only a member of %s may list its members", org.Name)
+	}
+	return org, err
+}
+
+func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+	org, err := s.ownOrg(r, c, name)
+	if err != nil {
+		return nil, err
 	}
 	out := []Membership{}
 	for _, m := range org.Members {

@@ -24,15 +24,16 @@ type Server struct {
 
 	auth    *api.Auth
 	cluster *remote.Client
-	mux     *http.ServeMux
+	mux     api.Mux
 }
 
 // New returns the API.
 func New(auth *api.Auth) *Server {
-	s := &Server{auth: auth, cluster: auth.Cluster, mux: http.NewServeMux()}
+	s := &Server{auth: auth, cluster: auth.Cluster, mux: api.NewMux()}
 	s.registerData()
 	s.registerNodes()
 	s.registerAccounts()
+	s.registerProvider()
 	s.registerSafeguards()
 	s.registerSpace()
 	StatusRoute.handle(s, observer, func(r *http.Request, _ api.Caller, _ struct{}) (Status, error) { return s.Status(r.Context()) })
