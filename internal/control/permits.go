@@ -25,7 +25,7 @@ var permits = map[rpc.Role][]string{
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FirstRemoved FilterGone GetLastCleanup
 
-		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered`)),
+		GetAccount ListAccounts RevokeSecrets ListTokens Identify KnownTokens ClaimDevice DeviceAnswered SignIn ListGroups NameScopes`)),
 }
 
 // These commands of a gateway also need a user's token: see users.go.
@@ -34,7 +34,8 @@ var (
 		CreateRepo DeleteRepo MoveRepo SetPrivate BeginDuplicate ContinueDuplicate
 		CreateRef DeleteRef SetBranch MakeCommit Squash Reclaim Merge Purge DropFiles PurgeChecked OpenDiscussion Discuss EditComment
 		Undo Protect SetRule SetQuota
-		AddAccount SetMember CreateToken RevokeToken ApproveDevice`)
+		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
+		SetGroup SetLogin SetDisabled SetOperator SetPrivateByDefault HandOver`)
 	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // which name no user whose rights the catalog would check
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -45,14 +46,25 @@ func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.R
 
 // forUser reports whether a gateway's command needs a token.
 func forUser(from rpc.Party, r catalog.Request) bool {
-	if c, ok := r.Decoded().(storage.AddNodes); ok {
+	switch r.Op {
+	case "AddNodes":
+		c, _ := r.Decoded().(storage.AddNodes)
 		return slices.ContainsFunc(c.Nodes, func(n storage.Node) bool { return n.Name != from.Name })
+	case "SignIn":
+		actor, _ := actorOf(r.Decoded())
+		return actor != 0
 	}
 	return slices.Contains(forUsers, r.Op) || slices.Contains(forOperators, r.Op)
 }
 
-// actorOf finds the user in whose name a command acts. By convention that is its field By, or else User.
+// actorOf finds the user in whose name a command acts. Mostly that is its field By, or else User.
 func actorOf(command any) (_ catalog.UserID, named bool) {
+	switch c := command.(type) {
+	case accounts.SignIn:
+		return c.LinkTo, true
+	case repos.CreateScopedToken:
+		return c.Token.By, true
+	}
 	if v := reflect.ValueOf(command); v.Kind() == reflect.Struct {
 		for _, name := range []string{"By", "User"} {
 			if f := v.FieldByName(name); f.IsValid() && f.Type() == reflect.TypeFor[catalog.UserID]() {

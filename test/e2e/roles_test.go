@@ -153,6 +153,7 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 		forbidden(map[string]error{
 			"make a token":        errOf(remote.Do(ctx, gateway, accounts.CreateToken{By: admin.ID, User: "admin", Hash: accounts.HashToken("mine")})),
 			"approve a device":    errOf(remote.Do(ctx, gateway, accounts.ApproveDevice{User: admin.ID, Code: "ABCD-EFGH-2345"})),
+			"link a login":        errOf(remote.Do(ctx, gateway, accounts.SignIn{LinkTo: admin.ID, Login: accounts.Login{Issuer: "a", Subject: "b"}})),
 			"make a user":         errOf(remote.Do(ctx, gateway, accounts.AddAccount{By: admin.ID})),
 			"delete a repository": errOf(remote.Do(ctx, gateway, repos.DeleteRepo{User: admin.ID})),
 			"drain a host":        errOf(remote.Do(ctx, gateway, storage.DrainNode{Name: host.Name, Draining: true})),
