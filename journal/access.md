@@ -36,3 +36,11 @@ Peers never see the catalog, so their tickets still last 2 minutes.
 | A name that is taken | Refuse, and link by token or by an operator | Binding by name or e-mail lets whoever picks `admin` have it. Adding `alice-2` splits every existing user in two, and lets a disabled one back in |
 | Someone whom the provider drops | Their tokens end 90 days after the sign-in | Keeping refresh tokens puts the provider's secrets in the catalog and its backups, and makes training runs depend on it. Ending with the session gives `hf auth login` a day |
 | State between the two requests | One secret in a cookie, from which state, nonce and PKCE follow | Catalog rows, which callers with no token could pile up |
+
+## Cost
+
+    go run ./bench pull --no-bytes --hosts 30 --size 32MB --caches warm --slow-share 0
+
+For 2,500 clients in one second, with a token that has no scope, the p99 of a request was 90 ms (80-109), and 101 ms (77-120) before these changes: no
+difference beyond the noise. Those are nine runs each, on a quiet 32-core AMD EPYC. A scoped token makes the same cached lookups, and was not timed.
+Each sign-in makes a token, and so makes gateways [repeat their lookups](cached-lookups.md) once.
