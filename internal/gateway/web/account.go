@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 )
 
@@ -43,9 +44,18 @@ func (p *webPage) login() error {
 		return err
 	}
 	if caller.ID == 0 {
-		p.write(http.StatusUnauthorized, "login", "Sign in", fields{"Next": next, "Problem": "That token is unknown, expired or revoked."})
-		return nil
+		return p.refuseLogin(next, "That token is unknown, expired or revoked.")
 	}
+	return p.enter(token, next)
+}
+
+func (p *webPage) refuseLogin(next, problem string) error {
+	p.write(http.StatusUnauthorized, "login", "Sign in", fields{"Next": next, "Problem": problem})
+	return nil
+}
+
+// enter signs the browser in, and sends it on to the page that it wanted.
+func (p *webPage) enter(token, next string) error {
 	if p.setSession(token); !ownPage.MatchString(next) {
 		next = "/"
 	}
@@ -53,6 +63,11 @@ func (p *webPage) login() error {
 }
 
 func (p *webPage) logout() error {
+	if c := p.Caller; c.Token.IsSession() {
+		if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: c.ID, User: c.Name, ID: c.Token.ID}); err != nil {
+			return err
+		}
+	}
 	p.setSession("")
 	return p.redirect("/")
 }
@@ -64,7 +79,7 @@ const tokensPage = "/settings/tokens"
 const newTokenCookie = "granary_new_token"
 
 func (p *webPage) tokens() error {
-	list, err := p.ownTokens()
+	list, err := p.operators.ListTokens(p.Request, p.Caller, p.Caller.Name)
 	if err != nil {
 		return err
 	}
@@ -74,7 +89,7 @@ func (p *webPage) tokens() error {
 		made, err := api.Read(p.Lookup, accounts.Identify{Hash: accounts.HashToken(cookie.Value)})
 		if err != nil && catalog.CodeOf(err) != catalog.NotFound {
 			return err
-		} else if made.ID == p.Caller.ID {
+		} else if made.HolderID() == p.Caller.ID {
 			data["Secret"] = cookie.Value
 		}
 		p.setCookie(newTokenCookie, "", tokensPage, 0)
@@ -82,23 +97,19 @@ func (p *webPage) tokens() error {
 	return p.show("tokens", "Access tokens", data)
 }
 
-func (p *webPage) ownTokens() ([]accounts.Token, error) {
-	return api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
-}
-
 func (p *webPage) createToken() error {
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
 		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")
 	}
-	secret := api.NewToken()
-	if _, err := api.Do(p.Lookup, accounts.CreateToken{
-		By: p.Caller.ID, User: p.Caller.Name, Hash: accounts.HashToken(secret), Name: p.Request.PostFormValue("name"),
-		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: p.Caller.Lifetime(time.Duration(days) * 24 * time.Hour),
-	}); err != nil {
+	made, err := p.operators.CreateToken(p.Request, p.Caller, admin.NewToken{
+		User: p.Caller.Name, Name: p.Request.PostFormValue("name"), Scope: strings.Fields(p.Request.PostFormValue("scope")),
+		ReadOnly: p.Request.PostFormValue("access") != "write", Lifetime: time.Duration(days) * 24 * time.Hour,
+	})
+	if err != nil {
 		return err
 	}
-	p.setCookie(newTokenCookie, secret, tokensPage, 2*time.Minute)
+	p.setCookie(newTokenCookie, made.Secret, tokensPage, 2*time.Minute)
 	return p.redirect(tokensPage)
 }
 
