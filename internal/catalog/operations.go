@@ -55,6 +55,15 @@ func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
 }
 
+// Operations gives the type of each command and query, by its name on the wire.
+func Operations() map[string]reflect.Type {
+	types := map[string]reflect.Type{}
+	for name, op := range operations {
+		types[name] = op.args
+	}
+	return types
+}
+
 // Request is an encoded command or query.
 type Request struct {
 	Op   string

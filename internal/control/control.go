@@ -32,17 +32,20 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 type Config struct {
 	Raft   consensus.Config // Machine and AfterRollCall are filled in
 	Upkeep upkeep.Settings
-	Secret rpc.Secret // seals backups
+	// BackupKeys and Rotating follow the key file.
+	BackupKeys backup.Keys
+	Rotating   func() bool
 }
 
 // Node is one control node.
 type Node struct {
-	Raft    *consensus.Node
-	upkeep  *upkeep.Service
-	backups *backup.Writer
-	client  *remote.Client
-	turns   *turns
-	callers sync.Map // name to lastCall
+	Raft     *consensus.Node
+	upkeep   *upkeep.Service
+	backups  *backup.Writer
+	client   *remote.Client
+	turns    *turns
+	controls []rpc.Peer // as configured
+	callers  sync.Map   // name to lastCall
 }
 
 // Open opens the node's folder.
@@ -54,11 +57,11 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
-	n := &Node{Raft: raft, client: client, turns: newTurns()}
-	n.backups = backup.NewWriter(backup.Config{Secret: cfg.Secret, Cluster: client, View: raft.View,
+	n := &Node{Raft: raft, client: client, turns: newTurns(), controls: cfg.Raft.Peers}
+	n.backups = backup.NewWriter(backup.Config{Keys: cfg.BackupKeys, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Settings: cfg.Upkeep})
+		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Rotating: cfg.Rotating, Settings: cfg.Upkeep})
 	return n, nil
 }
 
@@ -89,7 +92,7 @@ func (n *Node) Routes() http.Handler {
 	remote.PeekMethod.Handle(mux, n.peek)
 	remote.ClaimMethod.Handle(mux, n.claim)
 	remote.UpgradeMethod.Handle(mux, n.upgrade)
-	return n.checkCallers(mux)
+	return n.checkCallers(n.checkOperators(mux))
 }
 
 // Run serves until ctx ends.
@@ -119,14 +122,23 @@ func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
 	var version catalog.Version
-	if err := n.view(func(v *catalog.View) error {
+	if err := n.view(func(v *catalog.View) (err error) {
 		version = v.Version()
-		if err := e.Admit(version); err != nil {
+		if err = e.Admit(version); err == nil {
+			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
+		}
+		if rpc.Status(err) == http.StatusForbidden {
+			err = catalog.Refuse(catalog.Forbidden, "%v", err)
+		}
+		if err != nil {
 			reply = v.Reply(nil, err)
 		}
 		return nil
 	}); err != nil || reply.Err != nil {
 		return reply, elsewhere(err)
+	}
+	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
+		return *cmp.Or(refusal, &reply), err
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
 	era := n.Raft.Era()
@@ -154,6 +166,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 }
 
 func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return reply, err
+	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
 	if err := n.Raft.Confirm(ctx); err != nil {
 		return reply, elsewhere(err)
@@ -162,6 +177,9 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 }
 
 func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return catalog.Reply{}, err
+	}
 	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
 		err = n.view(func(v *catalog.View) error { reply = catalog.AnswerWithin(v, req, allowance); return nil })
 		return reply, err
