@@ -1,5 +1,6 @@
 // Package accounts is the part of the catalog that says who a caller is: users,
-// organisations and their members, access tokens, and device logins.
+// organisations and their members, access tokens and their scopes, device logins,
+// and the logins and groups of an OpenID Connect provider.
 //
 // The catalog keeps only a hash of each token. Accounts are never deleted, and
 // their ids are never reused.
@@ -31,6 +32,10 @@ type Account struct {
 	Kind     AccountKind
 	Operator bool // an operator runs the hub and manages accounts, but gains no access to private repositories
 	Created  time.Time
+	// Disabled means that the account has no tokens, and can be given none.
+	Disabled bool `cbor:",omitzero" since:"2"`
+	// PrivateByDefault makes new repositories under the account private, unless their creator says otherwise.
+	PrivateByDefault bool `cbor:",omitzero" since:"2"`
 }
 
 // Membership is a role in an organisation, seen from either side.
@@ -83,9 +88,9 @@ func ByName(v *catalog.View, name string) (Account, error) {
 	return ByID(v, id), nil
 }
 
-// ByID returns the zero Account if there is none with that id.
+// ByID returns the zero Account if there is none with that id. For a scoped id it returns the holder's.
 func ByID(v *catalog.View, id catalog.UserID) Account {
-	a, _ := accountRows.Get(v, catalog.IDKey(id))
+	a, _ := accountRows.Get(v, catalog.IDKey(Holder(v, id)))
 	return a
 }
 
@@ -100,7 +105,7 @@ func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (A
 	if accountNames.Has(tx.View, catalog.Key(lower)) {
 		return Account{}, catalog.Refuse(catalog.Exists, "the name %q is taken", name)
 	}
-	a := Account{catalog.UserID(tx.NewID()), name, kind, operator, tx.Now}
+	a := Account{ID: catalog.UserID(tx.NewID()), Name: name, Kind: kind, Operator: operator, Created: tx.Now}
 	accountRows.Put(tx, catalog.IDKey(a.ID), a)
 	accountNames.Put(tx, catalog.Key(lower), a.ID)
 	return a, nil
@@ -166,8 +171,8 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	switch by := IdentityOf(tx.View, c.By); {
-	case !by.Operator && by.AccessIn(org.ID) != Admin:
+	switch {
+	case !IdentityOf(tx.View, c.By).manages(org.ID):
 		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change its members", org.Name)
 	case org.Kind != Organisation:
 		return none, catalog.Refuse(catalog.Invalid, "%s is not an organisation", org.Name)
@@ -177,14 +182,21 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 		return none, catalog.Refuse(catalog.Invalid, "unknown role")
 	}
 	setRole(tx, org.ID, user.ID, c.Access)
-	if len(IdentityOf(tx.View, user.ID).Orgs) > maxMemberships {
-		return none, catalog.Refuse(catalog.Invalid, "a user can be in at most %d organisations", maxMemberships)
+	if k := memberKey(org.ID, user.ID); tx.Version() >= catalog.V2 && groupMembers.Has(tx.View, k) {
+		groupMembers.Delete(tx, k)
 	}
-	return none, nil
+	return none, checkMemberships(tx.View, user.ID)
+}
+
+func checkMemberships(v *catalog.View, user catalog.UserID) error {
+	if len(IdentityOf(v, user).Orgs) > maxMemberships {
+		return catalog.Refuse(catalog.Invalid, "a user can be in at most %d organisations", maxMemberships)
+	}
+	return nil
 }
 
 func setRole(tx *catalog.Tx, org, user catalog.UserID, role Access) {
-	byUser, byOrg := catalog.IDKey(user).U64(uint64(org)), catalog.IDKey(org).U64(uint64(user))
+	byUser, byOrg := catalog.IDKey(user).U64(uint64(org)), memberKey(org, user)
 	if role == NoAccess {
 		memberships.Delete(tx, byUser)
 		members.Delete(tx, byOrg)

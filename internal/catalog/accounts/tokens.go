@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -22,7 +23,14 @@ type Token struct {
 	ReadOnly bool
 	Created  time.Time
 	Expires  time.Time `cbor:",omitzero"` // zero for never
+	// ScopedID is the id under which the token acts, if it has a scope.
+	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
+	// Vouched is how long the provider's word holds, for the token of a sign-in. It bounds the tokens that this one makes.
+	Vouched time.Time `cbor:",omitzero" since:"2"`
 }
+
+// IsSession reports whether the token comes from a sign-in at the provider, so that only a browser has it.
+func (t Token) IsSession() bool { return !t.Vouched.IsZero() }
 
 // ExpiredAt reports whether the token has run out by then.
 func (t Token) ExpiredAt(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
@@ -65,14 +73,16 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	if len(t.Name) > maxTokenName {
 		return t, catalog.Refuse(catalog.Invalid, "a token's name can have at most %d bytes", maxTokenName)
 	}
+	if user := ByID(tx.View, t.User); user.Disabled {
+		return t, catalog.Refuse(catalog.Forbidden, "the account %s is disabled", user.Name)
+	}
 	if tokens.Has(tx.View, hash[:]) {
 		return t, catalog.Refuse(catalog.Exists, "that token exists")
 	}
 	live := 0
-	for k, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
+	for _, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
 		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) {
-			tokens.Delete(tx, h[:])
-			userTokens.Delete(tx, k)
+			dropToken(tx, h)
 		} else if live++; live == maxTokens {
 			return t, catalog.Refuse(catalog.Invalid, "a user can have at most %d tokens: revoke some", maxTokens)
 		}
@@ -83,12 +93,25 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	return t, nil
 }
 
+// dropToken ends a token, if there is one with the hash.
+func dropToken(tx *catalog.Tx, hash TokenHash) {
+	if t, ok := tokens.Get(tx.View, hash[:]); ok {
+		tokens.Delete(tx, hash[:])
+		userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
+		if t.ScopedID != 0 {
+			scopedIDs.Put(tx, catalog.IDKey(t.ScopedID), scopedID{User: t.User})
+		}
+	}
+}
+
 // tokenOwner finds the named account, if the user `by` may manage its tokens.
 // A person may manage their own, and an operator anyone's.
 func tokenOwner(v *catalog.View, by catalog.UserID, name string) (Account, error) {
 	caller := IdentityOf(v, by)
 	a, err := ByName(v, name)
 	switch {
+	case by.Scoped():
+		return a, catalog.Refuse(catalog.Forbidden, "a scoped token cannot make, list or revoke tokens")
 	case !caller.Operator && (err != nil || a.ID != by || a.Kind != Person):
 		return a, catalog.Refuse(catalog.Forbidden, "only an operator may manage the tokens of %.100s", name)
 	case a.Kind == Organisation:
@@ -108,7 +131,10 @@ type CreateToken struct {
 }
 
 // Apply implements Command.
-func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) {
+func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) { return c.WithScope(tx, nil) }
+
+// WithScope is Apply for a token whose scope is found by scopeFor, unless that is nil.
+func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID) (Scope, error)) (Token, error) {
 	owner, err := tokenOwner(tx.View, c.By, c.User)
 	if err != nil {
 		return Token{}, err
@@ -118,6 +144,13 @@ func (c CreateToken) Apply(tx *catalog.Tx) (Token, error) {
 		return t, catalog.Refuse(catalog.Invalid, "a token's lifetime cannot be negative")
 	} else if c.Lifetime > 0 {
 		t.Expires = tx.Now.Add(c.Lifetime)
+	}
+	if scopeFor != nil {
+		scope, err := scopeFor(owner.ID)
+		if err != nil {
+			return t, err
+		}
+		t.ScopedID = addScopedID(tx, owner.ID, scope)
 	}
 	return addToken(tx, c.Hash, t)
 }
@@ -135,13 +168,11 @@ func (c RevokeToken) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	k := catalog.IDKey(owner.ID).U64(c.ID)
-	hash, ok := userTokens.Get(tx.View, k)
+	hash, ok := userTokens.Get(tx.View, catalog.IDKey(owner.ID).U64(c.ID))
 	if !ok {
 		return none, catalog.Refuse(catalog.NotFound, "%s has no token with id %d", owner.Name, c.ID)
 	}
-	userTokens.Delete(tx, k)
-	tokens.Delete(tx, hash[:])
+	dropToken(tx, hash)
 	return none, nil
 }
 
@@ -187,7 +218,7 @@ func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	if !ok {
 		return Bearer{}, catalog.Refuse(catalog.NotFound, "unknown token")
 	}
-	return Bearer{IdentityOf(v, t.User), t}, nil
+	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t}, nil
 }
 
 // RevokeSecrets ends tokens on behalf of anyone who holds them, such as the finder of a leak.
@@ -196,10 +227,7 @@ type RevokeSecrets struct{ Hashes []TokenHash }
 // Apply implements Command.
 func (c RevokeSecrets) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, hash := range c.Hashes {
-		if t, ok := tokens.Get(tx.View, hash[:]); ok {
-			tokens.Delete(tx, hash[:])
-			userTokens.Delete(tx, catalog.IDKey(t.User).U64(t.ID))
-		}
+		dropToken(tx, hash)
 	}
 	return struct{}{}, nil
 }
