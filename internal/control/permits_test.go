@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
 	"granary/internal/must"
 	"granary/internal/rpc"
 )
@@ -57,6 +59,18 @@ func TestEachRoleMayAskForWhatItsCodeNames(t *testing.T) {
 			if bytes.Contains(source, []byte(args.String()+"{")) && !slices.Contains(permits[role], op) {
 				t.Errorf("a %s asks for %s, which its key does not open", role, op)
 			}
+		}
+	}
+}
+
+func TestLinkingALoginAndScopingATokenNeedThatUsersToken(t *testing.T) {
+	gateway := rpc.Party{Name: "gateway-0", Role: rpc.Gateway}
+	for op, command := range map[string]any{
+		"SignIn": accounts.SignIn{LinkTo: 7}, "CreateScopedToken": repos.CreateScopedToken{Token: accounts.CreateToken{By: 7}},
+	} {
+		r := catalog.Request{Op: op, Args: catalog.Marshal(command)}
+		if actor, _ := actorOf(r.Decoded()); !forUser(gateway, r) || actor != 7 {
+			t.Errorf("%s is open to a gateway without the token of user 7", op)
 		}
 	}
 }
