@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -125,7 +126,7 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 		if err != nil {
 			return err
 		}
-		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) {
+		if i > 0 && slices.Equal(g.Copies, tried.Copies) && slices.Equal(g.Shards, tried.Shards) && slices.Equal(g.Held, tried.Held) {
 			break
 		}
 		if failure = r.try(ctx, g, t, stallAlone); failure == nil {
@@ -177,7 +178,32 @@ func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall
 	if r.fromKept(ctx, t) == nil {
 		return nil
 	}
+	// If most hosts have gone, held shards are needed, and any one of their stagers may be the last that answers.
+	for _, stager := range r.holdersOf(g) {
+		through := g.WithHeld(func(h storage.HeldShard) bool { return r.inReach(h.Piece) }).
+			WithHeld(func(h storage.HeldShard) bool { return h.Piece.Node == stager })
+		if err := r.fromShards(ctx, through, t); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	return r.fromShards(ctx, g, t)
+}
+
+// holdersOf lists the stagers that hold shards of g, with those that are in doubt last.
+func (r *Reader) holdersOf(g storage.Generation) (stagers []catalog.NodeID) {
+	for _, sure := range []bool{true, false} {
+		for _, h := range g.Held {
+			if r.inReach(h.Piece) == sure && !slices.Contains(stagers, h.Piece.Node) {
+				stagers = append(stagers, h.Piece.Node)
+			}
+		}
+	}
+	return stagers
+}
+
+func (r *Reader) inReach(p storage.Piece) bool {
+	m, _ := r.cluster.Roster().Member(p.Node)
+	return m.Up && !p.Missing
 }
 
 // report tells the leader of pieces that are absent or corrupt. If too many reports

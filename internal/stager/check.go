@@ -124,7 +124,9 @@ func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at storage.Lo
 	case at.Index == storage.CopyIndex:
 		return nil, s.checkCopy(ctx, job, at)
 	case job.Spot:
-		return nil, s.fleet.SpotCheck(ctx, job.Generation, int(at.Index))
+		return nil, s.fleet.SpotCheck(ctx, job.Generation.WithOnly(at), int(at.Index))
+	case job.Generation.Holds(at):
+		return s.fleet.Check(ctx, job.Generation.WithOnly(at), int(at.Index))
 	}
 	return s.fleet.Gather(ctx, job.Generation, int(at.Index), stored)
 }

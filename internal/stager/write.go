@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -66,13 +67,16 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 	if err != nil {
 		return err
 	}
+	stored := map[uint8]bool{}
 	for _, r := range wrote.Receipts {
 		if at := (storage.Location{Node: r.Node, Gen: job.Gen, Attempt: attempt, Index: r.Index}); !slices.Contains(recorded[0].Condemned, at) {
-			if result.Stored++; at.Index != storage.CopyIndex {
+			stored[at.Index] = true
+			if m, _ := s.Cluster.Roster().Member(at.Node); m.Role == storage.Host {
 				result.Written = append(result.Written, at)
 			}
 		}
 	}
+	result.Stored = len(stored)
 	s.delete(ctx, recorded[0].Condemned)
 	if len(wrote.Strays) > 0 {
 		strays, _ := remote.Read(ctx, s.Cluster, storage.FilterCondemned{Pieces: wrote.Strays})
@@ -104,13 +108,13 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	if err := s.load(ctx, g, stored, result); err != nil {
 		return shardio.Placement{}, err
 	}
-	if job.Kind == leaderapi.Place {
+	if job.Kind == leaderapi.Place && len(g.Copies) > 0 {
 		var offering sync.WaitGroup
 		defer offering.Wait()
 		offering.Go(func() { s.offerToKeeper(ctx, g, stored) })
 	}
 	if job.Kind != leaderapi.Copy {
-		return s.fleet.Place(ctx, g, attempt, stored, indexes)
+		return s.writeShards(ctx, job, g, attempt, stored, indexes)
 	}
 	flip.Draw(flip.Checked).At(flip.Checked, stored)
 	receipt, err := s.store.Put(piece.Put{Name: piece.CopyName(g.Ref.Gen, attempt), Len: g.Ref.Len(), Repair: true}, bytes.NewReader(stored))
@@ -123,6 +127,18 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	return shardio.Placement{Receipts: []storage.Receipt{{Node: s.Cluster.Self().ID, BootID: receipt.Boot, Index: storage.CopyIndex}}}, nil
 }
 
+// writeShards puts shards on hosts, unless the job asks for stagers and those take them.
+func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held shardio.Placement, err error) {
+	if job.Hold && s.Cluster.Version() >= catalog.V2 {
+		if held, err = s.fleet.Hold(ctx, g, attempt, stored, indexes); err == nil || errors.Is(err, erasure.ErrMemory) {
+			return held, err
+		}
+	}
+	placed, err := s.fleet.Place(ctx, g, attempt, stored, indexes)
+	placed.Receipts, placed.Strays = append(placed.Receipts, held.Receipts...), append(placed.Strays, held.Strays...)
+	return placed, err
+}
+
 func attemptOf(g storage.Generation, index uint8) uint64 {
 	if len(g.Shards) == 0 {
 		return 0
@@ -130,12 +146,16 @@ func attemptOf(g storage.Generation, index uint8) uint64 {
 	return g.Shards[index].Attempt
 }
 
-// move copies shards off draining hosts, one at a time so that no two go to one host.
+// move copies shards off draining hosts and off stagers, one at a time so that no two go to one host.
 func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
-		wrote, err := s.fleet.Copy(ctx, g, attempt, int(i))
+		from := g.WithHeld(func(h storage.HeldShard) bool {
+			m, _ := s.Cluster.Roster().Member(h.Piece.Node)
+			return h.Index == i && m.Up && m.Counts(h.Piece)
+		})
+		wrote, err := s.fleet.Copy(ctx, from, attempt, int(i))
 		if failure = errors.Join(failure, err); shardio.Damaged(err) {
-			result.Bad = append(result.Bad, shardio.Location(g, int(i)))
+			result.Bad = append(result.Bad, shardio.Location(from, int(i)))
 		}
 		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
 		all.Unkept = append(all.Unkept, wrote.Unkept...)
@@ -163,7 +183,7 @@ func (s *Stager) delete(ctx context.Context, condemned []storage.Location) {
 // load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
 func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, result *leaderapi.Result) error {
 	for at := range g.Pieces() {
-		if at.Node != s.Cluster.Self().ID {
+		if at.Node != s.Cluster.Self().ID || at.Index != storage.CopyIndex {
 			continue
 		}
 		f, err := s.store.Open(piece.NameAt(at))

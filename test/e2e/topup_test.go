@@ -55,3 +55,40 @@ func TestRestartedHostsCostAPushNothing(t *testing.T) {
 		t.Errorf("%d shards were rebuilt, and %.0f bytes staged again", rebuilt, restaged(t, c))
 	}
 }
+
+// heldPush loses a host, and pushes while no other can take its shards. It returns a bundle whose shard is then held.
+func heldPush(t *testing.T, c *cluster.Cluster) (*checkpoint.Checkpoint, leaderapi.BundleInfo) {
+	cp, hosts := placed(t, c)
+	must(t, c.Sim("set", "host", "--bandwidth", "1000"))
+	must(t, c.Wipe(hosts[0]))
+	granary(t, c, "remove", "--force", hosts[0])
+	next := cp.Next(checkpoint.Rows)
+	push(t, c, repo, next)
+	bundles := whereabouts(t, c, next)
+	i := slices.IndexFunc(bundles, func(b leaderapi.BundleInfo) bool { return len(b.Hosts) == 29 })
+	if i < 0 || len(bundles[i].Held) < 3 || restaged(t, c) > 0 {
+		t.Fatalf("no shard is held on three stagers: %+v", bundles)
+	}
+	return next, bundles[i]
+}
+
+func TestHeldShardsSurviveTwentyHostsAndTwoStagers(t *testing.T) {
+	c := start(t)
+	next, b := heldPush(t, c)
+	must(t, c.Wipe(slices.Concat(b.Hosts[:20], b.Held[:2])...))
+	must(t, c.Sim("reset", "host"))
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, next)
+}
+
+func TestHeldShardsReachHostsAfterAPowerCut(t *testing.T) {
+	c := start(t)
+	next, _ := heldPush(t, c)
+	hub := slices.Concat(c.Names("control"), c.Names("stager"))
+	must(t, c.Kill(hub...))
+	must(t, c.Sim("reset", "host"))
+	must(t, c.Revive(hub...))
+	await(t, c, cluster.Whole)
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, next)
+}

@@ -121,8 +121,8 @@ type Outcome struct {
 
 // RecordPieces closes attempts and takes from each the pieces that its
 // generation has a use for, so a partial result is progress and a second
-// complete one is harmless. Staged copies are freed when all 30 shards are proven;
-// an outcome with no receipts does just that.
+// complete one is harmless. Staged copies are freed when all 30 shards are proven,
+// and a held shard when its own is; an outcome with no receipts does just that.
 type RecordPieces struct{ Outcomes []Outcome }
 
 // Recorded is a generation's state after an outcome.
@@ -167,7 +167,7 @@ func unusedPieces(v *catalog.View, o Outcome) (condemned []Location) {
 
 // mergeOutcome returns g with the outcome's useful pieces.
 func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
-	g.Copies, g.Shards = slices.Clone(g.Copies), slices.Clone(g.Shards)
+	g = g.cloned()
 	for _, r := range o.Receipts {
 		n := NodeByID(v, r.Node)
 		p := Piece{Node: n.ID, Attempt: o.Attempt, NodeStarts: n.Starts}
@@ -175,6 +175,8 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		case r.BootID == 0 || n.BootID != r.BootID || n.Lost:
 		case n.Role == Stager && r.Index == CopyIndex:
 			g.Copies = append(slices.DeleteFunc(g.Copies, func(q Piece) bool { return q.Node == n.ID }), p)
+		case n.Role == Stager && r.Index < Shards && g.Placed && len(g.Shards) == Shards && v.Version() >= catalog.V2:
+			g.hold(r.Index, p)
 		case n.Role == Host && r.Index < Shards:
 			if len(g.Shards) == 0 {
 				g.Shards = make(Pieces, Shards)
@@ -182,6 +184,7 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 			putShard(v, g.Shards, int(r.Index), p)
 		}
 	}
+	g.freeHeld(v)
 	switch h := ProvenHealth(v, g); {
 	case h.Shards == Shards:
 		g.Placed, g.Copies = true, nil

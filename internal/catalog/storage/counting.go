@@ -20,17 +20,8 @@ func (n Node) Proves(p Piece) bool { return n.Counts(p) && (n.Verified || p.Node
 func pieceProves(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Proves(p) }
 
 // ProvenHealth is HealthOf for a decision that frees or condemns something: see Node.Proves.
-func ProvenHealth(v *catalog.View, g Generation) (h Health) {
-	for at, p := range g.Pieces() {
-		switch {
-		case !pieceProves(v, *p):
-		case at.Index == CopyIndex:
-			h.Copies++
-		default:
-			h.Shards++
-		}
-	}
-	return h
+func ProvenHealth(v *catalog.View, g Generation) Health {
+	return g.HealthBy(func(p Piece, _ uint8) bool { return pieceProves(v, p) })
 }
 
 // booted counts a start of the node, unless this boot id has been recorded already.

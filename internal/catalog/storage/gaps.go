@@ -234,7 +234,7 @@ func withOrphan(v *catalog.View, at Location) (g Generation, ok bool) {
 type AdoptPieces struct {
 	Found      []Location
 	NodeStarts map[catalog.NodeID]uint32 `cbor:"Lives,omitzero" since:"2"` // each node's Starts, from before the reads
-	// Spare names staged copies to condemn, which take room from uploads. That
+	// Spare names pieces on stagers to condemn, which take room from uploads. That
 	// happens only if all 30 shards count. A spare shard stays with its generation.
 	Spare []Location `cbor:",omitzero" since:"2"`
 }
@@ -255,7 +255,7 @@ func (c AdoptPieces) Apply(tx *catalog.Tx) (adopted int, _ error) {
 		}
 	}
 	for _, at := range c.Spare {
-		if g, _ := GenerationByID(tx.View, at.Gen); at.Index == CopyIndex && IsOrphan(tx.View, at) && HealthOf(tx.View, g).Shards == Shards {
+		if g, _ := GenerationByID(tx.View, at.Gen); OnStager(tx.View, at) && IsOrphan(tx.View, at) && HealthOf(tx.View, g).Shards == Shards {
 			settle(at)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -82,11 +83,12 @@ func (ps *Pieces) UnmarshalBinary(b []byte) error {
 
 // Generation is one stored version of a bundle.
 type Generation struct {
-	Ref    bundle.Ref `cbor:"1,keyasint"`
-	Key    [32]byte   `cbor:"2,keyasint"` // encrypts its shards
-	Copies Pieces     `cbor:"3,keyasint"` // on different stagers
-	Shards Pieces     `cbor:"4,keyasint"` // empty, or 30 slots by index, on different hosts
-	Placed bool       `cbor:"5,keyasint"` // it has had all 30 at once
+	Ref    bundle.Ref  `cbor:"1,keyasint"`
+	Key    [32]byte    `cbor:"2,keyasint"`                    // encrypts its shards
+	Copies Pieces      `cbor:"3,keyasint"`                    // on different stagers
+	Shards Pieces      `cbor:"4,keyasint"`                    // empty, or 30 slots by index, on different hosts
+	Placed bool        `cbor:"5,keyasint"`                    // it has had all 30 at once
+	Held   []HeldShard `cbor:"6,keyasint,omitzero" since:"2"` // only if it is placed
 }
 
 // Location names one piece on one node.
@@ -105,6 +107,12 @@ func (g Generation) WithOnly(at Location) Generation {
 	return g
 }
 
+// cloned returns g with lists of its own.
+func (g Generation) cloned() Generation {
+	g.Copies, g.Shards, g.Held = slices.Clone(g.Copies), slices.Clone(g.Shards), slices.Clone(g.Held)
+	return g
+}
+
 // Pieces yields every listed piece and its location.
 func (g *Generation) Pieces() iter.Seq2[Location, *Piece] {
 	return func(yield func(Location, *Piece) bool) {
@@ -115,6 +123,11 @@ func (g *Generation) Pieces() iter.Seq2[Location, *Piece] {
 		}
 		for i := range g.Shards {
 			if p := &g.Shards[i]; p.Node != 0 && !yield(g.locate(*p, uint8(i)), p) {
+				return
+			}
+		}
+		for i := range g.Held {
+			if h := &g.Held[i]; !yield(g.locate(h.Piece, h.Index), &h.Piece) {
 				return
 			}
 		}
@@ -135,33 +148,55 @@ func (g *Generation) piece(at Location) *Piece {
 }
 
 // Health is how many of a generation's pieces count.
-type Health struct{ Copies, Shards int }
+type Health struct {
+	Copies, Shards int
+	// Held is how many of the shards that the hosts lack are on a stager, and SafelyHeld how many are on three.
+	Held       int `cbor:",omitzero" since:"2"`
+	SafelyHeld int `cbor:",omitzero" since:"2"`
+}
 
 // Durable reports whether a commit may rest on the bundle.
-func (h Health) Durable() bool { return h.Copies >= Copies || h.Shards == Shards }
+func (h Health) Durable() bool { return h.Copies >= Copies || h.Shards+h.SafelyHeld == Shards }
 
 // Readable reports whether the pieces that count are enough to read the bundle.
-func (h Health) Readable() bool { return h.Copies > 0 || h.Shards >= ShardsNeeded }
+func (h Health) Readable() bool { return h.Copies > 0 || h.Shards+h.Held >= ShardsNeeded }
 
 // HealthOf counts g's pieces.
 func HealthOf(v *catalog.View, g Generation) Health {
-	return Health{countPieces(v, g.Copies), countPieces(v, g.Shards)}
+	return g.HealthBy(func(p Piece, _ uint8) bool { return pieceCounts(v, p) })
 }
 
-func countPieces(v *catalog.View, ps Pieces) (n int) {
-	for _, p := range ps {
-		if pieceCounts(v, p) {
-			n++
+// HealthBy counts the pieces that pass a test, which is also given a shard's index or CopyIndex.
+func (g *Generation) HealthBy(test func(p Piece, index uint8) bool) (h Health) {
+	for _, p := range g.Copies {
+		if test(p, CopyIndex) {
+			h.Copies++
 		}
 	}
-	return n
+	var holders [Shards]uint8
+	for _, held := range g.Held {
+		if test(held.Piece, held.Index) {
+			holders[held.Index]++
+		}
+	}
+	for i, p := range g.Shards {
+		switch {
+		case test(p, uint8(i)):
+			h.Shards++
+		case holders[i] >= Copies:
+			h.Held, h.SafelyHeld = h.Held+1, h.SafelyHeld+1
+		case holders[i] > 0:
+			h.Held++
+		}
+	}
+	return h
 }
 
 func pieceCounts(v *catalog.View, p Piece) bool { return NodeByID(v, p.Node).Counts(p) }
 
 var (
 	generations = catalog.NewTable[generationRow](0x15).Followed() // generation
-	staged      = catalog.NewTable[time.Time](0x16)                // generation that has copies: since when
+	staged      = catalog.NewTable[time.Time](0x16)                // generation that has pieces on stagers: since when
 )
 
 func init() { catalog.RegisterQuery(catalog.V1, "GetGenerations", GetGenerations{}) }
@@ -183,7 +218,7 @@ func Generations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	}
 }
 
-// StagedSince yields the generations that have staged copies, from the given one up, and since when.
+// StagedSince yields the generations that have pieces on stagers, from the given one up, and since when.
 func StagedSince(v *catalog.View, from uint64) iter.Seq2[uint64, time.Time] {
 	return func(yield func(uint64, time.Time) bool) {
 		for k, since := range staged.Scan(v, nil, catalog.IDKey(from)) {
@@ -194,7 +229,7 @@ func StagedSince(v *catalog.View, from uint64) iter.Seq2[uint64, time.Time] {
 	}
 }
 
-// StagedGenerations is Generations for those that have staged copies.
+// StagedGenerations is Generations for those that have pieces on stagers.
 func StagedGenerations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {
 		for gen := range StagedSince(v, from) {
@@ -231,7 +266,7 @@ func changeGeneration(tx *catalog.Tx, old, now Generation) (condemned []Location
 	} else {
 		generations.Put(tx, k, generationRow(now))
 	}
-	switch was, is := len(old.Copies) > 0, len(now.Copies) > 0; {
+	switch was, is := old.Staged(), now.Staged(); {
 	case is && !was:
 		staged.Put(tx, k, tx.Now)
 	case was && !is:

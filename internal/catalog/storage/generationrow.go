@@ -3,14 +3,24 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+
+	"granary/internal/catalog"
 )
 
 // generationRow is a Generation as stored. It is packed by hand because every
 // new leader decodes all of them: fixed fields, the length of the
-// list of copies, that list, and the list of shards.
+// list of copies, that list, any held shards, and the list of shards.
 type generationRow Generation
 
 const generationRowHead = 8 + 32 + 4 + 4 + 16 + 32 + 1 + 2
+
+var errTruncatedRow = errors.New("generation row is truncated")
+
+// The bits of a row's flags.
+const (
+	rowPlaced = 1 << iota
+	rowHeld   // since V2
+)
 
 func (g generationRow) MarshalBinary() ([]byte, error) {
 	copies, _ := g.Copies.MarshalBinary()
@@ -20,19 +30,36 @@ func (g generationRow) MarshalBinary() ([]byte, error) {
 	b = le.AppendUint32(le.AppendUint32(b, g.Ref.BodyLen), g.Ref.TableLen)
 	b = append(append(b, g.Ref.TableSum[:]...), g.Key[:]...)
 	if b = append(b, 0); g.Placed {
-		b[len(b)-1] = 1
+		b[len(b)-1] = rowPlaced
 	}
-	return append(append(le.AppendUint16(b, uint16(len(copies))), copies...), shards...), nil
+	if b = append(le.AppendUint16(b, uint16(len(copies))), copies...); len(g.Held) > 0 {
+		b[96] |= rowHeld
+		held := catalog.Marshal(g.Held)
+		b = append(le.AppendUint32(b, uint32(len(held))), held...)
+	}
+	return append(b, shards...), nil
 }
 
 func (g *generationRow) UnmarshalBinary(b []byte) error {
 	le := binary.LittleEndian
 	if len(b) < generationRowHead || len(b) < generationRowHead+int(le.Uint16(b[97:])) {
-		return errors.New("generation row is truncated")
+		return errTruncatedRow
 	}
 	g.Ref.Gen, g.Ref.Hash = le.Uint64(b), [32]byte(b[8:])
 	g.Ref.BodyLen, g.Ref.TableLen = le.Uint32(b[40:]), le.Uint32(b[44:])
-	g.Ref.TableSum, g.Key, g.Placed = [16]byte(b[48:]), [32]byte(b[64:]), b[96] != 0
-	lists, split := b[generationRowHead:], le.Uint16(b[97:])
-	return errors.Join(g.Copies.UnmarshalBinary(lists[:split]), g.Shards.UnmarshalBinary(lists[split:]))
+	g.Ref.TableSum, g.Key, g.Placed = [16]byte(b[48:]), [32]byte(b[64:]), b[96]&rowPlaced != 0
+	split := generationRowHead + int(le.Uint16(b[97:]))
+	copies, rest := b[generationRowHead:split], b[split:]
+	if g.Held = nil; b[96]&rowHeld != 0 {
+		if len(rest) < 4 || len(rest)-4 < int(le.Uint32(rest)) {
+			return errTruncatedRow
+		}
+		end := 4 + int(le.Uint32(rest))
+		var held []HeldShard // decoding into g.Held would move every row to the heap
+		if err := catalog.Unmarshal(rest[4:end], &held); err != nil {
+			return err
+		}
+		g.Held, rest = held, rest[end:]
+	}
+	return errors.Join(g.Copies.UnmarshalBinary(copies), g.Shards.UnmarshalBinary(rest))
 }

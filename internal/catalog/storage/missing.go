@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"slices"
-
-	"granary/internal/catalog"
-)
+import "granary/internal/catalog"
 
 func init() {
 	catalog.RegisterCommand(catalog.V1, "MarkPieces", MarkPieces{})
@@ -17,8 +13,7 @@ func init() {
 func changePieces(tx *catalog.Tx, pieces []Location, change func(*Piece)) {
 	for _, at := range pieces {
 		old, _ := GenerationByID(tx.View, at.Gen)
-		g := old
-		g.Copies, g.Shards = slices.Clone(g.Copies), slices.Clone(g.Shards)
+		g := old.cloned()
 		if p := g.piece(at); p != nil {
 			before := *p
 			if change(p); *p != before {

@@ -93,5 +93,5 @@ func IsHeldBack(v *catalog.View, at Location) bool {
 	if v.Version() >= catalog.V2 {
 		lastUse = v.Meta().LastIDAtV1
 	}
-	return at.Index != CopyIndex && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
+	return !OnStager(v, at) && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
 }

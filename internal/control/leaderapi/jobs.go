@@ -43,7 +43,8 @@ type Job struct {
 	Ticket
 	Generation storage.Generation
 	Write      []uint8            // shards to code and place
-	Move       []uint8            // shards to copy to other hosts
+	Hold       bool               // put the shards in Write on three stagers, and on hosts only if that fails
+	Move       []uint8            // shards to copy to other hosts, from a stager if one holds them
 	Check      []storage.Location // pieces to read in full
 	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
 	Spot       bool               // read only the last block of each, and report only the Bad
@@ -62,7 +63,7 @@ type Result struct {
 	Stager catalog.NodeID
 	ID     uint64
 	Error  string
-	Stored int // pieces that the catalog accepted
+	Stored int // pieces that the catalog accepted; a shard on several stagers is one
 
 	Good   []storage.Location
 	Bad    []storage.Location // absent or corrupt on every try

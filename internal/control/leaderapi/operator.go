@@ -168,6 +168,7 @@ type BundleInfo struct {
 	Size       int64    `json:"size"`
 	Stagers    []string `json:"stagers"`
 	Hosts      []string `json:"hosts"`
+	Held       []string `json:"held_on,omitempty"`      // a stager's name for each missing shard that it holds
 	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader runs the first release
 }
 
@@ -175,6 +176,9 @@ type BundleInfo struct {
 type Reach struct {
 	Copies int `json:"copies"`
 	Shards int `json:"shards"`
+	// Held and SafelyHeld are as in storage.Health.
+	Held       int `json:"held,omitzero"`
+	SafelyHeld int `json:"safely_held,omitzero"`
 }
 
 // GCReport is what one cleanup pass did.

@@ -115,7 +115,7 @@ func (b *bucket) change(old, now *storage.Generation) {
 		b.bundles = slices.Delete(b.bundles, at, at+1)
 		return
 	}
-	s.unsettled = len(now.Copies) > 0 || !now.Placed || health(now, func(p storage.Piece) bool { return p.Node != 0 }).Shards < storage.Shards
+	s.unsettled = now.Staged() || !now.Placed || health(now, func(p storage.Piece) bool { return p.Node != 0 }).Shards < storage.Shards
 	if s.unsettled {
 		b.unsettled++
 	}

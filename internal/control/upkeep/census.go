@@ -91,7 +91,7 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 		}
 		return
 	}
-	if len(g.Copies) > 0 || health(g, p.holds).Shards == storage.Shards && !moving {
+	if g.Staged() || health(g, p.holds).Shards == storage.Shards && !moving {
 		return
 	}
 	c.waiting++

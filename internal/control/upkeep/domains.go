@@ -42,7 +42,7 @@ func (p *picture) mostInOneDomain() (most int) {
 // every bundle without counting.
 func (p *picture) vitalDomain(g *storage.Generation, near storage.Health, crowded bool) (vital string) {
 	withinCap := !crowded && len(p.targets) > 1
-	if p.largestShare == 0 || len(g.Copies) > 0 || withinCap && near.Shards-p.largestShare >= storage.ShardsNeeded {
+	if p.largestShare == 0 || g.Staged() || withinCap && near.Shards-p.largestShare >= storage.ShardsNeeded {
 		return ""
 	}
 	total, most := 0, 0

@@ -103,17 +103,11 @@ func (c checkup) note(t *task, r leaderapi.Result) {
 	}
 }
 
-func (c checkup) health(p *picture, g *storage.Generation) (h storage.Health) {
-	for at, piece := range g.Pieces() {
-		switch {
-		case !p.reaches(*piece) || c.unreached[at.Node] || c.silent[at]:
-		case at.Index == storage.CopyIndex:
-			h.Copies++
-		case !c.broken[at.Gen]:
-			h.Shards++
-		}
-	}
-	return h
+func (c checkup) health(p *picture, g *storage.Generation) storage.Health {
+	return g.HealthBy(func(piece storage.Piece, index uint8) bool {
+		at := storage.Location{Node: piece.Node, Gen: g.Ref.Gen, Attempt: piece.Attempt, Index: index}
+		return p.reaches(piece) && !c.unreached[at.Node] && !c.silent[at] && (index == storage.CopyIndex || !c.broken[at.Gen])
+	})
 }
 
 // slack is how many more pieces a bundle can lose. It is negative if the bundle cannot be rebuilt.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,8 +30,8 @@ const (
 
 var errRestarted = errors.New("the node restarted during its inventory")
 
-// window is what the catalog lists on one node in a range of generations. It is in order, as a node has at most
-// one piece of a generation. It is read before the node is asked, so a piece that the listing lacks is truly absent.
+// window is what the catalog lists on one node in a range of generations. It is in order.
+// It is read before the node is asked, so a piece that the listing lacks is truly absent.
 type window struct {
 	piece.Range
 	pieces []expected
@@ -113,7 +114,7 @@ func (l *leader) recordVerified(ctx context.Context, n storage.Node) error {
 	return err
 }
 
-// stagedWindows reads the staged bundles, and gives each stager one window with all its copies.
+// stagedWindows reads the staged bundles, and gives each stager one window with all its pieces.
 func (l *leader) stagedWindows() (func(context.Context, storage.Node) iter.Seq2[window, error], error) {
 	var all piece.Range
 	copies := map[catalog.NodeID][]expected{}
@@ -121,12 +122,15 @@ func (l *leader) stagedWindows() (func(context.Context, storage.Node) iter.Seq2[
 		all.ToGen = v.Meta().LastID + 1
 		for g := range storage.StagedGenerations(v, 0) {
 			for at, listed := range g.Pieces() {
-				if at.Index == storage.CopyIndex {
+				if at.Index == storage.CopyIndex || g.Holds(at) {
 					copies[at.Node] = append(copies[at.Node], expect(&g, at, listed))
 				}
 			}
 		}
 	})
+	for _, pieces := range copies {
+		slices.SortFunc(pieces, func(a, b expected) int { return a.name.Compare(b.name) })
+	}
 	return func(_ context.Context, n storage.Node) iter.Seq2[window, error] {
 		return func(yield func(window, error) bool) { yield(window{all, copies[n.ID]}, nil) }
 	}, err

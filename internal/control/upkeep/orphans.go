@@ -78,7 +78,7 @@ func (l *leader) noteOrphan(v *catalog.View, at storage.Location) {
 	defer o.mu.Unlock()
 	g, _ := storage.GenerationByID(v, at.Gen)
 	switch n := o.on(at.Node); {
-	case n.waiting[at] || at.Index != storage.CopyIndex && o.whole(v, l.picture.Load(), &g):
+	case n.waiting[at] || !storage.OnStager(v, at) && o.whole(v, l.picture.Load(), &g):
 	case len(n.waiting) < orphansPerNode:
 		n.waiting[at] = true
 	default:
@@ -186,7 +186,7 @@ func (l *leader) sortOrphans(batch []storage.Location) (cmd storage.AdoptPieces,
 			n, node, whole := o.on(at.Node), storage.NodeByID(v, at.Node), o.whole(v, p, &g)
 			life, damaged := n.damaged[at]
 			switch {
-			case !storage.IsOrphan(v, at) || node.ID == 0 || whole && at.Index != storage.CopyIndex:
+			case !storage.IsOrphan(v, at) || node.ID == 0 || whole && !storage.OnStager(v, at):
 				delete(n.waiting, at)
 				delete(n.damaged, at)
 			case whole:

@@ -75,6 +75,8 @@ func (p *picture) node(id catalog.NodeID) *standing {
 	return &p.nodes[id]
 }
 
+func (p *picture) counts(piece storage.Piece) bool { return p.node(piece.Node).Counts(piece) }
+
 // holds reports whether a piece needs no replacing: it counts, or its node's inventory is about to decide that.
 func (p *picture) holds(piece storage.Piece) bool {
 	n := p.node(piece.Node)
@@ -94,15 +96,7 @@ func (p *picture) reaches(piece storage.Piece) bool {
 
 // health counts the pieces that pass a test.
 func health(g *storage.Generation, test func(storage.Piece) bool) storage.Health {
-	count := func(pieces storage.Pieces) (n int) {
-		for _, piece := range pieces {
-			if test(piece) {
-				n++
-			}
-		}
-		return n
-	}
-	return storage.Health{Copies: count(g.Copies), Shards: count(g.Shards)}
+	return g.HealthBy(func(p storage.Piece, _ uint8) bool { return test(p) })
 }
 
 // proves reports whether the catalog would free staged copies on the strength of a piece.

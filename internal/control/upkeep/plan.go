@@ -34,23 +34,25 @@ func (p *picture) room(g *storage.Generation) (room int) {
 func (p *picture) plan(g *storage.Generation, kind leaderapi.Kind) (job leaderapi.Job, ok bool) {
 	job = leaderapi.Job{Ticket: leaderapi.Ticket{Kind: kind, Gen: g.Ref.Gen}, Generation: *g}
 	held, near := health(g, p.holds), health(g, p.reaches)
-	staged := len(g.Copies) > 0
+	staged := g.Staged()
 	switch {
 	case g.Ref.Gen == 0:
 	case kind == leaderapi.Copy:
-		ok = staged && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
+		ok = len(g.Copies) > 0 && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
 			return !slices.Contains(p.holders(g), id)
 		})
 	case kind == leaderapi.Place && staged && health(g, p.proves).Shards == storage.Shards:
 		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
-		ok = near.Shards == storage.Shards
+		ok = near.Shards == storage.Shards || len(g.Copies) == 0
 	case kind == leaderapi.Place && staged, kind == leaderapi.Repair && !staged && !p.cutOff:
 		if near.Readable() {
 			job.Write, job.Move = p.shortfall(g)
+			p.moveHeld(&job)
 		} else {
 			job.Move = p.rescues(g)
 		}
-		ok = len(job.Write)+len(job.Move) > 0
+		// Even a job that writes nothing frees the held shards of hosts that have returned.
+		ok = len(job.Write)+len(job.Move) > 0 || slices.ContainsFunc(g.Held, func(h storage.HeldShard) bool { return p.proves(g.Shards[h.Index]) })
 	case kind == leaderapi.Recheck && !held.Readable():
 		// The bundle cannot be rebuilt. Read the pieces that are marked as missing again, in case some are good after all.
 		for at, piece := range g.Pieces() {
@@ -61,6 +63,17 @@ func (p *picture) plan(g *storage.Generation, kind leaderapi.Kind) (job leaderap
 		job.Rebuild, ok = true, len(job.Check) > 0
 	}
 	return job, ok
+}
+
+// moveHeld has a job copy the shards that stagers hold, which is a tenth of the reading that coding them again is.
+func (p *picture) moveHeld(job *leaderapi.Job) {
+	job.Write = slices.DeleteFunc(job.Write, func(i uint8) bool {
+		held := slices.ContainsFunc(job.Generation.Held, func(h storage.HeldShard) bool { return h.Index == i && p.reaches(h.Piece) })
+		if held {
+			job.Move = append(job.Move, i)
+		}
+		return held
+	})
 }
 
 // crowded lists shards beyond their domain's cap. They come about because the
@@ -158,7 +171,9 @@ func (p *picture) task(job leaderapi.Job) *task {
 	// The rank is how many more losses the bundle can take.
 	switch near := health(g, p.reaches); job.Kind {
 	case leaderapi.Copy, leaderapi.Place:
-		t.rank = near.Copies - 1
+		if t.rank = near.Copies - 1; len(g.Copies) == 0 {
+			t.rank = storage.Copies - 1 // its missing shards are held, so it is as safe as a bundle that has all its copies
+		}
 	case leaderapi.Repair:
 		t.rank = near.Shards - storage.ShardsNeeded
 	}

@@ -110,7 +110,7 @@ type limits struct {
 type queue struct {
 	waiting    [lanes][]*task
 	unsorted   [lanes]bool
-	unique     map[taskKey]*task // every waiting or running task, except audits
+	unique     map[taskKey]*task // every waiting or running task, except audits and repairs that a top-up has overtaken
 	running    [lanes]int
 	used       [lanes]int64
 	workers    map[catalog.NodeID]*worker
@@ -199,7 +199,9 @@ func (q *queue) end(t *task, id uint64) bool {
 		return false
 	}
 	delete(w.tasks, t.ID)
-	delete(q.unique, taskKey{t.Kind, t.Gen})
+	if key := (taskKey{t.Kind, t.Gen}); q.unique[key] == t {
+		delete(q.unique, key)
+	}
 	w.used[t.lane()] -= t.Memory
 	q.used[t.lane()] -= t.Memory
 	q.running[t.lane()]--

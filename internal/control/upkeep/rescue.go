@@ -152,7 +152,7 @@ func (p *picture) withStrays(g storage.Generation, strays []storage.Location) st
 			slots[i] = listed
 		}
 	}
-	g.Copies, g.Shards = nil, slots
+	g.Copies, g.Held, g.Shards = nil, nil, slots
 	return g
 }
 

@@ -161,6 +161,8 @@ func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.Bu
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):
+				case g.Holds(at):
+					b.Held = append(b.Held, name)
 				case at.Index == storage.CopyIndex:
 					b.Stagers = append(b.Stagers, name)
 				default:

@@ -15,11 +15,14 @@ import (
 )
 
 // A top-up is a repair that a push needs before it may commit. It writes only the shards that do not
-// count. It waits in a lane of its own, which has no budget and in which users take turns.
+// count, to three stagers, from where placement takes them to hosts. It waits in a lane
+// of its own, which has no budget and in which users take turns.
 
 const (
 	// topUpTries is how many failures in a row make a push give up on the hosts.
 	topUpTries = 2
+	// maxHeld is the most shards of one bundle that go to stagers first. More would take more room than staging it again.
+	maxHeld = storage.ShardsNeeded
 	// maxPushed is how many generations of recent pushes the leader remembers. That is 16 TB of full bundles.
 	maxPushed = 1 << 18
 )
@@ -36,7 +39,8 @@ func (p *picture) planTopUp(g *storage.Generation) (job leaderapi.Job, ok bool) 
 			near++
 		}
 	}
-	return job, len(job.Write) > 0 && len(g.Copies) == 0 && !p.cutOff && near >= storage.ShardsNeeded && p.room(g) >= len(job.Write)
+	job.Hold = len(job.Write) <= maxHeld && len(p.stagers) >= storage.Copies
+	return job, len(job.Write) > 0 && !health(g, p.counts).Durable() && len(g.Copies) == 0 && !p.cutOff && near >= storage.ShardsNeeded && p.room(g) >= len(job.Write)
 }
 
 // topUp serves leaderapi.TopUpMethod.
@@ -74,7 +78,7 @@ func (l *leader) startTopUps(user catalog.UserID, gens []uint64) (out leaderapi.
 					t.holders = append(t.holders, keeper.ID) // it is likely to have the bundle on its own disk
 				}
 				tasks = append(tasks, t)
-			} else if len(job.Write) == 0 && len(g.Copies) == 0 {
+			} else if len(g.Copies) == 0 && health(&g, p.counts).Durable() {
 				out.Pending = append(out.Pending, gen) // the next picture will show what it lacks
 			} else {
 				out.Stuck = append(out.Stuck, gen)
@@ -91,7 +95,8 @@ func (l *leader) startTopUps(user catalog.UserID, gens []uint64) (out leaderapi.
 	return leaderapi.ToppedUp{Pending: append(out.Pending, pending...), Stuck: append(out.Stuck, stuck...)}, nil
 }
 
-// want makes top-ups of these repairs, unless they are running already or keep failing.
+// want makes top-ups of these repairs, unless they are top-ups already or keep failing. A repair that is
+// running may be waiting for a slow host, so a top-up runs beside it.
 //
 // Each gets a turn that is later than its user's last by the size of that one, and no earlier than
 // the turn now being served. So users get equal shares, and a small push passes a large one.
@@ -104,10 +109,10 @@ func (q *queue) want(user catalog.UserID, repairs []*task, now time.Time) (pendi
 			continue
 		}
 		pending = append(pending, t.Gen)
-		if old != nil && (old.worker != nil || old.topUp) || len(q.waiting[topUps]) >= maxWaiting && q.nextTurn[user] > q.turn {
+		if old != nil && old.topUp || len(q.waiting[topUps]) >= maxWaiting && q.nextTurn[user] > q.turn {
 			continue
 		}
-		if old != nil {
+		if old != nil && old.worker == nil {
 			old.holders = t.holders
 			t, promoted = old, true
 		}

@@ -27,7 +27,8 @@ func TestTopUpsPassRepairsAndSpendNoBudget(t *testing.T) {
 	pending, stuck := q.want(1, slices.Concat(repairsOf(1, 1), repairsOf(19, 21)), epoch)
 	q.replace(leaderapi.Repair, nil) // a census does not undo it
 	q.assign(roomy(), epoch)
-	if want := []uint64{1, 19, 20, 21}; !slices.Equal(q.gens(1), want) || !slices.Equal(pending, want) || stuck != nil {
+	// A top-up does not wait for the repair that is running.
+	if !slices.Equal(q.gens(1), []uint64{1, 1, 19, 20, 21}) || !slices.Equal(pending, []uint64{1, 19, 20, 21}) || stuck != nil {
 		t.Fatalf("%v run, %v are pending and %v are stuck", q.gens(1), pending, stuck)
 	}
 }

@@ -60,7 +60,7 @@ func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 	p := w.picture.Load()
 	for at, listed := range g.Pieces() {
 		calls.Go(func() {
-			if !p.reaches(*listed) || !w.have(ctx, at, pieceLen(g.Ref, at)) {
+			if g.Holds(at) || !p.reaches(*listed) || !w.have(ctx, at, pieceLen(g.Ref, at)) {
 				return
 			}
 			mu.Lock()
