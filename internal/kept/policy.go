@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -10,36 +11,45 @@ import (
 	"granary/internal/must"
 )
 
-// staleAfter is how long a copy may go unwanted before its training run is taken to have ended.
-const staleAfter = 6 * time.Hour
+const (
+	// staleAfter is how long a copy may go unwanted before its training run is taken to have ended.
+	staleAfter = 6 * time.Hour
+	// calmAfter is how long a backlog that has come twice must stay away before its room is read into again.
+	calmAfter = 10 * time.Minute
+)
 
 // policy orders the copies for eviction. It does no I/O and reads no clock. These go, in turn:
 //
 //  1. spare pages, which only replaced versions had;
 //  2. copies that pushes built on, but not within staleAfter;
 //  3. copies that no push has built on, which may be one-off uploads;
-//  4. the other copies, least recently wanted first.
+//  4. copies that have been displaced before, so that a backlog which comes and goes always takes the same ones;
+//  5. the other copies, least recently wanted first.
 //
-// Reads change nothing, so pulls have no say. Only an upload displaces the last kind. If a fill
+// Reads change nothing, so pulls have no say. Only an upload displaces the last two kinds. If a fill
 // could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
 //
 // A copy that an upload displaces is owed, and is read back when there is room. One that no push has
-// built on is read back only into free room, after the backlog has drained, and only once.
+// built on is read back only into free room, after the backlog has drained, and only once. Once a copy
+// has been displaced twice, nothing is read back into the room that the backlog takes, until calmAfter.
 type policy struct {
-	copies              map[uint64]*entry             // by generation
-	spare, once, again  list.List                     // of entries, oldest first
-	owedOnce, owedAgain *simplelru.LRU[uint64, Pages] // by generation
+	copies                   map[uint64]*entry             // by generation
+	spare, once, back, again list.List                     // of entries, oldest first
+	owedOnce, owedAgain      *simplelru.LRU[uint64, Pages] // by generation
+
+	leastRoom int64     // that the backlog has left
+	calmAt    time.Time // leastRoom holds until then
 }
 
 type entry struct {
-	gen      uint64
-	size     int64 // on disk
-	readBack bool  // it has been displaced before
-	length   int
-	spare    Pages
-	used     time.Time
+	gen       uint64
+	size      int64 // on disk
+	displaced bool  // it has been displaced before
+	length    int
+	spare     Pages
+	used      time.Time
 
-	queue          *list.List // once or again
+	queue          *list.List // once, back or again
 	place, inSpare *list.Element
 }
 
@@ -55,10 +65,20 @@ func (p *policy) owe(e *entry, pages Pages, now time.Time) {
 	if e.queue == &p.once {
 		owed = p.owedOnce
 	}
-	if now.Sub(e.used) < staleAfter && (owed == p.owedAgain || !e.readBack) {
+	if now.Sub(e.used) < staleAfter && (owed == p.owedAgain || !e.displaced) && pages != (Pages{}) {
 		before, _ := owed.Peek(e.gen)
 		owed.Add(e.gen, before.Plus(pages))
 	}
+}
+
+// squeeze notes that uploads have left only this much room, and so are displacing a copy.
+func (p *policy) squeeze(e *entry, room int64, now time.Time) {
+	if now.Before(p.calmAt) {
+		room = min(room, p.leastRoom)
+	} else if !e.displaced {
+		return
+	}
+	p.leastRoom, p.calmAt = room, now.Add(calmAfter)
 }
 
 // settle notes that pages are back, or are not needed any more.
@@ -74,6 +94,9 @@ func (p *policy) settle(gen uint64, pages Pages) {
 
 // nextOwed returns pages to read back, and makes their entry. size is what the copies take, of the room.
 func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen uint64, pages Pages, ok bool) {
+	if now.Before(p.calmAt) {
+		room = min(room, p.leastRoom)
+	}
 	room -= xet.MaxBundleLen + room/16 // with less to spare, the next upload would displace them again
 	switch {
 	case p.owedAgain.Len() > 0:
@@ -81,12 +104,13 @@ func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen ui
 			size -= at.Value.(*entry).size
 		}
 		if ok = size <= room; ok {
-			gen, pages, _ = p.owedAgain.RemoveOldest()
+			gen, pages, _ = p.owedAgain.GetOldest()
 			p.want(p.add(gen, now), now)
+			p.owedAgain.Remove(gen)
 		}
 	case p.owedOnce.Len() > 0 && size <= room && !backlog:
 		gen, pages, ok = p.owedOnce.RemoveOldest()
-		p.add(gen, now).readBack = true
+		p.add(gen, now).displaced = true
 	}
 	return gen, pages, ok
 }
@@ -95,7 +119,7 @@ func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen ui
 func (p *policy) add(gen uint64, now time.Time) *entry {
 	e := p.copies[gen]
 	if e == nil {
-		e = &entry{gen: gen, used: now, queue: &p.once}
+		e = &entry{gen: gen, used: now, queue: &p.once, displaced: p.owedOnce.Contains(gen) || p.owedAgain.Contains(gen)}
 		e.place, p.copies[gen] = p.once.PushBack(e), e
 	}
 	return e
@@ -103,7 +127,10 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 
 func (p *policy) want(e *entry, now time.Time) {
 	e.queue.Remove(e.place)
-	e.used, e.queue, e.place = now, &p.again, p.again.PushBack(e)
+	if e.queue = &p.again; e.displaced {
+		e.queue = &p.back
+	}
+	e.used, e.place = now, e.queue.PushBack(e)
 }
 
 func (p *policy) setSpare(e *entry, spare Pages) {
@@ -124,18 +151,19 @@ func (p *policy) remove(e *entry) {
 
 // victim returns the pages that go next, or a nil entry if none may.
 func (p *policy) victim(now time.Time, forUpload bool) (*entry, Pages) {
-	spare, once, again := oldest(&p.spare), oldest(&p.once), oldest(&p.again)
-	switch {
-	case spare != nil:
+	if spare := oldest(&p.spare); spare != nil {
 		return spare, spare.spare
-	case again != nil && now.Sub(again.used) > staleAfter && (once == nil || again.used.Before(once.used)):
-		return again, AllPages
-	case once != nil:
-		return once, AllPages
-	case forUpload:
-		return again, AllPages
 	}
-	return nil, Pages{}
+	once, back, again := oldest(&p.once), oldest(&p.back), oldest(&p.again)
+	for _, e := range []*entry{back, again} {
+		if e != nil && now.Sub(e.used) > staleAfter && (once == nil || e.used.Before(once.used)) {
+			return e, AllPages
+		}
+	}
+	if once == nil && forUpload {
+		return cmp.Or(back, again), AllPages
+	}
+	return once, AllPages
 }
 
 func oldest(l *list.List) *entry {

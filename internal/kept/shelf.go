@@ -109,10 +109,10 @@ func (s *Shelf) advise(advice []Advice) error {
 		now := time.Now()
 		for _, a := range advice {
 			s.policy.settle(a.Gen, a.Spare)
-			e := s.policy.copies[a.Gen]
-			if e == nil {
+			if s.policy.copies[a.Gen] == nil && (a.Wanted == Pages{} || !s.keeps(a.Gen)) {
 				continue
 			}
+			e := s.policy.add(a.Gen, now) // a push's new bundles are wanted before they are placed
 			if s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted)); a.Wanted != (Pages{}) {
 				s.policy.want(e, now)
 				_ = os.Chtimes(s.path(a.Gen), now, now) // this only orders the copies after a restart
@@ -257,6 +257,7 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 		if pages == e.spare {
 			kind = "spare"
 		} else if forUpload {
+			s.policy.squeeze(e, room, time.Now())
 			s.policy.owe(e, s.held(e.gen, e.length), time.Now())
 		}
 		if err := s.trim(e, pages); err != nil {

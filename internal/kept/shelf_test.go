@@ -173,6 +173,44 @@ func TestFillsDisplaceNoCopyThatPushesBuildOn(t *testing.T) {
 	r.expect(2, 3, 5, 6)
 }
 
+func TestACopyIsWantedBeforeItIsPlaced(t *testing.T) {
+	r := newRig(t)
+	r.want(1)
+	r.place(1, 2, 3, 4, 5)
+	r.expect(1, 3, 4, 5)
+	must.Do(r.read(1, 0, uploadLen))
+}
+
+func TestABacklogThatReturnsTakesTheSameCopies(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3, 4)
+	r.want(1, 2, 3, 4)
+	for range 3 {
+		r.place(101)
+		r.expect(2, 3, 4)
+		r.fill(1, 0, 4)
+		r.want(1)
+	}
+}
+
+func TestNothingIsReadIntoRoomThatABacklogTookTwice(t *testing.T) {
+	const gib = 1 << 30
+	p, now := newPolicy(), time.Now()
+	p.want(p.add(1, now), now)
+	for round := range 2 {
+		e := p.copies[1]
+		p.squeeze(e, 5*gib, now)
+		p.owe(e, pages(0, 4), now)
+		p.remove(e)
+		if _, _, ok := p.nextOwed(5*gib, 10*gib, false, now); ok != (round == 0) {
+			t.Fatalf("after %d backlogs, reading back is %v", round+1, ok)
+		}
+	}
+	if gen, _, _ := p.nextOwed(5*gib, 10*gib, false, now.Add(calmAfter)); gen != 1 {
+		t.Error("the copy is never read back")
+	}
+}
+
 func TestDisplacedCopiesAreOwedByRank(t *testing.T) {
 	const gib = 1 << 30
 	p, now := newPolicy(), time.Now()
