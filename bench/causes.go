@@ -16,7 +16,7 @@ import (
 // why a byte moved, so the troubles come one at a time, on a small cluster of their own.
 func (r shipRun) causes(ctx context.Context) error {
 	repos := 2 * r.AtOnce
-	return r.sized(repos, r.Rough.CacheShare).with(func(hub *target) error {
+	return r.Target.sized(int64(repos)*int64(r.Data.Size), r.Rough.CacheShare).with(func(hub *target) error {
 		l, _, err := newLab(ctx, hub, r.Data, repos, r.rng)
 		if err != nil {
 			return err

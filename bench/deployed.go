@@ -24,23 +24,62 @@ func (t *target) runControls(flags ...string) error {
 	if err := errors.Join(t.stopControls(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
 		return err
 	}
-	for _, name := range t.cluster.Names("control") {
-		config, err := t.deployedConfig(name)
-		if err != nil {
-			return err
-		}
-		log, err := os.OpenFile(t.cluster.Log(name), os.O_WRONLY|os.O_APPEND, 0)
-		if err != nil {
-			return err
-		}
-		cmd := exec.Command(t.binary, append([]string{"node", "control", "--config", config}, flags...)...)
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
-			return err
-		}
-		t.controls[name] = cmd
+	t.controlFlags = flags
+	return t.revive(t.cluster.Names("control"))
+}
+
+func (t *target) startControl(name string) error {
+	config, err := t.deployedConfig(name)
+	if err != nil {
+		return err
 	}
+	log, err := os.OpenFile(t.cluster.Log(name), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(t.binary, append([]string{"node", "control", "--config", config}, t.controlFlags...)...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+		return err
+	}
+	t.controls[name] = cmd
 	return nil
+}
+
+// signal, kill and revive work on any nodes, once runControls has replaced the control nodes.
+func (t *target) signal(names []string, sig syscall.Signal) (err error) {
+	for _, n := range t.cluster.Nodes("") {
+		if slices.Contains(names, n.Name) {
+			err = errors.Join(err, syscall.Kill(t.pid(n), sig))
+		}
+	}
+	return err
+}
+
+func (t *target) kill(names []string) error {
+	err := t.signal(names, syscall.SIGKILL)
+	for _, name := range names {
+		if cmd := t.controls[name]; cmd != nil {
+			_ = cmd.Wait() // it reports the kill
+			delete(t.controls, name)
+		}
+	}
+	return errors.Join(err, t.cluster.Kill(names...))
+}
+
+func (t *target) revive(names []string) (err error) {
+	var others []string
+	for _, name := range names {
+		if slices.Contains(t.cluster.Names("control"), name) {
+			err = errors.Join(err, t.startControl(name))
+		} else {
+			others = append(others, name)
+		}
+	}
+	if len(others) == 0 {
+		return err
+	}
+	return errors.Join(err, t.cluster.Revive(others...))
 }
 
 // deployedConfig writes a control node's flags without those that `granary up` shortens, and returns the path.

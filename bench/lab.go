@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"granary/bench/checkpoint"
+	"granary/internal/clock"
 	"granary/test/cluster"
 )
 
@@ -19,6 +21,7 @@ type lab struct {
 	hub         *target
 	users       []*researcher
 	checkpoints []*checkpoint.Checkpoint // the version pushed last
+	gap         time.Duration            // between the starts of a group's pushes
 	compression float64                  // stored bytes for each byte of a file
 }
 
@@ -122,7 +125,10 @@ func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready f
 	defer cancel()
 	var pushers errgroup.Group
 	for i := range results {
-		pushers.Go(func() error { return l.upload(ctx, &results[i], folders[i]) })
+		pushers.Go(func() error {
+			clock.Sleep(ctx, time.Duration(i)*l.gap)
+			return l.upload(ctx, &results[i], folders[i])
+		})
 	}
 	return results, pushers.Wait()
 }

@@ -20,6 +20,7 @@ import (
 var cli struct {
 	Ship     shipCmd     `cmd:"" default:"withargs" help:"The main job: push checkpoints with the stock client, on a calm fleet and on a rough one."`
 	Stages   stagesCmd   `cmd:"" help:"Push with the stock client beside the yardstick, and break the time down by stage."`
+	Outage   outageCmd   `cmd:"" help:"Push with the stock client while each kind of node is killed or frozen, and while it comes back."`
 	Ingest   ingestCmd   `cmd:"" help:"Push new bytes for a while, and watch the backlog."`
 	Push     pushCmd     `cmd:"" help:"Stream one version of a checkpoint, or this machine's share of its files."`
 	Pull     pullCmd     `cmd:"" help:"Pull one revision with a crowd."`
@@ -46,7 +47,7 @@ func main() {
 	defer stop()
 	var out figures
 	k := kong.Parse(&cli, kong.Name("bench"), kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(&out),
-		kong.Resolvers(kong.ResolverFunc(fromPreset)), kong.Vars{"seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
+		kong.Resolvers(kong.ResolverFunc(fromPreset)), kong.Vars{"outages": outages, "seed": strconv.FormatUint(rand.Uint64N(1e9), 10)})
 	err := k.Run()
 	fmt.Println(out.String())
 	k.FatalIfErrorf(err)

@@ -98,11 +98,10 @@ func (r shipRun) part(name string, job func() error) error {
 	return nil
 }
 
-// sized returns the flags of a cluster for that many repositories. Its stagers together hold
-// twice their checkpoints, and its caches together the given share of them.
-func (r shipRun) sized(repos int, cacheShare float64) targetFlags {
+// sized returns the flags of a cluster for checkpoints of that total size. Its stagers together hold
+// twice as much, and its caches together the given share.
+func (f targetFlags) sized(inUse int64, cacheShare float64) targetFlags {
 	const leastCache, leastStaging = 64 << 20, 128 << 20
-	f, inUse := r.Target, int64(repos)*int64(r.Data.Size)
 	f.CacheSize = fmt.Sprint(max(int64(cacheShare*float64(inUse))/int64(f.Gateways), leastCache))
 	f.Up = append([]string{fmt.Sprint("--staging-size=", max(2*inUse/int64(f.Stagers), leastStaging))}, f.Up...)
 	return f
@@ -116,7 +115,7 @@ func (r shipRun) traffic(ctx context.Context, fleet string) error {
 		cacheShare, lose = r.Rough.CacheShare, r.Rough.lostHosts(r.Target.Hosts)
 	}
 	groups := checkpoint.Traffic(r.rng, r.Repos, r.Pushes, r.AtOnce)
-	return r.sized(r.Repos, cacheShare).with(func(hub *target) error {
+	return r.Target.sized(int64(r.Repos)*int64(r.Data.Size), cacheShare).with(func(hub *target) error {
 		l, first, err := newLab(ctx, hub, r.Data, r.Repos, r.rng)
 		if err == nil && hub.local {
 			_, err = hub.deploy(ctx, lose)

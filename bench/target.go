@@ -49,9 +49,10 @@ type target struct {
 	local       bool             // the nodes are processes of this machine
 	stop        func() error
 
-	binary   string
-	controls map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
-	lost     []string             // the hosts that are gone for good
+	binary       string
+	controls     map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
+	controlFlags []string             // what those were given
+	lost         []string             // the hosts that are gone for good
 
 	counting sync.Mutex // held while hosts' counters are read
 	killed   usage      // what killed hosts had counted
