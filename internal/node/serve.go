@@ -206,7 +206,7 @@ func opsRoutes(ready func(context.Context) error, stopping *atomic.Bool) http.Ha
 		}
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
 		defer cancel()
 		var err error
 		if stopping.Load() {
