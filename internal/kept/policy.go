@@ -29,7 +29,7 @@ const (
 // Reads change nothing, so pulls have no say. Only an upload displaces the last two kinds. If a fill
 // could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
 //
-// A copy that an upload displaces is owed, and is read back when there is room. One that no push has
+// A copy that is displaced or refused is owed, and is read back when there is room. One that no push has
 // built on is read back only into free room, after the backlog has drained, and only once. Once a copy
 // has been displaced twice, nothing is read back into the room that the backlog takes, until calmAfter.
 type policy struct {
@@ -59,16 +59,23 @@ func newPolicy() *policy {
 		owedAgain: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
 }
 
-// owe notes that an upload is displacing these pages of a copy.
+// owe notes that these pages of a copy are being displaced.
 func (p *policy) owe(e *entry, pages Pages, now time.Time) {
 	owed := p.owedAgain
 	if e.queue == &p.once {
 		owed = p.owedOnce
 	}
 	if now.Sub(e.used) < staleAfter && (owed == p.owedAgain || !e.displaced) && pages != (Pages{}) {
-		before, _ := owed.Peek(e.gen)
-		owed.Add(e.gen, before.Plus(pages))
+		addOwed(owed, e.gen, pages)
 	}
+}
+
+// refuse notes that there was no room for these pages.
+func (p *policy) refuse(gen uint64, pages Pages) { addOwed(p.owedOnce, gen, pages) }
+
+func addOwed(owed *simplelru.LRU[uint64, Pages], gen uint64, pages Pages) {
+	before, _ := owed.Peek(gen)
+	owed.Add(gen, before.Plus(pages))
 }
 
 // squeeze notes that uploads have left only this much room, and so are displacing a copy.

@@ -131,7 +131,7 @@ func (s *Shelf) drop() error {
 	return s.Forget(s.Generations()...)
 }
 
-// Owed returns pages that an upload has displaced and for which there is room again, for the caller to Fill.
+// Owed returns pages that were displaced or refused, and for which there is room again, for the caller to Fill.
 func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
 	health, err := s.store.Health()
 	if err != nil {
@@ -149,6 +149,7 @@ func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 		s.size.Add(room)
 		defer s.size.Add(-room)
 		if err := s.makeRoom(false); err != nil {
+			s.policy.refuse(gen, Pages{}.With(off, bodyLen))
 			return err
 		}
 		f, err := os.OpenFile(s.path(gen), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -256,8 +257,10 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 		kind, before := "wanted", s.Size()
 		if pages == e.spare {
 			kind = "spare"
-		} else if forUpload {
-			s.policy.squeeze(e, room, time.Now())
+		} else {
+			if forUpload {
+				s.policy.squeeze(e, room, time.Now())
+			}
 			s.policy.owe(e, s.held(e.gen, e.length), time.Now())
 		}
 		if err := s.trim(e, pages); err != nil {

@@ -192,6 +192,19 @@ func TestFillsDisplaceNoCopyThatPushesBuildOn(t *testing.T) {
 	r.expect(2, 3, 5, 6)
 }
 
+func TestWhatAFillDisplacesOrIsRefusedIsOwed(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3, 4)
+	r.fill(5, 0, 4)
+	r.want(2, 3, 4, 5)
+	r.fill(6, 0, 4)
+	r.shelf.mu.Lock()
+	defer r.shelf.mu.Unlock()
+	if owed := r.shelf.policy.owedOnce.Keys(); !slices.Equal(owed, []uint64{1, 6}) {
+		t.Errorf("generations %v are owed", owed)
+	}
+}
+
 func TestACopyIsWantedBeforeItIsPlaced(t *testing.T) {
 	r := newRig(t)
 	r.want(1)
