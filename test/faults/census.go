@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 )
 
 // The promised redundancy. The product's own constants are not used, so that changing them is caught.
@@ -53,13 +54,35 @@ func (c census) add(pieces ...piece) {
 
 // count returns on how many stagers a generation has a copy, and how many
 // different shards it has on as many different hosts.
-func (c census) count(gen uint64) (copies, shards int) {
+func (c census) count(gen uint64) (copies, shards int) { return c.countWithout(gen, nil) }
+
+// countWithHeld is count, but a shard that three stagers hold needs no host.
+func (c census) countWithHeld(gen uint64) (copies, shards int) {
+	stagers, held := map[uint8]map[string]bool{}, map[uint8]bool{}
+	for p := range c[gen] {
+		if p.index < wantShards && p.onStager() {
+			if stagers[p.index] == nil {
+				stagers[p.index] = map[string]bool{}
+			}
+			if stagers[p.index][p.node] = true; len(stagers[p.index]) >= wantCopies {
+				held[p.index] = true
+			}
+		}
+	}
+	copies, shards = c.countWithout(gen, held)
+	return copies, shards + len(held)
+}
+
+func (p piece) onStager() bool { return strings.HasPrefix(p.node, "stager") }
+
+func (c census) countWithout(gen uint64, ignored map[uint8]bool) (copies, shards int) {
 	stagers, holders := map[string]bool{}, map[uint8][]string{}
 	for p := range c[gen] {
-		switch p.index {
-		case copyIndex:
+		switch {
+		case p.index == copyIndex:
 			stagers[p.node] = true
-		case anyIndex:
+		case p.onStager():
+		case p.index == anyIndex:
 			for index := range uint8(wantShards) {
 				holders[index] = append(holders[index], p.node)
 			}
@@ -82,7 +105,9 @@ func (c census) count(gen uint64) (copies, shards int) {
 		return false
 	}
 	for index := range holders {
-		match(index, map[string]bool{})
+		if !ignored[index] {
+			match(index, map[string]bool{})
+		}
 	}
 	return len(stagers), len(matched)
 }

@@ -96,7 +96,7 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 	_ = w.resolveNew(soon, files) // the others are checked meanwhile
 	found, short := w.disks.list(true, census{}), map[uint64]bool{}
 	isShort := func(gen uint64) bool {
-		copies, shards := found.count(gen)
+		copies, shards := found.countWithHeld(gen)
 		return copies < wantCopies && shards < wantShards
 	}
 	for f, gens := range w.gens {
@@ -113,7 +113,7 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 			if short[gen] = isShort(gen); !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
 				return nil
 			}
-			copies, shards := found.count(gen)
+			copies, shards := found.countWithHeld(gen)
 			promise := Survives
 			if copies+shards == 0 {
 				promise = KeepsUsed
