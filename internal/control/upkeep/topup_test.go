@@ -116,3 +116,39 @@ func TestLeaderTopsUpWhatAPushLacksAndRemembersTheRest(t *testing.T) {
 		t.Errorf("the answer is %+v", got)
 	}
 }
+
+func TestHeldShardsCountOnThreeStagersAndGoOnceAHostHasThem(t *testing.T) {
+	r := newRig(t, 36, 1)
+	gen := r.place(func(i int) catalog.NodeID { return 4 + catalog.NodeID(i) })[0].Gen
+	record := func(index uint8, nodes ...catalog.NodeID) storage.Recorded {
+		opened := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenAttempts{Owner: 1, Gens: []uint64{gen}}))
+		o := storage.Outcome{Attempt: opened[0].Attempt, Gen: gen}
+		for _, id := range nodes {
+			o.Receipts = append(o.Receipts, storage.Receipt{Node: id, BootID: 1, Index: index})
+		}
+		return must.Get(remote.Do(r.ctx, r.Cluster, storage.RecordPieces{Outcomes: []storage.Outcome{o}}))[0]
+	}
+	expect := func(got storage.Recorded, durable bool, condemned int) {
+		t.Helper()
+		if got.Health.Durable() != durable || len(got.Condemned) != condemned {
+			t.Fatalf("the outcome is %+v", got)
+		}
+	}
+	expect(record(1, 1, 2, 3), true, 3) // its host has it
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: []catalog.NodeID{5, 6}}))
+	expect(record(1, 1, 2, 3), false, 0) // shard 2 is lost too
+	expect(record(2, 1, 2), false, 0)
+	expect(record(2, 2), false, 1) // one stager counts once
+	expect(record(2, 3), true, 0)
+
+	r.hear(0)
+	g := must.Get(remote.Read(r.ctx, r.Cluster, storage.GetGenerations{Gens: []uint64{gen}}))[0]
+	if job, ok := r.picture.Load().plan(&g, leaderapi.Place); !ok || len(job.Write) > 0 || !slices.Equal(job.Move, []uint8{1, 2}) {
+		t.Fatalf("the job writes %v and moves %v", job.Write, job.Move)
+	}
+
+	expect(record(1, 34), true, 4)
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: []catalog.NodeID{3}}))
+	expect(record(0), false, 0)
+	expect(record(2, 35), true, 4)
+}
