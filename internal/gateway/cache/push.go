@@ -1,15 +1,19 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"time"
 
 	"granary/internal/format/bundle"
+	"granary/internal/parallel"
 )
 
 // diskPatience is how long Add waits, in all, for a disk that has fallen behind.
 const diskPatience = 250 * time.Millisecond
+
+const addAtOnce = 4
 
 // Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
@@ -19,12 +23,14 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
 		if !c.holds(keyOf(ref, i)) {
-			pages = append(pages, c.memory.create(ref, i, true))
+			pages = append(pages, c.memory.create(grid{ref: ref}, i, owned))
 		}
 	}
 	c.mu.Unlock()
 	impatient := time.Now().Add(diskPatience)
-	for _, p := range pages {
+	// The upload's SHA-256 check is about to wait for these pages, so a few cores share the copying.
+	_ = parallel.For(context.Background(), len(pages), addAtOnce, func(_ context.Context, i int) error {
+		p := pages[i]
 		for c.diskIsBehind() && time.Now().Before(impatient) {
 			time.Sleep(time.Millisecond)
 		}
@@ -35,7 +41,8 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 			c.failed(p, errRetry)
 		}
 		c.release(p)
-	}
+		return nil
+	})
 }
 
 // copyPushed fills p from a bundle in memory, and checks the copy.
@@ -72,11 +79,12 @@ func (c *Cache) handOver(ref bundle.Ref) {
 			slog.Debug("a pushed bundle did not reach its owner", "generation", ref.Gen, "error", err)
 			return
 		}
+		claim := c.peers.claimTo(shareOf(ref, s.First))
 		c.mu.Lock()
 		for i := s.First; i < s.End; i++ {
-			c.policy.use(keyOf(ref, i), false, time.Now())
+			c.policy.use(keyOf(ref, i), claim, time.Now())
 			if p := c.memory.pages[keyOf(ref, i)]; p != nil {
-				p.owned = false
+				p.claim = claim
 			}
 		}
 		c.mu.Unlock()

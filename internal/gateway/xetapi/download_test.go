@@ -183,7 +183,8 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 		}
 	}
 
-	otherBundle := strings.Replace(f.URL, p.Terms[0].Hash, xet.Hash{1}.String(), 1)
+	_, query, _ := strings.Cut(f.URL, "?")
+	otherBundle := r.url + dataPath + r.server.contentName(r.file.Refs[1], r.file.Refs[1]) + "?" + query
 	for name, c := range map[string]struct {
 		got  answer
 		want int
@@ -294,5 +295,24 @@ func TestAClientThatWritesOutOfOrderIsToldToUpgrade(t *testing.T) {
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusNotFound || !strings.HasSuffix(resp.Request.URL.Path, upgradeAdvice) {
 		t.Errorf("got %s from %s", resp.Status, resp.Request.URL)
+	}
+}
+
+func TestAFileOfScrapsIsReadAsFrames(t *testing.T) {
+	r := newPullRig(t)
+	to, old := r.User("bob"), ingesttest.Noise(3, 24<<20)
+	r.Push(to, old)
+	r.data = nil
+	for part := range slices.Chunk(old, 3<<20) {
+		r.data = append(r.data, part[:1<<20]...)
+	}
+	r.file, r.token = r.Push(to, r.data), r.tokenFor("bob", to.User, to.Repo)
+	r.Cache.Drop()
+	before := r.Cache.Stats().FromOrigin
+	if !bytes.Equal(bytes.Join(r.assemble(r.plan(2, "")), nil), r.data) {
+		t.Error("the file came back with other bytes")
+	}
+	if loaded := r.Cache.Stats().FromOrigin - before; loaded > int64(len(r.data))*11/10 {
+		t.Errorf("%d bytes were loaded for a file of %d", loaded, len(r.data))
 	}
 }

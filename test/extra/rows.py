@@ -1,0 +1,20 @@
+"""Pushes a dataset, or loads it and compares. Run as: rows.py push|load."""
+
+import sys
+
+import datasets
+
+# By default, datasets also calls a dataset viewer and a download counter, neither of which is the hub.
+datasets.config.USE_PARQUET_EXPORT = False
+datasets.config.HF_UPDATE_DOWNLOAD_COUNTS = False
+
+rows = {"text": [f"row {i} é" for i in range(20_000)], "label": list(range(20_000))}
+
+if sys.argv[1] == "push":
+    splits = {"train": datasets.Dataset.from_dict(rows), "test": datasets.Dataset.from_dict(rows).select(range(5))}
+    datasets.DatasetDict(splits).push_to_hub("admin/rows", private=True)
+    splits["test"].push_to_hub("admin/rows", config_name="small")
+else:
+    assert datasets.load_dataset("admin/rows", split="train").to_dict() == rows
+    assert len(datasets.load_dataset("admin/rows", "small", split="train")) == 5
+    assert [row["label"] for row in datasets.load_dataset("admin/rows", split="test", streaming=True)] == list(range(5))
