@@ -184,3 +184,23 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	p := s.startHAProxy(binary, "first", "gateway-0", "gateway-0")
+	conn, err := tls.Dial("tcp", p.address, p.trust)
+	must(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST /api/repos/create HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", s.token)
+	must(t, err)
+	eventually(t, "the gateway waits for the body", func() bool { return s.inFlight("gateway-0") > 0 })
+	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
+	defer s.destroy("gateway-0")
+	must(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if os.IsTimeout(err) {
+		t.Error("the client still waits")
+	} else if err == nil && (resp.Body.Close() != nil || resp.StatusCode != http.StatusBadGateway) {
+		t.Errorf("the request ended for another reason: %s", resp.Status)
+	}
+}
