@@ -36,7 +36,7 @@ With 32 pushes, p99 is the slowest.
 | Rough over calm, slowest of all | | 1.10 (0.74-1.16) |
 | The same, 5% of tensors replaced | | 1.38 (1.37-1.49): 1.64 s over 1.19 s |
 
-The last misses the goal of 1.25. The slow pushes are the first 16, each its repository's first since the hosts were lost. The later ones take about
+The last missed the goal of 1.25, until [stagers held missing shards](top-up.md). The slow pushes are the first 16, each its repository's first since the hosts were lost. The later ones take about
 the calm time. Hosts sent next to nothing, so the likely cause is the wait for rebuilt shards; that was not isolated.
 
 With nothing cached anywhere, hosts sent 1.02 times the changed files' stored size for files of 64 MB, and 1.08 times for files of 16 MB (one run each).
@@ -54,4 +54,17 @@ With nothing cached anywhere, hosts sent 1.02 times the changed files' stored si
 **With staging half full of backlog the goal is missed.** The benchmark refills the backlog before every four pushes, to 58% on average. What is left
 is then smaller than the checkpoints' stored size, and each refill displaces copies again. Hosts sent 2.1 times the changed files' size,
 half of it to read back copies (one run, shared machine). Reading back wanted copies first, and one-off uploads only once, cut that part from 12.6 GB to 8.4 GB on 50 hosts.
-A steady backlog was not measured. Waiting for a backlog to settle before reading back is the next thing to try.
+
+Reading back was a waste while the backlog kept returning, since each refill displaced the copies that were needed next. So a backlog now takes the
+same copies each time, and once it has displaced one twice, its room is left empty until it has stayed away for 10 minutes.
+
+| Staging refilled before every four pushes | Host bytes over the changed files' stored size |
+|---|---|
+| Read back as soon as there is room (`4cbe104`), 58% full | 2.1 |
+| **Leave the backlog's room empty** (`6bed8ba`), 62% full | 0.66 |
+
+These are single runs, with the backlog's own traffic included. The goal is still missed: the slowest of 60 pushes took 3.72 s against 1.46 s calm, and the median 1.79 s against
+0.90 s. The room left is 0.76 times the checkpoints' size, so some pushes must read from hosts that are busy with the backlog. That machine's processors
+also place the backlog, and the two causes were not separated. A steady backlog was not measured.
+
+Copies that another fill displaced, or that found no room, were at first never read back. After a burst of first pushes a tenth stayed missing. They are now owed like the others.

@@ -8,13 +8,13 @@ a shard until repair reaches them, and a push staged each of those again: three 
 ## Options
 
 - **Stage again,** as the first release did.
-- **Straight to a spare host.** A stager rebuilds the missing shards and places them, hedged. The push waits for the host.
-- **Held first** (commit `8ea129f`, removed in `69a5a25`). The stager syncs each missing shard on three stagers, the push goes
-  on, and the shard then goes to a host. The experiment listed only one of the three in the catalog, so it kept no promise.
+- **Straight to a spare host** (commit `4cbe104` has it). A stager rebuilds the missing shards and places them, hedged. The push waits for the host.
+- **Held first.** The stager syncs each missing shard on three stagers, the push goes on, and the shard then goes to a host.
+  A first experiment (`8ea129f`) listed only one of the three in the catalog, so it kept no promise. `1edd202` is the real one.
 
 Both new ones start at `preupload`, in a lane of the leader's queue that users share equally.
 
-## Measured
+## The first experiment
 
 Bytes, from `bench ship --parts causes --seed 1`, one run each: 100 hosts, 2 lost, 52 MB of shards missing.
 
@@ -40,15 +40,27 @@ bundle's keeper. With so few pushes p99 is the slowest, and the machine's host w
 | Rough p50, s | 1.05, 0.94, 1.04 | 0.87, 1.11, 0.93 |
 | Extra MB a push | 2.0, 2.2, 2.6 | 7.4, 6.6, 6.3 |
 
+We first chose the spare host, because holding needs a new kind of piece, with its own counting, repair, sweeping and recovery.
+
+## At 256 MB
+
+The spare host then missed again for the 5% pushes, so holding was built in full. `bench ship --parts calm,rough --size 256MB --pullers 0` on an idle
+32-core EPYC, with a new seed for each run. The two columns are from different sittings. Seconds are rough / calm.
+
+| p99 | Spare host, `4cbe104`: three runs of 32 pushes | Held first, `6bed8ba`: two runs of 200 |
+|---|---|---|
+| 5% replaced | 1.63 / 1.27, 1.58 / 1.14, 1.34 / 1.12 | 1.19 / 1.34, 1.17 / 1.13 |
+| The same, as a ratio | **1.28**, **1.39**, 1.20 | 0.89, 1.03 |
+| All pushes | 1.63 / 2.33, 1.65 / 1.61, 1.48 / 1.44 | 1.63 / 2.07, 1.64 / 1.56 |
+| p50 of all, rough over calm | 1.15 to 1.16 | 1.02, 1.03 |
+
+The slowest of all 240 rough 5% pushes with holding took 1.20 s, so the larger sample is not what hides the tail.
+
 ## Choice
 
-Straight to a spare host, with staging again as the last resort. It adds no kind of piece and no rule to the catalog. Holding
-needs both, with its own counting, repair, sweeping and recovery, and writes three times as much.
-
-It is not the faster one. Over all pushes it is at the goal, and for 5% pushes it missed in two runs of three, where holding did not.
-A full shard takes 0.5 s on a host's link, which a push of one second cannot hide. A push of several GB should, but that was not measured.
-The benchmark also gives repair almost no budget, so repairing pushed bundles early does not show in it. If short pushes matter,
-holding is the next step.
+Held first. A full shard takes 0.5 s on a host's link, and far longer on a slow one, which a push of one second cannot hide.
+The price is the new kind of piece, and writing each missing shard four times. The spare host remains for when stagers do not take the shards, and
+staging again is the last resort.
 
 ## Renames and copies
 
