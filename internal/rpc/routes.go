@@ -23,7 +23,7 @@ var permits = []permit{
 	{Gateway, Host, []string{"GET /v1/pieces/"}},
 
 	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done"})},
-	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
+	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
 	{Stager, Host, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/"}},
 }
 
