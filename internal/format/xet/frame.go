@@ -94,7 +94,7 @@ func (d *Decoder) Append(dst, frame []byte) ([]byte, error) {
 		err = decodeLZ4(chunk, payload)
 	case GroupedLZ4:
 		err = decodeLZ4(d.grouped[:h.Size], payload)
-		ungroup(chunk, d.grouped[:h.Size])
+		Ungroup(chunk, d.grouped[:h.Size])
 	}
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (e *Encoder) Append(dst, chunk []byte, scheme Scheme) []byte {
 	case LZ4:
 		n = encodeLZ4(&e.lz4, payload, chunk)
 	case GroupedLZ4:
-		group(e.grouped[:len(chunk)], chunk)
+		Group(e.grouped[:len(chunk)], chunk)
 		n = encodeLZ4(&e.lz4, payload, e.grouped[:len(chunk)])
 	case Uncompressed:
 	}

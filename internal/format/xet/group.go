@@ -1,7 +1,7 @@
 package xet
 
-// planes cuts a grouped chunk into its four parts: the bytes at offsets 0, 1, 2 and 3 modulo 4.
-func planes(grouped []byte) (p [4][]byte) {
+// Planes cuts a grouped chunk into its four parts: the bytes at offsets 0, 1, 2 and 3 modulo 4.
+func Planes(grouped []byte) (p [4][]byte) {
 	n := len(grouped)
 	for i := range p {
 		size := (n + 3 - i) / 4
@@ -10,15 +10,15 @@ func planes(grouped []byte) (p [4][]byte) {
 	return p
 }
 
-// group writes chunk's bytes to dst in grouped order. The two have the same length.
-func group(dst, chunk []byte) {
-	p := planes(dst)
+// Group writes chunk's bytes to dst in grouped order. The two have the same length.
+func Group(dst, chunk []byte) {
+	p := Planes(dst)
 	groupPlain(p, chunk, groupVector(&p, chunk))
 }
 
-// ungroup undoes group.
-func ungroup(dst, grouped []byte) {
-	p := planes(grouped)
+// Ungroup undoes Group.
+func Ungroup(dst, grouped []byte) {
+	p := Planes(grouped)
 	ungroupPlain(dst, p, ungroupVector(dst, &p))
 }
 

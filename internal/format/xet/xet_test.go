@@ -184,7 +184,7 @@ func BenchmarkChunk(b *testing.B) {
 	}{
 		{"hash", func() { ChunkHash(chunk) }},
 		{"decode", func() { _, _ = d.Decode(frame) }},
-		{"ungroup", func() { ungroup(buf[:len(chunk)], chunk) }},
+		{"ungroup", func() { Ungroup(buf[:len(chunk)], chunk) }},
 		{"encode", func() { e.Append(buf[:0], chunk, ChooseScheme(chunk)) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {
@@ -217,14 +217,14 @@ func TestVectorGroupingMatchesPlain(t *testing.T) {
 	for n := range 1100 {
 		chunk := noise(byte(n), n)
 		want, got, back := make([]byte, n), make([]byte, n+1), make([]byte, n+1)
-		groupPlain(planes(want), chunk, 0)
-		group(got[:n], chunk)
-		ungroup(back[:n], want)
+		groupPlain(Planes(want), chunk, 0)
+		Group(got[:n], chunk)
+		Ungroup(back[:n], want)
 		if !bytes.Equal(got, append(want, 0)) || !bytes.Equal(back, append(chunk, 0)) {
 			t.Fatalf("differs at length %d", n)
 		}
 		clear(back)
-		if ungroupPlain(back[:n], planes(want), 0); !bytes.Equal(back[:n], chunk) {
+		if ungroupPlain(back[:n], Planes(want), 0); !bytes.Equal(back[:n], chunk) {
 			t.Fatalf("plain ungrouping is wrong at length %d", n)
 		}
 	}
