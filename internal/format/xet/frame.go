@@ -154,10 +154,3 @@ func ChooseScheme(chunk []byte) Scheme {
 	}
 	return LZ4
 }
-
-// UncompressedHeader makes a frame of a chunk of that size, when it is put before the chunk.
-func UncompressedHeader(size int) (header [FrameHeaderLen]byte) {
-	le.PutUint32(header[:], uint32(size)<<8)
-	le.PutUint32(header[4:], uint32(size)<<8)
-	return header
-}

@@ -13,14 +13,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"granary/internal/format/peering"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/pool"
 	"granary/internal/pull/hubcall"
 	"granary/internal/pull/parts"
 )
-
-var buffers pool.Of[[recipe.MaxPartLen]byte]
 
 // part is one part of a file. Its data is its runs of the bundle, laid end to end.
 type part struct {
@@ -29,7 +28,8 @@ type part struct {
 	span   hubcall.Span
 	places []recipe.Place // in the file's order
 
-	have atomic.Bool // it is in the file, though perhaps not checked
+	have atomic.Bool          // it is in the file, though perhaps not checked
+	slot atomic.Pointer[slot] // where its wire form was last kept
 
 	mu      sync.Mutex    // held while the part is written
 	arrived chan struct{} // closed when have is set
@@ -41,8 +41,8 @@ type part struct {
 
 // buffer returns room for the part's data, and the way to give it back.
 func (p *part) buffer() (data []byte, done func()) {
-	b := buffers.Get()
-	return b[:p.span.Runs.Len()], func() { buffers.Put(b) }
+	b, done := pool.Bytes(recipe.MaxPartLen)
+	return b[:p.span.Runs.Len()], done
 }
 
 // within returns the bytes of data that hold a run of the bundle.
@@ -133,6 +133,34 @@ func (p *part) load(data []byte) error {
 		}
 	}
 	return nil
+}
+
+// pack appends the part's wire form, from its file.
+func (p *part) pack(wire []byte) ([]byte, error) {
+	data, done := p.buffer()
+	defer done()
+	p.mu.Lock()
+	have, sizes := p.have.Load(), p.sizes
+	p.mu.Unlock()
+	if !have {
+		return nil, errors.New("this server does not have the part")
+	}
+	if err := p.load(data); err != nil {
+		return nil, err
+	}
+	// A part that was checked stays right for as long as the file is this pull's own.
+	if sizes == nil || p.file.set.filled.Load() || p.file.InPlace.Load() {
+		if sizes == nil {
+			sizes = p.chunkSizes(data)
+		}
+		if err := p.check(data, sizes); err != nil {
+			return nil, err
+		}
+		p.mu.Lock()
+		p.sizes = sizes
+		p.mu.Unlock()
+	}
+	return peering.Pack(wire, data, sizes), nil
 }
 
 // store writes data that has been checked, unless the part is there already.

@@ -6,7 +6,6 @@
 package assemble
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -20,8 +19,8 @@ import (
 
 	"granary/internal/format/peering"
 	"granary/internal/format/recipe"
-	"granary/internal/format/xet"
 	"granary/internal/parallel"
+	"granary/internal/pool"
 	"granary/internal/pull/hubcall"
 	"granary/internal/pull/parts"
 )
@@ -37,8 +36,8 @@ type Hub interface {
 	Marks(ctx context.Context, s hubcall.Span) ([]recipe.Mark, error)
 }
 
-// Set is the parts of some files. It implements parts.Set. A part's wire form is its chunks as Xet
-// frames, compressed in any way.
+// Set is the parts of some files. It implements parts.Set. A part's wire form is its chunks,
+// packed as peering describes.
 type Set struct {
 	hub    Hub
 	id     [32]byte
@@ -48,6 +47,7 @@ type Set struct {
 	offers map[recipe.BundleID][]extent // has a key for each bundle of a missing part
 	done   *atomic.Int64
 	filled atomic.Bool
+	recent recent
 }
 
 // New returns the set of the files, each of which has a recipe and its own SHA-256. It adds to done
@@ -156,7 +156,7 @@ func (s *Set) Files() (sums []string) {
 }
 
 func (s *Set) Size(i int) int {
-	return s.parts[i].span.Runs.Len() + int(s.parts[i].Chunks)*(xet.MaxFrameLen-xet.MaxChunkLen)
+	return peering.MaxPackedLen(int(s.parts[i].Chunks), s.parts[i].span.Runs.Len())
 }
 
 func (s *Set) Wanted() (wanted []int) {
@@ -173,50 +173,29 @@ func (s *Set) Wanted() (wanted []int) {
 
 func (s *Set) Read(i int, w io.Writer) error {
 	p := s.parts[i]
-	data, done := p.buffer()
-	defer done()
-	p.mu.Lock()
-	have, sizes := p.have.Load(), p.sizes
-	p.mu.Unlock()
-	if !have {
-		return errors.New("this server does not have the part")
-	}
-	if err := p.load(data); err != nil {
-		return err
-	}
-	// A part that was checked stays right for as long as the file is this pull's own.
-	if sizes == nil || s.filled.Load() || p.file.InPlace.Load() {
-		if sizes == nil {
-			sizes = p.chunkSizes(data)
-		}
-		if err := p.check(data, sizes); err != nil {
+	room, release := pool.Bytes(int64(s.Size(i)))
+	defer release()
+	wire, kept := p.appendKept(room[:0])
+	if !kept {
+		var err error
+		if wire, err = p.pack(wire); err != nil {
 			return err
 		}
-		p.mu.Lock()
-		p.sizes = sizes
-		p.mu.Unlock()
+		s.recent.keep(p, wire)
 	}
-	for _, size := range sizes {
-		header := xet.UncompressedHeader(int(size))
-		if _, err := w.Write(header[:]); err != nil {
-			return err
-		}
-		if _, err := w.Write(data[:size]); err != nil {
-			return err
-		}
-		data = data[size:]
-	}
-	return nil
+	_, err := w.Write(wire)
+	return err
 }
 
 func (s *Set) Put(i int, wire []byte) error {
 	p := s.parts[i]
 	data, done := p.buffer()
 	defer done()
-	sizes, err := p.decode(data, p.span.Runs, bytes.NewReader(wire))
+	sizes, err := peering.Unpack(data, wire, int(p.Chunks))
 	if err != nil || p.check(data, sizes) != nil {
 		return parts.ErrWrong
 	}
+	s.recent.keep(p, wire)
 	return p.store(data, sizes, 0)
 }
 

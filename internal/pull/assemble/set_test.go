@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"granary/internal/format/bundle"
+	"granary/internal/format/peering"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -126,6 +127,14 @@ func TestAnyFileFromAnyBaseAndThenToAPeer(t *testing.T) {
 			}
 
 			must.Do(os.WriteFile(f.Final, make([]byte, len(want)), 0o600))
+			third, fromMemory := setFor(t, nil, want, r)
+			must.Get(third.Fill(t.Context(), fromPeer{s}))
+			if !bytes.Equal(must.Get(os.ReadFile(fromMemory.Staged)), want) {
+				t.Error("wrong bytes from the parts that were kept")
+			}
+			for range recentParts {
+				s.recent.keep(new(part), nil)
+			}
 			var wire bytes.Buffer
 			if err := s.Read(0, &wire); !errors.Is(err, parts.ErrWrong) || wire.Len() > 0 {
 				t.Errorf("a file that has changed gave %d bytes to a peer (%v)", wire.Len(), err)
@@ -158,8 +167,8 @@ func TestRightPartsOfAWrongFileAreRefused(t *testing.T) {
 func FuzzPut(f *testing.F) {
 	hub := newBundle(600)
 	want, r := hub.file(recipe.Run{From: 0, To: 1})
-	header := xet.UncompressedHeader(len(want))
-	for _, seed := range [][]byte{hub.body, append(header[:], want...), hub.body[:100], append(bytes.Clone(hub.body), 0), nil} {
+	plain, packed := new(xet.Encoder).Append(nil, want, xet.Uncompressed), peering.Pack(nil, want, []int32{int32(len(want))})
+	for _, seed := range [][]byte{hub.body, plain, packed, hub.body[:100], append(bytes.Clone(hub.body), 0), nil} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
