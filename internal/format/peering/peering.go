@@ -91,9 +91,10 @@ type Source struct {
 // Orders are the tracker's answer to a Report.
 type Orders struct {
 	Duties
-	Sources []Source      `json:"sources,omitempty"`
-	Needy   int           `json:"needy,omitempty"` // how many servers of the swarm are not done
-	Again   time.Duration `json:"again"`           // when to announce next
+	Sources  []Source      `json:"sources,omitempty"`
+	Needy    int           `json:"needy,omitempty"`    // how many servers of the swarm are not done
+	Expected bool          `json:"expected,omitempty"` // more are likely to come
+	Again    time.Duration `json:"again"`              // when to announce next
 }
 
 // Answer is the hub's answer to an Announce.

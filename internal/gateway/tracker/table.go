@@ -38,13 +38,14 @@ type Visit struct {
 	Report peering.Report
 }
 
-// Table is a tracker's state. It has no clock and no lock. All of it is rebuilt by one round of
+// Table is a tracker's state. It has no clock and no lock. All but its arrivals is rebuilt by one round of
 // announces. The zero value is ready.
 type Table struct {
-	swarms  map[peering.SwarmID]*swarm
-	byUser  map[catalog.UserID]int
-	members int
-	swept   time.Time
+	swarms   map[peering.SwarmID]*swarm
+	byUser   map[catalog.UserID]int
+	members  int
+	swept    time.Time
+	arrivals arrivals
 }
 
 type swarm struct {
@@ -89,12 +90,15 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 		if t.members >= maxMembers || t.byUser[v.User] >= maxPerUser {
 			return peering.Orders{}, ErrFull
 		}
-		s = t.add(now, v)
+		if s = t.add(now, v); v.Report.Duties == nil && !v.Report.Done {
+			t.arrivals.add(now, v.Swarm, v.Addr.Addr())
+		}
 	}
 	m := s.members[v.Key]
 	s.setDone(m, v.Report.Done)
 	s.vote(m, v.Report.Using, v.Report.Avoid)
-	orders := peering.Orders{Needy: s.needy, Again: min(max(now.Sub(m.joined)/2, shortestGap), longestGap)}
+	orders := peering.Orders{Needy: s.needy, Expected: t.arrivals.expected(now, v.Swarm),
+		Again: min(max(now.Sub(m.joined)/2, shortestGap), longestGap)}
 	if m.addr.IsValid() {
 		orders.Duties = s.duties(now, m, v.Report)
 	}

@@ -147,3 +147,27 @@ func TestStateIsBoundedAndExpires(t *testing.T) {
 		t.Errorf("%d members in %d swarms are left, and a newcomer got %+v", table.members, len(table.swarms), orders)
 	}
 }
+
+func TestServersStayForAReleaseThatIsSpreadOverTime(t *testing.T) {
+	var table Table
+	// Each server comes, is done after a second, and leaves. It reports whether it was asked to stay.
+	asked := func(at time.Duration, machine byte) bool {
+		v := visit(int(at / time.Second))
+		v.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, machine}), 1)
+		announce(t, &table, at, v)
+		v.Report = peering.Report{Done: true, Duties: &peering.Duties{}}
+		orders := announce(t, &table, at+time.Second, v)
+		v.Report.Leaving = true
+		announce(t, &table, at+time.Second, v)
+		return orders.Expected
+	}
+	if asked(0, 1) || asked(20*time.Second, 1) {
+		t.Error("pulls on one machine were asked to stay")
+	}
+	if !asked(40*time.Second, 2) || !asked(42*time.Second, 3) {
+		t.Error("a server of a release was not asked to stay")
+	}
+	if asked(time.Hour, 4) {
+		t.Error("a server was asked to stay an hour after the release")
+	}
+}

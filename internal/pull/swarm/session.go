@@ -41,7 +41,7 @@ type session struct {
 	fetches  map[*plan.Fetch]context.CancelFunc
 	copying  []int         // parts that are neither here nor wanted, since local files will give them
 	filled   chan struct{} // of the call of Fetch that is waiting
-	needed   time.Time     // when the hub last said that some server lacks parts
+	needed   time.Time     // when the hub last said that some server lacks parts, or is expected
 	needy    bool
 	lastSaid string
 }
@@ -173,7 +173,7 @@ func (s *session) announced(now time.Time, orders peering.Orders, err error) {
 	}
 	switch {
 	case err == nil:
-		s.needy = orders.Needy > 0
+		s.needy = orders.Needy > 0 || orders.Expected
 		s.plan.Ordered(now, orders)
 		if hidden := s.grant.Load().Hidden; hidden != "" {
 			s.say("Other servers cannot fetch from this one, because " + hidden + ".")
