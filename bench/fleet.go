@@ -20,6 +20,8 @@ type fleetCmd struct {
 	Servers    int           `default:"50" help:"Servers that pull."`
 	Link       size          `default:"25MB" help:"Bytes a second each way, for every server and gateway."`
 	Change     string        `default:"none" enum:"none,tensors,rows,layout" help:"Servers hold the version before this change: ${enum}."`
+	Versions   int           `default:"1" help:"With --change: servers hold one of this many earlier versions, in turn."`
+	Walled     bool          `help:"A fifth of the servers are behind a firewall that drops their peers' calls."`
 	Spread     time.Duration `help:"Start the servers over this long."`
 	RackSize   int           `help:"Servers in a rack. Default: no racks."`
 	Disturb    bool          `help:"Run once more, with a fifth of the servers slow, killed or lying, and a gateway killed."`
@@ -34,12 +36,14 @@ const (
 	slowed flaw = "slow" // sends at a tenth of the speed
 	killed flaw = "killed"
 	lying  flaw = "lying"
+	walled flaw = "walled"
 )
 
 // serverSpec is one server of a run.
 type serverSpec struct {
 	Index        int
 	Rack         string
+	RackNumber   int
 	Flaw         flaw
 	Start, Death time.Duration // after the run's start
 }
@@ -118,7 +122,7 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 	})
 }
 
-// publish pushes what the servers pull, and returns them and how many bytes each lacks.
+// publish pushes what the servers pull, and returns them and how many bytes the first of them lacks.
 func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *rand.Rand) (fleet, int64, error) {
 	repo := hub.repo()
 	if f.PerProcess > 0 {
@@ -129,12 +133,13 @@ func (f *fleetCmd) publish(ctx context.Context, hub *target, front *front, rng *
 	}
 	p := &processFleet{binary: f.Target.Binary, work: hub.work, endpoint: front.url, token: hub.token, repo: repo, link: int64(f.Link)}
 	cp := f.Data.checkpoint(rng)
-	newBytes := cp.Size()
+	newBytes, changed := cp.Size(), int64(0)
 	_, err := push(ctx, hub.client(0, nil), repo, cp.Files)
-	if err == nil && f.Change != "none" {
+	for i := 0; err == nil && f.Change != "none" && i < f.Versions; i++ {
 		if err = p.holdCurrent(ctx); err == nil {
 			cp = cp.Next(checkpoint.Change(f.Change))
-			newBytes = cp.Changed
+			changed += cp.Changed
+			newBytes = changed
 			_, err = push(ctx, hub.client(0, nil), repo, cp.Files)
 		}
 	}
@@ -153,7 +158,10 @@ func (f *fleetCmd) specs(rng *rand.Rand, span time.Duration) (specs []serverSpec
 	for i := range f.Servers {
 		s := serverSpec{Index: i, Start: time.Duration(rng.Int64N(int64(f.Spread) + 1))}
 		if f.RackSize > 0 {
-			s.Rack = fmt.Sprint("rack-", i/f.RackSize)
+			s.Rack, s.RackNumber = fmt.Sprint("rack-", i/f.RackSize), i/f.RackSize
+		}
+		if f.Walled && i%5 == 1 {
+			s.Flaw = walled
 		}
 		if span > 0 && i%5 == 0 {
 			s.Flaw = []flaw{slowed, killed, lying}[i/5%3]

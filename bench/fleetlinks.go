@@ -173,7 +173,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch number, inMemory := strings.CutPrefix(r.URL.Path, memoryPath); {
 	case inMemory:
 		_, _ = pacedResponse{w, g.pace, &f.parts}.Write(f.memory.data[must.Get(strconv.Atoi(number))]) // the caller checks what arrives
-	case strings.Contains(r.URL.Path, "/frames/"):
+	case strings.Contains(r.URL.Path, "/frames/") || strings.Contains(r.URL.Path, "/patch/"):
 		g.proxy.ServeHTTP(pacedResponse{w, g.pace, &f.parts}, r)
 	case f.memory != nil:
 		// Links and parts are scaled down and announces are not, so they are counted but not capped.

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,18 @@ import (
 
 // hubAddr is this process's address. It routes between the servers' network namespaces.
 const hubAddr = "198.18.0.1"
+
+const crossings = "crossings"
+
+// crossed is how many bytes have entered any rack so far.
+func crossed() (int64, error) {
+	text, err := os.ReadFile("/proc/net/dev")
+	_, counters, found := strings.Cut(string(text), crossings+":")
+	if !found {
+		return 0, err
+	}
+	return strconv.ParseInt(strings.Fields(counters)[0], 10, 64)
+}
 
 // prepareNamespace refuses to change any network but an empty one.
 func prepareNamespace() error {
@@ -59,19 +72,20 @@ type processFleet struct {
 	endpoint, token, repo string
 	link                  int64
 	files                 []*checkpoint.File
-	held                  string // a cache that every server starts with, if any
-	links                 int    // made so far
+	held                  []string // caches that the servers start with, in turn
+	links                 int      // made so far
 }
 
 func (p *processFleet) env(home string) []string {
 	return []string{"PATH=" + os.Getenv("PATH"), "HF_ENDPOINT=" + p.endpoint, "HF_TOKEN=" + p.token, "HF_HOME=" + home, "GOMAXPROCS=4"}
 }
 
-// holdCurrent makes every server start with the repository's present version.
+// holdCurrent makes some servers start with the repository's present version.
 func (p *processFleet) holdCurrent(ctx context.Context) error {
-	p.held = filepath.Join(p.work, "held")
+	home := filepath.Join(p.work, fmt.Sprint("held-", len(p.held)))
+	p.held = append(p.held, home)
 	cmd := exec.CommandContext(ctx, p.binary, "pull", p.repo, "--no-peers")
-	cmd.Env, cmd.Stderr = p.env(p.held), os.Stderr
+	cmd.Env, cmd.Stderr = p.env(home), os.Stderr
 	return cmd.Run()
 }
 
@@ -81,24 +95,26 @@ func capCommand(device string, bytesPerSecond int64) string {
 
 // prepare starts a shell in a new namespace with a capped link. After one more line it becomes the server.
 func (p *processFleet) prepare(ctx context.Context, s serverSpec, home string) (*worker, error) {
-	if p.held != "" {
+	if len(p.held) > 0 {
 		// Files in the cache are never written to, so the servers can share them.
-		script := fmt.Sprintf("cp -al %q %q; find %[2]q -type f -size -1024k -exec sh -ec 'cp -p $0 $0~; mv $0~ $0' {} ';'", p.held, home)
+		script := fmt.Sprintf("cp -al %q %q; find %[2]q -type f -size -1024k -exec sh -ec 'cp -p $0 $0~; mv $0~ $0' {} ';'", p.held[s.Index%len(p.held)], home)
 		if err := shell(script); err != nil {
 			return nil, err
 		}
 	}
 	p.links++
-	device, addr, up := fmt.Sprint("s", p.links), fmt.Sprintf("198.19.%d.%d", p.links/250, p.links%250+1), p.link
-	args := []string{p.binary, "pull", p.repo, "--json", "--rack", s.Rack}
+	device, addr := fmt.Sprint("s", p.links), fmt.Sprintf("10.%d.%d.%d", s.RackNumber, p.links/250, p.links%250+1)
+	args, up, firewall := []string{p.binary, "pull", p.repo, "--json", "--rack", s.Rack, "--listen", ":7411"}, p.link, "true"
 	switch s.Flaw {
 	case slowed:
 		up /= 10
+	case walled:
+		firewall = "ip rule add sport 7411 blackhole"
 	case lying:
 		args = []string{self(), "fleet-liar", p.repo, "--rack", s.Rack}
 	}
 	script := strings.Join([]string{"read line", "ip link set lo up", "ip addr add " + addr + "/32 dev eth0", "ip link set eth0 up",
-		"ip route add default via " + hubAddr + " dev eth0 onlink", capCommand("eth0", up), "echo ready", "read line", `exec "$@"`}, "; ")
+		"ip route add default via " + hubAddr + " dev eth0 onlink", capCommand("eth0", up), firewall, "echo ready", "read line", `exec "$@"`}, "; ")
 	cmd := exec.CommandContext(ctx, "sh", append([]string{"-ec", script, "sh"}, args...)...)
 	cmd.Env, cmd.SysProcAttr = p.env(home), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	w, err := startWorker(cmd)
@@ -108,6 +124,14 @@ func (p *processFleet) prepare(ctx context.Context, s serverSpec, home string) (
 	if err := shell(fmt.Sprintf("ip link add name %[1]s type veth peer name eth0 netns %[2]d; ip link set %[1]s up; ip route add %[3]s dev %[1]s; %[4]s",
 		device, cmd.Process.Pid, addr, capCommand(device, p.link))); err != nil {
 		return nil, err
+	}
+	if s.Rack != "" {
+		// What comes from outside the rack is copied to a device that only counts it.
+		filter := "tc filter add dev " + device + " egress protocol ip prio 1 u32 match ip src "
+		if err := shell(fmt.Sprintf("tc qdisc add dev %s clsact; %s 10.%d.0.0/16 classid 1:1; %[2]s 0/0 action mirred egress mirror dev %[4]s",
+			device, filter, s.RackNumber, crossings)); err != nil {
+			return nil, err
+		}
 	}
 	fmt.Fprintln(w.in)
 	_, err = w.line()
@@ -120,6 +144,11 @@ func (p *processFleet) run(ctx context.Context, specs []serverSpec, started func
 		return nil, 0, err
 	}
 	defer os.RemoveAll(homes)
+	if specs[0].Rack != "" {
+		if err := shell(fmt.Sprintf("ip link del %[1]s || true; ip link add name %[1]s up type ifb", crossings)); err != nil {
+			return nil, 0, err
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers, pulled, seconds := make([]*worker, len(specs)), make([]pull.Result, len(specs)), make([]float64, len(specs))
@@ -155,6 +184,9 @@ func (p *processFleet) run(ctx context.Context, specs []serverSpec, started func
 			results = append(results, served{Index: i, Seconds: seconds[i], Received: pulled[i].Bytes.Hub + pulled[i].Bytes.Peers})
 			folders = append(folders, pulled[i].Path)
 		}
+	}
+	if err == nil {
+		results[0].Crossed, err = crossed() // of all servers together
 	}
 	if err != nil {
 		return nil, 0, err
