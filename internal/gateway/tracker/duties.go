@@ -62,6 +62,7 @@ type bid[T comparable] struct {
 func (ps *posts[T]) claim(now time.Time, b bid[T]) peering.Stripes {
 	var nobody T
 	share := max(peering.NumStripes/max(b.rivals, 1), 1)
+	first := ps.count(b.candidate)
 	// A holder starts with the first stripes, so the last ones are taken from it.
 	for stripe := len(ps) - 1; stripe >= 0; stripe-- {
 		p, bit := &ps[stripe], peering.StripeOf(stripe)
@@ -72,9 +73,14 @@ func (ps *posts[T]) claim(now time.Time, b bid[T]) peering.Stripes {
 		if p.holder != nobody && b.excused(p.holder, bit) {
 			tenure = excusedTenure
 		}
+		// Among a few, everyone may have a share already. So each visit can relieve a bad holder of one
+		// stripe more. Among many, that is the last resort.
+		room := held < share || held == first && (b.rivals < 2*peering.NumStripes || now.Sub(p.since) >= excusedTenure)
 		switch {
-		case p.holder == nobody || held < share && b.replaces(p.holder):
-		case b.starved&bit != 0 && held < share && now.Sub(p.since) >= tenure:
+		case p.holder == nobody:
+		case room && b.replaces(p.holder):
+			p.ousted = p.holder
+		case b.starved&bit != 0 && room && now.Sub(p.since) >= tenure:
 			p.takeovers, p.ousted = min(p.takeovers+1, mostDoublings), p.holder
 		case b.fit && p.ousted != b.candidate && ps.count(p.holder) > held+1:
 		default:

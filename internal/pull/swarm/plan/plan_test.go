@@ -4,6 +4,7 @@ package plan_test
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -11,8 +12,9 @@ import (
 // A set is 1 GB and links carry 100 MB/s, unless a scenario says otherwise.
 const usualParts = 250
 
+const disturbed = 1.5 * 1.25 // a calm swarm of 500 takes 1.25
+
 func TestSwarmsMeetTheGoals(t *testing.T) {
-	const disturbed = 1.5 * 1.25 // a calm swarm of 500 takes 1.25
 	for name, c := range map[string]struct {
 		scenario
 		hubCopies, last float64
@@ -65,5 +67,22 @@ func TestASeedReplaysARun(t *testing.T) {
 	sc := scenario{servers: 40, parts: 64, rackSize: 10, flaws: []flaw{slow, killed, lying, frozen}}
 	if a, b := simulate(sc, 7), simulate(sc, 7); a != b {
 		t.Errorf("%v, then %v", a, b)
+	}
+}
+
+// In a rack or swarm of up to 16, every server may hold its share of the stripes already.
+func TestNoFlawStopsASmallSwarm(t *testing.T) {
+	for _, servers := range []int{3, 6, 10, 16, 30, 100} {
+		for _, rackSize := range []int{0, 3, 10} {
+			for f, limit := range map[flaw]float64{slow: disturbed, killed: disturbed, frozen: disturbed, lying: disturbed, walled: disturbed, hoarder: 3} {
+				t.Run(fmt.Sprintf("%d in racks of %d, flaw %d", servers, rackSize, f), func(t *testing.T) {
+					t.Parallel()
+					r := simulate(scenario{servers: servers, parts: usualParts, rackSize: rackSize, flaws: []flaw{f}}, 1)
+					if t.Log(r); r.last > limit || r.hubCopies > 3 {
+						t.Error("a goal is missed")
+					}
+				})
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -160,7 +161,7 @@ func simulate(sc scenario, seed uint64) result {
 	}
 	for ; w.unfilled > 0; w.now += step {
 		if w.now > sc.spread+30*time.Minute {
-			panic("the swarm is stuck")
+			return result{last: math.Inf(1)} // the swarm is stuck
 		}
 		if w.now == sc.gatewayDies && w.now > 0 {
 			w.table, w.hub = tracker.Table{}, w.hub[1:]
