@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -157,6 +158,29 @@ func FuzzHeader(f *testing.F) {
 		}
 		if at != int64(len(file)) {
 			t.Fatalf("the plan covers %d of %d bytes", at, len(file))
+		}
+	})
+}
+
+// BenchmarkCode takes normally distributed bf16 weights that have each moved by about 1%.
+func BenchmarkCode(b *testing.B) {
+	var base, data []byte
+	for rng := rand.New(rand.NewPCG(1, 1)); len(base) < 4<<20; {
+		weight := rng.NormFloat64() / 25
+		base = le.AppendUint16(base, uint16(math.Float32bits(float32(weight))>>16))
+		data = le.AppendUint16(data, uint16(math.Float32bits(float32(weight+rng.NormFloat64()/2500))>>16))
+	}
+	r := Request{{Len: len(base), Width: 2}}
+	wire := Encode(r, base, data)
+	b.Run("encode", func(b *testing.B) {
+		for b.SetBytes(int64(len(data))); b.Loop(); {
+			Encode(r, base, data)
+		}
+		b.ReportMetric(float64(len(wire))/float64(len(data)), "share")
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.SetBytes(int64(len(data))); b.Loop(); {
+			must.Do(Decode(r, base, data, wire))
 		}
 	})
 }
