@@ -27,9 +27,9 @@ type File struct {
 	ends    []int64 // where each tensor ends, counted from the header's end
 }
 
-func newFile(name string, tensors []*tensor) *File {
+func newFile(name, format string, tensors []*tensor) *File {
 	f := &File{Name: name, tensors: tensors}
-	h := append(make([]byte, 8), `{"__metadata__":{"format":"pt"}`...)
+	h := fmt.Appendf(make([]byte, 8), `{"__metadata__":{"format":%q}`, format)
 	var at int64
 	for _, t := range tensors {
 		h = fmt.Appendf(h, `,%q:{"dtype":"BF16","shape":[%d,%d],"data_offsets":[%d,%d]}`, t.name, t.rows, t.rowLen/2, at, at+t.size())
@@ -102,6 +102,25 @@ func (c *Checkpoint) Write(dir string, old *Checkpoint) error {
 		})
 	}
 	return g.Wait()
+}
+
+// Check fails unless dir holds each of the checkpoint's files, byte for byte.
+func (c *Checkpoint) Check(dir string) error {
+	for _, f := range c.Files {
+		in, err := os.Open(filepath.Join(dir, f.Name))
+		if err != nil {
+			return err
+		}
+		sum := sha256.New()
+		_, err = io.Copy(sum, in)
+		if err := errors.Join(err, in.Close()); err != nil {
+			return err
+		}
+		if got, want := hex.EncodeToString(sum.Sum(nil)), f.SHA256(); got != want {
+			return fmt.Errorf("%s has SHA-256 %s, want %s", in.Name(), got, want)
+		}
+	}
+	return nil
 }
 
 // quantiles holds the 65,536 quantiles of N(0, 0.02) as bf16, so that 16 random

@@ -1,6 +1,6 @@
 package catalog
 
-// Meta is the catalog's one row of counters.
+// Meta is the catalog's one row of counters. If a cached query reads one, its changes must call NamesChanged.
 type Meta struct {
 	Versions
 	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
@@ -9,8 +9,8 @@ type Meta struct {
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
 
-	// Numbers up to EarlierIDs belong to catalogs that were founded earlier with the same key. Their pieces and
-	// backups are never swept or adopted. It is zero if this catalog stored anything at V1.
+	// This catalog's numbers begin above EarlierIDs, which is drawn by chance and so tells it from other catalogs with the
+	// same key. Pieces and backups with lower numbers are never swept or adopted. It is zero if anything was stored at V1.
 	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
 	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
 
@@ -49,7 +49,10 @@ func (tx *Tx) NewID() uint64 {
 }
 
 // NamesChanged makes gateways drop what they have cached by Versions.Names.
-func (tx *Tx) NamesChanged() { tx.meta.Names = tx.meta.LastCommand }
+func (tx *Tx) NamesChanged() { tx.meta.Names, tx.changedAll = tx.meta.LastCommand, true }
+
+// ReposChanged is NamesChanged for only the repositories whose rows the command writes in ByRepo tables.
+func (tx *Tx) ReposChanged() { tx.meta.Names, tx.changedRepos = tx.meta.LastCommand, true }
 
 // DataChanged makes gateways drop what they have cached by Versions.Data.
 func (tx *Tx) DataChanged() { tx.meta.Data = tx.meta.LastCommand }

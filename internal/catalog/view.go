@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -13,6 +15,7 @@ type View struct {
 	meter
 	reader pebble.Reader
 	meta   *Meta
+	scope  Scope             // during a query, what it has read so far
 	memos  []any             // see Memo
 	rows   map[string][]byte // during a command, those read or written so far; nil if absent
 }
@@ -33,6 +36,7 @@ func Memo[K comparable, V any](v *View) map[K]V {
 }
 
 func (v *View) read(k []byte) []byte {
+	v.noteRead(k)
 	value := v.load(k)
 	v.Charge(ReadPrice + len(k) + len(value))
 	return value
@@ -60,13 +64,22 @@ type Tx struct {
 	*View
 	// Now is the leader's clock. Safety never depends on it.
 	Now   time.Time
+	entry [16]byte // the id of the log entry
 	batch *pebble.Batch
 	feed  *Feed
 	undo  [][2][]byte // key and earlier value, nil if it had none
+
+	changedAll, changedRepos bool // NamesChanged or ReposChanged was called
 }
 
 func newTx(b *pebble.Batch, now time.Time) *Tx {
 	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
+}
+
+// Random returns a number below n that the proposer drew by chance, and that is the same on every replica.
+func (tx *Tx) Random(n uint64) uint64 {
+	sum := sha256.Sum256(tx.entry[:])
+	return binary.BigEndian.Uint64(sum[:]) % n
 }
 
 func (tx *Tx) write(k, value []byte) {

@@ -27,8 +27,11 @@ type Commit struct {
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
 }
 
-func (c Commit) gitID() gitobj.Oid {
-	return gitobj.CommitOid(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
+func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
+
+// GitObject is the commit as git holds it.
+func (c Commit) GitObject() []byte {
+	return gitobj.Commit(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
 }
 
 // Card is the metadata at the top of a revision's README.md.
@@ -50,8 +53,8 @@ const (
 const StaleParent catalog.Code = "StaleParent"
 
 var (
-	commits    = catalog.NewNamesTable[Commit](0x4b) // repository, id
-	commitSeqs = catalog.NewTable[gitobj.Oid](0x4c)  // repository, Seq
+	commits    = catalog.NewNamesTable[Commit](0x4b).ByRepo() // repository, id
+	commitSeqs = catalog.NewTable[gitobj.Oid](0x4c).ByRepo()  // repository, Seq
 )
 
 func init() {

@@ -1,7 +1,7 @@
 // Package cache serves bundles to a gateway from checked memory. All gateways form
 // one cache, so the hosts send a bundle about once, however many clients pull it.
 //
-// The unit is a page: one stripe of a body, or a chunk table. A read looks for it in
+// The unit is a page: one stripe of a body, a chunk table, or one frame (see frames.go). A read looks for it in
 // this gateway's memory, on its disk, at the gateway that owns it, and last at the
 // origin, which is a staged copy or the shards. One fill fetches a run of missing
 // pages for all who wait for them. A page that this gateway does not own is borrowed.
@@ -48,6 +48,7 @@ type Config struct {
 	Dir     string // the bytes of memory and disk together
 	Size    int64  // of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
+	Heap    int64  // how much of Memory may be on the Go heap, if more than an eighth
 	Cluster *remote.Client
 	Origin  Origin
 }
@@ -91,7 +92,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 	if cfg.Size < MinSize {
 		return nil, fmt.Errorf("a cache of %d bytes is too small: the least is 32MiB", cfg.Size)
 	}
-	m, err := newMemory(cfg.Size, cfg.Memory)
+	m, err := newMemory(cfg.Size, cfg.Memory, cfg.Heap)
 	if err != nil {
 		return nil, err
 	}
@@ -168,10 +169,3 @@ func keyOf(ref bundle.Ref, index int) key {
 }
 
 func pagesIn(n int) int { return (n + PageLen - 1) / PageLen }
-
-func pageLen(ref bundle.Ref, index int) int {
-	if index == tableIndex {
-		return int(ref.TableLen)
-	}
-	return min(int(ref.BodyLen)-index*PageLen, PageLen)
-}
