@@ -59,10 +59,10 @@ func (p peer) has(want contents) client.Bytes {
 	return r.Bytes
 }
 
-// hasFromPeers also checks that the hub sent no part.
+// hasFromPeers also checks that the hub sent no part, and that nothing came from the disk. Peers send weights at 0.67 of their size.
 func (p peer) hasFromPeers(want contents) {
 	p.t.Helper()
-	if got := p.has(want); got.Hub > 4*onlyLists || got.Peers < want.size() {
+	if got := p.has(want); got.Hub > 4*onlyLists || got.Local > 0 || got.Peers < want.size()*2/3 {
 		p.t.Errorf("received %+v, want all %d bytes from peers", got, want.size())
 	}
 }
