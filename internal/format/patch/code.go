@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -97,10 +98,7 @@ func (c *coder) layOut(r Request, base []byte) {
 func Encode(r Request, base, data []byte) []byte {
 	c := coders.Get()
 	defer coders.Put(c)
-	c.layOut(r, base)
-	for s := range r.stretches() {
-		c.subtract(base[s.from:s.to], data[s.from:s.to], s.width)
-	}
+	c.fill(r, base, data)
 	wire := le.AppendUint64(nil, xxhash.Sum64(base))
 	for _, stream := range c.streams {
 		if wire = binary.AppendUvarint(wire, uint64(len(stream))); len(stream) > 0 {
@@ -109,6 +107,33 @@ func Encode(r Request, base, data []byte) []byte {
 		}
 	}
 	return wire
+}
+
+// Estimate is about what share of its size a patch takes, for data that differs from its base as this
+// sample does. A few hundred floats are enough, which is too few for Encode to shrink.
+func Estimate(r Request, base, sample []byte) float64 {
+	c := coders.Get()
+	defer coders.Put(c)
+	c.fill(r, base, sample)
+	total := 8 * (len(c.streams[farHigh]) + len(c.streams[farLow]))
+	for _, stream := range c.streams[:exponents] {
+		for _, code := range stream {
+			if code != far {
+				total += bits.Len(2 * uint(code))
+			}
+		}
+	}
+	for _, difference := range c.streams[otherBytes] {
+		total += bits.Len(4 * uint(min(difference, -difference)))
+	}
+	return float64(total) / float64(8*len(sample))
+}
+
+func (c *coder) fill(r Request, base, data []byte) {
+	c.layOut(r, base)
+	for s := range r.stretches() {
+		c.subtract(base[s.from:s.to], data[s.from:s.to], s.width)
+	}
 }
 
 func (c *coder) subtract(base, data []byte, width int) {

@@ -162,14 +162,35 @@ func FuzzHeader(f *testing.F) {
 	})
 }
 
-// BenchmarkCode takes normally distributed bf16 weights that have each moved by about 1%.
-func BenchmarkCode(b *testing.B) {
-	var base, data []byte
-	for rng := rand.New(rand.NewPCG(1, 1)); len(base) < 4<<20; {
-		weight := rng.NormFloat64() / 25
-		base = le.AppendUint16(base, uint16(math.Float32bits(float32(weight))>>16))
-		data = le.AppendUint16(data, uint16(math.Float32bits(float32(weight+rng.NormFloat64()/2500))>>16))
+// moved returns n bytes of normally distributed floats, and the same after each has moved by about that share of their spread.
+func moved(n, width int, by float64) (base, data []byte) {
+	add := func(to []byte, weight float64) []byte {
+		return append(to, le.AppendUint32(nil, math.Float32bits(float32(weight/25)))[4-width:]...)
 	}
+	for rng := rand.New(rand.NewPCG(1, 1)); len(base) < n; {
+		weight := rng.NormFloat64()
+		base, data = add(base, weight), add(data, weight+by*rng.NormFloat64())
+	}
+	return base, data
+}
+
+func TestASmallSampleForetellsThePatch(t *testing.T) {
+	const sample = 512
+	for _, width := range []int{2, 4} {
+		for _, by := range []float64{0, 1e-4, 1e-3, 0.01, 0.03, 0.1, 0.3, 1} {
+			base, data := moved(1<<20, width, by)
+			share := float64(len(Encode(Request{{Len: len(base), Width: width}}, base, data))) / float64(len(data))
+			estimate := Estimate(Request{{Len: sample, Width: width}}, base[:sample], data[:sample])
+			// Above 0.6 it only has to be as clear that no patch pays.
+			if math.Abs(min(estimate, 0.6)-min(share, 0.6)) > 0.07 {
+				t.Errorf("floats of %d bytes that moved by %g take %.2f, and the estimate is %.2f", width, by, share, estimate)
+			}
+		}
+	}
+}
+
+func BenchmarkCode(b *testing.B) {
+	base, data := moved(4<<20, 2, 0.01)
 	r := Request{{Len: len(base), Width: 2}}
 	wire := Encode(r, base, data)
 	b.Run("encode", func(b *testing.B) {

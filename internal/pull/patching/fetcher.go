@@ -2,7 +2,7 @@
 // machine holds.
 //
 // It matches tensors by name, dtype and shape, whichever files they are in. For each new file it
-// tries a small sample, and wants patches only if that shrinks enough. Whatever patches do not
+// tries a small sample, and wants patches only if that is close enough to its base. Whatever patches do not
 // give, for whatever reason, is then fetched as plain parts.
 package patching
 
@@ -27,8 +27,8 @@ import (
 const (
 	// leastLacking is how much of a file must be missing for a sample to be worth its bytes.
 	leastLacking = 1 << 20
-	// A sample is this many slices of a file's missing parts.
-	sampleSlices, sliceLen = 16, 4 << 10
+	// A sample is this many slices of a file's missing parts. It is small because the hub sends it to every server.
+	sampleSlices, sliceLen = 16, 32
 	// mostFiles bounds the new files that are patched, and the local files that are looked at.
 	mostFiles   = 512
 	filesAtOnce = 8
@@ -139,7 +139,7 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	return s, nil
 }
 
-// pays reports whether a sample of what the file lacks shrinks to half, and fits the local bytes.
+// pays reports whether a sample of what the file lacks fits the local bytes, and promises to shrink it to half.
 func (f *Fetcher) pays(ctx context.Context, t *target) (bool, error) {
 	var lacking, sample patch.Request
 	for _, b := range t.lacking {
@@ -160,7 +160,8 @@ func (f *Fetcher) pays(ctx context.Context, t *target) (bool, error) {
 	}
 	wire, err := f.Hub.Patch(ctx, t.SHA256, sample)
 	base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
-	return err == nil && 2*len(wire) <= len(data) && f.readBase(sample, base) == nil && patch.Decode(sample, base, data, wire) == nil, err
+	fits := err == nil && f.readBase(sample, base) == nil && patch.Decode(sample, base, data, wire) == nil
+	return fits && patch.Estimate(sample, base, data) <= 0.5, err
 }
 
 // targets lists the safetensors files that are being put together, if much of any is missing.
