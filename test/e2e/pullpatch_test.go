@@ -110,9 +110,16 @@ func TestAFineTuneArrivesAsPatches(t *testing.T) {
 
 	unrelated := newMaster(3, 12).saved(t, 3)
 	unrelated.publish(t, c, repo)
-	p, patches := cached.counting(isLargePatch)
-	if p.pull(unrelated, unrelated.size(), repo); patches.Load() != 0 {
-		t.Errorf("%d patches were fetched that could not pay", patches.Load())
+	// Headers and samples come from the hub for every server of a release, so they must stay small.
+	var asked atomic.Int64
+	cached.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
+		if req, _ := patch.ParseRequest(r.URL.Query()); isPatch(r) {
+			asked.Add(int64(req.Len()))
+		}
+		hub.ServeHTTP(w, r)
+	}).pull(unrelated, unrelated.size(), repo)
+	if asked.Load() > 4<<10 {
+		t.Errorf("%d bytes were fetched as patches that could not pay", asked.Load())
 	}
 }
 
