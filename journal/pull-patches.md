@@ -52,6 +52,18 @@ The price is two small requests for each new file's header, and that callers can
 
 With 8 cores, one user who kept 128 different requests open used 1.6 cores and 67 MB of reserved memory. Another user's patches took a median of 49 ms, against 46 ms before. That was one run, and pushes were not timed.
 
+## Whether a patch pays
+
+Each server asks the hub for a sample of each changed file, and peers cannot share that.
+
+| Sample | Bytes for a file of unrelated weights | For 2,500 servers and 16 files |
+|---|---|---|
+| 64 KiB, judged by the length of its patch (until `852b4c2`) | about 55 kB | 2.2 GB, which is eleven copies of a 5% change to 4 GB |
+| **512 bytes, judged by the bit lengths of its differences** | about 1 kB | 40 MB |
+
+The coder's tables outweigh so small a sample, hence the estimate. On generated floats it is within 0.07 of the real share wherever that is under 0.6, and errs low,
+so a patch of 0.54 may be taken. Both sample the same 16 places. The trained checkpoints, whose shares are 0.33 at most, were not pulled again.
+
 ## Not built
 
 Gateways keep patches only in memory. With peers the hub is asked for each about once. A cache on disk would help fleets without peers, and would have to be emptied on a purge.

@@ -33,8 +33,24 @@ Times are over one server alone, for 250 parts unless stated.
 
 Sources come from twelve hash rings. Every server then has as many takers as sources, and a new tracker arrives at the same links with nothing handed over.
 
+## What peers send
+
+200 processes pulled 200 MB each at 12.5 MB/s, three runs of each in turn. The second row's commit also has the tracker's changes below.
+
+| A part travels as | A server received, over the size | Last over one alone | CPU s/GB |
+|---|---|---|---|
+| Plain chunks, read and hashed again for each caller (`95e23dc`) | 1.11 to 1.13 | 2.26, 1.98, 1.99 | 15.1 to 15.8 |
+| **Huffman-coded byte planes, with the latest 64 kept in memory** (`852b4c2`) | 0.73 | 1.42, 1.29, 1.70 | 11.9 to 13.9 |
+
+The hub sends 0.86, so plain chunks put a swarm behind one server alone before it began. The price is up to 330 MB of memory. The runs that gave 1.99 and 1.70 were short of CPU.
+
+## What real processes found
+
+- In a swarm or rack of up to 16, every server may hold its share of the stripes already. Nobody then had room for those of one that lied or sat behind a firewall, and all waited for ever (`a32a056`).
+- Servers left 2 s after the last was done, so those that started further apart each used the hub. The tracker now recalls the pauses between arrivals (`a29994d`).
+
 ## What is left
 
-- Peers send parts uncompressed, which costs 1.16 on bf16. Passing on the hub's frames would mean keeping them, in memory or on disk.
+- On one core, TLS, decoding, two hashes and the network itself are the limit, at about twice Dragonfly's CPU.
 - Changes of less than about 500 MB miss the goal for time. Smaller parts would shorten the start, and make recipes larger.
 - Servers that leave at once and start over ten minutes took 7 copies in an early simulation. Lingering for a minute made that 1.2.
