@@ -11,11 +11,12 @@ import (
 )
 
 type spaceCmd struct {
-	Data     dataFlags         `embed:""`
-	Versions int               `default:"50" help:"Versions to push."`
-	Change   checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything" help:"The kind of each change: ${enum}."`
-	Grace    time.Duration     `default:"30s" help:"The cluster's --gc-grace. It must outlast a pass, or bundles of poor yield are compacted at once too."`
-	Target   targetFlags       `embed:""`
+	Data      dataFlags         `embed:""`
+	Versions  int               `default:"50" help:"Versions to push."`
+	Change    checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything" help:"The kind of each change: ${enum}."`
+	Grace     time.Duration     `default:"30s" help:"The cluster's --gc-grace. It must outlast a pass, or bundles of poor yield are compacted at once too."`
+	Meanwhile bool              `help:"Also time a push and a pull during the pass that compacts. Their bytes would blur the other figures, so those are left out."`
+	Target    targetFlags       `embed:""`
 }
 
 // Run takes the first version's stored size for the live bytes, since all versions compress alike.
@@ -26,6 +27,9 @@ func (c *spaceCmd) Run(ctx context.Context, out *figures) error {
 	c.Target.Up = append(c.Target.Up, "--gc-grace="+c.Grace.String())
 	cp := c.Data.checkpoint(c.Data.random(out))
 	return c.Target.with(func(t *target) error {
+		if err := errors.Join(t.runControls(), t.awaitNodes(ctx)); err != nil { // for a deployment's background budget
+			return err
+		}
 		f, err := t.folder(cp)
 		if err != nil {
 			return err
@@ -45,7 +49,11 @@ func (c *spaceCmd) Run(ctx context.Context, out *figures) error {
 		if err := s.timeClients(ctx, "before"); err != nil {
 			return err
 		}
-		if err := errors.Join(t.client(0, nil).Squash(ctx, s.user.repo), s.cleanUp()); err != nil {
+		cleanUp := s.cleanUp
+		if c.Meanwhile {
+			cleanUp = func() error { return s.timeDuringCompaction(ctx) }
+		}
+		if err := errors.Join(t.client(0, nil).Squash(ctx, s.user.repo), cleanUp()); err != nil {
 			return err
 		}
 		return s.timeClients(ctx, "after")
@@ -87,7 +95,9 @@ func (s *spaceRun) timeClients(ctx context.Context, when string) error {
 	})
 	s.out.set(when+"_push_s", pushed)
 	s.out.set(when+"_cold_pull_s", pulled)
-	s.out.set(when+"_pull_host_bytes_x", float64(spent.hostOut)/s.live)
+	if !s.Meanwhile {
+		s.out.set(when+"_pull_host_bytes_x", float64(spent.hostOut)/s.live)
+	}
 	return err
 }
 
@@ -127,4 +137,24 @@ func (s *spaceRun) cleanUp() error {
 		}
 	}
 	return nil
+}
+
+// timeDuringCompaction runs the pass that retires, and times the clients from a second into the next.
+func (s *spaceRun) timeDuringCompaction(ctx context.Context) error {
+	if _, err := s.hub.cluster.Granary("gc"); err != nil {
+		return err
+	}
+	time.Sleep(s.Grace)
+	began, pass := time.Now(), make(chan error, 1)
+	go func() {
+		_, err := s.hub.cluster.Granary("gc")
+		pass <- err
+	}()
+	time.Sleep(time.Second)
+	if err := s.timeClients(ctx, "during"); err != nil || len(pass) > 0 {
+		return errors.Join(err, errors.New("the clients did not finish within the pass"), <-pass)
+	}
+	err := <-pass
+	s.out.set("pass_s", time.Since(began).Seconds())
+	return err
 }
