@@ -20,7 +20,9 @@ type Quota struct {
 // OverQuota refuses a change that would take an owner past their quota.
 const OverQuota catalog.Code = "OverQuota"
 
-var quotas = catalog.NewNamesTable[Quota](0xb2).AddedIn(catalog.V2) // owner
+// As a names table, this would make each push under a quota empty every gateway's cache. Used changes
+// only with a repository's row, which advances Versions.Names anyway.
+var quotas = catalog.NewTable[Quota](0xb2).AddedIn(catalog.V2) // owner
 
 func init() {
 	catalog.RegisterCommand(catalog.V2, "SetQuota", SetQuota{})
@@ -78,7 +80,7 @@ func (c SetQuota) Apply(tx *catalog.Tx) (Quota, error) {
 		return Quota{}, err
 	}
 	k := catalog.IDKey(owner.ID)
-	if c.Limit < 0 {
+	if tx.NamesChanged(); c.Limit < 0 {
 		return Quota{}, catalog.Refuse(catalog.Invalid, "a quota cannot be negative")
 	} else if c.Limit == 0 {
 		quotas.Delete(tx, k)

@@ -17,7 +17,7 @@ type Removal struct {
 }
 
 // A row stays for as long as any page names the file. It means nothing while the file is committed.
-var removals = catalog.NewTable[Removal](0xb0).AddedIn(catalog.V2) // repository, SHA-256
+var removals = catalog.NewTable[Removal](0xb0).AddedIn(catalog.V2).ByRepo() // repository, SHA-256
 
 func init() {
 	catalog.RegisterQuery(catalog.V2, "GetRemovals", GetRemovals{})
