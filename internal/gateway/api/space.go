@@ -21,16 +21,21 @@ func CheckQuota(l Lookup, repo repos.Repo, bytes int64) error {
 // Removed is the refusal of a file that a repository has not committed, or no longer has. name may be
 // empty. It is not EntryNotFound, which clients would remember although the file can be committed again.
 func Removed(l Lookup, repo catalog.RepoID, sum catalog.SHA256, name string) error {
-	var why repos.Removal
-	if l.Cluster.Version() >= catalog.V2 {
-		found, err := Fresh(l, repos.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
-		if err != nil {
-			return err
-		}
-		why = found[sum]
+	why, err := WhyRemoved(l, repo, sum)
+	if err != nil {
+		return err
 	}
 	if name = cmp.Or(name, why.Path); name == "" {
 		return Errorf(http.StatusGone, "%s, or was never in this repository", why.Explain("the file with SHA-256 "+sum.String()))
 	}
 	return Errorf(http.StatusGone, "%s", why.Explain(name))
+}
+
+// WhyRemoved is for a file that cannot be read. It answers with the zero Removal if the hub has no record of a purge.
+func WhyRemoved(l Lookup, repo catalog.RepoID, sum catalog.SHA256) (repos.Removal, error) {
+	if l.Cluster.Version() < catalog.V2 {
+		return repos.Removal{}, nil
+	}
+	found, err := Fresh(l, repos.GetRemovals{Repo: repo, SHA256s: []catalog.SHA256{sum}})
+	return found[sum], err
 }

@@ -24,10 +24,19 @@ func (s *Server) downloads(r *http.Request, repo repos.Repo, asked []object, sum
 		case err == nil:
 			objects[i].Actions = map[string]action{"download": {Href: api.BaseURL(r) + repo.Path() + ".git/info/lfs/objects/" + sums[i].String()}}
 		case catalog.CodeOf(err) == catalog.NotFound:
-			objects[i].Error = &objectError{http.StatusNotFound, "the repository does not have this file, or it was permanently deleted"}
+			objects[i].Error, err = s.whyMissing(r, repo.ID, sums[i])
+			return err
 		default:
 			return err
 		}
 		return nil
 	})
+}
+
+func (s *Server) whyMissing(r *http.Request, repo catalog.RepoID, sum catalog.SHA256) (*objectError, error) {
+	why, err := api.WhyRemoved(api.Lookup{Request: r, Cluster: s.files.Cluster}, repo, sum)
+	if why.Path == "" {
+		return &objectError{http.StatusNotFound, "the repository does not have this file, or it was permanently deleted"}, err
+	}
+	return &objectError{http.StatusGone, why.Explain(why.Path)}, nil
 }
