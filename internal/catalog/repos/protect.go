@@ -1,7 +1,7 @@
 package repos
 
 // This file protects branches and tags by pattern. A protected one can be created, and a branch can take
-// commits, but nobody can delete, move or squash it, or purge a file that it needs, until the protection is lifted.
+// commits or be fast-forwarded. Nobody can delete, squash or otherwise move it, or purge a file that it needs, until the protection is lifted.
 
 import (
 	"path"
@@ -80,6 +80,19 @@ func (all protections) refuse(ref string) error {
 	kind, name := splitRef(ref)
 	_, pattern := p.Split()
 	return catalog.Refuse(catalog.Forbidden, "the %s %s is protected by the pattern %q. An admin can lift that with `granary protect remove`", kind, name, pattern)
+}
+
+// isFastForward reports whether a branch has moved as commits to it could have moved it. It gives up when the step is spent.
+func isFastForward(tx *catalog.Tx, repo catalog.RepoID, old Ref, now *Ref) bool {
+	if now == nil || !strings.HasPrefix(old.Name, BranchPrefix) {
+		return false
+	}
+	was, _ := commitByID(tx.View, repo, old.Commit)
+	c, _ := commitByID(tx.View, repo, now.Commit)
+	for c.Depth > was.Depth && !tx.Spent() {
+		c, _ = commitByID(tx.View, repo, c.Parent)
+	}
+	return c.ID == old.Commit
 }
 
 // setSince reports whether any was set after the given command.

@@ -297,7 +297,15 @@ func TestProtectedRefsRefuseEveryCommandThatWouldHarmThem(t *testing.T) {
 		catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: user, Repo: id, Name: "main", Empty: true, Overwrite: true})
 		catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: user, Repo: id, Name: "main", From: l.repo.Head.String(), Overwrite: true})
 	}
+	catalogtest.Do(r, repos.CreateRef{User: l.writer, Repo: id, Name: "aside"})
 	r.Commit(id, r.Put(id, "more", repos.Inline, "commits are fine"))
+	catalogtest.Do(r, repos.CreateRef{User: l.writer, Repo: id, Name: "ahead"})
+	for _, branch := range []string{"aside", "aside", "aside", "ahead", "ahead"} {
+		note := r.Put(id, "note", repos.Inline, fmt.Sprint(r.View().Meta().LastCommand))
+		catalogtest.Do(r, repos.MakeCommit{User: l.writer, Repo: id, Rev: branch, Summary: "note", Changes: []repos.Change{note}})
+	}
+	catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: l.writer, Repo: id, Name: "main", From: "aside", Overwrite: true})
+	catalogtest.Do(r, repos.SetBranch{User: l.writer, Repo: id, Name: "main", From: "ahead", Overwrite: true})
 
 	main.User, main.Lift = l.creator, true
 	catalogtest.Refuses(r, catalog.Forbidden, main)

@@ -140,7 +140,7 @@ func isTaken(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) bool {
 }
 
 // settleRefs ends a command that may have deleted a branch or tag, or moved one other than by a commit.
-// It refuses if that one is protected, and otherwise remembers where it was. moved is the verb for a move.
+// It refuses if that one is protected and loses history, and otherwise remembers where it was. moved is the verb for a move.
 func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved string) error {
 	if tx.Version() < catalog.V2 {
 		return nil
@@ -157,7 +157,7 @@ func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 			pulls = append(pulls, *w.Old)
 			continue
 		}
-		if err := protectionsOf(tx.View, repo).refuse(w.Old.Name); err != nil {
+		if err := protectionsOf(tx.View, repo).refuse(w.Old.Name); err != nil && !isFastForward(tx, id, *w.Old, w.Now) {
 			return err
 		}
 		c := change{User: user, Action: kind + ".delete", Repo: id, Ref: *w.Old, Purges: repo.Purges}
