@@ -80,7 +80,9 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 		refused = errors.Join(refused, j.moveBranch(ctx, name, out.Commits[want.branches[name]], have))
 	}
 	if have.branches[workBranch] != "" {
-		if err := change(ctx, j.To, http.MethodDelete, "/branch/"+workBranch, nil); hubcall.Status(err) != http.StatusNotFound {
+		if err := change(ctx, j.To, http.MethodDelete, "/branch/"+workBranch, nil); hubcall.Status(err) == http.StatusForbidden {
+			j.Say(fmt.Sprintf("The work branch stays: %v", err)) // a pattern protects it
+		} else if hubcall.Status(err) != http.StatusNotFound {
 			refused = errors.Join(refused, err)
 		}
 	}
