@@ -136,6 +136,9 @@ func (c ContinueDuplicate) Apply(tx *catalog.Tx) (out Duplicated, _ error) {
 		return out, err
 	}
 	repoCopies.Delete(tx, catalog.IDKey(c.Repo))
+	if tx.Version() >= catalog.V2 {
+		inheritKeepAll(tx, src, job.Repo.ID)
+	}
 	publish(tx, job.Repo)
 	return Duplicated{Done: true, Repo: job.Repo}, nil
 }

@@ -215,6 +215,7 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 	}
 	claimed := claim{c.SHA256, c.Size < 0 && e.tx.Version() >= catalog.V2}
 	info, judged := e.judged[claimed]
+	again := judged || c.Kind == Large && e.tx.Version() >= catalog.V2 && files.IsCommitted(e.v, e.repo, c.SHA256)
 	if !judged {
 		origin := files.Uploaded
 		if claimed.copied && finderFor(e.v, e.user).IsCopy(e.repo, c.SHA256) {
@@ -233,6 +234,6 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 		}
 		entry.Oid = gitobj.BlobOid(gitobj.Pointer(info.SHA256, info.Size))
 	}
-	e.noteCommitted(c)
+	e.noteCommitted(c, again)
 	return entry, nil
 }

@@ -46,9 +46,13 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if sum := catalog.SHA256(key[8:]); !k.kept[sum] && !x.isRecent(f.Pushed) {
 			if info, ok := files.Committed(v, repo.ID, sum); ok {
-				doomed = append(doomed, LargeFile{info, f.Path, pushedTo(v, repo.ID, f), f.Pushed})
+				doomed = append(doomed, LargeFile{info, f.Path, pushedTo(v, repo.ID, f), f.Pushed, f.Regular})
 			}
 		}
+	}
+	if len(doomed) > 0 {
+		k.keepRegular()
+		doomed = slices.DeleteFunc(doomed, func(f LargeFile) bool { return k.kept[f.SHA256] })
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // the walks ended early, so not everything that stays was found
@@ -79,6 +83,21 @@ func (k *keeper) keep(id PageID) {
 			k.keep(e.Page)
 		} else if e.Kind != Inline {
 			k.kept[e.SHA256] = true
+		}
+	}
+}
+
+// keepRegular keeps the regular files of every commit, whose bytes a large file may share.
+// It reads every page, since the first release did not set largeFile.Regular.
+func (k *keeper) keepRegular() {
+	for _, page := range pages.Scan(k.v, catalog.IDKey(k.repo.ID), nil) {
+		if k.ctx.Err() != nil {
+			return
+		}
+		for _, e := range page.Entries {
+			if e.Kind == Stored {
+				k.kept[e.SHA256] = true
+			}
 		}
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"granary/internal/must"
 )
 
-// history makes commits a day apart. In each, "path=content" adds a large file, "-path" deletes,
-// "readme" changes a small file, and "@branch" chooses the branch, which starts at main if it is new.
+// history makes commits a day apart. In each, "path=content" adds a large file, "path:content" a regular one,
+// "-path" deletes, "readme" changes a small file, and "@branch" chooses the branch, which starts at main if it is new.
 func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
 	contents = map[catalog.SHA256]string{}
 	for i, text := range commits {
@@ -26,6 +26,8 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 			if path, content, adds := strings.Cut(word, "="); adds {
 				change := r.Put(repo, path, repos.Large, content)
 				c.Changes, contents[change.SHA256] = append(c.Changes, change), content
+			} else if path, content, adds := strings.Cut(word, ":"); adds {
+				c.Changes = append(c.Changes, r.Put(repo, path, repos.Stored, content))
 			} else if word == "readme" {
 				c.Changes = append(c.Changes, r.Put(repo, repos.CardPath, repos.Inline, c.Summary))
 			} else if word[0] == '@' {
@@ -63,6 +65,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"nor are shards":                     {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
 		"nor the ends of other words":        {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
 		"a deletion is no push":              {last(1), "a=1, a=2, -a", "1"},
+		"the bytes of an old regular file":   {last(1), "a=1 t:1, a=2 t:x, a=3", "2"},
 		"only the head":                      {last(1), "a=1, a=2, a=3", "1 2"},
 		"an upload that may be half done":    {repos.Expiry{Rule: repos.Rule{Last: 1}, Settle: time.Hour}, "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
 		"each branch has its own pushes":     {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
@@ -125,6 +128,19 @@ func TestTheLastUploadsStayWholeHoweverTheyAreSplit(t *testing.T) {
 					t.Fatalf("keeping %d of %q takes %s", last, commits, contents[f.SHA256])
 				}
 			}
+		}
+	}
+}
+
+func TestADuplicateKeepsEverythingIfItsSourceIsSetTo(t *testing.T) {
+	r, byDefault := catalogtest.New(t), repos.Rule{Last: 5}
+	catalogtest.Do(r, repos.SetRule{User: r.Admin, Owner: r.Admin, Rule: &byDefault})
+	for own, want := range map[repos.Rule]repos.Rule{{}: {}, {Last: 1}: byDefault} {
+		source := r.NewRepo(fmt.Sprint("admin/source", own.Last))
+		catalogtest.Do(r, repos.SetRule{User: r.Admin, Repo: source, Rule: &own})
+		id := catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: source, Name: fmt.Sprint("admin/copy", own.Last)})
+		if got, _ := repos.RuleOf(r.View(), catalogtest.Do(r, repos.ContinueDuplicate{User: r.Admin, Repo: id}).Repo); got != want {
+			t.Errorf("the source keeps %v, and its duplicate %v", own, got)
 		}
 	}
 }

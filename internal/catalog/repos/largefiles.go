@@ -14,6 +14,8 @@ type largeFile struct {
 	Path, Ref string
 	Pushed    time.Time // when that path of that ref last changed to it
 	LastAdded uint64    `cbor:"Step,omitzero" since:"2"` // the last command that added it to any ref
+	// Regular is set once a commit has had the same bytes as a regular file. git needs every one of those.
+	Regular bool `cbor:",omitzero" since:"2"`
 }
 
 var largeFiles = catalog.NewTable[largeFile](0x55).ByRepo() // repository, SHA-256
@@ -31,9 +33,11 @@ func init() {
 
 // noteCommitted keeps the row of a file in bundles that a commit adds. A regular
 // file gets no row of its own, but shares its bytes with a large one that is the same.
-func (e *editor) noteCommitted(c *Change) {
+// again says that the repository had committed those bytes already.
+func (e *editor) noteCommitted(c *Change, again bool) {
 	tx, k := e.tx, files.Key(e.repo, c.SHA256)
 	f, known := largeFiles.Get(tx.View, k)
+	regular := c.Kind != Large || !known && again
 	switch {
 	case !known && c.Kind != Large, known && tx.Version() < catalog.V2:
 		return
@@ -42,11 +46,11 @@ func (e *editor) noteCommitted(c *Change) {
 	case c.Path == f.Path && e.ref == pushedTo(tx.View, e.repo, f) && e.stat(e.base, c.Path).SHA256 != c.SHA256:
 		// Scripts purge the oldest files, and weights that a branch has gone back to are not old.
 		f.Pushed = tx.Now
-	case f.LastAdded == tx.Meta().LastCommand:
+	case f.LastAdded == tx.Meta().LastCommand && (f.Regular || !regular):
 		return // the commit names it more than once
 	}
 	if tx.Version() >= catalog.V2 {
-		f.LastAdded = tx.Meta().LastCommand
+		f.LastAdded, f.Regular = tx.Meta().LastCommand, f.Regular || regular
 	}
 	largeFiles.Put(tx, k, f)
 }
@@ -66,6 +70,7 @@ type LargeFile struct {
 	files.FileInfo
 	Path, Ref string // where it was first pushed
 	Pushed    time.Time
+	Regular   bool `cbor:",omitzero" since:"2"` // a commit has had its bytes as a regular file
 }
 
 // ListLargeFiles lists large files that have not been purged, by SHA-256.
@@ -89,7 +94,7 @@ func (q ListLargeFiles) Run(v *catalog.View) (out LargeFiles, _ error) {
 			break
 		}
 		if info, ok := files.Committed(v, q.Repo, catalog.SHA256(k[8:])); ok {
-			out.Files = append(out.Files, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed})
+			out.Files = append(out.Files, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed, f.Regular})
 		}
 	}
 	return out, nil
@@ -109,7 +114,7 @@ func (q GetLargeFiles) Run(v *catalog.View) (out []LargeFile, _ error) {
 	for _, sum := range q.SHA256s {
 		f, known := largeFiles.Get(v, files.Key(q.Repo, sum))
 		if info, ok := files.Committed(v, q.Repo, sum); known && ok {
-			out = append(out, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed})
+			out = append(out, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed, f.Regular})
 		}
 	}
 	return out, nil

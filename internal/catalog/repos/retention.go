@@ -54,6 +54,13 @@ func RuleOf(v *catalog.View, repo Repo) (_ Rule, own bool) {
 	return rule, own
 }
 
+// inheritKeepAll exempts a duplicate from its owner's default if its source is exempt. It takes no rule that removes anything.
+func inheritKeepAll(tx *catalog.Tx, source Repo, duplicate catalog.RepoID) {
+	if rule, own := RuleOf(tx.View, source); own && rule == (Rule{}) {
+		rules.Put(tx, catalog.IDKey(duplicate), rule)
+	}
+}
+
 // GetRule reads a repository's rule, or if Repo is zero an owner's default. The caller checks access.
 type GetRule struct {
 	Repo  catalog.RepoID

@@ -26,7 +26,7 @@ type holders struct {
 	// protector is the first of them that is not the branch to which the file was
 	// pushed. A file that has one cannot be purged.
 	protector string
-	// asRegular is set if the protector is that branch after all, because a regular file there has
+	// asRegular is set if the protector is that branch after all, because a regular file has
 	// the same bytes.
 	asRegular bool
 	// byPattern is set if the protector is a protected branch, which has the file in some commit.
@@ -92,6 +92,11 @@ func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderRepo
 			if h := &out.holders[i]; ever.Bit(i) == 1 {
 				h.protector, h.asRegular, h.byPattern = head.Ref, false, true
 			}
+		}
+	}
+	for i, f := range files {
+		if h := &out.holders[i]; f.Regular && h.protector == "" {
+			h.protector, h.asRegular = f.Ref, true
 		}
 	}
 	return out, nil
@@ -258,7 +263,7 @@ func refusePurge(f repos.LargeFile, h holders) error {
 	if h.byPattern {
 		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", shortRef(protector))
 	} else if h.asRegular {
-		why = fmt.Sprintf("a regular file on the branch %s has the same bytes. Delete that file first", shortRef(protector))
+		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
 	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
 		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
 	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {

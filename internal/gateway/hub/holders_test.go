@@ -189,8 +189,31 @@ func TestARegularFileProtectsALargeOneWithItsBytes(t *testing.T) {
 	}
 	r.want(409, "ann", purgeRequest, deletions(true, sum))
 	r.want(200, "ann", "GET /ann/model/resolve/main/a.txt", "")
-	r.commit(line("deletedFile", object{"path": "a.txt"}))
-	r.want(200, "ann", purgeRequest, deletions(true, sum))
+}
+
+// git cannot clone a history that lacks a regular file.
+func TestARegularFileOfAnOldCommitProtectsALargeOneWithItsBytes(t *testing.T) {
+	r := newRig(t)
+	for _, commits := range []string{"a.txt,b.bin", "a.bin,b.txt", "a.txt b.bin", "a.bin b.txt"} {
+		text := strings.Repeat(commits, repos.MaxInline)
+		sum := r.upload(text)
+		for commit := range strings.SplitSeq(commits, ",") {
+			var adds, deletes []string
+			for path := range strings.FieldsSeq(commit) {
+				add := line("lfsFile", object{"path": path, "algo": "sha256", "oid": sum.String(), "size": len(text)})
+				if strings.HasSuffix(path, ".txt") {
+					add = file(path, []byte(text))
+				}
+				adds, deletes = append(adds, add), append(deletes, line("deletedFile", object{"path": path}))
+			}
+			r.commit(adds...)
+			r.commit(deletes...)
+		}
+		if !r.listed(sum).Protected {
+			t.Errorf("after %s, the file is listed as unprotected", commits)
+		}
+		r.want(409, "ann", purgeRequest, deletions(true, sum))
+	}
 }
 
 func TestAPurgeSucceedsThoughACommitPrecedesEachOfItsSteps(t *testing.T) {
