@@ -56,6 +56,10 @@ var plantedBugs = []struct {
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
 	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
 		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
+	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
+		{"for wanted := x.Rule.Last; ", "for wanted := x.Rule.Last - 1; "}}},
+	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
+		{"if strings.HasPrefix(ref.Name, PullPrefix) {\n\t\t\tif d, _ := pullByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, BranchPrefix) {\nif d, _ := pullByRef(v, repo.ID,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{

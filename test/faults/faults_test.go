@@ -65,8 +65,8 @@ func survive(t *testing.T, plan Plan) {
 	t.Logf("%d faults: %v", result.Injected(), result.Faults)
 	t.Logf("calls %v", result.Events)
 	t.Logf("servers %v", result.Pulls)
-	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
-		result.DiskChecks, result.Cleanups, result.Compacted, result.Recovery, result.Staged>>20, result.Space>>20)
+	t.Logf("%d checks of the disks, %d cleanup passes, %d compactions, %d expired files, longest recovery %v, fullest stager %d MiB, all folders %d MiB",
+		result.DiskChecks, result.Cleanups, result.Compacted, result.Expired, result.Recovery, result.Staged>>20, result.Space>>20)
 	cluster.Must(t, err)
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")

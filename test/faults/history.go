@@ -32,6 +32,7 @@ const (
 	Purge  Kind = "purge"  // ask to remove a file that a tag holds
 	Squash Kind = "squash" // deletes the history, and leaves the files of main
 	Forget Kind = "forget" // purge a file that only the history has
+	Expire Kind = "expire" // no call: from now on a retention rule may take the files of Commit, unless a tag has them
 	Undo   Kind = "undo"   // of the Delete, Squash or Forget in a repository, whose head is then Commit
 	Upload Kind = "upload"
 	Commit Kind = "commit"
@@ -210,20 +211,21 @@ func (h *History) Saved() (commits []Event) {
 	defer h.mu.Unlock()
 	deletions := deletionsIn(h.events)
 	for _, e := range h.events {
-		if (e.Kind == Commit || e.Kind == Point || e.Kind == Undo) && e.Outcome == OK && h.deleting[e.ref()] == 0 && !deletions.between(e.ref(), e.Call, now()) {
+		if (e.Kind == Commit || e.Kind == Point || e.Kind == Undo) && e.Outcome == OK && h.deleting[e.ref()] == 0 &&
+			!deletions.between(e.ref(), e.Call, now()) && !deletions.expired(e, now()) {
 			commits = append(commits, e)
 		}
 	}
 	return commits
 }
 
-// deletions holds the deletions and squashes that took effect or may have.
+// deletions holds the deletions, squashes and expiries that took effect or may have.
 type deletions map[ref][]Event
 
 func deletionsIn(events []Event) deletions {
 	d := deletions{}
 	for _, e := range events {
-		if e.Kind.deletes() && (e.Outcome == OK || e.Outcome == Unknown) {
+		if e.Kind == Expire || e.Kind.deletes() && (e.Outcome == OK || e.Outcome == Unknown) {
 			d[e.ref()] = append(d[e.ref()], e)
 		}
 	}
@@ -232,7 +234,14 @@ func deletionsIn(events []Event) deletions {
 
 // between reports whether the ref may have been deleted between two times.
 func (d deletions) between(r ref, from, to int64) bool {
-	return slices.ContainsFunc(d[r], func(e Event) bool { return e.Call <= to && (e.Outcome == Unknown || e.Return >= from) })
+	return slices.ContainsFunc(d[r], func(e Event) bool {
+		return e.Kind != Expire && e.Call <= to && (e.Outcome == Unknown || e.Return >= from)
+	})
+}
+
+// expired reports whether the event's ref may have lost the files of its commit by the given time.
+func (d deletions) expired(of Event, by int64) bool {
+	return slices.ContainsFunc(d[of.ref()], func(e Event) bool { return e.Kind == Expire && e.Commit == of.Commit && e.Call <= by })
 }
 
 // Summary counts the events by kind and outcome.

@@ -22,6 +22,7 @@ const (
 type model struct {
 	marker, weights []byte
 	more            map[string][]byte // further large files that do the same
+	parent          string            // if set, the head that its commit insists on
 }
 
 func modelOf(marker []byte) model {
@@ -48,7 +49,7 @@ func (m model) files() map[string][]byte {
 // commitEvent starts the Event of committing the model.
 func (m model) commitEvent(to ref) Event {
 	e := to.event(Commit)
-	e.Marker = hubclient.BlobID(m.marker)
+	e.Marker, e.Parent = hubclient.BlobID(m.marker), m.parent
 	e.Files = map[string]string{}
 	for name, content := range m.files() {
 		e.Files[name] = fmt.Sprintf("%x", sha256.Sum256(content))
@@ -63,7 +64,7 @@ func (u user) pushModel(ctx context.Context, c *hubclient.Client, to ref) Event 
 }
 
 func (u user) pushGivenModel(ctx context.Context, c *hubclient.Client, to ref, m model) Event {
-	commit := hubclient.Commit{Branch: to.name, Summary: "Push", Once: true}
+	commit := hubclient.Commit{Branch: to.name, Parent: m.parent, Summary: "Push", Once: true}
 	e := u.History.record(c, to.event(Upload), func(*Event) (err error) {
 		sources := []hubclient.Source{hubclient.Bytes(markerPath, m.marker), hubclient.Bytes(weightsPath, m.weights)}
 		for _, name := range slices.Sorted(maps.Keys(m.more)) {

@@ -65,7 +65,7 @@ func (c *checker) operations(events []Event) (ops []porcupine.Operation) {
 	for _, s := range steps {
 		end := s.Return
 		switch {
-		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch || s.Kind == Purge || s.Kind == Peek:
+		case s.Kind == Upload || s.Kind == Squash || s.Kind == List || s.Kind == Fetch || s.Kind == Purge || s.Kind == Peek || s.Kind == Expire:
 			continue
 		case s.Kind == Download && (s.Outage || c.deletions.between(s.ref(), 0, s.Return)):
 			continue // no answer could have kept the client from falling back to its cache

@@ -29,7 +29,7 @@ type Plan struct {
 	// Restore puts a backup before the storms, and after them loses the catalog and restores it.
 	Restore bool
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
-	// "stock clients", "servers", "releases", "undos", "pruning" and "guests". It is for finding the cause of a violation.
+	// "stock clients", "servers", "releases", "undos", "pruning", "retention" and "guests". It is for finding the cause of a violation.
 	Only []string
 }
 
@@ -66,6 +66,7 @@ type Result struct {
 	DiskChecks int
 	Cleanups   int
 	Compacted  int64 // bundles
+	Expired    int64 // files that a retention rule took
 	Staged     int64 // the most bytes seen on one stager
 	Space      int64 // the most bytes seen in the cluster's folder
 	// Recovery is the longest time from the end of a storm until everything was repaired.

@@ -102,13 +102,3 @@ func (hold beforeManifest) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return prunersTransport.RoundTrip(r)
 }
-
-// awaitCompaction requires that some bundle is compacted after the first so many.
-func (r *run) awaitCompaction(ctx context.Context, before int64) {
-	r.await(ctx, "a bundle is compacted", func(context.Context) error {
-		if r.compacted.Load() == before {
-			return fmt.Errorf("still %d have been", before)
-		}
-		return nil
-	})
-}

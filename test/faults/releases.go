@@ -38,9 +38,22 @@ func (r *releaser) run(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(context.Background(), atHome)
 		r.release(ctx)
 		r.readTag(ctx)
-		r.unwanted = slices.DeleteFunc(r.unwanted, func(old refToDelete) bool { return ctx.Err() == nil && r.deleteRef(ctx, old).gone() })
+		r.deleteUnwanted(ctx)
 		cancel()
 	}
+}
+
+func (r *releaser) deleteUnwanted(ctx context.Context) {
+	r.unwanted = slices.DeleteFunc(r.unwanted, func(old refToDelete) bool { return ctx.Err() == nil && r.deleteRef(ctx, old).gone() })
+}
+
+// tag also gives up the oldest tag, if there are too many.
+func (r *releaser) tag(ctx context.Context, c *hubclient.Client, tag ref, commit Event) Event {
+	e := r.point(ctx, c, tag, commit, "/tag/"+commit.Commit, object{"tag": tag.name})
+	if r.tags = append(r.tags, e); len(r.tags) > tagsKept {
+		r.unwanted, r.tags = append(r.unwanted, refToDelete{r.tags[0].ref(), "tag"}), r.tags[1:]
+	}
+	return e
 }
 
 // release stops at the first step that fails.
@@ -65,10 +78,7 @@ func (r *releaser) release(ctx context.Context) {
 		return
 	}
 	r.lookElsewhere(ctx, branch.ref)
-	e = r.point(ctx, c, tag, e, "/tag/"+e.Commit, object{"tag": tag.name})
-	if r.tags = append(r.tags, e); len(r.tags) > tagsKept {
-		r.unwanted, r.tags = append(r.unwanted, refToDelete{r.tags[0].ref(), "tag"}), r.tags[1:]
-	}
+	e = r.tag(ctx, c, tag, e)
 	r.lookElsewhere(ctx, tag)
 	if e.Outcome == OK && r.deleteRef(ctx, branch).gone() {
 		r.unwanted = slices.DeleteFunc(r.unwanted, func(old refToDelete) bool { return old == branch })

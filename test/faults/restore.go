@@ -94,7 +94,7 @@ func (h *History) rewind(to backup) {
 	defer h.mu.Unlock()
 	var kept []Event
 	for _, e := range h.events {
-		changes := slices.Contains([]Kind{Create, Point, Delete, Squash, Forget, Undo, Commit}, e.Kind) && (e.Outcome == OK || e.Outcome == Unknown)
+		changes := slices.Contains([]Kind{Create, Point, Delete, Squash, Forget, Expire, Undo, Commit}, e.Kind) && (e.Outcome == OK || e.Outcome == Unknown)
 		switch {
 		case e.Return < to.began:
 			kept = append(kept, e)

@@ -28,6 +28,7 @@ const (
 	fleetStream
 	prunerStream
 	undoStream
+	retainerStream
 )
 
 type run struct {
@@ -43,6 +44,7 @@ type run struct {
 	backup backup
 
 	compacted atomic.Int64 // bundles
+	expired   atomic.Int64 // files
 
 	mu     sync.Mutex
 	result Result
@@ -82,7 +84,7 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	}
 	r.result.Faults, r.result.Events, r.result.DiskChecks = r.nemesis.counts, r.workload.History.Summary(), r.watcher.checks
 	r.result.Pulls = r.fleet.summary()
-	r.result.Compacted = r.compacted.Load()
+	r.result.Compacted, r.result.Expired = r.compacted.Load(), r.expired.Load()
 	return r.result, err
 }
 
@@ -108,7 +110,7 @@ func (r *run) broken() bool {
 func (r *run) setUp(ctx context.Context) error {
 	w := r.workload
 	err := w.addOwners(ctx)
-	repos := []string{w.releasesRepo()}
+	repos := []string{w.releasesRepo(), w.retainedRepo()}
 	for i := range w.Endpoints {
 		repos = append(repos, w.markerRepo(i))
 	}
@@ -116,7 +118,7 @@ func (r *run) setUp(ctx context.Context) error {
 		c := w.client(0, repo)
 		err = errors.Join(err, w.History.create(ctx, c, repo).failure(), r.nemesis.user.commitMarker(ctx, c, repo).failure())
 	}
-	return err
+	return errors.Join(err, w.setRule(ctx))
 }
 
 // underLoad returns a stage that runs the script while all the clients and watchers are at work.
@@ -154,6 +156,11 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 				(&releaser{user: w.newUser(releaserStream + i), repo: w.releasesRepo(), name: fmt.Sprint(i, "-")}).run(ctx)
 			})
 		}
+	}
+	if r.plan.has("retention") {
+		background.Go(func() {
+			(&retainer{releaser: releaser{user: w.newUser(retainerStream), repo: w.retainedRepo()}}).run(ctx)
+		})
 	}
 	for i := range pruners {
 		if r.plan.has("pruning") {
@@ -211,6 +218,7 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		if did, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
 			r.compacted.Add(int64(did.CompactedBundles))
+			r.expired.Add(int64(did.ExpiredFiles))
 		}
 	})
 }
@@ -255,15 +263,28 @@ func (r *run) storm(ctx context.Context, i int) error {
 	}
 	r.cold.Store(i%2 == 0)
 	defer r.cold.Store(false)
-	compacted := r.compacted.Load()
+	compacted, expired := r.compacted.Load(), r.expired.Load()
 	if err := storm(drawn, mishaps); err != nil {
 		return err
 	}
-	r.logf("%d bundles were compacted during the storm", r.compacted.Load()-compacted)
+	r.logf("%d bundles were compacted during the storm, and %d files expired", r.compacted.Load()-compacted, r.expired.Load()-expired)
 	r.result.Space = max(r.result.Space, r.nemesis.disks.space())
 	r.check()
 	if r.recover(ctx); r.plan.has("pruning") && !r.plan.Restore { // a run with a restore is over before its grace is
-		r.awaitCompaction(ctx, compacted)
+		r.awaitMore(ctx, "a bundle is compacted", &r.compacted, compacted)
+	}
+	if r.plan.has("retention") {
+		r.awaitMore(ctx, "a file expires", &r.expired, expired)
 	}
 	return nil
+}
+
+// awaitMore requires that a count rises above what it was.
+func (r *run) awaitMore(ctx context.Context, what string, count *atomic.Int64, was int64) {
+	r.await(ctx, what, func(context.Context) error {
+		if count.Load() == was {
+			return fmt.Errorf("the count is still %d", was)
+		}
+		return nil
+	})
 }
