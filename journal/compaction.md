@@ -54,6 +54,6 @@ a year, unless old commits are squashed. Nothing was built for it.
 ## Left as it is
 
 - If control nodes start from disks that are older than the grace, they may list generations that compaction has deleted, and lack the new keys.
-  Before, such disks lost only later commits. A backup still has everything.
+  A backup has those, and is held while the bundle is lost. Swapping its generation in was rejected: it lacks chunks that the older catalog's files may have.
 - A failed compaction waits for the next pass, and so do those that a leader had not started when it lost its place.
 - The fault runs that end in a restore have a grace of a day, so they compact nothing. A test of its own restores from before a compaction.

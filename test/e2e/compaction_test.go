@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -84,6 +85,12 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 	}
 }
 
+// generationOf reads the name of a piece's file. It passes over a backup, whose number has the top bit set.
+func generationOf(name string) (uint64, bool) {
+	gen, err := strconv.ParseUint(strings.Split(name, "-")[0], 16, 63)
+	return gen, err == nil
+}
+
 // holders names what has any of the needles: each generation that lies on a host, once it is
 // decrypted, and each file of a stager or gateway.
 func holders(t *testing.T, c *cluster.Cluster, needles [][]byte) (found []string) {
@@ -99,8 +106,8 @@ func holders(t *testing.T, c *cluster.Cluster, needles [][]byte) (found []string
 			if err != nil || d.IsDir() {
 				return nil
 			}
-			if gen, err := strconv.ParseUint(strings.Split(d.Name(), "-")[0], 16, 63); n.Role == "host" && err == nil {
-				gens[gen] = true // a backup's number has the top bit set
+			if gen, ok := generationOf(d.Name()); n.Role == "host" && ok {
+				gens[gen] = true
 			} else if data, _ := os.ReadFile(path); n.Role != "control" {
 				search(n.Role, data)
 			}
@@ -309,4 +316,111 @@ func TestRestoreFromBeforeACompaction(t *testing.T) {
 	granary(t, c, "fsck", "--deep")
 	must(t, c.Sim("drop-caches"))
 	newPuller(t, c, cluster.Current).pull(want.with(contents{"more.bin": data}), anyAmount, repo)
+}
+
+// newestShards counts the shards of the newest generation that any host has.
+func newestShards(t *testing.T, c *cluster.Cluster) (gen uint64, shards int) {
+	counts := map[uint64]int{}
+	for _, path := range filesIn(t, c, "pieces-v1/????????????/*", c.Names("host")...) {
+		if g, ok := generationOf(filepath.Base(path)); ok {
+			counts[g]++
+			gen = max(gen, g)
+		}
+	}
+	return gen, counts[gen]
+}
+
+func TestACompactionSurvivesACrashAtEachStep(t *testing.T) {
+	t.Parallel()
+	const latency = 300 * time.Millisecond // so that each step lasts
+	for _, role := range []string{"stager", "control"} {
+		t.Run(role, func(t *testing.T) {
+			c := start(t, "--gc-grace="+grace.String(), "--host-latency="+latency.String())
+			admin, want := tenant{&hubclient.Client{Endpoint: c.Endpoint, Token: c.Token}, t, repo}, contents{}
+			must(t, admin.CreateRepo(t.Context(), repo, false))
+			for i, step := range []string{"reading", "writing", "reading back", "swapped"} {
+				chunks := hubclient.Bundle{noise(byte(3*i), 64<<10), noise(byte(3*i+1), 64<<10), noise(byte(3*i+2), 64<<10)}
+				file, data := chunks.File(0, 2)
+				must(t, admin.SendBundle(t.Context(), repo, chunks, xet.Uncompressed))
+				must(t, admin.CommitFile(t.Context(), repo, step, file))
+				want[step] = data
+				before := await(t, c, cluster.Whole).UniqueBytes
+				old, _ := newestShards(t, c)
+				granary(t, c, "gc")
+				must(t, c.Sim("drop-caches"))
+				time.Sleep(grace)
+
+				var pass sync.WaitGroup
+				pass.Go(func() { _, _ = c.Granary("gc") }) // the crash may make it fail
+				began := time.Now()
+				for reached := false; !reached; time.Sleep(5 * time.Millisecond) {
+					switch gen, shards := newestShards(t, c); step {
+					case "reading":
+						reached = time.Since(began) > latency
+					case "writing":
+						reached = gen > old
+					case "reading back":
+						reached = gen > old && shards >= storage.Shards
+					default:
+						reached = status(t, c).UniqueBytes < before
+					}
+					if time.Since(began) > cluster.Patience {
+						t.Fatalf("no compaction got as far as %s", step)
+					}
+				}
+				must(t, c.Kill(c.Names(role)...))
+				must(t, c.Revive(c.Names(role)...))
+				pass.Wait()
+				await(t, c, cluster.Whole)
+				newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
+				if collect(t, c); status(t, c).UniqueBytes > before-64<<10 {
+					t.Fatalf("the compaction that was killed at %q is never finished", step)
+				}
+			}
+			time.Sleep(grace)
+			tight(t, c)
+			granary(t, c, "fsck", "--deep")
+			must(t, c.Sim("drop-caches"))
+			newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
+		})
+	}
+}
+
+// Such disks list a generation that is gone, and only the backup has the key of the one that replaced it.
+func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
+	const grace = 10 * time.Second // for which a backup is kept
+	c := start(t, "--gc-grace="+grace.String())
+	_, _, want := halfDead(t, c, 4)
+	controls := c.Names("control")
+	must(t, c.Kill(controls...))
+	for _, name := range controls {
+		must(t, c.Snapshot(name))
+	}
+	must(t, c.Revive(controls...))
+	await(t, c, cluster.Whole)
+	pass := func() {
+		time.Sleep(grace)
+		granary(t, c, "gc")
+	}
+	granary(t, c, "gc")
+	pass()
+	pass()
+	tight(t, c)
+	good := takeBackup(t, c)
+	must(t, c.Kill(controls...))
+	for _, name := range controls {
+		must(t, c.Rollback(name))
+	}
+	must(t, c.Revive(controls...))
+	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
+	pass()
+	takeBackup(t, c)
+	pass()
+	warnings := fmt.Sprint(fullStatus(t, c).Warnings)
+
+	restoreCatalog(t, c, c.Nodes("host")[0], "--backup", good)
+	await(t, c, cluster.Whole)
+	must(t, c.Sim("drop-caches"))
+	newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
+	mentions(t, warnings, "--backup "+good)
 }

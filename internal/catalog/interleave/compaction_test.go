@@ -2,8 +2,10 @@ package interleave
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
@@ -248,6 +250,65 @@ func TestAPoorYieldWaitsButNotForEver(t *testing.T) {
 	w.expect(len(w.plan().Due) == 1, "the tenth is never freed")
 }
 
+// The worst case is a neighbour's compaction just before the purged file is forgotten, which starts its wait again.
+func TestAPurgedChunkLeavesTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
+	const chunks, day = 10, grace/7 - time.Second // so a grace just misses the seventh pass
+	const promised = 4*grace + 4*day
+	db, longest := newCatalog(t), time.Duration(0)
+	for seed := range uint64(40) {
+		w, rng := newWorld(t, db, catalog.Latest), rand.New(rand.NewPCG(seed, 0))
+		ref := w.openUpload('a', 1<<20)
+		ref.TableLen = uint32(bundle.TableLen(chunks))
+		_, err := w.recordUpload(ref, w.stage(ref.Gen, ref.Gen, 1, 2, 3))
+		w.refused(err, "")
+		w.mend(ref.Gen)
+		only := func(chunk int) file { return file(fmt.Sprint("a:", chunk)) }
+		for chunk := range chunks {
+			w.save(0, only(chunk))
+		}
+		for next, purged := 1, map[int]time.Time{}; next < chunks || len(purged) > 0; {
+			if next < chunks && rng.IntN(9) == 0 {
+				w.purge(0, only(next))
+				purged[next], next = w.now, next+1
+			}
+			w.now = w.now.Add(day)
+			w.dailyPass()
+			for chunk, since := range purged {
+				took := w.now.Sub(since)
+				w.expect(took <= promised, "seed %d: chunk %d stayed for %.1f days", seed, chunk, float64(took)/float64(day))
+				if longest = max(longest, took); !w.anyDiskHas(chunk) {
+					delete(purged, chunk)
+				}
+			}
+		}
+		w.batch.Close()
+	}
+	t.Logf("the longest stay was %.1f days", float64(longest)/float64(day))
+}
+
+// dailyPass is the leader's cleanup pass, just after a backup that is kept for the grace.
+func (w *world) dailyPass() {
+	id := must(w, storage.BeginBackup{KeepFor: grace}).Latest
+	must(w, storage.FinishBackup{Backup: storage.Backup{ID: id, Time: w.now}, KeepFor: grace})
+	w.erase(w.pass(func() {}))
+	plan := w.plan()
+	w.retire(plan)
+	for _, d := range plan.Due {
+		w.refused(w.swap(w.rewrite(d, 30)), "")
+	}
+}
+
+func (w *world) anyDiskHas(chunk int) bool {
+	for _, d := range w.disks {
+		for at := range d.pieces {
+			if !w.dropped[at.Gen].Has(chunk) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestATermListInABundleKeepsEverythingUntilItIsDescribed(t *testing.T) {
 	w := script(t)
 	w.upload('a')
@@ -302,3 +363,37 @@ func (s *simulation) compact(pause func()) {
 }
 
 func (s *simulation) purgeAny(func()) { s.purge(s.rng.IntN(len(s.repos)), pick(s, s.files)) }
+
+func TestWhatLostCommandsCompactedStaysWhileTheBundleIsLost(t *testing.T) {
+	w := script(t)
+	old := w.upload('a')
+	w.mend(old.Gen)
+	w.save(0, "a:01")
+	compacted := old
+	compacted.Gen = w.view.Meta().LastID + 1
+	good := storage.Backup{ID: compacted.Gen + 1, LastID: compacted.Gen + 1, Time: w.now, EarlierIDs: w.view.Meta().EarlierIDs}
+	must(w, storage.LeaveGap{Era: 1})
+	must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To, Found: []storage.Backup{good}})
+	must(w, storage.InheritGenerations{Backup: good.ID, Generations: []storage.Generation{{Ref: compacted, Placed: true}}, Last: true})
+	delete(w.saved[0], "a:01") // which cannot be read from here on
+	var gone []location
+	for at := range new(w.generation('a')).Pieces() {
+		gone = append(gone, at)
+	}
+	must(w, storage.MarkPieces{Missing: gone})
+	w.erase(gone)
+	w.lostShards(compacted.Gen, compacted.Gen)
+
+	outlive := func(shards int) {
+		for range 3 {
+			w.now = w.now.Add(keepFor)
+			w.backUp()
+			w.cleanUp()
+		}
+		w.holds(shards)
+		w.expect(storage.ReadBackups(w.view).Condemned(good.ID) == (shards == 0), "the backups are %+v", storage.ReadBackups(w.view))
+	}
+	outlive(30)
+	w.purge(0, "a:01")
+	outlive(0)
+}

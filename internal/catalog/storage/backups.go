@@ -43,6 +43,9 @@ type Backups struct {
 	Foreign []span `cbor:",omitzero" since:"2"`
 	// Grace is the cleanup grace when Latest began, which a catalog restored from it thus knows.
 	Grace time.Duration `cbor:",omitzero" since:"2"`
+	// Held keeps the Adopted backups however old they are, since they may have the only key to a bundle that this catalog
+	// has lost. It is one more than the last cleanup pass that found so. A later pass that finds otherwise clears it.
+	Held uint64 `cbor:",omitzero" since:"2"`
 }
 
 func (b Backups) keeps(id uint64) bool {
@@ -169,12 +172,24 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 	if tx.Version() < catalog.V2 {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
-	for len(b.Kept) > 1 && tx.Now.Sub(b.Kept[0].Time) >= keepFor {
-		b.Kept = b.Kept[1:]
+	for i := 0; i < len(b.Kept)-1 && tx.Now.Sub(b.Kept[i].Time) >= keepFor; {
+		if b.Held != 0 && b.Kept[i].Adopted {
+			i++
+		} else {
+			b.Kept = slices.Delete(b.Kept, i, i+1)
+		}
 	}
 	b.Kept = thin(b.Kept, tx.Now, keepFor)
 	backups.Put(tx, nil, b)
 	return b
+}
+
+// setHeld sets Backups.Held.
+func setHeld(tx *catalog.Tx, held uint64) {
+	if b := ReadBackups(tx.View); b.Held != held {
+		b.Held = held
+		backups.Put(tx, nil, b)
+	}
 }
 
 // thin drops a backup if its neighbours are no further apart than the newer of

@@ -53,12 +53,15 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 			attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
 			superseded.Put(tx, k, supersession{})
 			changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
+			if IsReferenced(tx.View, g.Ref.Hash) {
+				b.Held = tx.Meta().CleanupPass + 1 // it may have replaced a generation whose loss has yet to show
+			}
 		}
 	}
 	if c.Last {
 		b.Kept[i].Inherited, b.InheritedAt = true, tx.NewID()
-		backups.Put(tx, nil, b)
 	}
+	backups.Put(tx, nil, b)
 	return struct{}{}, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/format/xet"
 )
 
 // supersession marks a generation that no hash stands for any more, because an upload
@@ -18,6 +19,9 @@ type supersession struct {
 	LastUse  uint64    // Meta.LastID when a file could last have used it
 	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
 }
+
+// isInherited reports whether no file of this catalog has ever used the generation: see InheritGenerations.
+func (s supersession) isInherited() bool { return s.LastUse == 0 }
 
 var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2).Followed() // generation
 
@@ -70,12 +74,16 @@ func AnySuperseded(v *catalog.View) bool {
 // SweepSuperseded is one step of the last part of a cleanup pass. It returns the pieces of the generations
 // that it dropped, the size of those that backups still need, and where to go on, which is nil at the end.
 func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (condemned []Location, forBackups int64, next catalog.Key) {
-	kept, rows, dropped := ReadBackups(tx.View), 0, 0
+	kept, rows, dropped, thisPass := ReadBackups(tx.View), 0, 0, tx.Meta().CleanupPass+1
 	for k, s := range superseded.Scan(tx.View, nil, from) {
 		if rows++; rows > SweepRows || dropped == SweepDeletes || tx.Spent() {
 			return condemned, forBackups, k
 		}
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {
+		case s.isInherited() && isLostInUse(tx.View, g.Ref.Hash):
+			// Lost commands stored the bundle anew, and then deleted the generation that this catalog knows.
+			setHeld(tx, thisPass)
+			fallthrough
 		case kept.need(g.Ref.Gen, s.LastUse):
 			forBackups += int64(g.Ref.BodyLen)
 		case tx.Now.Sub(s.Replaced) >= grace:
@@ -83,5 +91,13 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 			dropped++
 		}
 	}
+	if ReadBackups(tx.View).Held < thisPass {
+		setHeld(tx, 0)
+	}
 	return condemned, forBackups, nil
+}
+
+// isLostInUse reports whether files use a bundle that cannot be read.
+func isLostInUse(v *catalog.View, hash xet.Hash) bool {
+	return IsReferenced(v, hash) && !HealthOf(v, CurrentGeneration(v, hash)).Readable()
 }

@@ -272,6 +272,14 @@ func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
 		}
 	}
 	advice := "If `granary nodes` lacks a host, `granary host add` it."
+	backups := storage.ReadBackups(v)
+	for _, b := range slices.Backward(backups.Kept) {
+		if backups.Held != 0 && b.Adopted {
+			advice += fmt.Sprintf(" The backup of %s may have the lost files, and is kept until they are back or deleted: restore it with `granary control restore --backup %d`.",
+				b.Time.Format(time.RFC3339), b.ID)
+			break
+		}
+	}
 	if left > 0 {
 		advice = fmt.Sprintf("%d hosts and stagers have yet to be searched for them: start any that are down. %s", left, advice)
 	}
