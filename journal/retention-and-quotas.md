@@ -11,8 +11,9 @@
 | Runs of commits that replace or delete nothing that they added | Uploads that change different files are taken for one, which only keeps more | Built |
 
 Going back from the head and making each run as long as possible, N runs cover at least N uploads. A deletion ends a run as a
-replacement does, so folders with any names work. Step numbers are ignored as well, because a trainer that keeps a window of three folders
-would otherwise make one run of three uploads.
+replacement does, so folders with any names work. A trainer that keeps a window of three folders would make one run of three uploads, so
+a commit that deletes one step's file and adds another's also counts as replacing. Ignoring step numbers in every addition lost data: three
+uploads of 900 `samples/step_N.png` each took 16 commits, each counted as a push, and `--last 3` kept only the last upload's weights.
 
 A run that only deletes does not count. The client sends its deletions first, and with `--last 1` a pass in between would take the only checkpoint.
 

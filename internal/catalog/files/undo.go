@@ -35,10 +35,10 @@ func CloseWindow(tx *catalog.Tx, id uint64) { undoWindows.Delete(tx, catalog.IDK
 func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog.IDKey(id)) }
 
 // MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept.
-func MayHaveClosed(tx *catalog.Tx, id uint64) bool {
-	opened, _ := undoWindows.Get(tx.View, catalog.IDKey(id))
-	grace := storage.ReadBackups(tx.View).Grace
-	return id < storage.LastGap(tx.View).To && grace > 0 && tx.Now.Sub(opened) >= grace
+func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
+	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
+	grace := storage.ReadBackups(v).Grace
+	return id < storage.LastGap(v).To && grace > 0 && now.Sub(opened) >= grace
 }
 
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
@@ -70,6 +70,14 @@ func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 		}
 	}
 	return false
+}
+
+// Revivable is the size of a file that Revive would commit, or else zero.
+func Revivable(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256, since uint64) int64 {
+	if row, _ := fileRows.Get(v, Key(repo, sum)); row.Purged >= since {
+		return row.Size
+	}
+	return 0
 }
 
 // Revive commits a file again if it was purged by the given command or a later one. A window that was open

@@ -188,6 +188,8 @@ func TestARestoredCatalogUndoesOnlyWhatTheLostOneCannotHaveDeleted(t *testing.T)
 		backup := storage.Backup{ID: must(w, storage.BeginBackup{KeepFor: grace}).Latest}
 		w.now = w.now.Add(age)
 		must(w, storage.MarkRestored{Backup: backup, Floor: w.view.Meta().LastCommand + 1000})
+		listed, _ := repos.ListUndoable{User: w.user, Now: w.now}.Run(w.view)
+		w.expect(len(listed.Changes) > 0 == (want == ""), "after %v, the list has %+v", age, listed)
 		w.refused(w.undo(undo), want)
 	}
 }

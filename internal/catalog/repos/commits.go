@@ -26,6 +26,8 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        Card
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
+	// Left is when a branch that was at this commit was last moved by hand, or deleted. Retention by age counts from then.
+	Left time.Time `cbor:",omitzero" since:"2"`
 }
 
 func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }

@@ -43,6 +43,9 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 			}
 		}
 	}
+	if x.Rule.Within > 0 {
+		k.keepRecent(x)
+	}
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if sum := catalog.SHA256(key[8:]); !k.kept[sum] && !x.isRecent(f.Pushed) {
 			if info, ok := files.Committed(v, repo.ID, sum); ok {
@@ -102,7 +105,23 @@ func (k *keeper) keepRegular() {
 	}
 }
 
-// keepHistory keeps a branch's commits back to the oldest that the rule asks for. Another branch
+// keepRecent keeps the commits that a branch has left lately, by a commit or otherwise.
+func (k *keeper) keepRecent(x Expiry) {
+	for _, c := range commits.Scan(k.v, catalog.IDKey(k.repo.ID), nil) {
+		if k.ctx.Err() != nil {
+			return
+		}
+		if x.isRecent(c.Left) {
+			k.keep(c.Root)
+		}
+		if x.isRecent(c.Time) {
+			parent, _ := commitByID(k.v, k.repo.ID, c.Parent)
+			k.keep(parent.Root)
+		}
+	}
+}
+
+// keepHistory keeps a branch's commits back to the oldest push that the rule asks for. Another branch
 // than main has no history of its own before the commit at which it left main.
 func (k *keeper) keepHistory(x Expiry, branch string, c Commit) {
 	var seen pushes
@@ -111,14 +130,11 @@ func (k *keeper) keepHistory(x Expiry, branch string, c Commit) {
 		if !ok {
 			return
 		}
-		if seen.count < wanted {
-			seen.add(newForest(k.v, k.repo.ID).diff(nil, "", parent.Root, c.Root))
-			if wanted == 1 && seen.count == 1 && x.Now.Sub(c.Time) < x.Settle {
-				wanted = 2
-			}
+		seen.add(newForest(k.v, k.repo.ID).diff(nil, "", parent.Root, c.Root))
+		if wanted == 1 && seen.count == 1 && x.Now.Sub(c.Time) < x.Settle {
+			wanted = 2
 		}
-		// The parent was the head until c was made.
-		if seen.count >= wanted && !x.isRecent(c.Time) {
+		if seen.count >= wanted {
 			return
 		}
 		k.keep(parent.Root)
@@ -144,7 +160,9 @@ type pushes struct {
 	count   int
 	counted bool            // the current run has added a large file
 	changed map[string]bool // the paths of large files that it has changed
-	added   map[string]bool // those at which it has added one, without their step numbers
+	// rotated has, without step numbers, the paths at which one of its commits deleted one step's file and added another's.
+	// That counts as replacing. Adding alone does not, since one upload may hold the samples of many steps.
+	rotated map[string]bool
 }
 
 // stepNumber matches what tells one checkpoint's paths from the next one's. Other numbers,
@@ -163,15 +181,24 @@ func withoutStep(path string) string {
 func (p *pushes) add(commit []Difference) {
 	commit = slices.DeleteFunc(commit, func(d Difference) bool { return d.Old.Kind != Large && d.New.Kind != Large })
 	if p.changed == nil || slices.ContainsFunc(commit, func(d Difference) bool {
-		return d.New.Kind == Large && (p.changed[d.Path] || p.added[withoutStep(d.Path)])
+		return d.New.Kind == Large && (p.changed[d.Path] || p.rotated[withoutStep(d.Path)])
 	}) {
-		p.counted, p.changed, p.added = false, map[string]bool{}, map[string]bool{}
+		p.counted, p.changed, p.rotated = false, map[string]bool{}, map[string]bool{}
+	}
+	deleted := map[string]bool{}
+	for _, d := range commit {
+		if p.changed[d.Path] = true; d.New.Kind == NoEntry {
+			deleted[withoutStep(d.Path)] = true
+		}
 	}
 	for _, d := range commit {
-		if p.changed[d.Path] = true; d.New.Kind != Large {
+		if d.New.Kind != Large {
 			continue
 		}
-		if p.added[withoutStep(d.Path)] = true; !p.counted {
+		if name := withoutStep(d.Path); deleted[name] {
+			p.rotated[name] = true
+		}
+		if !p.counted {
 			p.count, p.counted = p.count+1, true
 		}
 	}

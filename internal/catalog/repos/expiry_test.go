@@ -61,6 +61,8 @@ func TestWhatARuleTakes(t *testing.T) {
 		"each step replaces the last":        {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", "1a 1b"},
 		"names that say nothing":             {last(2), "x/a=1, -x y/a=2, -y z/a=3", "1"},
 		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4", "1"},
+		"one upload of many steps":           {last(2), "a=1 s/step_1=1a, s/step_2=1b, s/step_3=1c, a=2 s/step_4=2a, s/step_5=2b, s/step_6=2c", ""},
+		"the same, deleting the last":        {last(2), "a=1 s/step_1=1a, s/step_2=1b, -s a=2 s/step_3=2a, s/step_4=2b, s/step_5=2c", ""},
 		"ranks are not steps":                {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
 		"nor are shards":                     {last(2), "ckpt-1-of-2=1a, ckpt-2-of-2=1b, ckpt-1-of-2=2a, ckpt-2-of-2=2b", ""},
 		"nor the ends of other words":        {last(2), "writer_0=1a, writer_1=1b, writer_0=2a, writer_1=2b", ""},
@@ -141,6 +143,21 @@ func TestADuplicateKeepsEverythingIfItsSourceIsSetTo(t *testing.T) {
 		id := catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: source, Name: fmt.Sprint("admin/copy", own.Last)})
 		if got, _ := repos.RuleOf(r.View(), catalogtest.Do(r, repos.ContinueDuplicate{User: r.Admin, Repo: id}).Repo); got != want {
 			t.Errorf("the source keeps %v, and its duplicate %v", own, got)
+		}
+	}
+}
+
+func TestAgeCountsFromWhenABranchWasMovedOrDeleted(t *testing.T) {
+	r, x := catalogtest.New(t), repos.Expiry{Rule: repos.Rule{Within: time.Hour}}
+	id := r.NewRepo("admin/run")
+	history(r, id, strings.Split("a=1, @moved, a=2, @deleted, a=3", ","))
+	r.Now = r.Now.Add(24 * time.Hour)
+	catalogtest.Do(r, repos.SetBranch{User: r.Admin, Repo: id, Name: "moved", From: "main", Overwrite: true})
+	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: id, Name: "deleted"})
+	repo, _ := repos.ByID(r.View(), id)
+	for after, want := range map[time.Duration]int{59 * time.Minute: 0, 61 * time.Minute: 2} {
+		if x.Now = r.Now.Add(after); len(must.Get(x.Plan(t.Context(), r.View(), repo))) != want {
+			t.Errorf("after %v, the rule does not take %d files", after, want)
 		}
 	}
 }

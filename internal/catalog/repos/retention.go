@@ -8,6 +8,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
+	"granary/internal/format/gitobj"
 )
 
 // Rule says which large files of a repository's history stay. A file stays if either part keeps it.
@@ -52,6 +53,13 @@ func RuleOf(v *catalog.View, repo Repo) (_ Rule, own bool) {
 		rule, _ = rules.Get(v, catalog.IDKey(repo.Owner))
 	}
 	return rule, own
+}
+
+// noteLeft sets Commit.Left.
+func noteLeft(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid) {
+	c, _ := commitByID(tx.View, repo, id)
+	c.Left = tx.Now
+	commits.Put(tx, catalog.IDKey(repo).Bytes(id[:]), c)
 }
 
 // inheritKeepAll exempts a duplicate from its owner's default if its source is exempt. It takes no rule that removes anything.

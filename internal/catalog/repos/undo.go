@@ -24,7 +24,8 @@ type undoJob struct {
 	Stepped time.Time
 	Depth   uint64      // of the stack of objects to restore
 	From    catalog.Key // the next note of the change, or the next file of a deleted repository
-	Bytes   int64       // of a deleted repository's files before From
+	Bytes   int64       // of the files before From: a deleted repository's, or a purge's while they are counted
+	Counted bool        // the owner had room for all of a purge's files
 
 	// A ref's tree has been searched for purged files up to After, since Repo.Purges was Purges.
 	Purges int
@@ -99,7 +100,7 @@ type Undo struct {
 // ChangesRepoNames implements catalog.RepoNamer.
 func (Undo) ChangesRepoNames() {}
 
-// Undone says whether an undo is finished, and then what it did.
+// Undone says whether an undo is finished, and what it has done that shows.
 type Undone struct {
 	Done   bool
 	Action string
@@ -124,7 +125,7 @@ type undoer struct {
 func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	ch, open := undoable(tx.View, c.ID)
 	repo, may := ch.repoFor(tx.View, accounts.IdentityOf(tx.View, c.User))
-	if !open || !may || ch.Repo != c.Repo || files.MayHaveClosed(tx, c.ID) {
+	if !open || !may || ch.Repo != c.Repo || files.MayHaveClosed(tx.View, c.ID, tx.Now) {
 		return Undone{}, ErrNotUndoable
 	}
 	k := catalog.IDKey(c.Repo)
@@ -159,6 +160,9 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	if !done {
 		u.Stepped = tx.Now
 		undoJobs.Put(tx, k, u.undoJob)
+		if ch.Action == purgeAction && u.repo.Bytes > repo.Bytes { // they can be read already, and stay if no step follows
+			return Undone{false, ch.Action, fmt.Sprintf("some of the purged files are back: bytes %d", u.repo.Bytes-repo.Bytes)}, nil
+		}
 		return Undone{}, nil
 	}
 	undoJobs.Delete(tx, k)
@@ -169,7 +173,7 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 
 // Audit implements catalog.Audited.
 func (c Undo) Audit(tx *catalog.Tx, out Undone) {
-	if out.Done {
+	if out.Result != "" {
 		record(tx, c.User, c.Repo, "undo."+out.Action, "%s", out.Result)
 	}
 }
@@ -388,6 +392,9 @@ func (u *undoer) unpurge() (done bool, err error) {
 	if u.As != "" {
 		return false, catalog.Refuse(catalog.Invalid, "purged files come back under their own names")
 	}
+	if done, err = u.checkRoom(); !done || err != nil {
+		return false, err
+	}
 	if done, err = u.eachNote(purgeScrap, u.restoreFile); !done || err != nil {
 		return false, err
 	}
@@ -413,6 +420,24 @@ func (u *undoer) unpurge() (done bool, err error) {
 	}
 	u.result = fmt.Sprintf("the purged files are back: %d", u.change.Files)
 	return done, err
+}
+
+// checkRoom refuses, before any file is back, if the owner's quota has no room for all.
+func (u *undoer) checkRoom() (done bool, _ error) {
+	if u.Counted {
+		return true, nil
+	}
+	if done, _ = u.eachNote(purgeScrap, func(s scrap) (bool, error) {
+		if u.tx.Spent() {
+			return false, nil
+		}
+		u.Bytes += files.Revivable(u.tx.View, u.Repo, s.File, u.change.Command)
+		return true, nil
+	}); !done {
+		return false, nil
+	}
+	u.Counted, u.From = true, nil
+	return true, checkQuota(u.tx.View, u.repo.Owner, u.Bytes)
 }
 
 // restoreFile revives a purged file. If no commit names it any more, it is released again after the job,

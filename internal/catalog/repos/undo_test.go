@@ -317,3 +317,37 @@ func TestProtectedRefsRefuseEveryCommandThatWouldHarmThem(t *testing.T) {
 	catalogtest.Refuses(r, catalog.Forbidden, repos.MoveRepo{l.creator, id, "creator/mine"})
 	catalogtest.Do(r, repos.DeleteRepo{l.boss, id})
 }
+
+func TestALongUndoOfAPurgeIsRefusedBeforeItBeginsAndLeavesATrailIfCutOff(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	var added []repos.Change
+	var sums []catalog.SHA256
+	for i := range 3000 {
+		added = append(added, r.Put(repo, fmt.Sprint(i), repos.Large, fmt.Sprint(1000+i)))
+		sums = append(sums, added[i].SHA256)
+	}
+	r.Commit(repo, added...)
+	for len(sums) > 0 {
+		sums = sums[catalogtest.Do(r, repos.PurgeChecked{repos.Purge{r.Admin, repo, sums}, r.View().Meta().LastCommand, 1}).Done:]
+	}
+	r.Commit(repo, r.Put(repo, "0", repos.Large, "1000")) // which the undo thus needs no room for
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 3000*4 - 1})
+	undo := undoing(r)
+	var err error
+	for err == nil {
+		_, err = catalogtest.Try(r, undo)
+	}
+	if wantUsed(r, r.Admin, 4); catalog.CodeOf(err) != repos.OverQuota {
+		t.Fatalf("the undo gave %v", err)
+	}
+
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 3000 * 4})
+	for before := r.View().Meta().LastAct; r.View().Meta().LogicalBytes == 4; {
+		if catalogtest.Do(r, undo); (r.View().Meta().LastAct > before) != (r.View().Meta().LogicalBytes > 4) {
+			t.Fatal("the trail does not say when files began to come back")
+		}
+	}
+	finish(r, undo)
+	wantUsed(r, r.Admin, 3000*4)
+}

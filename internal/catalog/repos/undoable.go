@@ -164,7 +164,9 @@ func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 		if w.Now != nil {
 			c.Action, c.Left = kind+"."+moved, w.Now.Commit
 		}
-		made = remember(tx, c)
+		if made = remember(tx, c); kind == "branch" {
+			noteLeft(tx, id, w.Old.Commit)
+		}
 	}
 	for _, pull := range pulls {
 		putScrap(tx, noteKey(made.ID, pullScrap).Str(pull.Name), scrap{Ref: pull})
@@ -303,7 +305,8 @@ type ListUndoable struct {
 	// Repo, if set, keeps the changes to the repository of this name, and the deletions of those that had it.
 	Type   RepoType
 	Repo   string
-	Before uint64 // Undoables.Next of the last page
+	Before uint64    // Undoables.Next of the last page
+	Now    time.Time // by which a restored catalog leaves out what it will refuse
 }
 
 // Undoables is one page of ListUndoable, perhaps empty.
@@ -337,7 +340,7 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 		ids = catalog.Newest(v, changeIndex, q.Before, page, subjects...)
 	}
 	for _, id := range ids {
-		if c, open := undoable(v, id); open {
+		if c, open := undoable(v, id); open && !files.MayHaveClosed(v, id, q.Now) {
 			if repo, may := c.repoFor(v, user); may {
 				out.Changes = append(out.Changes, Undoable{id, c.Time.UTC(), accounts.ByID(v, c.User).Name, c.Action, repo.Name, repo.Type, c.describe(), repo.ID})
 			}

@@ -79,7 +79,7 @@ func (s *Server) registerSafeguards() {
 		return s.Audit(r.Context(), c, in)
 	})
 	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (repos.Undoables, error) {
-		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before})
+		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: time.Now()})
 	})
 	UndoRoute.handleSlow(s, writer, s.undo)
 	ProtectRoute.handle(s, writer, s.protect)
