@@ -72,22 +72,29 @@ func IsCommitID(rev string) bool {
 
 var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 
+// gitsShortID is how many digits git shows. A shorter name, such as a step's number, starts some commit's id too often to refuse it.
+const gitsShortID = 7
+
 // resolve finds the commit named by a ref, or by a commit id that may be shortened.
 func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
-	if ref, ok := findRef(v, repo, rev); ok {
-		found, _ = commitByID(v, repo, ref.Commit)
-		return found, nil
+	ref, isRef := findRef(v, repo, rev)
+	if isRef {
+		if found, _ = commitByID(v, repo, ref.Commit); len(rev) < gitsShortID || v.Version() < catalog.V2 {
+			return found, nil
+		}
 	}
 	if hexPattern.MatchString(rev) {
 		prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
 		for _, c := range commits.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
-			if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {
-				continue
-			}
-			if found.Seq != 0 {
+			switch {
+			case !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) || c.ID == found.ID:
+			case isRef:
+				return found, catalog.Refuse(RevisionNotFound, "%s starts the id of one commit, and names another: use %s or %s", rev, c.ID, ref.Name)
+			case found.Seq != 0:
 				return found, catalog.Refuse(RevisionNotFound, "more than one commit starts with %s", rev)
+			default:
+				found = c
 			}
-			found = c
 		}
 	}
 	if found.Seq == 0 && IsCommitID(rev) && v.Version() >= catalog.V2 {

@@ -351,3 +351,20 @@ func TestALongUndoOfAPurgeIsRefusedBeforeItBeginsAndLeavesATrailIfCutOff(t *test
 	finish(r, undo)
 	wantUsed(r, r.Admin, 3000*4)
 }
+
+func TestARefCannotTakeOverAShortCommitID(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	release := r.Commit(repo, r.Put(repo, "a", repos.Inline, "1")).String()
+	later := r.Commit(repo, r.Put(repo, "a", repos.Inline, "2"))
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: release[:7]})
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: later.String()[:7]})
+	if c, err := (repos.Resolve{Repo: repo, Rev: release[:7]}).Run(r.View()); catalog.CodeOf(err) != repos.RevisionNotFound {
+		t.Errorf("the start of %s gave %s, %v", release, c.ID, err)
+	}
+	for _, rev := range []string{repos.BranchPrefix + release[:7], later.String()[:7]} {
+		if c := catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: rev}); c.ID != later {
+			t.Errorf("%s gave %s", rev, c.ID)
+		}
+	}
+}
