@@ -57,7 +57,7 @@ func (j *Job) setBranch(ctx context.Context, name, commit string, have refs) err
 	return change(ctx, j.To, http.MethodPost, "/branch/"+url.PathEscape(name), map[string]any{"startingPoint": commit, "overwrite": true})
 }
 
-// moveBranch moves only a branch that has no files, or is where an import put it.
+// moveBranch moves only a branch that has never had files, or is where an import put it.
 func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) error {
 	head, err := j.To.Commit(ctx, repos.BranchPrefix+name) // the copying may have taken hours
 	if hubcall.Status(err) == http.StatusNotFound {
@@ -74,7 +74,11 @@ func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) er
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(files, func(e hubcall.Entry) bool { return e.Path != ".gitattributes" }) {
+	var history []struct{}
+	if err := j.To.Call(ctx, hubcall.Long, j.To.HubPath("/commits/"+head+"?limit=2"), nil, hubcall.Decode(&history)); err != nil {
+		return err
+	}
+	if len(history) > 1 || slices.ContainsFunc(files, func(e hubcall.Entry) bool { return e.Path != ".gitattributes" }) {
 		return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", name, commit)
 	}
 	return j.setBranch(ctx, name, commit, have)

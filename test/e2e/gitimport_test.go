@@ -117,6 +117,10 @@ func TestImportUnderQuotasProtectionRetentionAndPurges(t *testing.T) {
 	}
 	servesNoise(t, c, repo, second, secondWeights)
 
+	hubCall(t, c.Client(cluster.Current), fmt.Sprintf(`api.delete_file("w.safetensors", %q)`, repo))
+	_, err = m.run(ctx, repo)
+	refused(t, err, "has commits of its own")
+
 	deleteRepo(t, c, repo)
 	hubCall(t, source, fmt.Sprintf(`api.permanently_delete_lfs_files(%q, [min(api.list_lfs_files(%[1]q), key=lambda f: f.pushed_at)])`, repo))
 	_, err = m.run(ctx, repo, "--revision", first)

@@ -61,10 +61,21 @@ func NewHTTP(caFile string) (*http.Client, error) {
 			return nil, fmt.Errorf("%s holds no certificate", caFile)
 		}
 	}
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{CheckRedirect: keepTokenHome, Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext, TLSClientConfig: config,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}}, nil
+}
+
+// keepTokenHome is stricter than Go, which also sends the token to other ports, to subdomains, and from HTTPS to HTTP.
+func keepTokenHome(next *http.Request, via []*http.Request) error {
+	if len(via) >= 10 {
+		return errors.New("stopped after 10 redirects")
+	}
+	if home := via[0].URL; next.URL.Host != home.Host || next.URL.Scheme != home.Scheme && next.URL.Scheme != "https" {
+		next.Header.Del("Authorization")
+	}
+	return nil
 }
 
 // Received is the number of body bytes that have arrived so far, those of failed tries included.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"granary/internal/must"
 )
 
 func TestOnlyPassingFailuresAreRepeatedAndNotForEver(t *testing.T) {
@@ -38,4 +40,24 @@ func FuzzParseListing(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARedirectTakesTheTokenOnlyToTheSameServer(t *testing.T) {
+	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if to := r.FormValue("to"); to != "" {
+			http.Redirect(w, r, to, http.StatusFound)
+		} else {
+			_, _ = io.WriteString(w, r.Header.Get("Authorization"))
+		}
+	})
+	hub, other := httptest.NewServer(echo), httptest.NewServer(echo)
+	defer hub.Close()
+	defer other.Close()
+	c := &Client{Endpoint: hub.URL, Token: func() string { return "secret" }, HTTP: must.Get(NewHTTP(""))}
+	for to, want := range map[string]string{hub.URL: "Bearer secret", other.URL: ""} {
+		var got []byte
+		if err := c.Call(t.Context(), time.Second, "/?to="+to, nil, whole(&got)); err != nil || string(got) != want {
+			t.Errorf("the server got %q, want %q: %v", got, want, err)
+		}
+	}
 }
