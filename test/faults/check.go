@@ -141,7 +141,7 @@ func (c *checker) checkRefusal(e Event) {
 	case e.Kind != List && e.Kind != Fetch || !exists || c.deletions.between(e.ref(), after, e.Return):
 	case e.Kind == List:
 		c.report(Survives, "a commit is gone: %v", e)
-	case !c.deletions.expired(e, e.Return):
+	case !c.deletions.tookFiles(e, after, e.Return):
 		c.report(KeepsUsed, "a committed file is gone: %v", e)
 	}
 }

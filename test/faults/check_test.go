@@ -49,9 +49,10 @@ func TestCheck(t *testing.T) {
 		"a commit is gone":               {[]Event{{Kind: List, Outcome: Refused, Commit: "id of a"}}, []Promise{Survives}},
 		"gone after a possible deletion": {[]Event{{Kind: Delete, Outcome: Unknown}, head("a"), gone}, nil},
 		"gone before a deletion":         {[]Event{gone, {Kind: Delete, Outcome: OK}}, []Promise{KeepsUsed}},
-		"gone after it expired":          {[]Event{commit("b", OK), {Kind: Expire, Outcome: OK, Commit: "id of a"}, gone}, nil},
-		"gone after another expired":     {[]Event{commit("b", OK), {Kind: Expire, Outcome: OK, Commit: "id of b"}, gone}, []Promise{KeepsUsed}},
-		"gone from a tag, and expired":   {[]Event{{Kind: Expire, Outcome: OK, Commit: "id of a"}, tag, onTag(gone)}, []Promise{KeepsUsed}},
+		"gone after it expired":          {[]Event{commit("b", OK), {Kind: Expire, Outcome: OK, Loses: "id of a"}, gone}, nil},
+		"gone after another expired":     {[]Event{commit("b", OK), {Kind: Expire, Outcome: OK, Loses: "id of b"}, gone}, []Promise{KeepsUsed}},
+		"gone from a tag, and expired":   {[]Event{{Kind: Expire, Outcome: OK, Loses: "id of a"}, tag, onTag(gone)}, []Promise{KeepsUsed}},
+		"gone after another's purge":     {[]Event{commit("b", OK), {Kind: Forget, Outcome: OK, Loses: "id of b"}, gone}, []Promise{KeepsUsed}},
 		"back after a deletion":          {[]Event{{Kind: Delete, Outcome: OK}, head("a")}, []Promise{NeverOlder}},
 
 		"hung up, lands at once":           {[]Event{hungUp, head("b"), commit("c", OK)}, nil},

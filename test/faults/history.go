@@ -32,7 +32,7 @@ const (
 	Purge  Kind = "purge"  // ask to remove a file that a tag holds
 	Squash Kind = "squash" // deletes the history, and leaves the files of main
 	Forget Kind = "forget" // purge a file that only the history has
-	Expire Kind = "expire" // no call: from now on a retention rule may take the files of Commit, unless a tag has them
+	Expire Kind = "expire" // no call: from now on a retention rule may take the files of the commit in Loses, unless a tag has them
 	Undo   Kind = "undo"   // of the Delete, Squash or Forget in a repository, whose head is then Commit
 	Upload Kind = "upload"
 	Commit Kind = "commit"
@@ -80,6 +80,7 @@ type Event struct {
 
 	Commit string            `json:",omitempty"`
 	Parent string            `json:",omitempty"` // the head that a Commit insisted on
+	Loses  string            `json:",omitempty"` // the only commit whose files a Forget or Expire may take
 	Marker string            `json:",omitempty"` // as sent or seen
 	Files  map[string]string `json:",omitempty"` // as sent or listed: SHA-256 or blob id, by path
 
@@ -212,7 +213,7 @@ func (h *History) Saved() (commits []Event) {
 	deletions := deletionsIn(h.events)
 	for _, e := range h.events {
 		if (e.Kind == Commit || e.Kind == Point || e.Kind == Undo) && e.Outcome == OK && h.deleting[e.ref()] == 0 &&
-			!deletions.between(e.ref(), e.Call, now()) && !deletions.expired(e, now()) {
+			!deletions.between(e.ref(), e.Call, now()) && !deletions.tookFiles(e, e.Call, now()) {
 			commits = append(commits, e)
 		}
 	}
@@ -233,15 +234,17 @@ func deletionsIn(events []Event) deletions {
 }
 
 // between reports whether the ref may have been deleted between two times.
-func (d deletions) between(r ref, from, to int64) bool {
-	return slices.ContainsFunc(d[r], func(e Event) bool {
-		return e.Kind != Expire && e.Call <= to && (e.Outcome == Unknown || e.Return >= from)
-	})
+func (d deletions) between(r ref, from, to int64) bool { return d.took(r, "", from, to) }
+
+// tookFiles reports whether the event's commit may have lost its files between two times, while the ref stayed.
+func (d deletions) tookFiles(of Event, from, to int64) bool {
+	return d.took(of.ref(), of.Commit, from, to)
 }
 
-// expired reports whether the event's ref may have lost the files of its commit by the given time.
-func (d deletions) expired(of Event, by int64) bool {
-	return slices.ContainsFunc(d[of.ref()], func(e Event) bool { return e.Kind == Expire && e.Commit == of.Commit && e.Call <= by })
+func (d deletions) took(r ref, commit string, from, to int64) bool {
+	return slices.ContainsFunc(d[r], func(e Event) bool {
+		return e.Loses == commit && e.Call <= to && (e.Outcome == Unknown || e.Return >= from)
+	})
 }
 
 // Summary counts the events by kind and outcome.

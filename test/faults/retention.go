@@ -47,7 +47,7 @@ func (r *retainer) retain(ctx context.Context) {
 	var expiring []Event
 	for _, e := range r.held {
 		if e.Commit != head.Commit {
-			h.record(c, Event{Kind: Expire, Repo: r.repo, Commit: e.Commit}, func(*Event) error { return nil })
+			h.record(c, Event{Kind: Expire, Repo: r.repo, Loses: e.Commit}, func(*Event) error { return nil })
 			expiring = append(expiring, e)
 		}
 	}

@@ -56,10 +56,11 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 	case 1:
 		mistake = h.squash(ctx, c, repo)
 	default:
-		mistake = h.record(c, main.event(Forget), func(*Event) error {
+		mistake = h.record(c, Event{Kind: Forget, Repo: repo, Loses: pushes[0].Commit}, func(*Event) error {
 			body := object{"deletions": object{"sha": []string{pushes[0].Files[weightsPath]}}}
 			return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, "/api/models/"+repo+"/lfs-files/batch", body), nil)
 		})
+		h.pull(ctx, u.anyGateway(repo), main, pushes[1].Commit, false, nil)
 	}
 	if mistake.Outcome != OK {
 		return false
