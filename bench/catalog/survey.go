@@ -11,9 +11,10 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
+	"granary/internal/catalog/files"
 )
 
-// surveyCmd does alone what the leader does in each cleanup pass.
+// surveyCmd does alone what the leader does for a dry run on one repository, and in each cleanup pass.
 type surveyCmd struct{ shape }
 
 func (c *surveyCmd) Run(ctx context.Context) error {
@@ -22,11 +23,24 @@ func (c *surveyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer db.Close()
-	start, v := time.Now(), catalog.NewView(db)
+	start, v, going := time.Now(), catalog.NewView(db), map[compaction.File]bool{}
+	for repo, f := range files.ListCommitted(v, 100, 0, catalog.SHA256{}) {
+		going[compaction.File{Repo: repo, SHA256: f.SHA256}] = true
+	}
+	freed := must(compaction.FreeableFiles(ctx, v, going))
+	dryRun, _ := usage()
+	fmt.Printf("dry_run: freed_gb=%.1f took_s=%.1f cpu_s=%.1f\n", float64(freed)/1e9, time.Since(start).Seconds(), dryRun)
+
+	start = time.Now()
 	plan, err := compaction.Survey(ctx, v, start, time.Hour)
+	cpu, peak := usage()
+	fmt.Printf("survey: bundles=%d partly_dead=%d took_s=%.1f cpu_s=%.1f peak_memory_gb=%.2f\n", v.Meta().Bundles, len(plan.Retire),
+		time.Since(start).Seconds(), cpu-dryRun, peak)
+	return err
+}
+
+func usage() (cpuSeconds, peakGB float64) {
 	var used syscall.Rusage
 	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
-	fmt.Printf("bundles=%d partly_dead=%d took_s=%.1f cpu_s=%.1f peak_memory_gb=%.2f\n", v.Meta().Bundles, len(plan.Retire),
-		time.Since(start).Seconds(), time.Duration(used.Utime.Nano()+used.Stime.Nano()).Seconds(), float64(used.Maxrss)/1e6)
-	return err
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(), float64(used.Maxrss) / 1e6
 }

@@ -2,12 +2,14 @@ package compaction
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 )
 
 // Freeable says how many stored bytes cleanup and compaction would free if all of one holder's committed files went.
@@ -16,6 +18,56 @@ import (
 //
 // A bundle that only one holder uses counts in full. Of any other, each chunk that only it has counts at the bundle's mean.
 func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, groups map[uint32]uint32) (map[uint32]int64, error) {
+	return freeable(ctx, v, storage.GenerationRefs(v), files.CommittedRecipes(v, holderOf), groups)
+}
+
+// A File is one repository's file.
+type File struct {
+	Repo   catalog.RepoID
+	SHA256 catalog.SHA256
+}
+
+// mostSingledOut bounds the memory of FreeableFiles. It is 67 TB of full bundles.
+const mostSingledOut = 1 << 20
+
+// FreeableFiles is Freeable for one holder, which has these files. Unless they are very many,
+// it reads the other files' recipes once and no other generation, which is much faster.
+func FreeableFiles(ctx context.Context, v *catalog.View, going map[File]bool) (int64, error) {
+	holderOf := func(repo catalog.RepoID, sum catalog.SHA256) uint32 {
+		if going[File{repo, sum}] {
+			return 1
+		}
+		return 0
+	}
+	theirs := map[xet.Hash]bool{}
+	for f := range going {
+		for _, hash := range files.BundlesOf(v, f.Repo, f.SHA256) {
+			theirs[hash] = true
+		}
+		if len(theirs) > mostSingledOut {
+			freed, err := Freeable(ctx, v, holderOf, nil)
+			return freed[1], err
+		}
+	}
+	generations := func(yield func(bundle.Ref) bool) {
+		for hash := range theirs {
+			if !yield(storage.CurrentGeneration(v, hash).Ref) {
+				return
+			}
+		}
+	}
+	recipes := func(yield func(files.Recipe, uint32) bool) {
+		for r, holder := range files.CommittedRecipes(v, holderOf) {
+			if slices.ContainsFunc(r.Bundles, func(hash xet.Hash) bool { return theirs[hash] }) && !yield(r, holder) {
+				return
+			}
+		}
+	}
+	freed, err := freeable(ctx, v, generations, recipes, nil)
+	return freed[1], err
+}
+
+func freeable(ctx context.Context, v *catalog.View, generations iter.Seq[bundle.Ref], recipes heldRecipes, groups map[uint32]uint32) (map[uint32]int64, error) {
 	freed := map[uint32]int64{}
 	add := func(ref bundle.Ref, runs []run, as func(holder uint32) uint32) {
 		first := as(runs[0].holder)
@@ -28,7 +80,7 @@ func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID
 			freed[holder] += int64(ref.BodyLen) * int64(min(n, stored)) / int64(stored)
 		}
 	}
-	err := eachGeneration(ctx, v, mostRuns, files.CommittedRecipes(v, holderOf), func(ref bundle.Ref, runs []run) {
+	err := eachGeneration(ctx, generations, mostRuns, recipes, func(ref bundle.Ref, runs []run) {
 		if len(runs) > 0 && !storage.IsSuperseded(v, ref.Gen) {
 			add(ref, runs, func(holder uint32) uint32 { return holder })
 			add(ref, runs, func(holder uint32) uint32 { return groups[holder] })

@@ -52,7 +52,7 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 			}
 		}
 	}
-	return eachGeneration(ctx, v, most, recipes, func(ref bundle.Ref, runs []run) {
+	return eachGeneration(ctx, storage.GenerationRefs(v), most, recipes, func(ref bundle.Ref, runs []run) {
 		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
 			var wanted, recorded bundle.ChunkSet
 			for _, r := range runs {
@@ -65,13 +65,13 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 	})
 }
 
-// eachGeneration visits every generation with the runs that the recipes have of its bundle, sorted by holder and then by position.
-func eachGeneration(ctx context.Context, v *catalog.View, most int, recipes heldRecipes, visit func(bundle.Ref, []run)) error {
+// eachGeneration visits each of the generations with the runs that the recipes have of its bundle, sorted by holder and then by position.
+func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, recipes heldRecipes, visit func(bundle.Ref, []run)) error {
 	for w := (window{}); ; w.first = w.last + 1 {
 		if err := w.fill(ctx, recipes, most); err != nil {
 			return err
 		}
-		for ref := range storage.GenerationRefs(v) {
+		for ref := range generations {
 			id := shortHash(ref.Hash)
 			if !w.covers(id) {
 				continue

@@ -10,7 +10,6 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/control/leaderapi"
@@ -82,7 +81,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 		return out, err
 	}
 	out.Listed = []leaderapi.Expiring{}
-	going := map[string]uint32{} // 1 for each file that would go, by its key
+	going := map[compaction.File]bool{}
 	err := l.View(func(v *catalog.View) error {
 		if err := c.Check(v); err != nil {
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
@@ -100,7 +99,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 				return err
 			}
 			for _, f := range doomed {
-				going[string(files.Key(repo.ID, f.SHA256))] = 1
+				going[compaction.File{Repo: repo.ID, SHA256: f.SHA256}] = true
 				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
 					out.Listed = append(out.Listed, leaderapi.Expiring{
 						Repo: strings.TrimPrefix(repo.Path(), "/"), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
@@ -110,8 +109,8 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 		if len(going) == 0 {
 			return nil
 		}
-		freed, err := compaction.Freeable(ctx, v, func(id catalog.RepoID, sum catalog.SHA256) uint32 { return going[string(files.Key(id, sum))] }, nil)
-		out.FreedBytes = freed[1]
+		var err error
+		out.FreedBytes, err = compaction.FreeableFiles(ctx, v, going)
 		return err
 	})
 	return out, err
