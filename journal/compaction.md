@@ -31,18 +31,9 @@ Reading only the live chunks would save a third of a byte or so for each byte fr
 
 ## Small bundles
 
-A 5 kB file that is pushed alone takes 30 files and 120 KiB on the hosts. Clients pack the files of one push into shared bundles, and
-text up to 1 MiB lies in the catalog, so the cost is for each push and not for each file. It is at most 120 KiB of rounding for a bundle,
-and half that on average. Compaction adds no bundles, though it can leave small ones.
-
-| Larkspur, by arithmetic | Bundles | Rounding on the hosts | Of 5.4 PB | Files on each of 600 hosts |
-|---|---|---|---|---|
-| Its full bundles | 27 million | 1.7 TB | 0.03% | 1.35 million |
-| 100 runs that each push a small file every 10 minutes, for a year | 5.3 million more | 0.65 TB | 0.012% | 0.26 million more |
-| 9,000 repositories with 100 small pushes each | 0.9 million more | 0.11 TB | 0.002% | 0.05 million more |
-
-The space does not matter. The rows do, a little: the second case adds a fifth to the catalog's 9 GB and to each host's listing in
-a year, unless old commits are squashed. Nothing was built for it.
+Coding small bundles together would save [0.01% of the hosts' space a year](../docs/performance/space.md#small-files), even if every training run pushed a
+small file every 10 minutes. Their rows matter more: they would add a fifth to the catalog's 9 GB and to each host's listing, unless old commits are
+squashed. Coding them together would remove only the files, at the price of a second kind of generation for repair and cleanup. Nothing was built for it.
 
 ## What failed
 

@@ -82,6 +82,14 @@ with sync_playwright() as playwright:
     expect(page.locator(".verdict")).to_be_hidden()
     see("overdue", "out of date")
 
+    follow("Space")
+    see("space", "admin/larkspur-7b")
+    follow("Audit")
+    page.get_by_label("Repository").fill("admin/larkspur-7b")
+    press("Filter")
+    see("audit", "tag.create")
+    expect(page.locator("main")).not_to_contain_text("conversations")
+
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")
     page.get_by_role("button", name="Create").dblclick()
