@@ -23,9 +23,10 @@ func (c *surveyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer db.Close()
-	start, v, going := time.Now(), catalog.NewView(db), map[compaction.File]bool{}
+	start, v := time.Now(), catalog.NewView(db)
+	var going []compaction.File
 	for repo, f := range files.ListCommitted(v, 100, 0, catalog.SHA256{}) {
-		going[compaction.File{Repo: repo, SHA256: f.SHA256}] = true
+		going = append(going, compaction.File{Repo: repo, SHA256: f.SHA256})
 	}
 	freed := must(compaction.FreeableFiles(ctx, v, going))
 	dryRun, _ := usage()

@@ -27,33 +27,33 @@ type File struct {
 	SHA256 catalog.SHA256
 }
 
-// mostSingledOut bounds the memory of FreeableFiles. It is 67 TB of full bundles.
-const mostSingledOut = 1 << 20
+// mostSingledOut bounds the memory of FreeableFiles. It is 17 TB of full bundles.
+const mostSingledOut = 1 << 18
 
 // FreeableFiles is Freeable for one holder, which has these files. Unless they are very many,
 // it reads the other files' recipes once and no other generation, which is much faster.
-func FreeableFiles(ctx context.Context, v *catalog.View, going map[File]bool) (int64, error) {
+func FreeableFiles(ctx context.Context, v *catalog.View, going []File) (int64, error) {
+	goes := map[File]bool{}
+	for _, f := range going {
+		goes[f] = true
+	}
 	holderOf := func(repo catalog.RepoID, sum catalog.SHA256) uint32 {
-		if going[File{repo, sum}] {
+		if goes[File{repo, sum}] {
 			return 1
 		}
 		return 0
 	}
 	theirs := map[xet.Hash]bool{}
-	for f := range going {
+	var generations []bundle.Ref
+	for _, f := range going {
 		for _, hash := range files.BundlesOf(v, f.Repo, f.SHA256) {
-			theirs[hash] = true
+			if !theirs[hash] {
+				theirs[hash], generations = true, append(generations, storage.CurrentGeneration(v, hash).Ref)
+			}
 		}
 		if len(theirs) > mostSingledOut {
 			freed, err := Freeable(ctx, v, holderOf, nil)
 			return freed[1], err
-		}
-	}
-	generations := func(yield func(bundle.Ref) bool) {
-		for hash := range theirs {
-			if !yield(storage.CurrentGeneration(v, hash).Ref) {
-				return
-			}
 		}
 	}
 	recipes := func(yield func(files.Recipe, uint32) bool) {
@@ -63,7 +63,7 @@ func FreeableFiles(ctx context.Context, v *catalog.View, going map[File]bool) (i
 			}
 		}
 	}
-	freed, err := freeable(ctx, v, generations, recipes, nil)
+	freed, err := freeable(ctx, v, slices.Values(generations), recipes, nil)
 	return freed[1], err
 }
 

@@ -81,7 +81,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 		return out, err
 	}
 	out.Listed = []leaderapi.Expiring{}
-	going := map[compaction.File]bool{}
+	var going []compaction.File
 	err := l.View(func(v *catalog.View) error {
 		if err := c.Check(v); err != nil {
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
@@ -99,7 +99,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 				return err
 			}
 			for _, f := range doomed {
-				going[compaction.File{Repo: repo.ID, SHA256: f.SHA256}] = true
+				going = append(going, compaction.File{Repo: repo.ID, SHA256: f.SHA256})
 				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
 					out.Listed = append(out.Listed, leaderapi.Expiring{
 						Repo: strings.TrimPrefix(repo.Path(), "/"), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
