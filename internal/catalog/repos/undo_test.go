@@ -297,7 +297,15 @@ func TestProtectedRefsRefuseEveryCommandThatWouldHarmThem(t *testing.T) {
 		catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: user, Repo: id, Name: "main", Empty: true, Overwrite: true})
 		catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: user, Repo: id, Name: "main", From: l.repo.Head.String(), Overwrite: true})
 	}
+	catalogtest.Do(r, repos.CreateRef{User: l.writer, Repo: id, Name: "aside"})
 	r.Commit(id, r.Put(id, "more", repos.Inline, "commits are fine"))
+	catalogtest.Do(r, repos.CreateRef{User: l.writer, Repo: id, Name: "ahead"})
+	for _, branch := range []string{"aside", "aside", "aside", "ahead", "ahead"} {
+		note := r.Put(id, "note", repos.Inline, fmt.Sprint(r.View().Meta().LastCommand))
+		catalogtest.Do(r, repos.MakeCommit{User: l.writer, Repo: id, Rev: branch, Summary: "note", Changes: []repos.Change{note}})
+	}
+	catalogtest.Refuses(r, catalog.Forbidden, repos.SetBranch{User: l.writer, Repo: id, Name: "main", From: "aside", Overwrite: true})
+	catalogtest.Do(r, repos.SetBranch{User: l.writer, Repo: id, Name: "main", From: "ahead", Overwrite: true})
 
 	main.User, main.Lift = l.creator, true
 	catalogtest.Refuses(r, catalog.Forbidden, main)
@@ -308,4 +316,55 @@ func TestProtectedRefsRefuseEveryCommandThatWouldHarmThem(t *testing.T) {
 	catalogtest.Refuses(r, catalog.Forbidden, repos.DeleteRepo{l.creator, id})
 	catalogtest.Refuses(r, catalog.Forbidden, repos.MoveRepo{l.creator, id, "creator/mine"})
 	catalogtest.Do(r, repos.DeleteRepo{l.boss, id})
+}
+
+func TestALongUndoOfAPurgeIsRefusedBeforeItBeginsAndLeavesATrailIfCutOff(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	var added []repos.Change
+	var sums []catalog.SHA256
+	for i := range 3000 {
+		added = append(added, r.Put(repo, fmt.Sprint(i), repos.Large, fmt.Sprint(1000+i)))
+		sums = append(sums, added[i].SHA256)
+	}
+	r.Commit(repo, added...)
+	for len(sums) > 0 {
+		sums = sums[catalogtest.Do(r, repos.PurgeChecked{repos.Purge{r.Admin, repo, sums}, r.View().Meta().LastCommand, 1}).Done:]
+	}
+	r.Commit(repo, r.Put(repo, "0", repos.Large, "1000")) // which the undo thus needs no room for
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 3000*4 - 1})
+	undo := undoing(r)
+	var err error
+	for err == nil {
+		_, err = catalogtest.Try(r, undo)
+	}
+	if wantUsed(r, r.Admin, 4); catalog.CodeOf(err) != repos.OverQuota {
+		t.Fatalf("the undo gave %v", err)
+	}
+
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 3000 * 4})
+	for before := r.View().Meta().LastAct; r.View().Meta().LogicalBytes == 4; {
+		if catalogtest.Do(r, undo); (r.View().Meta().LastAct > before) != (r.View().Meta().LogicalBytes > 4) {
+			t.Fatal("the trail does not say when files began to come back")
+		}
+	}
+	finish(r, undo)
+	wantUsed(r, r.Admin, 3000*4)
+}
+
+func TestARefCannotTakeOverAShortCommitID(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	release := r.Commit(repo, r.Put(repo, "a", repos.Inline, "1")).String()
+	later := r.Commit(repo, r.Put(repo, "a", repos.Inline, "2"))
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: release[:7]})
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: later.String()[:7]})
+	if c, err := (repos.Resolve{Repo: repo, Rev: release[:7]}).Run(r.View()); catalog.CodeOf(err) != repos.RevisionNotFound {
+		t.Errorf("the start of %s gave %s, %v", release, c.ID, err)
+	}
+	for _, rev := range []string{repos.BranchPrefix + release[:7], later.String()[:7]} {
+		if c := catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: rev}); c.ID != later {
+			t.Errorf("%s gave %s", rev, c.ID)
+		}
+	}
 }
