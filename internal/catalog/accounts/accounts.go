@@ -74,6 +74,11 @@ var reservedNames = []string{
 	"oauth", "readyz", "search", "settings", "spaces", "static", "status", "v1", "v2", "xet",
 }
 
+// clientWords are read by huggingface_hub or the JavaScript client as a type of repository, a page or a host, and not as an owner.
+var clientWords = []string{
+	"bucket", "buckets", "collections", "dataset", "docs", "hf.co", "hub-ci.huggingface.co", "huggingface.co", "kernel", "model", "papers", "space",
+}
+
 // ByName finds an account by its name in any case, or refuses with NotFound.
 func ByName(v *catalog.View, name string) (Account, error) {
 	id, ok := accountNames.Get(v, catalog.Key(strings.ToLower(name)))
@@ -94,7 +99,7 @@ func addAccount(tx *catalog.Tx, name string, kind AccountKind, operator bool) (A
 	if err := CheckName(name); err != nil {
 		return Account{}, err
 	}
-	if slices.Contains(reservedNames, lower) {
+	if slices.Contains(reservedNames, lower) || slices.Contains(clientWords, lower) && tx.Version() >= catalog.V2 {
 		return Account{}, catalog.Refuse(catalog.Invalid, "the name %q is reserved", name)
 	}
 	if accountNames.Has(tx.View, catalog.Key(lower)) {

@@ -216,6 +216,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 
 // Squash replaces a branch's history with one commit, and drops the refs of
 // merged pull requests, which would keep it alive. Follow it with Reclaim.
+// For an open pull request, see squashPull.
 type Squash struct {
 	User    catalog.UserID
 	Repo    catalog.RepoID
@@ -229,7 +230,10 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
-	if !strings.HasPrefix(ref.Name, BranchPrefix) {
+	if strings.HasPrefix(ref.Name, PullPrefix) && tx.Version() >= catalog.V2 {
+		id, err := squashPull(tx, &repo, c.User, ref.Name, c.Summary)
+		return id, cmp.Or(err, checkMessage(c.Summary, ""), settleRefs(tx, c.User, c.Repo, "squash"))
+	} else if !strings.HasPrefix(ref.Name, BranchPrefix) {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "only a branch can be squashed")
 	}
 	for _, pull := range refs.Scan(tx.View, refKey(repo.ID, PullPrefix), nil) {

@@ -237,6 +237,8 @@ func (c Discuss) Apply(tx *catalog.Tx) (e Event, _ error) {
 		e.Was, d.Title, err = d.Title, c.Value, checkTitle(c.Value)
 	case c.Type != StatusChanged || status != Open && status != Closed:
 		err = catalog.Refuse(catalog.Invalid, "the status must be open or closed")
+	case d.Status == Open && status == Open && d.Target != "" && tx.Version() >= catalog.V2:
+		// On the public Hub a pull request starts as a draft, so scripts open it before they merge it.
 	case d.Status == Merged || d.Status == status:
 		err = catalog.Refuse(catalog.Invalid, "discussion %d is already %s", d.Num, d.Status)
 	default:

@@ -107,6 +107,44 @@ func proposedChanges(v *catalog.View, repo catalog.RepoID, d Discussion) (change
 	return changes, conflicts
 }
 
+// commitProposed is commitChanges for what a pull request proposes.
+func commitProposed(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, num int, diffs []Difference) (Commit, error) {
+	var deletions, additions []Change
+	f := newForest(tx.View, repo.ID)
+	for _, diff := range diffs {
+		if e := diff.New; e.Kind != NoEntry {
+			additions = append(additions, Change{Path: diff.Path, Kind: e.Kind, SHA256: e.SHA256, Oid: e.Oid, Size: -1})
+		} else if f.file(head.Root, diff.Path).Kind != NoEntry {
+			deletions = append(deletions, Change{Path: diff.Path})
+		}
+		if diff.Path == CardPath {
+			pull, _ := resolve(tx.View, repo.ID, PullRef(num))
+			next.Card = pull.Card
+		}
+	}
+	return commitChanges(tx, repo, user, ref, head, next, append(deletions, additions...), nil)
+}
+
+var errTooManyChanges = catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", MaxChanges)
+
+// squashPull replaces a pull request's own commits with one. The history that it started from stays, so it can still be merged.
+func squashPull(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref, summary string) (gitobj.Oid, error) {
+	d, _ := pullByRef(tx.View, repo.ID, ref)
+	diffs, _ := proposedChanges(tx.View, repo.ID, d)
+	if len(diffs) > MaxChanges {
+		return gitobj.Oid{}, errTooManyChanges
+	}
+	base, _ := commitByID(tx.View, repo.ID, d.Base)
+	next, err := commitProposed(tx, repo, user, ref, base, Commit{Summary: summary, Card: base.Card}, d.Num, diffs)
+	if err != nil {
+		return gitobj.Oid{}, err
+	} else if next.ID == base.ID {
+		setRef(tx, repo.ID, Ref{Name: ref, Commit: base.ID})
+		return base.ID, nil
+	}
+	return next.ID, notePullCommit(tx, repo.ID, ref, next)
+}
+
 // Merge applies a pull request's changes to its target as one commit.
 type Merge struct {
 	User    catalog.UserID
@@ -130,26 +168,13 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	diffs, conflicts := proposedChanges(tx.View, c.Repo, d)
 	if len(diffs) > MaxChanges {
-		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", MaxChanges)
+		return gitobj.Oid{}, errTooManyChanges
 	} else if len(conflicts) > 0 {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Exists, "cannot merge: the branch has also changed %.1000s", strings.Join(conflicts, ", "))
 	}
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
 	next := Commit{Summary: fmt.Sprintf("%s (#%d)", d.Title, d.Num), Description: "Proposed by " + d.Author + ".", Card: head.Card}
-	var deletions, additions []Change
-	f := newForest(tx.View, c.Repo)
-	for _, diff := range diffs {
-		if e := diff.New; e.Kind != NoEntry {
-			additions = append(additions, Change{Path: diff.Path, Kind: e.Kind, SHA256: e.SHA256, Oid: e.Oid, Size: -1})
-		} else if f.file(head.Root, diff.Path).Kind != NoEntry {
-			deletions = append(deletions, Change{Path: diff.Path})
-		}
-		if diff.Path == CardPath {
-			pull, _ := resolve(tx.View, c.Repo, PullRef(d.Num))
-			next.Card = pull.Card
-		}
-	}
-	if next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, append(deletions, additions...), nil); err != nil {
+	if next, err = commitProposed(tx, &repo, c.User, ref.Name, head, next, d.Num, diffs); err != nil {
 		return gitobj.Oid{}, err
 	}
 	d.Status, d.Merge = Merged, next.ID

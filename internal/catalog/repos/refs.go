@@ -50,12 +50,19 @@ func noRevision(rev string) error {
 	return catalog.Refuse(RevisionNotFound, "there is no revision %.255q", rev)
 }
 
+// findRef finds a ref by its short or full name. As in git, a short name means the tag if there is a branch too.
+// So nobody can change what a tag's name gives by making a branch.
 func findRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 	if rev == "" || rev == "HEAD" {
 		rev = MainRef
 	}
 	for _, prefix := range []string{BranchPrefix, TagPrefix, ""} {
 		if ref, ok := refs.Get(v, refKey(repo, prefix+rev)); ok {
+			if prefix == BranchPrefix && ref.Name != MainRef && v.Version() >= catalog.V2 {
+				if tag, ok := refs.Get(v, refKey(repo, TagPrefix+rev)); ok {
+					return tag, true
+				}
+			}
 			return ref, true
 		}
 	}
@@ -116,6 +123,8 @@ func commitTarget(v *catalog.View, user catalog.UserID, id catalog.RepoID, rev s
 		if !newPull && AccessOf(accounts.IdentityOf(v, user), repo) < accounts.Write {
 			err = catalog.Refuse(catalog.Forbidden, "you need write access to %s; without it, open a pull request with create_pr", repo.Name)
 		}
+	case v.Version() >= catalog.V2 && refs.Has(v, refKey(id, BranchPrefix+rev)):
+		err = catalog.Refuse(catalog.Invalid, "%s means the tag of that name: for the branch, give the revision %s", rev, BranchPrefix+rev)
 	case newPull || !strings.HasPrefix(ref.Name, PullPrefix):
 		err = catalog.Refuse(catalog.Invalid, "%s is not a branch", ref.Name)
 	default:
@@ -151,16 +160,6 @@ func dropRef(tx *catalog.Tx, repo *Repo, ref Ref) {
 	release(tx, repo.ID, commitObjectOf(ref.Commit))
 }
 
-// badRefName is git's rule, and also keeps out names that would read as another revision.
-var badRefName = regexp.MustCompile(`[\x00-\x20\x7f~^:?*\[\\\x{FFFD}]|\.\.|@\{|//|(^|/)\.|\.lock(/|$)|^[/-]|[/.]$|^refs/|^(|@|HEAD|[0-9a-fA-F]{40})$`)
-
-func refName(name string, tag bool) (own, twin string) {
-	if tag {
-		return TagPrefix + name, BranchPrefix + name
-	}
-	return BranchPrefix + name, TagPrefix + name
-}
-
 // CreateRef makes a branch or a tag at the revision From.
 type CreateRef struct {
 	User          catalog.UserID
@@ -186,14 +185,16 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		err = catalog.Refuse(catalog.Invalid, "a message can have at most %d bytes", MaxMessage)
 	case refs.Has(tx.View, refKey(c.Repo, own)):
 		err = catalog.Refuse(catalog.Exists, "%s already exists", own)
-	case refs.Has(tx.View, refKey(c.Repo, twin)):
+	case tx.Version() < catalog.V2 && refs.Has(tx.View, refKey(c.Repo, twin)):
 		err = catalog.Refuse(catalog.Invalid, "%s exists, and a branch and a tag cannot share a name", twin)
+	case tx.Version() >= catalog.V2 && c.Tag && refs.Has(tx.View, refKey(c.Repo, twin)):
+		err = catalog.Refuse(catalog.Invalid, "%s exists, and a tag of the same name would hide it", twin)
 	case err != nil:
 	case c.Tag && c.Purges != repo.Purges && tx.Version() >= catalog.V2:
 		err = errStaleCheck
 	default:
 		noteRefsChanged(tx, &repo)
-		err = addRef(tx, &repo, Ref{own, from.ID, c.Message})
+		err = cmp.Or(checkUsable(tx.View, c.Repo, c.Name), addRef(tx, &repo, Ref{own, from.ID, c.Message}))
 		putRepo(tx, repo)
 	}
 	return from.ID, err

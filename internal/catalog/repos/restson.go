@@ -1,6 +1,8 @@
 package repos
 
 import (
+	"strings"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
@@ -29,8 +31,22 @@ func (c Merge) RestsOn(v *catalog.View) []xet.Hash {
 	if err != nil {
 		return nil
 	}
-	commit := MakeCommit{Repo: c.Repo}
-	diffs, _ := proposedChanges(v, c.Repo, d)
+	return proposedBundles(v, c.Repo, d)
+}
+
+// RestsOn lists the bundles of the files that squashing a pull request commits again. Squashing a branch commits none.
+func (c Squash) RestsOn(v *catalog.View) []xet.Hash {
+	_, ref, err := commitTarget(v, c.User, c.Repo, c.Branch, false)
+	if err != nil || !strings.HasPrefix(ref.Name, PullPrefix) {
+		return nil
+	}
+	d, _ := pullByRef(v, c.Repo, ref.Name)
+	return proposedBundles(v, c.Repo, d)
+}
+
+func proposedBundles(v *catalog.View, repo catalog.RepoID, d Discussion) []xet.Hash {
+	commit := MakeCommit{Repo: repo}
+	diffs, _ := proposedChanges(v, repo, d)
 	for _, diff := range diffs {
 		commit.Changes = append(commit.Changes, Change{Kind: diff.New.Kind, SHA256: diff.New.SHA256})
 	}

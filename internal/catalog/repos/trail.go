@@ -115,7 +115,7 @@ func splitRef(full string) (kind, name string) {
 func auditRefs(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, moved string) {
 	for _, w := range refs.Written(tx) {
 		switch kind, name := splitRef(cmp.Or(w.Now, w.Old).Name); {
-		case kind == "pull":
+		case kind == "pull" && (w.Old == nil || w.Now == nil):
 		case w.Old == nil:
 			record(tx, user, repo, kind+".create", "%s at %s", name, w.Now.Commit)
 		case w.Now == nil:

@@ -316,15 +316,22 @@ func (u *undoer) undoRef() (done bool, err error) {
 	kind, name := splitRef(ref.Name)
 	name = cmp.Or(u.As, name)
 	var twin string
-	ref.Name, twin = refName(name, kind == "tag")
+	if kind != "pull" || u.As != "" {
+		ref.Name, twin = refName(name, kind == "tag")
+		kind, _ = splitRef(ref.Name)
+	}
 	now, exists := refs.Get(tx.View, refKey(u.Repo, ref.Name))
 	switch {
-	case len(name) > maxPathPart || badRefName.MatchString(name):
+	case kind != "pull" && (len(name) > maxPathPart || badRefName.MatchString(name)):
 		return false, catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", name)
-	case refs.Has(tx.View, refKey(u.Repo, twin)), exists && u.As != "":
+	case !exists && refs.Has(tx.View, refKey(u.Repo, twin)), exists && u.As != "":
 		return false, catalog.Refuse(catalog.Exists, "the name %s is in use: give another with --as", name)
-	case exists && kind == "branch" && now.Commit != u.change.Left && now.Commit != ref.Commit && !u.Force:
-		return false, catalog.Refuse(catalog.Exists, "the branch %s has changed since: give another name with --as, or move it back all the same with --force", name)
+	case !exists && kind != "pull":
+		if err := checkUsable(tx.View, u.Repo, name); err != nil {
+			return false, catalog.Refuse(catalog.Exists, "%v. Give another name with --as", err)
+		}
+	case exists && kind != "tag" && now.Commit != u.change.Left && now.Commit != ref.Commit && !u.Force:
+		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
 	case exists && now != ref:
 		if err := protectionsOf(tx.View, u.repo).refuse(ref.Name); err != nil {
 			return false, err

@@ -153,7 +153,7 @@ func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 			continue
 		}
 		kind, _ := splitRef(w.Old.Name)
-		if kind == "pull" {
+		if kind == "pull" && w.Now == nil {
 			pulls = append(pulls, *w.Old)
 			continue
 		}
