@@ -34,13 +34,17 @@ type proxied struct {
 }
 
 // startHAProxy runs deploy/haproxy.cfg before two gateways. Only its addresses, certificates and connection limit differ.
-func (s *site) startHAProxy(binary, name string, gateways ...string) proxied {
+// The prefix is "" or the one that the file suggests.
+func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) proxied {
 	root, err := cluster.Root()
 	must(s, err)
 	text, err := os.ReadFile(filepath.Join(root, "deploy", "haproxy.cfg"))
 	must(s, err)
 	address := func(name string) string { return fmt.Sprintf("127.0.0.1:%d", s.machine(name).public) }
 	config := string(text)
+	if prefix != "" {
+		config = strings.ReplaceAll(config, "#http-request", "http-request")
+	}
 	for old, ours := range map[string]string{
 		"bind :443": "bind " + address(name), "10.0.2.1:443": address(gateways[0]), "10.0.2.2:443": address(gateways[1]),
 		"/etc/haproxy": s.dir, "hub.example.com": "hub",
@@ -60,7 +64,7 @@ func (s *site) startHAProxy(binary, name string, gateways ...string) proxied {
 	must(s, cmd.Start())
 	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
 	transport := &http.Transport{TLSClientConfig: s.trust}
-	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name), Token: s.token, Transport: transport}}
+	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
 	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
 	return p
 }
@@ -121,8 +125,8 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	for _, name := range []string{"gateway-2", "gateway-3"} {
 		s.start(name)
 	}
-	first := s.startHAProxy(binary, "first", "gateway-0", "gateway-1")
-	second := s.startHAProxy(binary, "second", "gateway-2", "gateway-3")
+	first := s.startHAProxy(binary, "first", "", "gateway-0", "gateway-1")
+	second := s.startHAProxy(binary, "second", "/hub", "gateway-2", "gateway-3")
 	cp := newCheckpoint(t, 32*mib, 2)
 	must(t, upload(first.stockClient(cluster.Current), repo, cp))
 	must(t, download(first.stockClient(cluster.Current), repo, cp))

@@ -82,6 +82,7 @@ type pacedWriter struct {
 	http.ResponseWriter
 	body    *movingBody
 	account *memory.Account
+	prefix  string // see prefix.go
 
 	started bool
 	paced   bool // the answer holds reserved memory, so it must keep moving as a body must
@@ -94,6 +95,9 @@ func (w *pacedWriter) start() {
 	}
 	w.started = true
 	w.body.answering()
+	if w.prefix != "" {
+		addPrefix(w.Header(), w.prefix)
+	}
 	// An answer of known length has been made already, perhaps in a buffer of twice its size.
 	if n, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil {
 		w.account.Answering(2 * n)

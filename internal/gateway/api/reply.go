@@ -33,9 +33,9 @@ func Time(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z"
 // BaseURL is the address that the client used, with no trailing slash.
 func BaseURL(r *http.Request) string {
 	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https://" + r.Host
+		return "https://" + r.Host + Prefix(r)
 	}
-	return "http://" + r.Host
+	return "http://" + r.Host + Prefix(r)
 }
 
 // EscapePath escapes a file's path for a URL, and keeps its slashes.

@@ -94,6 +94,15 @@ func (c *call) rev() string            { return c.Request.PathValue("rev") }
 func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
 func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
 
+// pageOf is the URL of a repository's page. The stock client before 1.0 takes what precedes a model's owner for the
+// repository's type, and raises if that is a proxy's prefix. A doubled slash stops that, and leads to the same page.
+func (c *call) pageOf(repo repos.Repo) string {
+	if client, ok := api.Stock(c.Request); ok && !client.AtLeast(1, 0) && repo.Type == repos.Model && api.Prefix(c.Request) != "" {
+		return c.url("/" + repo.Path())
+	}
+	return c.url(repo.Path())
+}
+
 func (c *call) target() upload.Target {
 	return upload.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
 }

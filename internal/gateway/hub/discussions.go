@@ -101,7 +101,7 @@ func (c *call) openDiscussion(req openDiscussionRequest) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(object{"num": d.Num, "pullRequest": req.PullRequest, "url": fmt.Sprint(c.url(c.repo.Path()), "/discussions/", d.Num)})
+	return c.reply(object{"num": d.Num, "pullRequest": req.PullRequest, "url": fmt.Sprint(c.pageOf(c.repo), "/discussions/", d.Num)})
 }
 
 func (c *call) comment() error   { return c.discuss(repos.Commented, "newMessage") }

@@ -174,7 +174,7 @@ func (p *webPage) write(status int, template, title string, data fields) {
 	h.Set("Cache-Control", "no-store")
 	h.Set("Content-Type", "text/html; charset=utf-8")
 	p.w.WriteHeader(status)
-	p.w.Write(body.Bytes())
+	p.w.Write(api.PrefixLinks(p.Request, body.Bytes()))
 }
 
 func (p *webPage) redirect(to string) error {

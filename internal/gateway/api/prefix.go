@@ -1,0 +1,48 @@
+package api
+
+// A proxy may serve the hub under a path such as /hub. It takes that off each request, and names it in
+// X-Forwarded-Prefix. Routes never see it: BaseURL, addPrefix and PrefixLinks put it back in what they answer.
+// Like Host, the header needs no trust, since it changes only the answer to whoever sent it.
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+)
+
+var prefixPattern = regexp.MustCompile(`^(/[\w~-][\w.~-]*)+$`)
+
+// Prefix is the path under which the client reaches the hub, or "".
+func Prefix(r *http.Request) string {
+	if p := strings.TrimSuffix(r.Header.Get("X-Forwarded-Prefix"), "/"); p != "" && len(p) <= 256 && prefixPattern.MatchString(p) {
+		return p
+	}
+	return ""
+}
+
+// addPrefix puts the prefix before the paths in an answer's Location and cookies.
+func addPrefix(h http.Header, prefix string) {
+	if to := h.Get("Location"); strings.HasPrefix(to, "/") {
+		h.Set("Location", prefix+to)
+	}
+	for i, line := range h["Set-Cookie"] {
+		if cookie, err := http.ParseSetCookie(line); err == nil {
+			if cookie.Path == "/" {
+				cookie.Path = "" // so that it covers the prefix alone, too
+			}
+			cookie.Path = prefix + cookie.Path
+			h["Set-Cookie"][i] = cookie.String()
+		}
+	}
+}
+
+// rootLink finds an attribute that holds a path on this site. In a page's text, quotes are escaped.
+var rootLink = regexp.MustCompile(`(\s(?:href|src|action|formaction)=")(/[^/])`)
+
+// PrefixLinks puts the request's prefix before the links of a rendered page.
+func PrefixLinks(r *http.Request, page []byte) []byte {
+	if p := Prefix(r); p != "" {
+		return rootLink.ReplaceAll(page, []byte("${1}"+p+"${2}"))
+	}
+	return page
+}
