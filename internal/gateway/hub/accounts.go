@@ -13,7 +13,15 @@ import (
 func objectID[ID ~uint64 | ~int](id ID) string { return fmt.Sprintf("%024x", id) }
 
 func accountJSON(id catalog.UserID, name, kind string) object {
-	return object{"type": kind, "id": objectID(id), "_id": objectID(id), "name": name, "user": name, "fullname": name, "avatarUrl": "", "isPro": false}
+	return object{"type": kind, "id": objectID(id), "_id": objectID(id), "name": name, "fullname": name, "avatarUrl": "", "isPro": false}
+}
+
+// userJSON describes a user other than to themselves. Python reads the name from "user", and Rust refuses a "name" beside that.
+func userJSON(id catalog.UserID, name string) object {
+	out := accountJSON(id, name, "user")
+	out["user"] = name
+	delete(out, "name")
+	return out
 }
 
 func orgsJSON(orgs []accounts.Membership) []object {
@@ -53,7 +61,7 @@ func (c *call) overview() error {
 		out["numUsers"] = len(p.Members)
 		return c.reply(out)
 	}
-	out := accountJSON(p.ID, p.Name, "user")
+	out := userJSON(p.ID, p.Name)
 	out["orgs"] = orgsJSON(p.Orgs)
 	return c.reply(out)
 }
@@ -65,7 +73,7 @@ func (c *call) members() error {
 	}
 	out := []object{}
 	for _, m := range p.Members {
-		user := accountJSON(m.ID, m.Name, "user")
+		user := userJSON(m.ID, m.Name)
 		user["role"] = m.Access.String()
 		out = append(out, user)
 	}
