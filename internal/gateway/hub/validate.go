@@ -23,7 +23,10 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	metadata, t, err := readCard(w, r)
 	if err == nil {
 		if err = memory.Use(r.Context(), int64(len(metadata))+cardMemory(metadata)); err == nil {
-			_, _, err = parseCard(metadata, t)
+			var data []byte
+			if _, data, err = parseCard(metadata, t); err == nil && t != repos.Dataset {
+				err = checkModelIndex(data)
+			}
 		}
 	}
 	if errors.Is(err, memory.ErrBusy) {
