@@ -122,9 +122,6 @@ func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 			return err
 		}
 		changes := differences(present, wanted)
-		if changed { // the hub adds a rule to .gitattributes for a large file that has none
-			changes = slices.DeleteFunc(changes, func(c difference) bool { return c.Path == ".gitattributes" })
-		}
 		if len(changes) == 0 {
 			return j.tag(ctx, repos.ImportedTag(source), have.branches[workBranch], have)
 		} else if changed {
