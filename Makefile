@@ -14,7 +14,7 @@ ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
-.PHONY: build demo up clients test test-extra lint bench soak planted install dist clean
+.PHONY: build demo up clients extra-clients test test-extra lint bench soak planted install dist clean
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -45,9 +45,14 @@ test: clients
 	go test ./internal/pull/swarm/plan
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 
-# transformers, datasets and the pages in a browser. It installs several GB, and needs chromium on PATH.
-test-extra: clients $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt))
-	go test -tags extra -timeout 20m -count 1 ./test/extra
+# transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB, and needs cargo and chromium on PATH.
+test-extra: clients extra-clients
+	go test -tags extra -timeout 20m -count 1 -parallel $(CLUSTERS) ./test/extra
+
+extra-clients: $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard test/extra/*.txt)) $(GRANARY_VENVS)/rust/bin/rust-client
+
+$(GRANARY_VENVS)/rust/bin/rust-client: $(wildcard test/extra/rust/Cargo.* test/extra/rust/src/*)
+	cargo install --quiet --locked --debug --force --path test/extra/rust --root $(GRANARY_VENVS)/rust --target-dir $(GRANARY_VENVS)/rust/target
 
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
