@@ -78,7 +78,6 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 		_, err := client.HF("upload", "lab-data", source, "--repo-type", "dataset", "--private", "--delete", "*", "--commit-message", "Schritt ü")
 		must(t, err)
 	}
-	write(".gitattributes", []byte("*.bin filter=lfs diff=lfs merge=lfs -text\n"))
 	write("weights.bin", noise(9*mib))
 	write("empty", nil)
 	write("a.txt", []byte("sorts before the folder a\r\n"))
@@ -93,7 +92,7 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 	check := func() {
 		t.Helper()
 		g.run("copy", "fsck", "--strict", "--full")
-		if out, err := exec.Command("diff", "-r", "-x", ".git", source, filepath.Join(g.home, "copy")).CombinedOutput(); err != nil {
+		if out, err := exec.Command("diff", "-r", "-x", ".git", "-x", ".gitattributes", source, filepath.Join(g.home, "copy")).CombinedOutput(); err != nil {
 			t.Fatalf("the clone differs from the upload: %s", out)
 		}
 		if changed := g.run("copy", "status", "--porcelain"); changed != "" {

@@ -15,7 +15,7 @@ func TestLostBundlesLeakNoURLAndResetOnlyTheirUsersCache(t *testing.T) {
 	c := start(t)
 	ann := newTenant(t, c, "ann")
 	snapshot := ann.push(ann.repo, hubclient.Bytes("weights.bin", noise(1, mib)))
-	plan, err := snapshot.Plan(t.Context(), snapshot.Files[0])
+	plan, err := snapshot.Plan(t.Context(), snapshot.Files[1]) // after .gitattributes
 	must(t, err)
 	casURL := func() string {
 		grant, err := ann.Grant(t.Context(), ann.repo, "write", "main")

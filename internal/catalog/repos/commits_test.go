@@ -69,7 +69,7 @@ func TestCommandsCheckAccessThemselves(t *testing.T) {
 	writer, reader, stranger := r.NewUser("writer"), r.NewUser("reader"), r.NewUser("stranger")
 	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "writer", Access: accounts.Write})
 	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "reader", Access: accounts.Read})
-	repo := catalogtest.Do(r, repos.CreateRepo{r.Admin, repos.Model, "LAB/m", true}).ID
+	repo := catalogtest.Do(r, repos.CreateRepo{User: r.Admin, Type: repos.Model, Name: "LAB/m", Private: true}).ID
 	commit := func(user catalog.UserID, rev string, pull bool) repos.MakeCommit {
 		return repos.MakeCommit{User: user, Repo: repo, Rev: rev, NewPull: pull, Summary: "s", Changes: []repos.Change{r.Put(repo, "f", repos.Inline, fmt.Sprint(r.Sent))}}
 	}
@@ -82,7 +82,7 @@ func TestCommandsCheckAccessThemselves(t *testing.T) {
 		catalogtest.Refuses(r, code, repos.Purge{User: user, Repo: repo})
 		catalogtest.Refuses(r, code, repos.DeleteRepo{user, repo})
 		catalogtest.Refuses(r, code, repos.SetPrivate{user, repo, false})
-		catalogtest.Refuses(r, catalog.Forbidden, repos.CreateRepo{user, repos.Model, "lab/other", false})
+		catalogtest.Refuses(r, catalog.Forbidden, repos.CreateRepo{User: user, Type: repos.Model, Name: "lab/other", Private: false})
 	}
 	catalogtest.Refuses(r, repos.RepoNotFound, repos.BeginDuplicate{User: stranger, Source: repo, Name: "stranger/m"})
 	catalogtest.Refuses(r, repos.RepoNotFound, commit(stranger, "main", true))
@@ -103,7 +103,7 @@ func TestCommandsCheckAccessThemselves(t *testing.T) {
 	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "writer", Access: accounts.NoAccess})
 	catalogtest.Refuses(r, repos.RepoNotFound, commit(writer, "main", false))
 
-	private := catalogtest.Do(r, repos.CreateRepo{stranger, repos.Model, "stranger/m", true}).ID
+	private := catalogtest.Do(r, repos.CreateRepo{User: stranger, Type: repos.Model, Name: "stranger/m", Private: true}).ID
 	if catalogtest.Ask(r, repos.GetAccess{r.Admin, private}) != accounts.NoAccess {
 		t.Error("being an operator opened a private repository")
 	}

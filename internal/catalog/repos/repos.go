@@ -143,13 +143,18 @@ func forgetName(tx *catalog.Tx, repo Repo, name string) {
 	}
 }
 
-// CreateRepo makes a repository with one empty commit on main.
+// CreateRepo makes a repository with one commit on main.
 type CreateRepo struct {
 	User    catalog.UserID
 	Type    RepoType
 	Name    string // owner/name
 	Private bool
+	// Attributes is the text of the commit's only file, .gitattributes. Without it, the commit is empty.
+	Attributes string `cbor:",omitzero" since:"2"`
 }
+
+// AttributesPath is the file that tells git-lfs which files are large.
+const AttributesPath = ".gitattributes"
 
 // Apply implements Command.
 func (c CreateRepo) Apply(tx *catalog.Tx) (Repo, error) {
@@ -160,7 +165,12 @@ func (c CreateRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	if err := nameRepo(tx.View, c.User, &repo, c.Name); err != nil {
 		return repo, err
 	}
-	addCommit(tx, &repo, c.User, MainRef, emptyCommit())
+	if c.Attributes == "" {
+		addCommit(tx, &repo, c.User, MainRef, emptyCommit())
+	} else if _, err := commitChanges(tx, &repo, c.User, MainRef, Commit{}, emptyCommit(),
+		[]Change{{Path: AttributesPath, Kind: Inline, Content: []byte(c.Attributes)}}, nil); err != nil {
+		return repo, err
+	}
 	publish(tx, repo)
 	return repo, nil
 }

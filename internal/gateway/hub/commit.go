@@ -24,6 +24,9 @@ func (c *call) commit() error {
 	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
 		return err
 	}
+	if err := c.checkNewPaths(body.written()); err != nil {
+		return err
+	}
 	large := body.worthPreparing()
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
 		return err
@@ -35,7 +38,7 @@ func (c *call) commit() error {
 		return err
 	}
 	ingest.Index(c.Cluster, c.repo.ID, large)
-	page := c.url(c.repo.Path())
+	page := c.pageOf(c.repo)
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {
 		out["pullRequestUrl"] = fmt.Sprint(page, "/discussions/", made.Pull)
@@ -62,6 +65,16 @@ func (b *commitBody) sums() (sums []catalog.SHA256) {
 		}
 	}
 	return sums
+}
+
+// written lists the paths at which the commit puts files.
+func (b *commitBody) written() (paths []string) {
+	for _, change := range b.cmd.Changes {
+		if change.Kind != repos.NoEntry {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths
 }
 
 // prepareFrom is the size from which a file's commit is prepared. A smaller file has too few bundles to gain by it.

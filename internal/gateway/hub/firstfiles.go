@@ -45,6 +45,9 @@ func firstCommit(t repos.RepoType, fileList []firstFile, license string) ([]byte
 		return nil, err
 	}
 	for _, f := range fileList {
+		if pathProblem(f.Path) != "" {
+			return nil, unusablePath(f.Path)
+		}
 		for folder := f.Path; strings.Contains(folder, "/"); {
 			if folder = folder[:strings.LastIndexByte(folder, '/')]; paths[folder] {
 				return nil, api.Invalid("%q cannot be both a file and a folder", folder)

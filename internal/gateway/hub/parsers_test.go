@@ -18,25 +18,37 @@ import (
 	"granary/internal/must"
 )
 
-func TestGitignoreAgreesWithGit(t *testing.T) {
-	dir, rng := t.TempDir(), rand.New(rand.NewPCG(1, 0))
-	git := func(input string, args ...string) string {
+// newGit makes a git repository. Its function runs git there, and allows the status 1, which is an answer too.
+func newGit(t *testing.T) (dir string, git func(input string, args ...string) string) {
+	dir = t.TempDir()
+	git = func(input string, args ...string) string {
 		cmd := exec.Command("git", args...)
 		cmd.Dir, cmd.Stdin, cmd.Env = dir, strings.NewReader(input), []string{"PATH=" + os.Getenv("PATH"), "GIT_CONFIG_NOSYSTEM=1"}
 		out, err := cmd.Output()
-		if err != nil && (cmd.ProcessState == nil || cmd.ProcessState.ExitCode() != 1) { // 1 means that nothing is ignored
+		if err != nil && (cmd.ProcessState == nil || cmd.ProcessState.ExitCode() != 1) {
 			t.Fatal(err)
 		}
 		return string(out)
 	}
 	git("", "init", "-q")
-	some := func(most int, between string, from ...string) string {
+	return dir, git
+}
+
+// picker returns a function that joins 1 to most random picks.
+func picker() func(most int, between string, from ...string) string {
+	rng := rand.New(rand.NewPCG(1, 0))
+	return func(most int, between string, from ...string) string {
 		parts := make([]string, 1+rng.IntN(most))
 		for i := range parts {
 			parts[i] = from[rng.IntN(len(from))]
 		}
 		return strings.Join(parts, between)
 	}
+}
+
+func TestGitignoreAgreesWithGit(t *testing.T) {
+	dir, git := newGit(t)
+	some := picker()
 	for range 300 {
 		text := some(1, "", "", bom)
 		for range 4 {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"path"
-	"slices"
-	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -41,14 +39,15 @@ func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c
 // maxText is the largest text file that clients are told to send inside the commit.
 const maxText = 1 << 20
 
-// largeTypes lists the extensions that make a file large at any size, as on the public Hub.
-var largeTypes = strings.Fields(`.7z .arrow .bin .bz2 .ckpt .gguf .gz .h5 .joblib .model .msgpack .npy .npz .onnx
-	.parquet .pb .pickle .pkl .pt .pth .safetensors .tar .tflite .tgz .xz .zip .zst`)
+// isRegularByName reports whether the hub or git must be able to read the file itself.
+func isRegularByName(name string) bool {
+	return name == repos.CardPath || name == gitignorePath || path.Base(name) == repos.AttributesPath
+}
 
-func uploadMode(name string, size int64, sample []byte) string {
+func uploadMode(name string, size int64, sample []byte, largeByRule bool) string {
 	switch {
-	case size == 0 || size <= maxRegular && (name == repos.CardPath || name == gitignorePath):
-	case size > maxText || bytes.IndexByte(sample, 0) >= 0 || slices.Contains(largeTypes, strings.ToLower(path.Ext(name))):
+	case size == 0 || size <= maxRegular && isRegularByName(name):
+	case largeByRule || size > maxText || bytes.IndexByte(sample, 0) >= 0:
 		return "lfs"
 	}
 	return "regular"
@@ -78,8 +77,15 @@ func (c *call) preupload(req preuploadRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkNewPaths(paths); err != nil {
+		return err
+	}
+	rules, err := c.lfsRulesAt(head)
+	if err != nil {
+		return err
+	}
 	if req.GitIgnore == nil {
-		committed, err := c.contents().Named(head, gitignorePath, maxGitignore+1)
+		committed, err := c.contents().Named(head, gitignorePath, maxRuleFile+1)
 		if req.GitIgnore = &committed; err != nil {
 			return err
 		}
@@ -106,10 +112,14 @@ func (c *call) preupload(req preuploadRequest) error {
 		e, ignored := existing[i].Entry, false
 		if !e.IsFile() {
 			if ignored, err = ignore.ignores(matching, f.Path); err != nil {
-				return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", gitignorePath, matchWithin)
+				return slowRules(gitignorePath)
 			}
 		}
-		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample), "shouldIgnore": ignored}
+		byRule, err := rules.large(matching, f.Path)
+		if err != nil {
+			return slowRules(repos.AttributesPath)
+		}
+		out[i] = object{"path": f.Path, "uploadMode": uploadMode(f.Path, f.Size, f.Sample, byRule), "shouldIgnore": ignored}
 		if e.IsFile() && !existing[i].Purged && !lost[e.SHA256] {
 			out[i]["oid"] = etag(e)
 		}
@@ -124,6 +134,10 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	c.Hasher.Expect(c.target(), large)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
+}
+
+func slowRules(file string) error {
+	return api.Invalid("the rules of %s take over %v to match against these paths: simplify them, or send fewer files at a time", file, matchWithin)
 }
 
 // lostAmong finds the files whose bytes are lost. A client must send those even if it has not

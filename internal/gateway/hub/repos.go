@@ -69,12 +69,12 @@ func (c *call) named() (req repoRequest, t repos.RepoType, name string, err erro
 func (c *call) created(repo repos.Repo, err error) error {
 	if catalog.CodeOf(err) == catalog.Exists {
 		e := api.Explain(err)
-		e.Fields = object{"url": c.url(repo.Path())}
+		e.Fields = object{"url": c.pageOf(repo)}
 		return e
 	} else if err != nil {
 		return err
 	}
-	return c.reply(object{"url": c.url(repo.Path()), "name": repo.Name, "id": objectID(repo.ID)})
+	return c.reply(object{"url": c.pageOf(repo), "name": repo.Name, "id": objectID(repo.ID)})
 }
 
 func (c *call) createRepo() error {
@@ -103,7 +103,11 @@ func (c *call) createRepo() error {
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
-	repo, err := api.Do(c.Lookup, repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
+	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
+	if c.Cluster.Version() >= catalog.V2 {
+		create.Attributes = defaultAttributes
+	}
+	repo, err := api.Do(c.Lookup, create)
 	if err != nil {
 		repo = repos.Repo{Type: t, Name: name}
 	} else if first != nil {

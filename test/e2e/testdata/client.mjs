@@ -29,7 +29,7 @@ function safetensors(tensors, bytes) {
 await test("a new repository has its files and its license", async () => {
   const long = "x".repeat(100_000);
   const repo = await create("admin/first", { license: "mit", files: [file("a/b.txt", "b"), file("long.txt", long)] });
-  assert.deepEqual(await all(hub.listFiles(repo), "path"), ["README.md", "a", "long.txt"]);
+  assert.deepEqual(await all(hub.listFiles(repo), "path"), [".gitattributes", "README.md", "a", "long.txt"]);
   assert.equal(await text({ ...repo, path: "long.txt" }), long);
   const info = await hub.modelInfo({ ...at, name: repo.repo, additionalFields: ["cardData"] });
   assert.equal(info.cardData.license, "mit");
@@ -68,7 +68,7 @@ await test("a branch can be empty, or overwritten", async () => {
   await hub.createBranch({ ...repo, branch: "b", overwrite: true });
   assert.deepEqual(await files(), ["b.txt"]);
   await hub.createBranch({ ...repo, branch: "b", revision: "main", overwrite: true });
-  assert.deepEqual(await files(), ["a.txt"]);
+  assert.deepEqual(await files(), [".gitattributes", "a.txt"]);
   await hub.createBranch({ ...repo, branch: "b", empty: true, overwrite: true });
   assert.deepEqual(await files(), []);
 });

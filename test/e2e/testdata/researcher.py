@@ -45,7 +45,9 @@ class Researcher(unittest.TestCase):
 
     def snapshot(self, repo: str = "", **options: Any) -> dict[str, bytes]:
         root = Path(hub.snapshot_download(repo or self.repo, cache_dir=self.scratch(), **options))
-        return {p.relative_to(root).as_posix(): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+        files = {p.relative_to(root).as_posix(): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+        self.assertIn(b"*.safetensors filter=lfs", files.pop(".gitattributes"))
+        return files
 
     def refused(self, status: int, call: Any, *args: Any, **options: Any) -> str:
         with self.assertRaises(errors.HfHubHTTPError) as caught:
@@ -75,10 +77,12 @@ class Researcher(unittest.TestCase):
         api.upload_folder(repo_id=self.repo, folder_path=root)
         self.assertEqual(len(api.list_repo_commits(self.repo)), 2, "an unchanged upload made a commit")
 
+        initial = {".gitattributes": api.list_repo_commits(self.repo)[1].commit_id}
         for entry in api.list_repo_tree(self.repo, recursive=True, expand=True):
-            self.assertEqual(entry.last_commit and entry.last_commit.oid, first.oid)
+            self.assertEqual(entry.last_commit and entry.last_commit.oid, initial.get(entry.path, first.oid))
+        attributes = Path(hub.hf_hub_download(self.repo, ".gitattributes")).read_bytes()
         for sibling in api.model_info(self.repo, files_metadata=True).siblings or []:
-            content = files[sibling.rfilename]
+            content = {**files, ".gitattributes": attributes}[sibling.rfilename]
             if sibling.lfs:
                 self.assertEqual(sibling.lfs.sha256, hashlib.sha256(content).hexdigest())
             else:
@@ -108,6 +112,8 @@ class Researcher(unittest.TestCase):
         self.put("f", b"2", parent_commit=old)
         self.refused(412, self.put, "f", b"3", parent_commit=old)
         self.assertRaisesRegex(ValueError, "Invalid metadata", self.put, "README.md", b"---\na: [\n---\n")
+        self.assertRaisesRegex(ValueError, "must be a list", self.put, "README.md", b"---\nmodel-index: oops\n---\n")
+        self.assertIn("rename", self.refused(400, self.put, "plots/x:y.txt", b"x"))
         self.assertIn("Spaces", self.refused(501, api.create_repo, self.repo, repo_type="space", space_sdk="static"))
         self.assertIn("gated", self.refused(501, api.update_repo_settings, self.repo, gated="auto"))
 

@@ -1,0 +1,87 @@
+package hub
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/must"
+)
+
+// largePatterns name the files that a new repository keeps as large files at any size. Git-lfs fills in
+// only files that a rule names, so the list has the kinds that are binary, and tokenizer.json, which is often megabytes of text.
+const largePatterns = `
+	*.bin *.ckpt *.ggml *.gguf *.h5 *.joblib *.keras *.mlmodel *.model *.msgpack *.nemo *.onnx *.onnx_data *.ot *.pb *.pickle *.pkl
+	*.pt *.pth *.safetensors *.tflite *.wasm *tfevents* tokenizer.json
+	*.arrow *.db *.feather *.hdf5 *.mds *.npy *.npz *.parquet *.sqlite *.tfrecord
+	*.7z *.bz2 *.gz *.lz4 *.rar *.tar *.tgz *.xz *.zip *.zst
+	*.bmp *.gif *.jpeg *.jpg *.pdf *.png *.tif *.tiff *.webp
+	*.aac *.avi *.flac *.mkv *.mov *.mp3 *.mp4 *.ogg *.wav *.webm`
+
+// defaultAttributes is a new repository's .gitattributes.
+var defaultAttributes = func() (text string) {
+	for pattern := range strings.FieldsSeq(largePatterns) {
+		text += pattern + " filter=lfs diff=lfs merge=lfs -text\n"
+	}
+	return text
+}()
+
+var defaultRules = must.Get(parseLFSRules(context.Background(), defaultAttributes))
+
+// lfsRules is the lines of a root .gitattributes that set or unset the filter attribute. A negated rule unsets it.
+type lfsRules []globRule
+
+// lfsRulesAt reads a revision's rules, or the default ones if it has no .gitattributes. Rules past the limits are left out, and
+// not refused, since a repository that has them must still take uploads.
+func (c *call) lfsRulesAt(at repos.Commit) (lfsRules, error) {
+	e, err := c.contents().Stat(at, repos.AttributesPath)
+	text := defaultAttributes
+	if err == nil && e.IsFile() {
+		if text, err = c.contents().Start(e, maxRuleFile); e.Size > maxRuleFile {
+			text = text[:strings.LastIndexByte(text, '\n')+1]
+		}
+	}
+	if err != nil && !unusable(err) {
+		return nil, err
+	} else if text == defaultAttributes {
+		return defaultRules, nil
+	}
+	return parseLFSRules(c.Request.Context(), text)
+}
+
+func parseLFSRules(ctx context.Context, text string) (lfsRules, error) {
+	var rules []globRule
+	for line := range strings.Lines(strings.TrimPrefix(text, bom)) {
+		if line = strings.TrimSpace(line); len(rules) == maxRules || len(line) > maxRule || strings.HasPrefix(line, "#") {
+			continue
+		}
+		glob, attributes := cutPattern(line)
+		if strings.HasPrefix(glob, "!") || strings.HasPrefix(glob, "[attr]") {
+			continue // git allows no negation here, and the other defines a macro
+		}
+		for _, attribute := range slices.Backward(strings.Fields(attributes)) {
+			if name, _, _ := strings.Cut(strings.TrimLeft(attribute, "-!"), "="); name == "filter" {
+				rules = append(rules, globRule{glob: glob, negated: attribute != "filter=lfs"})
+				break
+			}
+		}
+	}
+	return compileRules(ctx, rules)
+}
+
+// cutPattern splits a line after its pattern, which may be in quotes.
+func cutPattern(line string) (glob, rest string) {
+	if quoted, err := strconv.QuotedPrefix(line); err == nil && line[0] == '"' {
+		glob, _ = strconv.Unquote(quoted)
+		return glob, line[len(quoted):]
+	}
+	end := strings.IndexAny(line+" ", " \t")
+	return line[:end], line[end:]
+}
+
+// large reports whether the last rule that matches the file makes it a large one. It fails only if ctx ends.
+func (r lfsRules) large(ctx context.Context, path string) (bool, error) {
+	return lastMatch(ctx, r, path, false)
+}
