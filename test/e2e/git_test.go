@@ -112,6 +112,16 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 		t.Errorf("the pull brought %s objects", loose)
 	}
 
+	// No rule names this large file.
+	rows := bytes.Repeat([]byte("a,b\n"), mib)
+	write("rows.csv", rows)
+	send()
+	g.run(".", "clone", url, "unruled")
+	g.run("unruled", "lfs", "pull")
+	if got, err := os.ReadFile(filepath.Join(g.home, "unruled", "rows.csv")); err != nil || !bytes.Equal(got, rows) {
+		t.Errorf("git lfs pull left %.200q (%v)", got, err)
+	}
+
 	g.run("copy", "commit", "--allow-empty", "-m", "mine")
 	_, err := g.try("copy", "push")
 	refused(t, err, "hf upload admin/lab-data . --repo-type dataset")

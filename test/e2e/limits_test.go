@@ -288,7 +288,7 @@ func TestACommitOverItsBudgetIsRefusedAndFitsInParts(t *testing.T) {
 	if why := ann.expect(http.StatusBadRequest, commit, header+strings.Join(lines, "")); !strings.Contains(why, "split it") {
 		t.Errorf("the refusal says %s", why)
 	}
-	if tree := ann.expect(http.StatusOK, "GET /api/models/ann/model/tree/main", ""); tree != "[]" {
+	if tree := ann.expect(http.StatusOK, "GET /api/models/ann/model/tree/main", ""); strings.Count(tree, `"path"`) != 1 || !strings.Contains(tree, ".gitattributes") {
 		t.Errorf("the refused commit left %.200s", tree)
 	}
 	for part := range slices.Chunk(lines, 1000) {
@@ -305,7 +305,7 @@ api, repo = HfApi(), "ann/model"
 copies = [CommitOperationCopy("weights-0.bin", f"copies/{i}.bin") for i in range(10_000)]
 made = api.create_commit(repo, copies, commit_message="copies", create_pr=True)
 print(len(list(api.get_repo_discussions(repo))), len(api.list_repo_files(repo, revision=made.pr_revision)))`)
-	if must(t, err); out != "1 13000" {
+	if must(t, err); out != "1 13001" {
 		t.Errorf("got %q pull requests and files", out)
 	}
 }
