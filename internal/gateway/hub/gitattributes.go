@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"granary/internal/catalog/repos"
 	"granary/internal/must"
@@ -33,20 +34,27 @@ var defaultRules = must.Get(parseLFSRules(context.Background(), defaultAttribute
 // lfsRules is the lines of a root .gitattributes that set or unset the filter attribute. A negated rule unsets it.
 type lfsRules []globRule
 
-// lfsRulesAt reads a revision's rules, or the default ones if it has no .gitattributes. Rules past the limits are left out, and
-// not refused, since a repository that has them must still take uploads.
+// readRulesWithin bounds the wait for a .gitattributes that is too long to be kept in the catalog.
+const readRulesWithin = 3 * time.Second
+
+// lfsRulesAt reads a revision's rules. A push must not depend on the hosts, nor on a file that it may be meant to
+// replace. So the default rules apply if .gitattributes is absent or cannot be read, and rules past the limits are left out.
 func (c *call) lfsRulesAt(at repos.Commit) (lfsRules, error) {
-	e, err := c.contents().Stat(at, repos.AttributesPath)
-	text := defaultAttributes
-	if err == nil && e.IsFile() {
-		if text, err = c.contents().Start(e, maxRuleFile); e.Size > maxRuleFile {
-			text = text[:strings.LastIndexByte(text, '\n')+1]
-		}
+	contents := c.contents()
+	e, err := contents.Stat(at, repos.AttributesPath)
+	if err != nil || !e.IsFile() {
+		return defaultRules, err
 	}
-	if err != nil && !unusable(err) {
-		return nil, err
-	} else if text == defaultAttributes {
+	if e.Kind != repos.Inline {
+		ctx, cancel := context.WithTimeout(c.Request.Context(), readRulesWithin)
+		defer cancel()
+		contents.Request = c.Request.WithContext(ctx)
+	}
+	text, err := contents.Start(e, maxRuleFile)
+	if err != nil || text == defaultAttributes {
 		return defaultRules, nil
+	} else if e.Size > maxRuleFile {
+		text = text[:strings.LastIndexByte(text, '\n')+1]
 	}
 	return parseLFSRules(c.Request.Context(), text)
 }

@@ -52,6 +52,8 @@ func TestPreuploadFollowsTheCommittedRules(t *testing.T) {
 	want(map[string]string{"a/w.bin": "regular", "a.csv": "lfs", "README.md": "regular", ".gitattributes": "regular", "a/.gitattributes": "regular"})
 	r.commit(file(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", maxRuleFile/10))))
 	want(map[string]string{"a.csv": "lfs", "a.txt": "regular"})
+	r.hub.Reader = failing{r.Reader, 0}
+	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"})
 
 	r.want(200, "ann", "POST /api/repos/create", `{"name": "new"}`)
 	if got := r.want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").body; got != defaultAttributes {
