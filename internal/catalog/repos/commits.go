@@ -26,6 +26,8 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        Card
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
+	// Pull is the pull request that it was made in. A duplicate of the repository keeps the number, but has no such pull request.
+	Pull int `cbor:",omitzero" since:"2"`
 }
 
 func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
@@ -194,6 +196,9 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	c.Author, c.Time, c.Seq, c.Depth = accounts.ByID(tx.View, user).Name, tx.Now.Truncate(time.Second), repo.Commits, c.Depth+1
 	if c.Parent == (gitobj.Oid{}) {
 		c.FirstSeq = c.Seq
+	}
+	if tx.Version() >= catalog.V2 {
+		c.Pull = pullNumber(ref)
 	}
 	// Every commit gets an id of its own, even one that git would call the same as
 	// another: to git a large file is no different from the text of its pointer.

@@ -1,6 +1,7 @@
 package repos
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -96,9 +97,14 @@ func discussionByNum(v *catalog.View, repo catalog.RepoID, num int) (Discussion,
 	return d, nil
 }
 
-func pullByRef(v *catalog.View, repo catalog.RepoID, ref string) (Discussion, error) {
+// pullNumber is zero for a ref that is no pull request's.
+func pullNumber(ref string) int {
 	num, _ := strconv.Atoi(strings.TrimPrefix(ref, PullPrefix))
-	return discussionByNum(v, repo, num)
+	return num
+}
+
+func pullByRef(v *catalog.View, repo catalog.RepoID, ref string) (Discussion, error) {
+	return discussionByNum(v, repo, pullNumber(ref))
 }
 
 // mayManage refuses anyone but the author of a discussion or comment, and the repository's writers.
@@ -207,6 +213,22 @@ type Discuss struct {
 	Type    EventType
 	Value   string // the title or status
 	Comment string
+	// Seen, if set, is how many events the user had seen. See madeSince.
+	Seen int `cbor:",omitzero" since:"2"`
+}
+
+// madeSince looks for an event like this one among those after the first seen. If the author has made
+// one, then the request is a form that was sent twice, and is answered without being carried out again.
+func madeSince(v *catalog.View, repo catalog.RepoID, num, seen int, like Event) (Event, bool) {
+	if seen > 0 {
+		thread := discussionKey(repo, num)
+		for _, e := range events.Scan(v, thread, thread.U64(uint64(seen)+1)) {
+			if e.Type == like.Type && e.Author == like.Author && e.Text == like.Text {
+				return e, true
+			}
+		}
+	}
+	return Event{}, false
 }
 
 // Apply returns the event of that Type.
@@ -220,6 +242,9 @@ func (c Discuss) Apply(tx *catalog.Tx) (e Event, _ error) {
 		return e, err
 	}
 	author := accounts.IdentityOf(tx.View, c.User).Name
+	if made, ok := madeSince(tx.View, c.Repo, c.Num, c.Seen, Event{Type: c.Type, Author: author, Text: cmp.Or(c.Value, c.Comment)}); ok {
+		return made, nil
+	}
 	if c.Comment != "" {
 		e, err = addEvent(tx, c.Repo, &d, Event{Type: Commented, Author: author, Text: c.Comment})
 	} else if c.Type == Commented {

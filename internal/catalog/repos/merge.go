@@ -113,6 +113,9 @@ type Merge struct {
 	Repo    catalog.RepoID
 	Num     int
 	Comment string
+	// Seen is as in Discuss. Head, if set, is the commit that the user reviewed, and no other is merged.
+	Seen int        `cbor:",omitzero" since:"2"`
+	Head gitobj.Oid `cbor:",omitzero" since:"2"`
 }
 
 // Apply implements Command.
@@ -121,12 +124,22 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
+	author := accounts.IdentityOf(tx.View, c.User).Name
+	merged := Event{Type: StatusChanged, Author: author, Text: string(Merged)}
+	if _, ok := madeSince(tx.View, c.Repo, c.Num, c.Seen, merged); ok {
+		return d.Merge, nil
+	}
 	if d.Target == "" || d.Status != Open {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "discussion %d is not an open pull request", c.Num)
 	}
 	repo, ref, err := commitTarget(tx.View, c.User, c.Repo, d.Target, false)
 	if err != nil {
 		return gitobj.Oid{}, err
+	}
+	if c.Head != (gitobj.Oid{}) {
+		if pull, _ := findRef(tx.View, c.Repo, PullRef(d.Num)); pull.Commit != c.Head {
+			return gitobj.Oid{}, catalog.Refuse(StaleParent, "pull request %d has changed since you saw it: review it again", d.Num)
+		}
 	}
 	diffs, conflicts := proposedChanges(tx.View, c.Repo, d)
 	if len(diffs) > MaxChanges {
@@ -153,12 +166,11 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	d.Status, d.Merge = Merged, next.ID
-	author := accounts.IdentityOf(tx.View, c.User).Name
 	if c.Comment != "" {
 		if _, err := addEvent(tx, c.Repo, &d, Event{Type: Commented, Author: author, Text: c.Comment}); err != nil {
 			return gitobj.Oid{}, err
 		}
 	}
-	_, err = addEvent(tx, c.Repo, &d, Event{Type: StatusChanged, Author: author, Text: string(Merged)})
+	_, err = addEvent(tx, c.Repo, &d, merged)
 	return next.ID, err
 }
