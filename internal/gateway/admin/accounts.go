@@ -66,14 +66,8 @@ func (s *Server) registerAccounts() {
 		return in, err
 	})
 	ListAccountsRoute.handle(s, observer, s.listAccounts)
-	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
-		role, ok := roles[in.Role]
-		if !ok {
-			return struct{}{}, api.Invalid("the role must be read, write, admin or none")
-		}
-		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
-	})
-	ListMembersRoute.handle(s, anyone, s.listMembers)
+	SetMemberRoute.handle(s, writer, s.SetMember)
+	ListMembersRoute.handle(s, anyone, s.ListMembers)
 	CreateTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 		secret := api.NewToken()
 		t, err := remote.Do(r.Context(), s.cluster, accounts.CreateToken{By: c.ID, User: in.User,
@@ -105,8 +99,18 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 	}
 }
 
-func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
-	org, err := remote.Read(r.Context(), s.cluster, accounts.GetAccount{Name: name})
+// SetMember gives a user a role in an organisation, for a caller who may make changes.
+func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
+	role, ok := roles[in.Role]
+	if !ok {
+		return struct{}{}, api.Invalid("the role must be read, write, admin or none")
+	}
+	return api.Do(api.Lookup{Request: r, Cluster: s.cluster}, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+}
+
+// ListMembers lists an organisation's members to one of them, or to an operator.
+func (s *Server) ListMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+	org, err := api.Read(api.Lookup{Request: r, Cluster: s.cluster}, accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
 		return nil, err
