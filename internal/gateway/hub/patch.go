@@ -5,7 +5,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/aymanbagabas/go-udiff"
+	"github.com/rogpeppe/go-internal/diff"
 
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
@@ -13,52 +13,107 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// Limits of the text that one patch compares. Other files are only named.
+// Limits of the text that one diff compares. Other files are only named.
 const (
-	maxPatchFile  = 128 << 10
-	maxPatchFiles = 100
-	maxPatchText  = 2 << 20 // of all its files, before and after
-	// Comparing takes up to this much for each byte, in texts whose every line is one byte.
-	memoryPerComparedByte = 96
+	MaxComparedFile  = 1 << 20
+	MaxComparedLines = 100_000 // of one version of a file
+	MaxComparedFiles = 100
+	MaxComparedText  = 8 << 20 // of all the files, before and after
+	MaxHunkText      = 3 << 20 // of all the differences that are found
 )
 
-// Patch shows changes as git would, with large files as their pointers.
-func (c Contents) Patch(changes []repos.Difference) (string, error) {
-	var out strings.Builder
-	ctx, room := c.Request.Context(), int64(maxPatchText)
+// The memory that comparing two texts takes.
+const memoryPerComparedByte, memoryPerComparedLine = 8, 200
+
+// Comparison says how a file has changed. Large files are compared as their pointers.
+type Comparison struct {
+	repos.Difference
+	Hunks            string // in the unified format
+	Binary, TooLarge bool   // why there are none
+}
+
+// Compare compares the versions of each file, in O(n log n) time for n lines.
+func (c Contents) Compare(changes []repos.Difference) ([]Comparison, error) {
+	out, ctx := make([]Comparison, len(changes)), c.Request.Context()
+	textRoom, hunkRoom := int64(MaxComparedText), MaxHunkText
 	for i, d := range changes {
-		names, texts, shown := [2]string{"a/" + d.Path, "b/" + d.Path}, [2]string{}, i < maxPatchFiles
-		start := out.Len()
-		fmt.Fprintf(&out, "diff --git %s %s\n", names[0], names[1])
-		for side, e := range []repos.TreeEntry{d.Old, d.New} {
-			switch {
-			case e.Kind == repos.NoEntry:
-				names[side] = "/dev/null"
-				fmt.Fprintf(&out, "%s file mode 100644\n", []string{"new", "deleted"}[side])
-			case e.Kind == repos.Large:
-				texts[side] = string(gitobj.Pointer(e.SHA256, e.Size))
-			case shown && e.Size <= min(maxPatchFile, room):
-				room -= e.Size
-				text, err := c.Start(e, e.Size)
-				if err != nil {
-					return "", err
-				}
-				texts[side], shown = text, utf8.ValidString(text) && !strings.Contains(text, "\x00")
-			default:
-				shown = false
+		old, now := sizeInGit(d.Old), sizeInGit(d.New)
+		out[i] = Comparison{Difference: d, TooLarge: i >= MaxComparedFiles || max(old, now) > MaxComparedFile || old+now > textRoom}
+		if !out[i].TooLarge {
+			textRoom -= old + now
+			if err := c.compare(&out[i]); err != nil {
+				return nil, err
 			}
+		}
+		if len(out[i].Hunks) > hunkRoom {
+			out[i].Hunks, out[i].TooLarge = "", true
+		}
+		hunkRoom -= len(out[i].Hunks)
+		const namedTimes, headerMemory = 4, 640 // in a patch's header
+		if err := memory.Use(ctx, api.TextMemory(out[i].Hunks)+namedTimes*api.TextMemory(d.Path)+headerMemory); err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+func sizeInGit(e repos.TreeEntry) int64 {
+	if e.Kind == repos.Large {
+		return int64(len(gitobj.Pointer(e.SHA256, e.Size)))
+	}
+	return e.Size
+}
+
+func (c Contents) compare(out *Comparison) (err error) {
+	var texts [2]string
+	need := 0
+	for side, e := range []repos.TreeEntry{out.Old, out.New} {
+		if e.Kind == repos.Large {
+			texts[side] = string(gitobj.Pointer(e.SHA256, e.Size))
+		} else if e.IsFile() {
+			if texts[side], err = c.Start(e, e.Size); err != nil {
+				return err
+			}
+		}
+		text := texts[side]
+		lines := strings.Count(text, "\n")
+		if out.Binary, out.TooLarge = !utf8.ValidString(text) || strings.Contains(text, "\x00"), lines > MaxComparedLines; out.Binary || out.TooLarge {
+			return nil
+		}
+		need += memoryPerComparedByte*len(text) + memoryPerComparedLine*lines
+	}
+	if err := memory.Expect(c.Request.Context(), int64(need)); err != nil {
+		return err
+	}
+	_, out.Hunks, _ = strings.Cut(string(diff.Diff("a", []byte(texts[0]), "b", []byte(texts[1]))), "+++ b\n")
+	return nil
+}
+
+// Patch shows changes as git would.
+func (c Contents) Patch(changes []repos.Difference) (string, error) {
+	compared, err := c.Compare(changes)
+	if err != nil {
+		return "", err
+	}
+	var out strings.Builder
+	for _, d := range compared {
+		from, to := "a/"+d.Path, "b/"+d.Path
+		fmt.Fprintf(&out, "diff --git %s %s\n", from, to)
+		if d.Old.Kind == repos.NoEntry {
+			from = "/dev/null"
+			out.WriteString("new file mode 100644\n")
+		} else if d.New.Kind == repos.NoEntry {
+			to = "/dev/null"
+			out.WriteString("deleted file mode 100644\n")
 		}
 		fmt.Fprintf(&out, "index %s..%s\n", d.Old.Oid, d.New.Oid)
-		if shown {
-			if err := memory.Expect(ctx, memoryPerComparedByte*int64(len(texts[0])+len(texts[1]))); err != nil {
-				return "", err
-			}
-			out.WriteString(udiff.Unified(names[0], names[1], texts[0], texts[1]))
-		} else {
-			fmt.Fprintf(&out, "Binary files %s and %s differ\n", names[0], names[1])
-		}
-		if err := memory.Use(ctx, api.TextMemory(out.String()[start:])); err != nil {
-			return "", err
+		switch {
+		case d.Binary:
+			fmt.Fprintf(&out, "Binary files %s and %s differ\n", from, to)
+		case d.TooLarge:
+			fmt.Fprintf(&out, "Files %s and %s differ\n", from, to) // git knows this too as a change that it cannot apply
+		case d.Hunks != "":
+			fmt.Fprintf(&out, "--- %s\n+++ %s\n%s", from, to, d.Hunks)
 		}
 	}
 	return out.String(), nil
