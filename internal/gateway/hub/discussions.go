@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 )
@@ -136,9 +137,20 @@ func (c *call) editComment(req struct{ Content string }) error {
 }
 
 func (c *call) merge(req struct{ Comment string }) error {
-	t, err := api.Fresh(c.Lookup, repos.GetDiscussion{Repo: c.repo.ID, Num: c.num()})
+	id, err := c.Merge(c.Lookup, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment})
 	if err != nil {
 		return err
+	}
+	return c.reply(object{"commitOid": id.String()})
+}
+
+// Merge merges a pull request, for a request that may write to the repository.
+func (s *Server) Merge(l api.Lookup, cmd repos.Merge) (gitobj.Oid, error) {
+	c := &call{Server: s, Lookup: l}
+	c.caller.ID, c.repo.ID = cmd.User, cmd.Repo
+	t, err := api.Fresh(l, repos.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
+	if err != nil {
+		return gitobj.Oid{}, err
 	}
 	var sums, large []catalog.SHA256
 	for _, d := range t.Changes {
@@ -150,11 +162,7 @@ func (c *call) merge(req struct{ Comment string }) error {
 		}
 	}
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
-		return err
+		return gitobj.Oid{}, err
 	}
-	id, err := withFiles(c, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
-	if err != nil {
-		return err
-	}
-	return c.reply(object{"commitOid": id.String()})
+	return withFiles(c, cmd, sums)
 }

@@ -133,8 +133,8 @@ func (s *Server) routeRepos(t repos.RepoType, pages *http.ServeMux, prefix strin
 		s.fixed.Handle(strings.TrimSpace(r.method+" "+list+"/{owner}/{name}"+r.path), s.route(t, inRepo(r.need, r.serve)))
 	}
 	prefix += "/{owner}/{name}"
-	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).resolve))))
-	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", api.WithSession(s.route(t, inRepo(read, (*call).raw))))
+	pages.Handle("GET "+prefix+"/resolve/{rev}/{path...}", s.downloadRoute(t, (*call).resolve))
+	pages.Handle("GET "+prefix+"/raw/{rev}/{path...}", s.downloadRoute(t, (*call).raw))
 	pages.Handle("POST "+prefix+"/info/lfs/objects/batch", s.route(t, inRepo(read, (*call).lfsBatch)))
 	pages.Handle("GET "+prefix+"/info/lfs/objects/{oid}", s.gitRoute(t, (*call).lfsObject))
 	pages.Handle("GET "+prefix+"/info/refs", s.gitRoute(t, (*call).gitRefs))
