@@ -124,8 +124,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.Releases = g.board.Releases
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
-		Fallback: web.New(auth, store.Reader, operators)}))
+	hubAPI := hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large})
+	hubAPI.Fallback = web.New(hubAPI, operators, int(heap/32))
+	mux.Handle("/", hubAPI)
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }

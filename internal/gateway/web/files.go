@@ -21,31 +21,29 @@ const (
 
 // Crumbs lists the paths from the top folder down to the one in the URL.
 func (p *webPage) Crumbs() (out []string) {
-	for at := p.path(); at != "" && at != "."; at = path.Dir(at) {
+	for at := p.path; at != "" && at != "."; at = path.Dir(at) {
 		out = append(out, at)
 	}
 	slices.Reverse(out)
 	return out
 }
 
-func (p *webPage) path() string { return strings.Trim(p.Request.PathValue("path"), "/") }
-
 // tree shows a folder or a file, whichever is there: clients print either kind of URL for both.
 func (p *webPage) tree() error {
 	p.Tab = "files"
-	if p.path() != "" {
-		e, err := p.contents().Stat(p.At, p.path())
+	if p.path != "" {
+		e, err := p.contents().Stat(p.At, p.path)
 		switch {
 		case err != nil:
 			return err
 		case e.IsFile():
 			return p.file(e)
 		case e.Kind == repos.NoEntry:
-			return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path())}
+			return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path)}
 		}
 	}
 	list, err := api.Forever(p.Lookup, repos.ListTree{
-		Repo: p.Repo.ID, Root: p.At.Root, Path: p.path(), After: p.Request.FormValue("after"), Limit: folderPage,
+		Repo: p.Repo.ID, Root: p.At.Root, Path: p.path, After: p.Request.FormValue("after"), Limit: folderPage,
 	})
 	if err != nil {
 		return err
@@ -62,7 +60,7 @@ func (p *webPage) tree() error {
 	slices.SortStableFunc(entries, func(a, b repos.TreeEntry) int {
 		return cmp.Compare(b.Kind/repos.Folder, a.Kind/repos.Folder) // folders first
 	})
-	return p.show("folder", cmp.Or(p.path(), "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next, "Purged": purged})
+	return p.show("folder", cmp.Or(p.path, "Files"), fields{"Entries": entries, "Last": last, "Next": list.Next, "Purged": purged})
 }
 
 // purged names the entries whose bytes were permanently deleted.
@@ -99,14 +97,33 @@ func (p *webPage) file(e repos.TreeEntry) error {
 	}
 	lines, readable := describeStorage(stored.Bundles)
 	data["Shared"], data["CopyOf"], data["Storage"] = stored.Size-stored.NewBytes, stored.CopyOf, lines
-	if e.Kind != repos.Large && readable {
-		text, err := p.contents().Start(e, maxPreview)
-		if err != nil {
+	if readable && (e.Kind != repos.Large || isMarkdown(e.Name)) {
+		if err := p.preview(data, e); err != nil {
 			return err
 		}
-		if cut := e.Size > maxPreview; !strings.Contains(text, "\x00") && (cut || utf8.ValidString(text)) {
-			data["Text"], data["Cut"] = strings.ToValidUTF8(text, ""), cut
-		}
+	}
+	if api.Flag(p.Request.FormValue("download")) {
+		p.w.Header().Set("Refresh", "0; url="+p.Link("resolve", e.Name))
 	}
 	return p.show("file", e.Name, data)
+}
+
+func isMarkdown(name string) bool {
+	return slices.Contains([]string{".md", ".markdown"}, strings.ToLower(path.Ext(name)))
+}
+
+// preview adds the start of a file to its page, if it is text.
+func (p *webPage) preview(data fields, e repos.TreeEntry) error {
+	text, err := p.contents().Start(e, maxPreview)
+	cut := e.Size > maxPreview
+	if err != nil || strings.Contains(text, "\x00") || !cut && !utf8.ValidString(text) {
+		return err
+	}
+	text = strings.ToValidUTF8(text, "")
+	data["Text"], data["Cut"], data["Markdown"] = text, cut, isMarkdown(e.Name)
+	if isMarkdown(e.Name) && !api.Flag(p.Request.FormValue("source")) {
+		data["Text"], text = hub.SplitCard(text)
+		data["Rendered"], err = p.render(text, p.document(e.Name))
+	}
+	return err
 }

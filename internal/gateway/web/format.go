@@ -15,17 +15,15 @@ import (
 )
 
 var helpers = template.FuncMap{
-	"size":     func(n int64) string { return humanize.Bytes(uint64(max(n, 0))) },
-	"count":    humanize.Comma,
-	"ago":      humanize.Time,
-	"exact":    func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
-	"seconds":  func(s float64) time.Duration { return time.Duration(s) * time.Second },
-	"short":    func(id gitobj.Oid) string { return id.String()[:7] },
-	"base":     path.Base,
-	"percent":  percent,
-	"minus":    func(a, b int64) int64 { return a - b },
-	"lines":    diffLines,
-	"markdown": func(text string) template.HTML { return render(text, nil) },
+	"size":    func(n int64) string { return humanize.Bytes(uint64(max(n, 0))) },
+	"count":   humanize.Comma,
+	"ago":     humanize.Time,
+	"exact":   func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
+	"seconds": func(s float64) time.Duration { return time.Duration(s) * time.Second },
+	"short":   func(id gitobj.Oid) string { return id.String()[:7] },
+	"base":    path.Base,
+	"percent": percent,
+	"minus":   func(a, b int64) int64 { return a - b },
 }
 
 // percent rounds down, so that 100% means all.
@@ -41,31 +39,4 @@ func shellWord(s string) string {
 		return s
 	}
 	return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'"
-}
-
-type diffLine struct{ Class, Text string }
-
-const maxDiffLines = 5000
-
-func diffLines(patch string) (out []diffLine) {
-	inHunk := false
-	for line := range strings.Lines(patch) {
-		class := ""
-		switch {
-		case len(out) == maxDiffLines:
-			return append(out, diffLine{"hunk", "The rest is too long to show."})
-		case strings.HasPrefix(line, "diff "):
-			class, inHunk = "file", false
-		case strings.HasPrefix(line, "@@"):
-			class, inHunk = "hunk", true
-		case !inHunk:
-			class = "hunk"
-		case line[0] == '+':
-			class = "add"
-		case line[0] == '-':
-			class = "del"
-		}
-		out = append(out, diffLine{class, line})
-	}
-	return out
 }

@@ -3,29 +3,40 @@ package web
 import (
 	"bytes"
 	"html/template"
+	"io"
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
 
 	"github.com/microcosm-cc/bluemonday"
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
 	"github.com/yuin/goldmark/extension"
 	"github.com/yuin/goldmark/parser"
-	"github.com/yuin/goldmark/renderer/html"
+	renderer "github.com/yuin/goldmark/renderer/html"
 	"github.com/yuin/goldmark/text"
+	"golang.org/x/net/html"
 )
 
-// maxMarkdown is how much of a README is shown.
-const maxMarkdown = 256 << 10
+const (
+	maxMarkdown           = 256 << 10 // how much of a README is shown
+	memoryPerMarkdownByte = 256
+	maxExpansion          = 32 // bytes of HTML for each of Markdown
+	maxEscaping           = 6  // bytes of HTML for each of a link's
+)
 
 // Cards often hold HTML, so it is let through here and cleaned afterwards.
 var markdown = goldmark.New(
 	goldmark.WithExtensions(extension.NewTable(extension.WithTableCellAlignMethod(extension.TableCellAlignAttribute)),
-		extension.Strikethrough, extension.Linkify),
+		extension.Strikethrough, extension.Linkify, extension.TaskList, extension.Footnote),
 	goldmark.WithParserOptions(parser.WithAutoHeadingID()),
-	goldmark.WithRendererOptions(html.WithUnsafe()),
+	goldmark.WithRendererOptions(renderer.WithUnsafe()),
 )
 
 var alignment = regexp.MustCompile(`^(left|center|right)$`)
@@ -38,9 +49,11 @@ var (
 
 // affordable reports whether parsing will take time in proportion to the length. Within a
 // paragraph the parser's time is quadratic in the marks that must be paired, in nested quotes and
-// in a table's missing cells. 256 KB of those takes a minute.
+// in a table's missing cells. 256 KB of those takes a minute. Footnotes are quadratic in the whole text.
 func affordable(source string) bool {
-	var cost, paired, searching, widest int
+	var paired, searching, widest int
+	footnotes := strings.Count(source, "[^")
+	cost := 20 * footnotes * footnotes
 	for line := range strings.Lines(source) {
 		if strings.Trim(line, " \t\r\n") == "" {
 			paired, searching, widest = 0, 0, 0
@@ -53,34 +66,151 @@ func affordable(source string) bool {
 	return cost <= 1e7+1000*len(source)
 }
 
-// render turns a user's Markdown into safe HTML. link, if set, gives the URL of a
-// repository's file in a view such as "blob" or "resolve".
-func render(source string, link func(view, path string) string) template.HTML {
-	if !affordable(source) {
-		return template.HTML("<pre>" + template.HTMLEscapeString(source) + "</pre>")
+// render is document.render, once there is memory for it.
+func (p *webPage) render(source string, d document) (template.HTML, error) {
+	ctx := p.Request.Context()
+	if err := memory.Expect(ctx, memoryPerMarkdownByte*int64(len(source))); err != nil {
+		return "", err
 	}
-	local := func(view string, u *url.URL) {
-		if link != nil && u.Scheme == "" && u.Host == "" && u.Path != "" && u.Path[0] != '/' {
-			to, _ := url.Parse(link(view, path.Clean("/" + u.Path)[1:]))
-			u.Path, u.RawPath = to.Path, to.RawPath
+	out := d.render(source)
+	return out, memory.Use(ctx, 3*int64(len(out))) // it is copied into the page's buffer, which doubles as it grows
+}
+
+// document says what the links in some Markdown refer to.
+type document struct {
+	anchors string // starts its ids, if a page has several documents
+	// locate, if set, gives the URL for a path in a link, whose view is "blob", or in an image, whose view is "resolve".
+	locate func(view, path string) string
+}
+
+// maxRootLookups bounds the work of a document's links that start with a slash.
+const maxRootLookups = 64
+
+// document describes a file of this revision. A relative path starts at the file's folder. One with a leading
+// slash starts at the top of the repository if its first part is there, and is otherwise a page of the hub.
+func (p *webPage) document(name string) document {
+	inRoot := map[string]bool{}
+	return document{locate: func(view, to string) string {
+		if to[0] != '/' {
+			return p.Link(view, path.Join("/", path.Dir(name), to)[1:])
+		}
+		to = path.Clean(to)[1:]
+		first, _, _ := strings.Cut(to, "/")
+		if _, asked := inRoot[first]; !asked && len(inRoot) < maxRootLookups {
+			e, _ := p.contents().Stat(p.At, first) // a failure costs only a wrong link
+			inRoot[first] = first != "" && e.Kind != repos.NoEntry
+		}
+		if inRoot[first] {
+			return p.Link(view, to)
+		}
+		return p.URL("/", api.EscapePath(to))
+	}}
+}
+
+// render turns a user's Markdown into safe HTML. What would take too much time or memory is shown as it was typed.
+func (d document) render(source string) template.HTML {
+	if affordable(source) {
+		src, most := []byte(source), 64<<10+maxExpansion*len(source)
+		if doc := markdown.Parser().Parse(text.NewReader(src)); linkBytes(doc) <= most/maxEscaping {
+			var out bytes.Buffer
+			_ = markdown.Renderer().Render(&out, src, doc) // a Buffer takes everything
+			if fitted, whole := d.fit(cleaner.SanitizeReader(&out), most); whole {
+				return template.HTML(fitted)
+			}
 		}
 	}
-	src := []byte(source)
-	doc := markdown.Parser().Parse(text.NewReader(src))
-	_ = ast.Walk(doc, func(n ast.Node, entering bool) (ast.WalkStatus, error) {
-		if a, ok := n.(*ast.Link); ok && entering {
-			if u, err := url.Parse(string(a.Destination)); err == nil {
-				local("blob", u)
-				a.Destination = []byte(u.String())
-			}
+	return template.HTML("<pre>" + template.HTMLEscapeString(source) + "</pre>")
+}
+
+// linkBytes can be far more than a document's length, since many links can refer to one long definition.
+func linkBytes(doc ast.Node) (n int) {
+	_ = ast.Walk(doc, func(node ast.Node, entering bool) (ast.WalkStatus, error) {
+		if link, ok := node.(*ast.Link); ok && entering {
+			n += len(link.Destination) + len(link.Title)
+		} else if image, ok := node.(*ast.Image); ok && entering {
+			n += len(image.Destination) + len(image.Title)
 		}
 		return ast.WalkContinue, nil
 	})
-	var out bytes.Buffer
-	_ = markdown.Renderer().Render(&out, src, doc) // a Buffer takes everything
+	return n
+}
 
-	clean := bluemonday.UGCPolicy()
-	clean.AllowAttrs("align").Matching(alignment).OnElements("p", "div", "h1", "h2", "h3")
-	clean.RewriteSrc(func(u *url.URL) { local("resolve", u) })
-	return template.HTML(clean.SanitizeReader(&out).String())
+var cleaner = func() *bluemonday.Policy {
+	p := bluemonday.UGCPolicy()
+	p.AllowAttrs("align").Matching(alignment).OnElements("p", "div", "h1", "h2", "h3")
+	p.AllowAttrs("name").OnElements("a")
+	p.AllowAttrs("type", "checked").OnElements("input") // fit keeps only checkboxes
+	return p
+}()
+
+// maxNesting is how deep a document's elements may be. Deeper tags are left out.
+const maxNesting = 100
+
+var voidElements = []string{"area", "br", "col", "hr", "img", "wbr"}
+
+// fit adapts clean HTML to its page. It resolves links, and makes every element end inside
+// the document, so that a comment can neither hide nor imitate what follows it. It gives up after most bytes.
+func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
+	var out strings.Builder
+	var open []string
+	closeFrom := func(i int) {
+		for ; len(open) > i; open = open[:len(open)-1] {
+			out.WriteString("</" + open[len(open)-1] + ">")
+		}
+	}
+	for tokens := html.NewTokenizer(clean); tokens.Next() != html.ErrorToken && out.Len() <= most; {
+		t := tokens.Token()
+		if t.Type != html.TextToken && (t.Data == "article" || t.Data == "section") {
+			t.Data = "div" // the page puts those two around a comment
+		}
+		switch {
+		case t.Type == html.TextToken:
+			out.WriteString(t.String())
+		case t.Type == html.EndTagToken:
+			for i, name := range slices.Backward(open) {
+				if name == t.Data {
+					closeFrom(i)
+					break
+				}
+			}
+		case t.Data == "input":
+			out.WriteString(checkbox(t.Attr))
+		case len(open) < maxNesting:
+			for i := range t.Attr {
+				d.fitAttribute(&t.Attr[i])
+			}
+			if t.Type = html.StartTagToken; !slices.Contains(voidElements, t.Data) {
+				open = append(open, t.Data)
+			}
+			out.WriteString(t.String())
+		}
+	}
+	closeFrom(0)
+	return out.String(), out.Len() <= most
+}
+
+// checkbox gives an item of a task list its box, and turns any other input into nothing.
+func checkbox(attributes []html.Attribute) string {
+	switch {
+	case !slices.Contains(attributes, html.Attribute{Key: "type", Val: "checkbox"}):
+		return ""
+	case slices.ContainsFunc(attributes, func(a html.Attribute) bool { return a.Key == "checked" }):
+		return `<input type="checkbox" disabled checked>`
+	}
+	return `<input type="checkbox" disabled>`
+}
+
+var views = map[string]string{"href": "blob", "src": "resolve"}
+
+func (d document) fitAttribute(a *html.Attribute) {
+	switch view := views[a.Key]; {
+	case a.Key == "id" || a.Key == "name":
+		a.Val = d.anchors + a.Val
+	case a.Key == "href" && strings.HasPrefix(a.Val, "#"):
+		a.Val = "#" + d.anchors + a.Val[1:]
+	case view != "" && d.locate != nil:
+		if u, err := url.Parse(a.Val); err == nil && u.Scheme == "" && u.Host == "" && u.Path != "" {
+			a.Val = d.locate(view, u.Path) + (&url.URL{RawQuery: u.RawQuery, Fragment: u.Fragment}).String()
+		}
+	}
 }

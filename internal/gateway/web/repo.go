@@ -2,11 +2,9 @@ package web
 
 import (
 	"cmp"
-	"net/url"
-	"slices"
-	"strconv"
 	"strings"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
@@ -15,11 +13,8 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// The memory that a page takes, apart from the catalog's large answers.
-const (
-	pageMemory            = 16 << 20 // a folder of the longest paths, or a file's preview
-	memoryPerMarkdownByte = 256
-)
+// pageMemory is what a page takes apart from the catalog's large answers: a folder of the longest paths, or a file's preview.
+const pageMemory = 16 << 20
 
 // inRepo finds the repository and revision that the URL names.
 func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
@@ -28,12 +23,10 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 		if p.Repo, err = p.auth.Repo(r, p.Caller, t, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read); err != nil {
 			return err
 		}
-		rev := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main")
-		if p.At, err = api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: rev}); err != nil {
+		if err := p.findRevision(); err != nil {
 			p.Rev = "main"
 			return err
 		}
-		p.Rev = rev
 		if err := memory.Begin(r.Context(), pageMemory); err != nil {
 			return err
 		}
@@ -41,25 +34,43 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 	}
 }
 
-func (p *webPage) contents() hub.Contents {
-	return hub.Contents{Lookup: p.Lookup, Reader: p.files, Repo: p.Repo.ID}
-}
+// maxRevisionSlashes is how many slashes of a revision's name may be left unescaped in a URL.
+const maxRevisionSlashes = 8
 
-// Link is the URL of a view of this revision, such as "tree" or "resolve".
-func (p *webPage) Link(view, path string) string { return p.LinkAt(view, p.Rev, path) }
-
-// LinkAt is Link for another revision.
-func (p *webPage) LinkAt(view, rev, path string) string {
-	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+api.EscapePath(path), "/")
-}
-
-// Keep links to a page whose path names no revision, such as the card, and keeps the current
-// revision in the query.
-func (p *webPage) Keep(path string) string {
-	if p.Rev == "main" {
-		return p.Repo.Path() + path
+// findRevision reads the URL's revision and path. People write the branch exp/lora with its slash, so if
+// the first part is no revision that has the path, the start of the path is tried as more of its name.
+func (p *webPage) findRevision() error {
+	r := p.Request
+	rev, rest := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main"), r.PathValue("path")
+	var firstErr error
+	p.Rev = ""
+	for range maxRevisionSlashes + 1 {
+		at, err := api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: rev})
+		if err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+			return err
+		}
+		if firstErr = cmp.Or(firstErr, err); err == nil {
+			if p.Rev, p.At, p.path = rev, at, rest; rest == "" {
+				return nil
+			}
+			if e, err := p.contents().Stat(at, rest); err != nil || e.Kind != repos.NoEntry {
+				return err
+			}
+		}
+		part, after, _ := strings.Cut(rest, "/")
+		if part == "" {
+			break
+		}
+		rev, rest = rev+"/"+part, after
 	}
-	return p.Repo.Path() + path + "?revision=" + url.QueryEscape(p.Rev)
+	if p.Rev != "" {
+		return nil // the page will say that this revision lacks the path
+	}
+	return firstErr
+}
+
+func (p *webPage) contents() hub.Contents {
+	return hub.Contents{Lookup: p.Lookup, Reader: p.hub.Reader, Repo: p.Repo.ID}
 }
 
 // Owner and Name are the halves of the repository's name.
@@ -91,10 +102,11 @@ func (p *webPage) card() error {
 		return err
 	}
 	_, text := hub.SplitCard(readme)
-	if err := memory.Use(p.Request.Context(), memoryPerMarkdownByte*int64(min(len(text), maxMarkdown))); err != nil {
+	card, err := p.render(text[:min(len(text), maxMarkdown)], p.document(repos.CardPath))
+	if err != nil {
 		return err
 	}
-	return p.show("card", p.Repo.Name, fields{"Card": render(text[:min(len(text), maxMarkdown)], p.Link), "Cut": len(text) > maxMarkdown, "Exists": readme != ""})
+	return p.show("card", p.Repo.Name, fields{"Card": card, "Cut": len(text) > maxMarkdown, "Exists": readme != ""})
 }
 
 func (p *webPage) refs() error {
@@ -119,47 +131,16 @@ func (p *webPage) history() error {
 	return p.show("history", "History", data)
 }
 
-const maxChangesShown = 500
-
-func (p *webPage) changes(data fields, changes []repos.Difference) (err error) {
-	shown := changes[:min(len(changes), maxChangesShown)]
-	data["Changes"], data["MoreChanges"] = shown, len(changes) > len(shown)
-	data["Patch"], err = p.contents().Patch(slices.DeleteFunc(slices.Clone(shown), func(d repos.Difference) bool {
-		return d.Old.Kind == repos.Large || d.New.Kind == repos.Large
-	}))
-	return err
-}
-
 func (p *webPage) commit() error {
 	p.Tab = "history"
 	changes, err := api.Forever(p.Lookup, repos.Diff{Repo: p.Repo.ID, Commit: p.At.ID})
-	data := fields{}
+	if err != nil {
+		return err
+	}
+	pull, err := p.pullOf(p.At)
+	data := fields{"Pull": pull}
 	if err = cmp.Or(err, p.changes(data, changes)); err != nil {
 		return err
 	}
 	return p.show("commit", p.At.Summary, data)
-}
-
-func (p *webPage) discussions() error {
-	p.Tab = "discussions"
-	found, err := api.Fresh(p.Lookup, repos.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
-	if err != nil {
-		return err
-	}
-	return p.show("discussions", "Discussions", fields{"Discussions": found.Page, "Older": older(p.from()+len(found.Page), found.Count)})
-}
-
-func (p *webPage) discussion() error {
-	p.Tab = "discussions"
-	num, _ := strconv.Atoi(p.Request.PathValue("num"))
-	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: num})
-	from, to := min(p.from(), len(t.Events)), min(p.from()+searchPage, len(t.Events))
-	data := fields{
-		"D": t.Discussion, "Events": t.Events[from:to], "Older": older(to, len(t.Events)), "Conflicts": t.Conflicts,
-		"Ref": repos.PullRef(num), "Target": strings.TrimPrefix(t.Discussion.Target, repos.BranchPrefix),
-	}
-	if err = cmp.Or(err, p.changes(data, t.Changes)); err != nil {
-		return err
-	}
-	return p.show("discussion", t.Discussion.Title, data)
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
+	"granary/internal/gateway/memory"
 )
 
 const searchPage = 50
@@ -29,7 +32,7 @@ func older(shownTo, total int) string {
 
 // search lists all repositories, one kind of them, or one owner's.
 func (p *webPage) search() error {
-	f, title := hub.Filter{Words: p.Request.FormValue("q"), Tags: p.Request.URL.Query()["tag"]}, "Repositories"
+	f, title, data := hub.Filter{Tags: p.Request.URL.Query()["tag"]}, "Repositories", fields{}
 	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
 	case "":
 	case "models":
@@ -37,18 +40,104 @@ func (p *webPage) search() error {
 	case "datasets":
 		f.Type, title = repos.Dataset, "Datasets"
 	default:
-		f.Author, title = p.Tab, p.Tab
+		owner, err := api.Fresh(p.Lookup, accounts.GetAccount{Name: p.Tab})
+		if err != nil {
+			return err
+		}
+		f.Author, title, p.Tab = owner.Name, owner.Name, ""
+		data["Members"] = owner.Kind == accounts.Organisation && p.roleIn(owner.Name) != accounts.NoAccess
+		if owner.Name == p.Caller.Name {
+			data["Orgs"] = p.Caller.Orgs
+		}
 	}
-	found, err := hub.Search(p.Request, p.auth, p.Caller, f)
+	query := p.Request.FormValue("q")
+	terms, err := parseQuery(query)
 	if err != nil {
 		return err
 	}
-	if len(found) == 0 && f.Author != "" {
-		if _, err := api.Fresh(p.Lookup, accounts.GetAccount{Name: f.Author}); err != nil {
-			return err
+	readable, err := hub.Search(p.Request, p.auth, p.Caller, f)
+	if err = cmp.Or(err, memory.Use(p.Request.Context(), memoryPerSearched*int64(len(readable)))); err != nil {
+		return err
+	}
+	var cards map[catalog.RepoID]string
+	if len(terms) > 0 {
+		cards = p.cards.lookUp(p.Request.Context(), readable)
+		data["Unread"] = int64(len(readable) - len(cards))
+	}
+	found := rank(readable, cards, terms)
+	from, to := min(p.from(), len(found)), min(p.from()+searchPage, len(found))
+	data["Query"], data["Tags"], data["Total"], data["Repos"], data["Older"] = query, f.Tags, int64(len(found)), found[from:to], older(to, len(found))
+	return p.show("search", title, data)
+}
+
+const (
+	maxSearchWords    = 16
+	memoryPerSearched = 160 // for each repository
+)
+
+// term is a part of a query between spaces, such as "llama-3".
+type term struct {
+	text  string
+	words []string // as a card's are split
+}
+
+func parseQuery(query string) (terms []term, _ error) {
+	count := 0
+	for text := range strings.FieldsSeq(strings.ToLower(query)) {
+		t := term{text, splitWords(text)}
+		if count += max(len(t.words), 1); count > maxSearchWords {
+			return nil, api.Invalid("A search can have at most %d words.", maxSearchWords)
+		}
+		terms = append(terms, t)
+	}
+	return terms, nil
+}
+
+// Where a term is found, the best first.
+const (
+	inName = iota
+	inTags // which include the library, the task and the licence
+	inCard
+	nowhere
+)
+
+func (t term) foundIn(repo *repos.Repo, card string) int {
+	has := func(text string) bool { return strings.Contains(strings.ToLower(text), t.text) }
+	switch {
+	case has(repo.Name):
+		return inName
+	case slices.ContainsFunc(repo.Card.Tags, has):
+		return inTags
+	case hasWords(card, t.words):
+		return inCard
+	}
+	return nowhere
+}
+
+// match is a repository that has every term.
+type match struct {
+	*repos.Repo
+	worst int // where the term is that fits least well
+}
+
+// Why says where to look for the terms, if they are not all in the name.
+func (m match) Why() string {
+	return [...]string{inTags: "in its tags", inCard: "in its card"}[m.worst]
+}
+
+// rank returns the matches by where the terms are found, and then the latest first.
+func rank(list []*repos.Repo, cards map[catalog.RepoID]string, terms []term) (found []match) {
+	for _, repo := range list {
+		m := match{Repo: repo}
+		for i := 0; i < len(terms) && m.worst != nowhere; i++ {
+			m.worst = max(m.worst, terms[i].foundIn(repo, cards[repo.ID]))
+		}
+		if m.worst != nowhere {
+			found = append(found, m)
 		}
 	}
-	slices.SortFunc(found, func(a, b *repos.Repo) int { return cmp.Or(b.Modified.Compare(a.Modified), cmp.Compare(b.ID, a.ID)) })
-	from, to := min(p.from(), len(found)), min(p.from()+searchPage, len(found))
-	return p.show("search", title, fields{"Filter": f, "Total": int64(len(found)), "Repos": found[from:to], "Older": older(to, len(found))})
+	slices.SortFunc(found, func(a, b match) int {
+		return cmp.Or(a.worst-b.worst, b.Modified.Compare(a.Modified), cmp.Compare(b.ID, a.ID))
+	})
+	return found
 }

@@ -1,4 +1,7 @@
-// Package web serves the hub's pages: repositories, tokens and the operator's status.
+// Package web serves the hub's pages: repositories, discussions, members, tokens and the operator's status.
+//
+// The pages work without scripts. A form is posted, checked as the API checks the same change, and answered
+// with a redirect. Requests that another site makes are refused, unless they only read.
 package web
 
 import (
@@ -9,7 +12,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"path"
 	"strings"
 
@@ -40,13 +42,15 @@ const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src
 
 type site struct {
 	auth      *api.Auth
-	files     hub.Reader
+	hub       *hub.Server
 	operators *admin.Server
+	cards     *cardIndex
 }
 
-// New returns the handler of every page.
-func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler {
-	s := &site{auth, files, operators}
+// New returns the handler of every page. Searching keeps up to searchMemory bytes of the cards' words.
+func New(hubAPI *hub.Server, operators *admin.Server, searchMemory int) http.Handler {
+	auth := hubAPI.Auth
+	s := &site{auth, hubAPI, operators, &cardIndex{hub: hubAPI, budget: searchMemory}}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := http.NewServeMux(), http.NewServeMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
@@ -67,25 +71,33 @@ func New(auth *api.Auth, files hub.Reader, operators *admin.Server) http.Handler
 	} {
 		fixed.Handle(pattern, s.route(show))
 	}
+	fixed.Handle("GET "+membersPage+"{org}", s.route(guarded(api.Caller.SignedIn, (*webPage).members)))
+	fixed.Handle("POST "+membersPage+"{org}", s.route(guarded(api.Caller.MayChange, (*webPage).setMember)))
 	fixed.Handle("GET /status", s.live(s.route(guarded(api.Caller.MayOperate, (*webPage).status))))
 	for pattern, show := range map[string]func(*webPage) error{
 		"":                      (*webPage).card,
-		"/{$}":                  (*webPage).card,
 		"/tree/{rev}":           (*webPage).tree,
 		"/tree/{rev}/{path...}": (*webPage).tree,
+		"/blob/{rev}":           (*webPage).tree,
 		"/blob/{rev}/{path...}": (*webPage).tree,
-		"/refs":                 (*webPage).refs,
-		"/commits/{rev...}":     (*webPage).history,
-		"/commit/{rev}":         (*webPage).commit,
-		"/discussions":          (*webPage).discussions,
-		"/discussions/{num}":    (*webPage).discussion,
+		// The hub passes these on when it has refused a browser.
+		"/resolve/{rev}/{path...}": (*webPage).tree,
+		"/raw/{rev}/{path...}":     (*webPage).tree,
+		"/refs":                    (*webPage).refs,
+		"/commits":                 (*webPage).history,
+		"/commits/{rev...}":        (*webPage).history,
+		"/commit/{rev}":            (*webPage).commit,
+		"/discussions":             (*webPage).discussions,
+		"/discussions/{num}":       (*webPage).discussion,
 	} {
 		models.Handle("GET /{owner}/{name}"+pattern, s.route(inRepo(repos.Model, show)))
 		fixed.Handle("GET /datasets/{owner}/{name}"+pattern, s.route(inRepo(repos.Dataset, show)))
 	}
+	models.Handle("POST /{owner}/{name}/discussions/{num}", s.routeWithin(maxCommentForm, inRepo(repos.Model, (*webPage).discuss)))
+	fixed.Handle("POST /datasets/{owner}/{name}/discussions/{num}", s.routeWithin(maxCommentForm, inRepo(repos.Dataset, (*webPage).discuss)))
 	fixed.Handle("/", models)
 	models.Handle("/", s.route(func(*webPage) error { return api.Errorf(http.StatusNotFound, "There is no such page.") }))
-	return http.NewCrossOriginProtection().Handler(api.WithSession(fixed))
+	return http.NewCrossOriginProtection().Handler(api.WithSession(withoutFinalSlash(fixed)))
 }
 
 // webPage is one request, and what the layout shows of it.
@@ -99,14 +111,17 @@ type webPage struct {
 	Repo       repos.Repo   // set by inRepo
 	Rev        string       // the same
 	At         repos.Commit // the same
+	path       string       // the same
 	Data       any
 }
 
 const maxForm = 16 << 10
 
-func (s *site) route(show func(*webPage) error) http.HandlerFunc {
+func (s *site) route(show func(*webPage) error) http.HandlerFunc { return s.routeWithin(maxForm, show) }
+
+func (s *site) routeWithin(formBytes int64, show func(*webPage) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
 		r, caller, err := s.auth.Authenticate(r)
 		p := &webPage{site: s, Lookup: api.Lookup{Request: r, Cluster: s.auth.Cluster}, w: w, Caller: caller}
 		if err != nil && api.Explain(err).Status == http.StatusUnauthorized {
@@ -138,18 +153,23 @@ func (p *webPage) fail(err error) {
 		p.w.Header().Del("Refresh") // asking again would not help
 	}
 	if e.Status == http.StatusUnauthorized {
-		next := "/"
-		if p.Request.Method == http.MethodGet {
-			next = p.Request.URL.RequestURI()
-		}
 		p.Repo = repos.Repo{}
-		p.write(e.Status, "login", "Sign in", fields{"Next": next})
+		p.write(e.Status, "login", "Sign in", fields{"Next": p.Return()})
 		return
 	}
 	if errors.Is(err, remote.ErrUnavailable) {
 		e = api.Errorf(e.Status, "The control nodes are not answering. `granary status` says why.")
 	}
 	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)})
+}
+
+// refuse answers a form with the page that it is on, and says there why it was refused.
+func (p *webPage) refuse(err error, show func(status int, data fields) error, typed fields) error {
+	e := api.Explain(err)
+	if typed["Problem"] = e.Message; e.Status == http.StatusUnauthorized || show(e.Status, typed) != nil {
+		return err
+	}
+	return nil
 }
 
 type fields = map[string]any
@@ -175,21 +195,4 @@ func (p *webPage) write(status int, template, title string, data fields) {
 	h.Set("Content-Type", "text/html; charset=utf-8")
 	p.w.WriteHeader(status)
 	p.w.Write(body.Bytes())
-}
-
-func (p *webPage) redirect(to string) error {
-	p.w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(p.w, p.Request, to, http.StatusSeeOther)
-	return nil
-}
-
-// Endpoint is the address that the browser used.
-func (p *webPage) Endpoint() string { return api.BaseURL(p.Request) }
-
-// With links to this page with one parameter changed.
-func (p *webPage) With(name, value string) string {
-	query := p.Request.URL.Query()
-	query.Del("from")
-	query.Set(name, value)
-	return (&url.URL{RawQuery: query.Encode()}).String()
 }

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -23,10 +24,15 @@ type browser struct {
 	site http.Handler
 }
 
+// searchMemory is what the smallest gateway has.
+const searchMemory = 15 << 20
+
 func newBrowser(t *testing.T) browser {
 	r := ingesttest.New(t)
 	auth := &api.Auth{Cluster: r.Cluster}
-	return browser{r, New(auth, r.Reader, admin.New(auth))}
+	hubAPI := hub.New(hub.Config{Auth: auth, Files: r.Store, Reader: r.Reader})
+	hubAPI.Fallback = New(hubAPI, admin.New(auth), searchMemory)
+	return browser{r, hubAPI}
 }
 
 // visit sends a form, if there is one, with the token as the session's cookie.
@@ -120,7 +126,7 @@ func TestSessionsAndTokens(t *testing.T) {
 }
 
 func TestCardsAreCleanedAndLinked(t *testing.T) {
-	link := func(view, path string) string { return "/a/b/" + view + "/v%2F1/" + api.EscapePath(path) }
+	card := (&webPage{Lookup: api.Lookup{Request: httptest.NewRequest("GET", "/", nil)}, Repo: repos.Repo{Name: "a/b"}, Rev: "v/1"}).document("README.md")
 	for source, want := range map[string]string{
 		"[x](docs/a%20b.md#top)":              `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
 		"![x](./plot.png)":                    `src="/a/b/resolve/v%2F1/plot.png"`,
@@ -129,7 +135,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"|a|\n|-:|\n|1|":                      `<td align="right">1</td>`,
 		"<details><summary>x</summary>":       "<details><summary>",
 	} {
-		if got := string(render(source, link)); !strings.Contains(got, want) {
+		if got := string(card.render(source)); !strings.Contains(got, want) {
 			t.Errorf("%q became %s", source, got)
 		}
 	}
@@ -137,7 +143,7 @@ func TestCardsAreCleanedAndLinked(t *testing.T) {
 		"[x](javascript:alert(1))", `<a href=" JaVaScRiPt:alert(1)">x</a>`, markup, `<iframe src="/alert"></iframe>`,
 		`<form action="/alert"><button>x</button></form>`, `<p style="background:url(/alert)">x</p>`, `<svg onload=alert(1)>`,
 	} {
-		if got := string(render(source, link)); strings.Contains(got, "alert") {
+		if got := string(card.render(source)); strings.Contains(got, "alert") {
 			t.Errorf("%q became %s", source, got)
 		}
 	}
@@ -152,13 +158,16 @@ func TestShellWordSurvivesAShell(t *testing.T) {
 }
 
 func TestOnlyAbsurdMarkdownIsLeftUnparsed(t *testing.T) {
-	for _, unit := range []string{"[a](", "> ", "*a_ ", "*a_\n", "[a](<b", "a <!--\n"} {
-		if got := render(strings.Repeat(unit, maxMarkdown/len(unit)), nil); !strings.HasPrefix(string(got), "<pre>") {
+	for _, unit := range []string{"[a](", "> ", "*a_ ", "*a_\n", "[a](<b", "a <!--\n", "[^a]\n\n"} {
+		if got := (document{}).render(strings.Repeat(unit, maxMarkdown/len(unit))); !strings.HasPrefix(string(got), "<pre>") {
 			t.Errorf("a card of nothing but %q was parsed", unit)
 		}
 	}
+	if got := (document{}).render("[a]: /" + strings.Repeat("x", 100_000) + strings.Repeat("\n\n[a]", 30_000)); !strings.HasPrefix(string(got), "<pre>") {
+		t.Error("a card that repeats one long link was rendered")
+	}
 	row := "| [some_model-7b](https://example.com/some_model-7b) | **71.2** | 8.5 | 33.0 | `bf16` |\n"
-	if got := render("|a|b|c|d|e|\n|-|-|-|-|-|\n"+strings.Repeat(row, 500), nil); !strings.HasPrefix(string(got), "<table>") {
+	if got := (document{}).render("|a|b|c|d|e|\n|-|-|-|-|-|\n" + strings.Repeat(row, 500)); !strings.HasPrefix(string(got), "<table>") {
 		t.Error("a long table was not parsed")
 	}
 }

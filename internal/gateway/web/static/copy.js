@@ -18,7 +18,14 @@ for (const form of document.querySelectorAll("form[data-once]")) {
   let sent = false;
   form.addEventListener("submit", (event) => {
     if (sent) event.preventDefault();
-    sent = true;
+    else sent = !event.defaultPrevented;
   });
   addEventListener("pageshow", () => (sent = false));
+}
+
+// On a narrow screen a table's rows become blocks, in which each cell shows its column's heading.
+for (const table of document.querySelectorAll("main > table")) {
+  const headings = [...table.tHead.rows[0].cells].map((cell) => cell.textContent);
+  for (const cell of table.querySelectorAll("td:not(.name):not([colspan])")) cell.dataset.label = headings[cell.cellIndex];
+  table.classList.add("stacks");
 }

@@ -1,0 +1,189 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+	"granary/internal/must"
+	"granary/internal/parallel"
+)
+
+const (
+	maxSearchedCard = 64 << 10 // bytes that are read of a README
+	maxCardWords    = 16 << 10 // bytes that are kept of it, if the budget has room
+	cardReaders     = 16
+	cardTime        = 10 * time.Second
+	// passWait is how long a search waits for cards to be read. It then says how many it has left out.
+	passWait = 2 * time.Second
+)
+
+// cardIndex holds the words of every repository's card, so that a search reads no file. It is in this gateway's
+// memory only. A search that finds an entry missing or out of date starts a pass, which reads the cards that
+// have changed. One pass runs at a time, and it goes on after that search has been answered.
+//
+// Each repository has an equal part of the budget, and keeps the words that come first. The index knows
+// nothing of access: callers ask only about repositories that their user may read.
+type cardIndex struct {
+	hub    *hub.Server
+	budget int // bytes
+
+	mu      sync.Mutex
+	entries map[catalog.RepoID]cardEntry
+	pass    chan struct{} // closed when the pass under way ends; nil if there is none
+}
+
+type cardEntry struct {
+	head   gitobj.Oid
+	purges int
+	readme catalog.SHA256
+	words  string // distinct and in lower case, each after a space
+}
+
+func (e cardEntry) describes(repo *repos.Repo) bool {
+	return e.head == repo.Head && e.purges == repo.Purges
+}
+
+// lookUp returns the words of each repository's card. Those that could not be read in time are missing.
+func (x *cardIndex) lookUp(ctx context.Context, list []*repos.Repo) map[catalog.RepoID]string {
+	ctx, cancel := context.WithTimeout(ctx, passWait)
+	defer cancel()
+	words := map[catalog.RepoID]string{}
+	// The first pass may have begun before the latest commit, but the second has not.
+	for passes := 0; ; passes++ {
+		x.mu.Lock()
+		for _, repo := range list {
+			if e := x.entries[repo.ID]; e.describes(repo) {
+				words[repo.ID] = e.words
+			}
+		}
+		done := len(words) == len(list) || passes == 2 || ctx.Err() != nil
+		if !done && x.pass == nil {
+			x.pass = make(chan struct{})
+			go x.refresh()
+		}
+		pass := x.pass
+		if x.mu.Unlock(); done {
+			return words
+		}
+		select {
+		case <-pass:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// refresh is one pass. It leaves a card that it cannot read to the next.
+func (x *cardIndex) refresh() {
+	defer func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		close(x.pass)
+		x.pass = nil
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), cardTime)
+	defer cancel()
+	var all, changed []*repos.Repo
+	if api.EachRepo(ctx, x.hub.Auth.Cluster, func(repo *repos.Repo) { all = append(all, repo) }) != nil {
+		return
+	}
+	share, kept := min(maxCardWords, x.budget/max(len(all), 1)), map[catalog.RepoID]cardEntry{}
+	var old []cardEntry
+	x.mu.Lock()
+	for _, repo := range all {
+		e := x.entries[repo.ID]
+		e.words = firstWords(e.words, share)
+		if kept[repo.ID] = e; !e.describes(repo) {
+			changed, old = append(changed, repo), append(old, e)
+		}
+	}
+	x.entries = kept
+	x.mu.Unlock()
+	_ = parallel.For(context.Background(), len(changed), cardReaders, func(ctx context.Context, i int) error {
+		e, err := x.read(ctx, changed[i], old[i], share)
+		if errors.Is(err, remote.ErrUnavailable) {
+			return err // all the others would fail too
+		} else if err == nil {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			x.entries[changed[i].ID] = e
+		}
+		return nil
+	})
+}
+
+func (x *cardIndex) read(ctx context.Context, repo *repos.Repo, old cardEntry, share int) (cardEntry, error) {
+	ctx, cancel := context.WithTimeout(ctx, cardTime)
+	defer cancel()
+	r := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+	files := hub.Contents{Lookup: api.Lookup{Request: r, Cluster: x.hub.Auth.Cluster}, Reader: x.hub.Reader, Repo: repo.ID}
+	head, err := api.Forever(files.Lookup, repos.History{Repo: repo.ID, From: repo.Head, Limit: 1})
+	if err != nil {
+		return old, err
+	}
+	file, err := files.Stat(head[0], repos.CardPath)
+	e := cardEntry{head: repo.Head, purges: repo.Purges, readme: file.SHA256}
+	if err != nil || !file.IsFile() {
+		return e, err
+	}
+	if e.readme == old.readme && e.purges == old.purges {
+		e.words = old.words
+		return e, nil
+	}
+	readme, err := files.Start(file, maxSearchedCard)
+	if err != nil && api.Explain(err).Status != http.StatusGone {
+		return e, err
+	}
+	_, text := hub.SplitCard(readme)
+	e.words = firstWords(distinctWords(text), share)
+	return e, nil
+}
+
+func splitWords(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.In(r, unicode.L, unicode.N, unicode.M) })
+}
+
+func distinctWords(text string) string {
+	var out strings.Builder
+	seen := map[string]bool{}
+	for _, word := range splitWords(text) {
+		if !seen[word] {
+			seen[word] = true
+			out.WriteString(" " + word)
+		}
+	}
+	return strings.Clone(out.String()) // without the builder's spare room
+}
+
+// firstWords cuts words to a length, and lets go of the rest.
+func firstWords(words string, length int) string {
+	if len(words) <= length {
+		return words
+	}
+	return strings.Clone(words[:length])
+}
+
+// hasWords reports whether each word starts one of a card's. Some scripts put no spaces between
+// words, so a word that does not start in ASCII may be anywhere.
+func hasWords(card string, words []string) bool {
+	for _, word := range words {
+		if word[0] < utf8.RuneSelf {
+			word = " " + word
+		}
+		if !strings.Contains(card, word) {
+			return false
+		}
+	}
+	return len(words) > 0
+}

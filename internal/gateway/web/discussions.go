@@ -1,0 +1,145 @@
+package web
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"html/template"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/memory"
+)
+
+func (p *webPage) discussions() error {
+	p.Tab = "discussions"
+	found, err := api.Fresh(p.Lookup, repos.ListDiscussions{Repo: p.Repo.ID, Start: p.from()})
+	if err != nil {
+		return err
+	}
+	return p.show("discussions", "Discussions", fields{"Discussions": found.Page, "Older": older(p.from()+len(found.Page), found.Count)})
+}
+
+// num is the number of the discussion that the URL names, or zero, which no discussion has.
+func (p *webPage) num() int {
+	n, _ := strconv.Atoi(p.Request.PathValue("num"))
+	return n
+}
+
+func (p *webPage) discussion() error { return p.showThread(http.StatusOK, fields{}) }
+
+func (p *webPage) showThread(status int, data fields) error {
+	p.Tab = "discussions"
+	// The head is read first, so the commit that the form offers to merge is never newer than the changes shown.
+	head, err := api.Fresh(p.Lookup, repos.Resolve{Repo: p.Repo.ID, Rev: repos.PullRef(p.num())})
+	if err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
+		return err
+	}
+	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: p.num()})
+	if err != nil {
+		return err
+	}
+	from, to := min(p.from(), len(t.Events)), min(p.from()+searchPage, len(t.Events))
+	comments := map[int]template.HTML{}
+	for _, e := range t.Events[from:to] {
+		if e.Type == repos.Commented {
+			if comments[e.Num], err = p.render(e.Text, document{anchors: fmt.Sprint("comment-", e.Num, "-")}); err != nil {
+				return err
+			}
+		}
+	}
+	writer := p.mayWrite() == nil
+	data["D"], data["Events"], data["Comments"], data["Older"] = t.Discussion, t.Events[from:to], comments, older(to, len(t.Events))
+	data["Ref"], data["Target"] = repos.PullRef(p.num()), strings.TrimPrefix(t.Discussion.Target, repos.BranchPrefix)
+	data["Head"], data["Conflicts"], data["Earlier"] = head.ID, t.Conflicts, from > 0
+	data["MayComment"], data["MayMerge"], data["MayClose"] = p.Caller.MayChange() == nil, writer, writer || p.Caller.Name == t.Discussion.Author
+	if err := p.changes(data, t.Changes); err != nil {
+		return err
+	}
+	p.write(status, "discussion", t.Discussion.Title, data)
+	return nil
+}
+
+func (p *webPage) mayWrite() error {
+	_, err := p.auth.Repo(p.Request, p.Caller, p.Repo.Type, p.Repo.Name, accounts.Write)
+	return err
+}
+
+// maxCommentForm has room for the longest comment, even if it is all line ends, which a form sends as six bytes each.
+const maxCommentForm = 256 << 10
+
+// discuss answers the form under a discussion. A refusal shows the discussion again, and keeps what was typed.
+func (p *webPage) discuss() error {
+	if err := cmp.Or(p.Caller.MayChange(), memory.Use(p.Request.Context(), 8*maxCommentForm)); err != nil {
+		return err
+	}
+	if err := p.Request.ParseForm(); err != nil {
+		return api.BadBody(err)
+	}
+	comment := strings.ReplaceAll(p.Request.PostFormValue("comment"), "\r\n", "\n")
+	if strings.TrimSpace(comment) == "" {
+		comment = ""
+	}
+	seen, err := strconv.ParseUint(p.Request.PostFormValue("seen"), 10, 24)
+	if err != nil || seen == 0 {
+		return api.Invalid("The form is incomplete. Load the discussion again.")
+	}
+	if err := p.act(p.Request.PostFormValue("action"), comment, int(seen)); err != nil {
+		return p.refuse(err, p.showThread, fields{"Draft": comment})
+	}
+	to := fmt.Sprint(p.Repo.Path(), "/discussions/", p.num())
+	if seen >= searchPage-1 { // an action adds up to two events
+		to += fmt.Sprint("?from=", seen-searchPage/2)
+	}
+	return p.redirect(to + "#reply")
+}
+
+func (p *webPage) act(action, comment string, seen int) error {
+	cmd := repos.Discuss{User: p.Caller.ID, Repo: p.Repo.ID, Num: p.num(), Type: repos.StatusChanged, Comment: comment, Seen: seen}
+	switch action {
+	case "comment":
+		cmd.Type = repos.Commented
+	case "close":
+		cmd.Value = string(repos.Closed)
+	case "reopen":
+		cmd.Value = string(repos.Open)
+	case "merge":
+		return p.merge(repos.Merge{User: cmd.User, Repo: cmd.Repo, Num: cmd.Num, Comment: comment, Seen: seen})
+	default:
+		return api.Invalid("The action must be comment, close, reopen or merge.")
+	}
+	_, err := api.Do(p.Lookup, cmd)
+	return err
+}
+
+func (p *webPage) merge(cmd repos.Merge) error {
+	if err := p.mayWrite(); err != nil {
+		return err
+	}
+	head, err := hex.DecodeString(p.Request.PostFormValue("head"))
+	if err != nil || len(head) != len(cmd.Head) {
+		return api.Invalid("The form does not say which commit to merge.")
+	}
+	cmd.Head = gitobj.Oid(head)
+	_, err = p.hub.Merge(p.Lookup, cmd)
+	return err
+}
+
+// pullOf finds the pull request that a commit was made in. Its number is zero if there is none.
+func (p *webPage) pullOf(c repos.Commit) (repos.Discussion, error) {
+	if c.Pull == 0 || c.Pull > p.Repo.Discussions {
+		return repos.Discussion{}, nil
+	}
+	t, err := api.Fresh(p.Lookup, repos.GetDiscussion{Repo: p.Repo.ID, Num: c.Pull})
+	if !slices.ContainsFunc(t.Events, func(e repos.Event) bool { return e.Commit == c.ID }) {
+		return repos.Discussion{}, err
+	}
+	return t.Discussion, nil
+}

@@ -1,0 +1,76 @@
+package web
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"granary/internal/gateway/api"
+)
+
+// Endpoint is the address that the browser used.
+func (p *webPage) Endpoint() string { return api.BaseURL(p.Request) }
+
+// URL turns a path of the hub into the one that the browser must ask for, which differs
+// if a proxy serves the hub under a prefix. Every link, form and redirect goes through it.
+func (p *webPage) URL(path ...string) string {
+	_, site, _ := strings.Cut(p.Endpoint(), "://")
+	return strings.TrimPrefix(site, p.Request.Host) + strings.Join(path, "")
+}
+
+func (p *webPage) redirect(to string) error {
+	p.w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(p.w, p.Request, p.URL(to), http.StatusSeeOther)
+	return nil
+}
+
+// Return is the page to come back to after signing in. For a download that is the file's
+// page, which then starts it, since a browser would otherwise go on showing the form.
+func (p *webPage) Return() string {
+	switch r := p.Request; {
+	case r.Method != http.MethodGet || r.URL.Path == "/login":
+		return "/"
+	case strings.Contains(r.Pattern, "/resolve/"):
+		repo, _, _ := strings.Cut(strings.TrimPrefix(r.Pattern, "GET "), "{")
+		return repo + url.PathEscape(r.PathValue("owner")) + "/" + url.PathEscape(r.PathValue("name")) +
+			"/blob/" + url.PathEscape(r.PathValue("rev")) + "/" + api.EscapePath(r.PathValue("path")) + "?download=1"
+	default:
+		return r.URL.RequestURI()
+	}
+}
+
+// With links to this page with one parameter changed.
+func (p *webPage) With(name, value string) string {
+	query := p.Request.URL.Query()
+	query.Del("from")
+	query.Set(name, value)
+	return (&url.URL{RawQuery: query.Encode()}).String()
+}
+
+// Link is the URL of a view of this revision, such as "tree" or "resolve".
+func (p *webPage) Link(view, path string) string { return p.LinkAt(view, p.Rev, path) }
+
+// LinkAt is Link for another revision.
+func (p *webPage) LinkAt(view, rev, path string) string {
+	return strings.TrimSuffix(p.URL(p.Repo.Path(), "/", view, "/", url.PathEscape(rev), "/", api.EscapePath(path)), "/")
+}
+
+// Keep links to a page whose path names no revision, such as the card, and keeps the current
+// revision in the query.
+func (p *webPage) Keep(path string) string {
+	if p.Rev == "main" {
+		return p.URL(p.Repo.Path(), path)
+	}
+	return p.URL(p.Repo.Path(), path, "?revision=", url.QueryEscape(p.Rev))
+}
+
+// withoutFinalSlash makes /OWNER/ the same page as /OWNER, and so for all pages.
+func withoutFinalSlash(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/" && strings.HasSuffix(r.URL.EscapedPath(), "/") {
+			r = r.Clone(r.Context())
+			r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.Path, "/"), strings.TrimSuffix(r.URL.RawPath, "/")
+		}
+		next.ServeHTTP(w, r)
+	})
+}

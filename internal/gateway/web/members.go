@@ -1,0 +1,53 @@
+package web
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/gateway/admin"
+)
+
+const membersPage = "/settings/members/"
+
+// roleIn is the caller's role in an organisation. An operator manages members as an admin does.
+func (p *webPage) roleIn(org string) accounts.Access {
+	if p.Caller.Operator {
+		return accounts.Admin
+	}
+	if i := slices.IndexFunc(p.Caller.Orgs, func(m accounts.Membership) bool { return strings.EqualFold(m.Name, org) }); i >= 0 {
+		return p.Caller.Orgs[i].Access
+	}
+	return accounts.NoAccess
+}
+
+func (p *webPage) members() error { return p.showMembers(http.StatusOK, fields{}) }
+
+func (p *webPage) showMembers(status int, data fields) error {
+	org := p.Request.PathValue("org")
+	list, err := p.operators.ListMembers(p.Request, p.Caller, org)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(list, func(a, b admin.Membership) int {
+		return strings.Compare(strings.ToLower(a.User), strings.ToLower(b.User))
+	})
+	from, to := min(p.from(), len(list)), min(p.from()+spacePage, len(list))
+	data["Org"], data["Members"], data["Total"], data["Older"] = org, list[from:to], int64(len(list)), older(to, len(list))
+	data["MayManage"] = p.roleIn(org) == accounts.Admin && p.Caller.MayChange() == nil
+	p.write(status, "members", "Members of "+org, data)
+	return nil
+}
+
+// setMember sets a role, so sending its form twice does no more than sending it once.
+func (p *webPage) setMember() error {
+	m := admin.Membership{Org: p.Request.PathValue("org"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
+	if _, err := p.operators.SetMember(p.Request, p.Caller, m); err != nil {
+		return p.refuse(err, p.showMembers, fields{"User": m.User})
+	}
+	if m.Role == accounts.NoAccess.String() && strings.EqualFold(m.User, p.Caller.Name) {
+		return p.redirect("/" + m.Org) // they may no longer see the list
+	}
+	return p.redirect(p.Request.URL.RequestURI())
+}
