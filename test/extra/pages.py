@@ -71,7 +71,7 @@ with sync_playwright() as playwright:
 
     follow("Granary")
     see("search", "admin/conversations")
-    page.get_by_label("Search by name").fill("lark")
+    page.get_by_role("searchbox").fill("lark")
     press("Search")
     expect(page.locator("main")).not_to_contain_text("conversations")
     follow("Status")

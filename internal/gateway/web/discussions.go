@@ -124,7 +124,7 @@ func (p *webPage) merge(cmd repos.Merge) error {
 		return err
 	}
 	head, err := hex.DecodeString(p.Request.PostFormValue("head"))
-	if err != nil || len(head) != len(cmd.Head) {
+	if err != nil || len(head) != len(cmd.Head) || gitobj.Oid(head) == (gitobj.Oid{}) {
 		return api.Invalid("The form does not say which commit to merge.")
 	}
 	cmd.Head = gitobj.Oid(head)

@@ -21,14 +21,15 @@ import (
 
 type browser struct {
 	*ingesttest.Rig
-	site http.Handler
+	site *hub.Server
 }
 
 // searchMemory is what the smallest gateway has.
 const searchMemory = 15 << 20
 
-func newBrowser(t *testing.T) browser {
-	r := ingesttest.New(t)
+func newBrowser(t *testing.T) browser { return browse(ingesttest.New(t)) }
+
+func browse(r *ingesttest.Rig) browser {
 	auth := &api.Auth{Cluster: r.Cluster}
 	hubAPI := hub.New(hub.Config{Auth: auth, Files: r.Store, Reader: r.Reader})
 	hubAPI.Fallback = New(hubAPI, admin.New(auth), searchMemory)
