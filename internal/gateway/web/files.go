@@ -103,7 +103,7 @@ func (p *webPage) file(e repos.TreeEntry) error {
 		}
 	}
 	if api.Flag(p.Request.FormValue("download")) {
-		p.w.Header().Set("Refresh", "0; url="+p.Link("resolve", e.Name))
+		p.w.Header().Set("Refresh", "0; url="+p.Endpoint()+p.Link("resolve", e.Name))
 	}
 	return p.show("file", e.Name, data)
 }

@@ -142,7 +142,7 @@ func TestOnlyABrowserGetsAPageForARefusedDownload(t *testing.T) {
 	b.says(b.visit(404, "bob", link, "", "Accept", page), "<p>Repository not found")
 	b.says(b.visit(404, "ann", link+".none", "", "Accept", page), "<p>This revision has nothing")
 	next := regexp.MustCompile(`name="next" value="([^"]*)"`).FindStringSubmatch(b.visit(401, "", link, "", "Accept", page).Body.String())[1]
-	if got := b.visit(200, "ann", html.UnescapeString(next), "").Header().Get("Refresh"); got != "0; url="+link {
+	if got := b.visit(200, "ann", html.UnescapeString(next), "").Header().Get("Refresh"); got != "0; url=http://example.com"+link {
 		t.Errorf("after signing in, the page goes on to %q", got)
 	}
 }

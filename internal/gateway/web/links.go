@@ -11,16 +11,9 @@ import (
 // Endpoint is the address that the browser used.
 func (p *webPage) Endpoint() string { return api.BaseURL(p.Request) }
 
-// URL turns a path of the hub into the one that the browser must ask for, which differs
-// if a proxy serves the hub under a prefix. Every link, form and redirect goes through it.
-func (p *webPage) URL(path ...string) string {
-	_, site, _ := strings.Cut(p.Endpoint(), "://")
-	return strings.TrimPrefix(site, p.Request.Host) + strings.Join(path, "")
-}
-
 func (p *webPage) redirect(to string) error {
 	p.w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(p.w, p.Request, p.URL(to), http.StatusSeeOther)
+	http.Redirect(p.w, p.Request, to, http.StatusSeeOther)
 	return nil
 }
 
@@ -52,16 +45,16 @@ func (p *webPage) Link(view, path string) string { return p.LinkAt(view, p.Rev, 
 
 // LinkAt is Link for another revision.
 func (p *webPage) LinkAt(view, rev, path string) string {
-	return strings.TrimSuffix(p.URL(p.Repo.Path(), "/", view, "/", url.PathEscape(rev), "/", api.EscapePath(path)), "/")
+	return strings.TrimSuffix(p.Repo.Path()+"/"+view+"/"+url.PathEscape(rev)+"/"+api.EscapePath(path), "/")
 }
 
 // Keep links to a page whose path names no revision, such as the card, and keeps the current
 // revision in the query.
 func (p *webPage) Keep(path string) string {
 	if p.Rev == "main" {
-		return p.URL(p.Repo.Path(), path)
+		return p.Repo.Path() + path
 	}
-	return p.URL(p.Repo.Path(), path, "?revision=", url.QueryEscape(p.Rev))
+	return p.Repo.Path() + path + "?revision=" + url.QueryEscape(p.Rev)
 }
 
 // withoutFinalSlash makes /OWNER/ the same page as /OWNER, and so for all pages.

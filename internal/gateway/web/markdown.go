@@ -103,7 +103,7 @@ func (p *webPage) document(name string) document {
 		if inRoot[first] {
 			return p.Link(view, to)
 		}
-		return p.URL("/", api.EscapePath(to))
+		return "/" + api.EscapePath(to)
 	}}
 }
 

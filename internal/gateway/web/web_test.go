@@ -127,7 +127,7 @@ func TestSessionsAndTokens(t *testing.T) {
 }
 
 func TestCardsAreCleanedAndLinked(t *testing.T) {
-	card := (&webPage{Lookup: api.Lookup{Request: httptest.NewRequest("GET", "/", nil)}, Repo: repos.Repo{Name: "a/b"}, Rev: "v/1"}).document("README.md")
+	card := (&webPage{Repo: repos.Repo{Name: "a/b"}, Rev: "v/1"}).document("README.md")
 	for source, want := range map[string]string{
 		"[x](docs/a%20b.md#top)":              `href="/a/b/blob/v%2F1/docs/a%20b.md#top"`,
 		"![x](./plot.png)":                    `src="/a/b/resolve/v%2F1/plot.png"`,
