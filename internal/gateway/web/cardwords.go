@@ -128,11 +128,11 @@ func (x *cardIndex) read(ctx context.Context, repo *repos.Repo, old cardEntry, s
 	defer cancel()
 	r := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 	files := hub.Contents{Lookup: api.Lookup{Request: r, Cluster: x.hub.Auth.Cluster}, Reader: x.hub.Reader, Repo: repo.ID}
-	head, err := api.Forever(files.Lookup, repos.History{Repo: repo.ID, From: repo.Head, Limit: 1})
+	head, err := api.Forever(files.Lookup, repos.Resolve{Repo: repo.ID, Rev: repo.Head.String()})
 	if err != nil {
 		return old, err
 	}
-	file, err := files.Stat(head[0], repos.CardPath)
+	file, err := files.Stat(head, repos.CardPath)
 	e := cardEntry{head: repo.Head, purges: repo.Purges, readme: file.SHA256}
 	if err != nil || !file.IsFile() {
 		return e, err

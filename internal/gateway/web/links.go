@@ -21,7 +21,7 @@ func (p *webPage) redirect(to string) error {
 // page, which then starts it, since a browser would otherwise go on showing the form.
 func (p *webPage) Return() string {
 	switch r := p.Request; {
-	case r.Method != http.MethodGet || r.URL.Path == "/login":
+	case r.Method != http.MethodGet:
 		return "/"
 	case strings.Contains(r.Pattern, "/resolve/"):
 		repo, _, _ := strings.Cut(strings.TrimPrefix(r.Pattern, "GET "), "{")
