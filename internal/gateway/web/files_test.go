@@ -110,10 +110,12 @@ func TestACommentEndsWhereItEnds(t *testing.T) {
 func TestARevisionMayHaveSlashes(t *testing.T) {
 	b := newBrowser(t)
 	ann := b.User("ann")
-	for _, branch := range []string{"exp/lora", "old", "old/run"} {
+	for _, branch := range []string{"exp/lora", "old/run"} {
 		ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
 		b.write(ann, branch, "dir/a.txt", "on "+branch+".")
 	}
+	b.write(ann, "main", "dir/a.txt", "on old.")
+	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
 	b.write(ann, "new", "a.txt", "proposed")
 	for path, want := range map[string]string{
 		"/tree/exp/lora": "--revision exp/lora ", "/tree/exp/lora/dir/": "/blob/exp%2Flora/dir/a.txt", "/blob/exp/lora/dir/a.txt": "on exp/lora.",
