@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
@@ -108,7 +109,7 @@ func TestACommentEndsWhereItEnds(t *testing.T) {
 }
 
 func TestARevisionMayHaveSlashes(t *testing.T) {
-	b := newBrowser(t)
+	b := browse(ingesttest.NewAt(t, catalog.V1)) // which lets one name be the start of another
 	ann := b.User("ann")
 	for _, branch := range []string{"exp/lora", "old/run"} {
 		ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Name: branch})
