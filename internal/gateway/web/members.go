@@ -25,7 +25,7 @@ func (p *webPage) roleIn(org string) accounts.Access {
 func (p *webPage) members() error { return p.showMembers(http.StatusOK, fields{}) }
 
 func (p *webPage) showMembers(status int, data fields) error {
-	org := p.Request.PathValue("org")
+	org := p.Request.PathValue("account")
 	list, err := p.operators.ListMembers(p.Request, p.Caller, org)
 	if err != nil {
 		return err
@@ -42,7 +42,7 @@ func (p *webPage) showMembers(status int, data fields) error {
 
 // setMember sets a role, so sending its form twice does no more than sending it once.
 func (p *webPage) setMember() error {
-	m := admin.Membership{Org: p.Request.PathValue("org"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
+	m := admin.Membership{Org: p.Request.PathValue("account"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
 	if _, err := p.operators.SetMember(p.Request, p.Caller, m); err != nil {
 		return p.refuse(err, p.showMembers, fields{"User": m.User})
 	}

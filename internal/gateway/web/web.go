@@ -71,8 +71,8 @@ func New(hubAPI *hub.Server, operators *admin.Server, searchMemory int) http.Han
 	} {
 		fixed.Handle(pattern, s.route(show))
 	}
-	fixed.Handle("GET "+membersPage+"{org}", s.route(guarded(api.Caller.SignedIn, (*webPage).members)))
-	fixed.Handle("POST "+membersPage+"{org}", s.route(guarded(api.Caller.MayChange, (*webPage).setMember)))
+	fixed.Handle("GET "+membersPage+"{account}", s.route(guarded(api.Caller.SignedIn, (*webPage).members)))
+	fixed.Handle("POST "+membersPage+"{account}", s.route(guarded(api.Caller.MayChange, (*webPage).setMember)))
 	fixed.Handle("GET /status", s.live(s.route(guarded(api.Caller.MayOperate, (*webPage).status))))
 	for pattern, show := range map[string]func(*webPage) error{
 		"":                      (*webPage).card,
