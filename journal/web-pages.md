@@ -10,8 +10,8 @@ A card is a file, and one over 4 KiB lies on the hosts. A search among 10,000 re
 | An inverted index in the catalog | A thousand rows for a card, which every undo, duplicate and purge must also keep right | Not built |
 | Each gateway keeps the words in memory, and reads the cards that have changed when somebody searches | The first searches after a restart are incomplete, and say so. A long card loses its last words in a large hub | Built |
 
-With 10,000 cards a gateway of 8 GiB keeps about 6 KB of each, and the smallest 1.5 KB. A search then took 25 ms, and 250 ms with 16 words that
-every card has near its end (`go test -run - -bench Search ./internal/gateway/web`, on a busy AMD EPYC of 32 cores).
+With 10,000 cards a gateway of 8 GiB keeps about 6 KB of each, and the smallest 1.5 KB. A search scans those bytes once for each of at most 16 words.
+`go test -run - -bench Search ./internal/gateway/web` times it.
 
 ## A form that is sent twice
 
