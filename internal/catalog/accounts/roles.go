@@ -69,6 +69,11 @@ func (i Identity) AccessIn(owner catalog.UserID) Access {
 	return role
 }
 
+// OrgsInScope is Orgs without those that a scoped token must not learn of.
+func (i Identity) OrgsInScope() []Membership {
+	return slices.DeleteFunc(slices.Clone(i.Orgs), func(m Membership) bool { return i.AccessIn(m.ID) == NoAccess })
+}
+
 // manages reports whether the identity may change an account's members and settings.
 func (i Identity) manages(owner catalog.UserID) bool {
 	return i.Operator || !i.ID.Scoped() && i.AccessIn(owner) == Admin

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -42,9 +41,7 @@ func (c *call) whoami() error {
 		role = "read"
 	}
 	out := accountJSON(c.caller.HolderID(), c.caller.Name, "user")
-	out["orgs"] = orgsJSON(slices.DeleteFunc(slices.Clone(c.caller.Orgs), func(m accounts.Membership) bool {
-		return c.caller.AccessIn(m.ID) == accounts.NoAccess
-	}))
+	out["orgs"] = orgsJSON(c.caller.OrgsInScope())
 	out["auth"] = object{"type": "access_token", "accessToken": object{
 		"displayName": cmp.Or(token.Name, fmt.Sprint("token-", token.ID)), "role": role, "createdAt": api.Time(token.Created),
 	}}

@@ -16,8 +16,10 @@ func (p *webPage) roleIn(org string) accounts.Access {
 	if p.Caller.Operator {
 		return accounts.Admin
 	}
-	if i := slices.IndexFunc(p.Caller.Orgs, func(m accounts.Membership) bool { return strings.EqualFold(m.Name, org) }); i >= 0 {
-		return p.Caller.Orgs[i].Access
+	for _, m := range p.Caller.OrgsInScope() {
+		if strings.EqualFold(m.Name, org) {
+			return m.Access
+		}
 	}
 	return accounts.NoAccess
 }

@@ -47,7 +47,7 @@ func (p *webPage) search() error {
 		f.Author, title, p.Tab = owner.Name, owner.Name, ""
 		data["Members"] = owner.Kind == accounts.Organisation && p.roleIn(owner.Name) != accounts.NoAccess
 		if owner.Name == p.Caller.Name {
-			data["Orgs"] = p.Caller.Orgs
+			data["Orgs"] = p.Caller.OrgsInScope()
 		}
 	}
 	query := p.Request.FormValue("q")
