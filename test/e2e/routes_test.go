@@ -50,6 +50,7 @@ var exceptions = map[string]struct {
 	"POST /api/granary/undo/apply":                  {body: `{"id":CHANGE}`},
 	"POST /settings/tokens":                         {body: "name=wider&days=0"},
 	"POST /settings/tokens/revoke":                  {body: "id=1"},
+	"POST /settings/members/{account}":              {body: "user=admin&role=admin"},
 	"POST /login/device":                            {body: "user_code=AAAA-BBBB-CCCC&answer=approve"},
 	"GET /login/device/result":                      {query: "?user_code=AAAA-BBBB-CCCC"},
 

@@ -20,19 +20,21 @@ import (
 	"granary/test/cluster"
 )
 
-// behindTLS serves the gateways in turn through a proxy that ends TLS. It returns its URL and its certificate's file.
+// behindTLS serves the gateways in turn through a proxy that ends TLS, and serves the hub at /hub.
+// It returns that URL and its certificate's file.
 func behindTLS(t *testing.T, c *cluster.Cluster) (endpoint, certificate string) {
 	gateways := c.Gateways()
 	var turn atomic.Int32
-	proxy := httptest.NewTLSServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+	proxy := httptest.NewTLSServer(http.StripPrefix("/hub", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.SetURL(must.Get(url.Parse(gateways[int(turn.Add(1))%len(gateways)])))
 		r.SetXForwarded()
+		r.Out.Header.Set("X-Forwarded-Prefix", "/hub")
 		r.Out.Host = r.In.Host
-	}})
+	}}))
 	t.Cleanup(proxy.Close)
 	certificate = filepath.Join(t.TempDir(), "ca.pem")
 	cluster.Must(t, os.WriteFile(certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
-	return proxy.URL, certificate
+	return proxy.URL + "/hub", certificate
 }
 
 func TestATeamInABrowser(t *testing.T) {
