@@ -46,24 +46,22 @@ func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.R
 
 // forUser reports whether a gateway's command needs a token.
 func forUser(from rpc.Party, r catalog.Request) bool {
-	switch r.Op {
-	case "AddNodes":
-		c, _ := r.Decoded().(storage.AddNodes)
+	switch c := r.Decoded().(type) {
+	case storage.AddNodes:
 		return slices.ContainsFunc(c.Nodes, func(n storage.Node) bool { return n.Name != from.Name })
-	case "SignIn":
-		actor, _ := actorOf(r.Decoded())
-		return actor != 0
+	case accounts.SignIn: // the gateway's word for the provider's opens only an account that is linked already
+		return c.LinkTo != 0
 	}
 	return slices.Contains(forUsers, r.Op) || slices.Contains(forOperators, r.Op)
 }
 
-// actorOf finds the user in whose name a command acts. Mostly that is its field By, or else User.
+// actorOf finds the user in whose name a command acts. By convention that is its field By, or else User.
 func actorOf(command any) (_ catalog.UserID, named bool) {
 	switch c := command.(type) {
-	case accounts.SignIn:
-		return c.LinkTo, true
 	case repos.CreateScopedToken:
 		return c.Token.By, true
+	case accounts.SignIn:
+		return c.LinkTo, true
 	}
 	if v := reflect.ValueOf(command); v.Kind() == reflect.Struct {
 		for _, name := range []string{"By", "User"} {

@@ -80,7 +80,9 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 		refused = errors.Join(refused, j.moveBranch(ctx, name, out.Commits[want.branches[name]], have))
 	}
 	if have.branches[workBranch] != "" {
-		if err := change(ctx, j.To, http.MethodDelete, "/branch/"+workBranch, nil); hubcall.Status(err) != http.StatusNotFound {
+		if err := change(ctx, j.To, http.MethodDelete, "/branch/"+workBranch, nil); hubcall.Status(err) == http.StatusForbidden {
+			j.Say(fmt.Sprintf("The work branch stays: %v", err)) // a pattern protects it
+		} else if hubcall.Status(err) != http.StatusNotFound {
 			refused = errors.Join(refused, err)
 		}
 	}
@@ -122,9 +124,6 @@ func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 			return err
 		}
 		changes := differences(present, wanted)
-		if changed { // the hub adds a rule to .gitattributes for a large file that has none
-			changes = slices.DeleteFunc(changes, func(c difference) bool { return c.Path == ".gitattributes" })
-		}
 		if len(changes) == 0 {
 			return j.tag(ctx, repos.ImportedTag(source), have.branches[workBranch], have)
 		} else if changed {

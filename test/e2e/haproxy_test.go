@@ -35,13 +35,17 @@ type proxied struct {
 }
 
 // startHAProxy runs deploy/haproxy.cfg before two gateways. Only its addresses, certificates and connection limit differ.
-func (s *site) startHAProxy(binary, name string, gateways ...string) proxied {
+// The prefix is "" or the one that the file suggests.
+func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) proxied {
 	root, err := cluster.Root()
 	must(s, err)
 	text, err := os.ReadFile(filepath.Join(root, "deploy", "haproxy.cfg"))
 	must(s, err)
 	address := func(name string) string { return fmt.Sprintf("127.0.0.1:%d", s.machine(name).public) }
 	config := string(text)
+	if prefix != "" {
+		config = strings.ReplaceAll(config, "#http-request", "http-request")
+	}
 	for old, ours := range map[string]string{
 		"bind :443": "bind " + address(name), "10.0.2.1:443": address(gateways[0]), "10.0.2.2:443": address(gateways[1]),
 		"/etc/haproxy": s.dir, "hub.example.com": "hub",
@@ -61,7 +65,7 @@ func (s *site) startHAProxy(binary, name string, gateways ...string) proxied {
 	must(s, cmd.Start())
 	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
 	transport := &http.Transport{TLSClientConfig: s.trust}
-	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name), Token: s.token, Transport: transport}}
+	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
 	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
 	return p
 }
@@ -123,8 +127,8 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 	for _, name := range []string{"gateway-2", "gateway-3"} {
 		s.start(name)
 	}
-	first := s.startHAProxy(binary, "first", "gateway-0", "gateway-1")
-	second := s.startHAProxy(binary, "second", "gateway-2", "gateway-3")
+	first := s.startHAProxy(binary, "first", "", "gateway-0", "gateway-1")
+	second := s.startHAProxy(binary, "second", "/hub", "gateway-2", "gateway-3")
 	cp := newCheckpoint(t, 32*mib, 2)
 	must(t, upload(first.stockClient(cluster.Current), repo, cp))
 	must(t, download(first.stockClient(cluster.Current), repo, cp))
@@ -184,5 +188,25 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 		if regexp.MustCompile(`request failed.*admin/abandoned`).Match(log) {
 			t.Errorf("%s held the request to its end, so it never learnt that the client had left", name)
 		}
+	}
+}
+
+func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	p := s.startHAProxy(binary, "first", "gateway-0", "gateway-0")
+	conn, err := tls.Dial("tcp", p.address, p.trust)
+	must(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST /api/repos/create HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", s.token)
+	must(t, err)
+	eventually(t, "the gateway waits for the body", func() bool { return s.inFlight("gateway-0") > 0 })
+	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
+	defer s.destroy("gateway-0")
+	must(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if os.IsTimeout(err) {
+		t.Error("the client still waits")
+	} else if err == nil && (resp.Body.Close() != nil || resp.StatusCode != http.StatusBadGateway) {
+		t.Errorf("the request ended for another reason: %s", resp.Status)
 	}
 }

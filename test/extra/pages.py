@@ -69,7 +69,7 @@ with sync_playwright() as playwright:
 
     follow("Granary")
     see("search", "admin/conversations")
-    page.get_by_label("Search by name").fill("lark")
+    page.get_by_role("searchbox").fill("lark")
     press("Search")
     expect(page.locator("main")).not_to_contain_text("conversations")
     follow("Status")
@@ -79,6 +79,14 @@ with sync_playwright() as playwright:
     expect(page.locator(".overdue")).to_be_visible()
     expect(page.locator(".verdict")).to_be_hidden()
     see("overdue", "out of date")
+
+    follow("Space")
+    see("space", "admin/larkspur-7b")
+    follow("Audit")
+    page.get_by_label("Repository").fill("admin/larkspur-7b")
+    press("Filter")
+    see("audit", "tag.create")
+    expect(page.locator("main")).not_to_contain_text("conversations")
 
     follow("Tokens")
     page.get_by_label("Name").fill("laptop")

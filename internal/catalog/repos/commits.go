@@ -26,6 +26,10 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        Card
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
+	// Left is when a branch that was at this commit was last moved by hand, or deleted. Retention by age counts from then.
+	Left time.Time `cbor:",omitzero" since:"2"`
+	// Pull is the pull request that it was made in. A duplicate of the repository keeps the number, but has no such pull request.
+	Pull int `cbor:",omitzero" since:"2"`
 }
 
 func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
@@ -195,6 +199,9 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	if c.Parent == (gitobj.Oid{}) {
 		c.FirstSeq = c.Seq
 	}
+	if tx.Version() >= catalog.V2 {
+		c.Pull = pullNumber(ref)
+	}
 	// Every commit gets an id of its own, even one that git would call the same as
 	// another: to git a large file is no different from the text of its pointer.
 	for c.ID = c.gitID(); isTaken(tx.View, repo.ID, c.ID); {
@@ -216,6 +223,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 
 // Squash replaces a branch's history with one commit, and drops the refs of
 // merged pull requests, which would keep it alive. Follow it with Reclaim.
+// For an open pull request, see squashPull.
 type Squash struct {
 	User    catalog.UserID
 	Repo    catalog.RepoID
@@ -229,7 +237,10 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	if err != nil {
 		return gitobj.Oid{}, err
 	}
-	if !strings.HasPrefix(ref.Name, BranchPrefix) {
+	if strings.HasPrefix(ref.Name, PullPrefix) && tx.Version() >= catalog.V2 {
+		id, err := squashPull(tx, &repo, c.User, ref.Name, c.Summary)
+		return id, cmp.Or(err, checkMessage(c.Summary, ""), settleRefs(tx, c.User, c.Repo, "squash"))
+	} else if !strings.HasPrefix(ref.Name, BranchPrefix) {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "only a branch can be squashed")
 	}
 	for _, pull := range refs.Scan(tx.View, refKey(repo.ID, PullPrefix), nil) {

@@ -50,12 +50,19 @@ func noRevision(rev string) error {
 	return catalog.Refuse(RevisionNotFound, "there is no revision %.255q", rev)
 }
 
+// findRef finds a ref by its short or full name. As in git, a short name means the tag if there is a branch too.
+// So nobody can change what a tag's name gives by making a branch.
 func findRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 	if rev == "" || rev == "HEAD" {
 		rev = MainRef
 	}
 	for _, prefix := range []string{BranchPrefix, TagPrefix, ""} {
 		if ref, ok := refs.Get(v, refKey(repo, prefix+rev)); ok {
+			if prefix == BranchPrefix && ref.Name != MainRef && v.Version() >= catalog.V2 {
+				if tag, ok := refs.Get(v, refKey(repo, TagPrefix+rev)); ok {
+					return tag, true
+				}
+			}
 			return ref, true
 		}
 	}
@@ -72,22 +79,29 @@ func IsCommitID(rev string) bool {
 
 var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 
+// gitsShortID is how many digits git shows. A shorter name, such as a step's number, starts some commit's id too often to refuse it.
+const gitsShortID = 7
+
 // resolve finds the commit named by a ref, or by a commit id that may be shortened.
 func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
-	if ref, ok := findRef(v, repo, rev); ok {
-		found, _ = commitByID(v, repo, ref.Commit)
-		return found, nil
+	ref, isRef := findRef(v, repo, rev)
+	if isRef {
+		if found, _ = commitByID(v, repo, ref.Commit); len(rev) < gitsShortID || v.Version() < catalog.V2 {
+			return found, nil
+		}
 	}
 	if hexPattern.MatchString(rev) {
 		prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
 		for _, c := range commits.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
-			if !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) {
-				continue
-			}
-			if found.Seq != 0 {
+			switch {
+			case !strings.HasPrefix(c.ID.String(), strings.ToLower(rev)) || c.ID == found.ID:
+			case isRef:
+				return found, catalog.Refuse(RevisionNotFound, "%s starts the id of one commit, and names another: use %s or %s", rev, c.ID, ref.Name)
+			case found.Seq != 0:
 				return found, catalog.Refuse(RevisionNotFound, "more than one commit starts with %s", rev)
+			default:
+				found = c
 			}
-			found = c
 		}
 	}
 	if found.Seq == 0 && IsCommitID(rev) && v.Version() >= catalog.V2 {
@@ -116,6 +130,8 @@ func commitTarget(v *catalog.View, user catalog.UserID, id catalog.RepoID, rev s
 		if !newPull && AccessOf(accounts.IdentityOf(v, user), repo) < accounts.Write {
 			err = catalog.Refuse(catalog.Forbidden, "you need write access to %s; without it, open a pull request with create_pr", repo.Name)
 		}
+	case v.Version() >= catalog.V2 && refs.Has(v, refKey(id, BranchPrefix+rev)):
+		err = catalog.Refuse(catalog.Invalid, "%s means the tag of that name: for the branch, give the revision %s", rev, BranchPrefix+rev)
 	case newPull || !strings.HasPrefix(ref.Name, PullPrefix):
 		err = catalog.Refuse(catalog.Invalid, "%s is not a branch", ref.Name)
 	default:
@@ -151,16 +167,6 @@ func dropRef(tx *catalog.Tx, repo *Repo, ref Ref) {
 	release(tx, repo.ID, commitObjectOf(ref.Commit))
 }
 
-// badRefName is git's rule, and also keeps out names that would read as another revision.
-var badRefName = regexp.MustCompile(`[\x00-\x20\x7f~^:?*\[\\\x{FFFD}]|\.\.|@\{|//|(^|/)\.|\.lock(/|$)|^[/-]|[/.]$|^refs/|^(|@|HEAD|[0-9a-fA-F]{40})$`)
-
-func refName(name string, tag bool) (own, twin string) {
-	if tag {
-		return TagPrefix + name, BranchPrefix + name
-	}
-	return BranchPrefix + name, TagPrefix + name
-}
-
 // CreateRef makes a branch or a tag at the revision From.
 type CreateRef struct {
 	User          catalog.UserID
@@ -186,14 +192,16 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		err = catalog.Refuse(catalog.Invalid, "a message can have at most %d bytes", MaxMessage)
 	case refs.Has(tx.View, refKey(c.Repo, own)):
 		err = catalog.Refuse(catalog.Exists, "%s already exists", own)
-	case refs.Has(tx.View, refKey(c.Repo, twin)):
+	case tx.Version() < catalog.V2 && refs.Has(tx.View, refKey(c.Repo, twin)):
 		err = catalog.Refuse(catalog.Invalid, "%s exists, and a branch and a tag cannot share a name", twin)
+	case tx.Version() >= catalog.V2 && c.Tag && refs.Has(tx.View, refKey(c.Repo, twin)):
+		err = catalog.Refuse(catalog.Invalid, "%s exists, and a tag of the same name would hide it", twin)
 	case err != nil:
 	case c.Tag && c.Purges != repo.Purges && tx.Version() >= catalog.V2:
 		err = errStaleCheck
 	default:
 		noteRefsChanged(tx, &repo)
-		err = addRef(tx, &repo, Ref{own, from.ID, c.Message})
+		err = cmp.Or(checkUsable(tx.View, c.Repo, c.Name), addRef(tx, &repo, Ref{own, from.ID, c.Message}))
 		putRepo(tx, repo)
 	}
 	return from.ID, err

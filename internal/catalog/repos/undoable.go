@@ -140,7 +140,7 @@ func isTaken(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) bool {
 }
 
 // settleRefs ends a command that may have deleted a branch or tag, or moved one other than by a commit.
-// It refuses if that one is protected, and otherwise remembers where it was. moved is the verb for a move.
+// It refuses if that one is protected and loses history, and otherwise remembers where it was. moved is the verb for a move.
 func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved string) error {
 	if tx.Version() < catalog.V2 {
 		return nil
@@ -153,18 +153,20 @@ func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 			continue
 		}
 		kind, _ := splitRef(w.Old.Name)
-		if kind == "pull" {
+		if kind == "pull" && w.Now == nil {
 			pulls = append(pulls, *w.Old)
 			continue
 		}
-		if err := protectionsOf(tx.View, repo).refuse(w.Old.Name); err != nil {
+		if err := protectionsOf(tx.View, repo).refuse(w.Old.Name); err != nil && !isFastForward(tx, id, *w.Old, w.Now) {
 			return err
 		}
 		c := change{User: user, Action: kind + ".delete", Repo: id, Ref: *w.Old, Purges: repo.Purges}
 		if w.Now != nil {
 			c.Action, c.Left = kind+"."+moved, w.Now.Commit
 		}
-		made = remember(tx, c)
+		if made = remember(tx, c); kind == "branch" {
+			noteLeft(tx, id, w.Old.Commit)
+		}
 	}
 	for _, pull := range pulls {
 		putScrap(tx, noteKey(made.ID, pullScrap).Str(pull.Name), scrap{Ref: pull})
@@ -303,7 +305,8 @@ type ListUndoable struct {
 	// Repo, if set, keeps the changes to the repository of this name, and the deletions of those that had it.
 	Type   RepoType
 	Repo   string
-	Before uint64 // Undoables.Next of the last page
+	Before uint64    // Undoables.Next of the last page
+	Now    time.Time // by which a restored catalog leaves out what it will refuse
 }
 
 // Undoables is one page of ListUndoable, perhaps empty.
@@ -337,7 +340,7 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 		ids = catalog.Newest(v, changeIndex, q.Before, page, subjects...)
 	}
 	for _, id := range ids {
-		if c, open := undoable(v, id); open {
+		if c, open := undoable(v, id); open && !files.MayHaveClosed(v, id, q.Now) {
 			if repo, may := c.repoFor(v, user); may {
 				out.Changes = append(out.Changes, Undoable{id, c.Time.UTC(), accounts.ByID(v, c.User).Name, c.Action, repo.Name, repo.Type, c.describe(), repo.ID})
 			}

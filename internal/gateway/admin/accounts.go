@@ -86,14 +86,8 @@ func (s *Server) registerAccounts() {
 		return change(s, r, accounts.SetPrivateByDefault{By: c.ID, Owner: in.Name, Private: in.On})
 	})
 	HandOverRoute.handleSlow(s, operator, s.handOver)
-	SetMemberRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
-		role, err := parseRole(in.Role)
-		if err != nil {
-			return struct{}{}, err
-		}
-		return remote.Do(r.Context(), s.cluster, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
-	})
-	ListMembersRoute.handle(s, anyone, s.listMembers)
+	SetMemberRoute.handle(s, writer, s.SetMember)
+	ListMembersRoute.handle(s, anyone, s.ListMembers)
 	CreateTokenRoute.handle(s, writer, s.CreateToken)
 	CreateScopedTokenRoute.handle(s, writer, s.CreateToken)
 	ListTokensRoute.handle(s, anyone, s.ListTokens)
@@ -156,7 +150,7 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 
 // ownOrg finds an organisation for one of its members, or for an operator.
 func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Profile, error) {
-	org, err := remote.Read(r.Context(), s.cluster, accounts.GetAccount{Name: name})
+	org, err := api.Read(api.Lookup{Request: r, Cluster: s.cluster}, accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
 	case org.Kind != accounts.Organisation:
@@ -167,7 +161,17 @@ func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Pr
 	return org, err
 }
 
-func (s *Server) listMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
+// SetMember gives a user a role in an organisation, for a caller who may make changes.
+func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct{}, error) {
+	role, err := parseRole(in.Role)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return api.Do(api.Lookup{Request: r, Cluster: s.cluster}, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+}
+
+// ListMembers lists an organisation's members to one of them, or to an operator.
+func (s *Server) ListMembers(r *http.Request, c api.Caller, name string) ([]Membership, error) {
 	org, err := s.ownOrg(r, c, name)
 	if err != nil {
 		return nil, err
