@@ -79,7 +79,7 @@ func (j *Job) apply(ctx context.Context, source, parent, summary string, changes
 			return "", err
 		}
 		var made struct{ CommitOid string }
-		commit := hubcall.Request{Method: http.MethodPost, Path: j.To.HubPath("/commit/" + workBranch), Body: slices.Concat(lines...),
+		commit := hubcall.Request{Method: http.MethodPost, Path: j.To.HubPath("/commit/" + workBranch + "?verbatim=1"), Body: slices.Concat(lines...),
 			Header: http.Header{"Content-Type": {"application/x-ndjson"}}}
 		if err := j.To.Send(ctx, uploadPatience, commit, hubcall.Decode(&made)); err != nil {
 			return "", err

@@ -186,7 +186,7 @@ func (j *job) makeFiles(ctx context.Context) error {
 		switch {
 		case first[t.SHA256] != nil:
 			twins = append(twins, i)
-		case t.Size <= recipe.Tiny:
+		case recipe.MayLack(t.Path, t.Size):
 			tiny, first[t.SHA256] = append(tiny, i), f
 		default:
 			inParts, first[t.SHA256] = append(inParts, i), f

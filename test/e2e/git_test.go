@@ -30,11 +30,16 @@ func newGitUser(t *testing.T, token string) gitUser {
 	return g
 }
 
-func (g gitUser) try(dir string, args ...string) (string, error) {
+func (g gitUser) command(dir string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(g.t.Context(), "git", args...)
 	cmd.Dir = filepath.Join(g.home, dir)
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + g.home, "TOKEN=" + g.token, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0",
 		"GIT_AUTHOR_NAME=a", "GIT_COMMITTER_NAME=a", "EMAIL=a@example.com"}
+	return cmd
+}
+
+func (g gitUser) try(dir string, args ...string) (string, error) {
+	cmd := g.command(dir, args...)
 	var problems bytes.Buffer
 	cmd.Stderr = &problems
 	out, err := cmd.Output()
@@ -112,15 +117,11 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 		t.Errorf("the pull brought %s objects", loose)
 	}
 
-	// No rule names this large file.
-	rows := bytes.Repeat([]byte("a,b\n"), mib)
-	write("rows.csv", rows)
+	// No rule names this large file yet.
+	write("rows.csv", bytes.Repeat([]byte("a,b\n"), mib))
 	send()
-	g.run(".", "clone", url, "unruled")
-	g.run("unruled", "lfs", "pull")
-	if got, err := os.ReadFile(filepath.Join(g.home, "unruled", "rows.csv")); err != nil || !bytes.Equal(got, rows) {
-		t.Errorf("git lfs pull left %.200q (%v)", got, err)
-	}
+	g.run("copy", "pull", "--ff-only")
+	check()
 
 	g.run("copy", "commit", "--allow-empty", "-m", "mine")
 	_, err := g.try("copy", "push")

@@ -26,6 +26,8 @@ type Commit struct {
 	Depth       int    // how many commits its history has
 	Card        Card
 	Request     catalog.SHA256 // digest of the MakeCommit that made it
+	// Covered says that its root .gitattributes, which is Inline if there is one, is known to name all its large files.
+	Covered bool `cbor:",omitzero" since:"2"`
 }
 
 func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
@@ -82,6 +84,9 @@ type MakeCommit struct {
 	Changes              []Change
 	Card                 Card   // used if Changes add CardPath
 	CardData             []byte // the card's metadata as JSON, used with Card
+	// AddRules has .gitattributes name the large files. StoredAttributes is the text of the head's, if that is in bundles.
+	AddRules         bool   `cbor:",omitzero" since:"2"`
+	StoredAttributes []byte `cbor:",omitzero" since:"2"`
 }
 
 // Committed is the result of a commit.
@@ -132,7 +137,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	} else if len(c.CardData) > MaxCardData {
 		return out, catalog.Refuse(catalog.Invalid, "the metadata in %s is larger than %d bytes", CardPath, MaxCardData)
 	}
-	next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, c.Changes, c.CardData)
+	var cover *covering
+	if c.AddRules {
+		cover = &covering{head: head, stored: c.StoredAttributes}
+	}
+	next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, c.Changes, c.CardData, cover)
 	if out.ID = next.ID; err == nil && next.ID != head.ID {
 		err = notePullCommit(tx, repo.ID, ref.Name, next)
 	}
@@ -142,6 +151,7 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 // digest identifies the request, so that it is recognised if it is sent again. The digest changes
 // with each purge, after which the same request has work to do again.
 func (c MakeCommit) digest(repo Repo) catalog.SHA256 {
+	c.StoredAttributes = nil // it depends on the head
 	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
 }
 
@@ -158,9 +168,9 @@ func findReplayed(v *catalog.View, repo catalog.RepoID, c Commit, request catalo
 
 // commitChanges makes next the child of head, moves the ref to it and stores the
 // repository's row. If the changes change nothing, it returns head instead.
-func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, changes []Change, cardData []byte) (Commit, error) {
+func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, changes []Change, cardData []byte, cover *covering) (Commit, error) {
 	before, f := tx.Meta().LogicalBytes, newForest(tx.View, repo.ID)
-	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref}).apply(head.Root, changes)
+	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref, cover: cover}).apply(head.Root, changes)
 	if err != nil {
 		return next, err
 	}
@@ -179,6 +189,7 @@ func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, 
 	}
 	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
 	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
+	next.Covered = cover != nil && cover.done
 	return addCommit(tx, repo, user, ref, next), nil
 }
 
@@ -243,7 +254,7 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	head, _ := commitByID(tx.View, repo.ID, ref.Commit)
 	next := addCommit(tx, &repo, c.User, ref.Name, Commit{
-		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary,
+		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary, Covered: head.Covered,
 	})
 	return next.ID, cmp.Or(checkMessage(c.Summary, ""), settleRefs(tx, c.User, c.Repo, "squash"))
 }

@@ -83,6 +83,7 @@ type editor struct {
 	ref     string
 	folders int                      // how many folders have changes so far
 	judged  map[claim]files.FileInfo // the files that files.Commit has accepted
+	cover   *covering                // nil if the commit adds no rules
 }
 
 // claim is a file, and whether a change says that it is a copy.
@@ -95,17 +96,21 @@ type claim struct {
 func (e *editor) apply(base PageID, changes []Change) (TreeEntry, error) {
 	root, inline := newPendingFolder(base), 0
 	e.judged = map[claim]files.FileInfo{}
-	if len(changes) > MaxChanges {
+	if overMaxChanges(e.v, changes, func(c Change) string { return c.Path }) {
 		return TreeEntry{}, catalog.Refuse(catalog.Invalid, "a commit can change at most %d paths", MaxChanges)
 	}
 	for i := range changes {
 		c := &changes[i]
-		if inline += len(c.Content); c.Kind > Large || len(c.Content) > MaxInline || inline > MaxInlineSum {
+		if c.Kind > Large || !FitsInline(e.v.Version(), c.Path, len(c.Content), inline) {
 			return TreeEntry{}, catalog.Refuse(catalog.Invalid, "the change to %.100q is malformed or too large", c.Path)
 		}
+		inline += len(c.Content)
 		if err := e.note(root, c); err != nil {
 			return TreeEntry{}, err
 		}
+	}
+	if e.cover != nil && len(changes) > 0 {
+		e.cover.done = e.addRules(root)
 	}
 	top, err := e.flush(root)
 	if err == nil && top.Count > MaxEntries {

@@ -133,7 +133,7 @@ func (c DropFiles) Apply(tx *catalog.Tx) (Committed, error) {
 		return Committed{}, err
 	}
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
-	commit, f := MakeCommit{User: c.User, Repo: c.Repo, Rev: c.Branch, Summary: "Permanently delete large files"}, newForest(tx.View, c.Repo)
+	commit, f := MakeCommit{User: c.User, Repo: c.Repo, Rev: c.Branch, Summary: "Permanently delete large files", AddRules: head.Covered}, newForest(tx.View, c.Repo)
 	var dropped []Change
 	for _, file := range c.Files {
 		if e := f.file(head.Root, file.Path); e.Kind == Large && e.SHA256 == file.SHA256 {

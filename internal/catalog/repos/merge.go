@@ -32,7 +32,7 @@ func (f *forest) diff(out []Difference, prefix string, from, to PageID) []Differ
 	maps.Copy(both, now)
 	for _, name := range slices.Sorted(maps.Keys(both)) {
 		switch a, b := old[name], now[name]; {
-		case len(out) > MaxChanges:
+		case tooManyDiffs(f.v, out):
 			return out
 		case a.Page == b.Page && sameFile(a, b):
 		case both[name].Kind == Folder:
@@ -99,7 +99,7 @@ func proposedChanges(v *catalog.View, repo catalog.RepoID, d Discussion) (change
 	changes = f.diff(nil, "", base.Root, head.Root)
 	if target, err := resolve(v, repo, d.Target); err == nil && d.Status != Merged {
 		for _, c := range changes {
-			if now := f.file(target.Root, c.Path); !sameFile(now, c.Old) && !sameFile(now, c.New) {
+			if now := f.file(target.Root, c.Path); !sameFile(now, c.Old) && !sameFile(now, c.New) && !f.rulesMerge(c, now) {
 				conflicts = append(conflicts, c.Path)
 			}
 		}
@@ -108,7 +108,7 @@ func proposedChanges(v *catalog.View, repo catalog.RepoID, d Discussion) (change
 }
 
 // commitProposed is commitChanges for what a pull request proposes.
-func commitProposed(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, num int, diffs []Difference) (Commit, error) {
+func commitProposed(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, num int, diffs []Difference, cover *covering) (Commit, error) {
 	var deletions, additions []Change
 	f := newForest(tx.View, repo.ID)
 	for _, diff := range diffs {
@@ -122,7 +122,11 @@ func commitProposed(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string,
 			next.Card = pull.Card
 		}
 	}
-	return commitChanges(tx, repo, user, ref, head, next, append(deletions, additions...), nil)
+	return commitChanges(tx, repo, user, ref, head, next, append(deletions, additions...), nil, cover)
+}
+
+func tooManyDiffs(v *catalog.View, diffs []Difference) bool {
+	return overMaxChanges(v, diffs, func(d Difference) string { return d.Path })
 }
 
 var errTooManyChanges = catalog.Refuse(catalog.Invalid, "a pull request can change at most %d files", MaxChanges)
@@ -131,11 +135,11 @@ var errTooManyChanges = catalog.Refuse(catalog.Invalid, "a pull request can chan
 func squashPull(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref, summary string) (gitobj.Oid, error) {
 	d, _ := pullByRef(tx.View, repo.ID, ref)
 	diffs, _ := proposedChanges(tx.View, repo.ID, d)
-	if len(diffs) > MaxChanges {
+	if tooManyDiffs(tx.View, diffs) {
 		return gitobj.Oid{}, errTooManyChanges
 	}
 	base, _ := commitByID(tx.View, repo.ID, d.Base)
-	next, err := commitProposed(tx, repo, user, ref, base, Commit{Summary: summary, Card: base.Card}, d.Num, diffs)
+	next, err := commitProposed(tx, repo, user, ref, base, Commit{Summary: summary, Card: base.Card}, d.Num, diffs, nil)
 	if err != nil {
 		return gitobj.Oid{}, err
 	} else if next.ID == base.ID {
@@ -167,14 +171,18 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		return gitobj.Oid{}, err
 	}
 	diffs, conflicts := proposedChanges(tx.View, c.Repo, d)
-	if len(diffs) > MaxChanges {
+	if tooManyDiffs(tx.View, diffs) {
 		return gitobj.Oid{}, errTooManyChanges
 	} else if len(conflicts) > 0 {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Exists, "cannot merge: the branch has also changed %.1000s", strings.Join(conflicts, ", "))
 	}
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
 	next := Commit{Summary: fmt.Sprintf("%s (#%d)", d.Title, d.Num), Description: "Proposed by " + d.Author + ".", Card: head.Card}
-	if next, err = commitProposed(tx, &repo, c.User, ref.Name, head, next, d.Num, diffs); err != nil {
+	var cover *covering
+	if tx.Version() >= catalog.V2 {
+		cover, diffs = &covering{head: head}, newForest(tx.View, c.Repo).keepTargetsRules(diffs, head)
+	}
+	if next, err = commitProposed(tx, &repo, c.User, ref.Name, head, next, d.Num, diffs, cover); err != nil {
 		return gitobj.Oid{}, err
 	}
 	d.Status, d.Merge = Merged, next.ID

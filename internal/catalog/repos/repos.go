@@ -168,7 +168,7 @@ func (c CreateRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	if c.Attributes == "" {
 		addCommit(tx, &repo, c.User, MainRef, emptyCommit())
 	} else if _, err := commitChanges(tx, &repo, c.User, MainRef, Commit{}, emptyCommit(),
-		[]Change{{Path: AttributesPath, Kind: Inline, Content: []byte(c.Attributes)}}, nil); err != nil {
+		[]Change{{Path: AttributesPath, Kind: Inline, Content: []byte(c.Attributes)}}, nil, &covering{}); err != nil {
 		return repo, err
 	}
 	publish(tx, repo)

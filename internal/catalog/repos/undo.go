@@ -416,7 +416,7 @@ func (u *undoer) unpurge() (done bool, err error) {
 	if err == nil && len(adds) > 0 {
 		ref, _ := refs.Get(u.tx.View, refKey(u.Repo, branch))
 		head, _ := commitByID(u.tx.View, u.Repo, ref.Commit)
-		_, err = commitChanges(u.tx, &u.repo, u.User, branch, head, Commit{Summary: "Restore deleted large files", Card: head.Card}, adds, nil)
+		_, err = commitChanges(u.tx, &u.repo, u.User, branch, head, Commit{Summary: "Restore deleted large files", Card: head.Card}, adds, nil, &covering{head: head})
 	}
 	u.result = fmt.Sprintf("the purged files are back: %d", u.change.Files)
 	return done, err

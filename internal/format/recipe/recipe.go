@@ -134,3 +134,9 @@ func (r Recipe) Places() (places []Place, _ error) {
 	}
 	return places, nil
 }
+
+// MayLack reports whether a file may have no recipe, since the catalog keeps it.
+func MayLack(path string, size int64) bool {
+	const largestAttributes = 1 << 20
+	return size <= Tiny || path == ".gitattributes" && size <= largestAttributes
+}

@@ -34,6 +34,7 @@ type pack struct {
 	objects []*object
 	byID    map[gitobj.Oid]*object // nil for one that the client has
 	working sync.WaitGroup
+	warning string // for the user's terminal
 }
 
 func newPack(ctx context.Context, repo Repo, chosen choice) (*pack, error) {

@@ -38,6 +38,8 @@ type Repo interface {
 	History(from gitobj.Oid) ([]repos.Commit, error)
 	// List lists the top of a tree from a cursor on.
 	List(root repos.PageID, folder, after string) (repos.Listing, error)
+	// Attributes reads a tree's root .gitattributes, which is empty if there is none.
+	Attributes(root repos.PageID) (string, error)
 	// Send writes a regular file's content.
 	Send(w io.Writer, file repos.TreeEntry) error
 }
@@ -112,6 +114,7 @@ func Answer(ctx context.Context, w io.Writer, body io.Reader, repo Repo) error {
 		return writeBuffered(w, p)
 	}
 	bands := sideband.NewMuxer(sideband.Sideband64k, w)
+	_, _ = bands.WriteChannel(sideband.ProgressMessage, []byte(p.warning)) // if the client has left, the next write fails too
 	if err := writeBuffered(bands, p); err != nil {
 		_, _ = bands.WriteChannel(sideband.ErrorMessage, []byte(api.Explain(err).Message+"\n")) // the client may have left
 		return err
@@ -158,5 +161,9 @@ func negotiate(ctx context.Context, reply *bytes.Buffer, req request, repo Repo)
 	if !req.done {
 		return nil, nil
 	}
-	return newPack(ctx, repo, chosen)
+	p, err := newPack(ctx, repo, chosen)
+	if err == nil {
+		p.warning = p.warnOfPointers(chosen.send, req.Wants)
+	}
+	return p, err
 }

@@ -27,6 +27,7 @@ func (line) History(from gitobj.Oid) ([]repos.Commit, error) {
 }
 
 func (line) List(repos.PageID, string, string) (repos.Listing, error) { return repos.Listing{}, nil }
+func (line) Attributes(repos.PageID) (string, error)                  { return "", nil }
 func (line) Send(io.Writer, repos.TreeEntry) error                    { return nil }
 
 func packets(lines ...string) (out string) {

@@ -16,7 +16,8 @@ import (
 const commitTries = 4
 
 func (c *call) commit() error {
-	if _, err := c.mayCommit(); err != nil {
+	head, err := c.mayCommit()
+	if err != nil {
 		return err
 	}
 	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
@@ -26,6 +27,9 @@ func (c *call) commit() error {
 	}
 	if err := c.checkNewPaths(body.written()); err != nil {
 		return err
+	}
+	if body.cmd.AddRules {
+		body.cmd.StoredAttributes = c.storedAttributes(head)
 	}
 	large := body.worthPreparing()
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
@@ -48,8 +52,9 @@ func (c *call) commit() error {
 
 // newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
 func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
-	ctx := c.Request.Context()
-	return &commitBody{ctx: ctx, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
+	ctx, version := c.Request.Context(), c.Cluster.Version()
+	cmd.AddRules = version >= catalog.V2 && !c.flag("verbatim")
+	return &commitBody{ctx: ctx, version: version, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
 		return c.Files.PutBytes(ctx, c.target(), contents...)
 	}}
 }

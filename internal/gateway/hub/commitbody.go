@@ -14,6 +14,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
@@ -55,10 +56,11 @@ func changesMemory(changes, bytes int) int64 { return int64(512*changes + 4*byte
 // commitBody turns the lines of a commit into a command. Only tiny files stay in
 // the command; the others go to store as they arrive, so memory stays bounded.
 type commitBody struct {
-	ctx   context.Context // has the request's memory account; may be nil
-	cmd   repos.MakeCommit
-	kind  repos.RepoType
-	store func(contents [][]byte) ([]files.FileInfo, error)
+	ctx     context.Context // has the request's memory account; may be nil
+	cmd     repos.MakeCommit
+	kind    repos.RepoType
+	version catalog.Version
+	store   func(contents [][]byte) ([]files.FileInfo, error)
 
 	inline, paths int      // bytes so far
 	metadata      string   // of the last README
@@ -241,7 +243,7 @@ func (b *commitBody) regular(c *repos.Change, text, encoding string) (err error)
 	if c.Path == repos.CardPath {
 		b.metadata = metadataOf(string(content))
 	}
-	if len(content) <= repos.MaxInline && b.inline+len(content) <= repos.MaxInlineSum {
+	if repos.FitsInline(b.version, c.Path, len(content), b.inline) {
 		b.inline += len(content)
 		c.Kind, c.Content = repos.Inline, content
 		return nil

@@ -14,6 +14,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/gitfetch"
 	"granary/internal/gateway/memory"
@@ -100,6 +101,10 @@ func (r gitRepo) History(from gitobj.Oid) ([]repos.Commit, error) {
 
 func (r gitRepo) List(root repos.PageID, folder, after string) (repos.Listing, error) {
 	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
+}
+
+func (r gitRepo) Attributes(root repos.PageID) (string, error) {
+	return r.Named(repos.Commit{Root: root}, repos.AttributesPath, 4*gitrules.MaxFile)
 }
 
 func (r gitRepo) Send(w io.Writer, file repos.TreeEntry) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitrules"
 	"granary/internal/must"
 )
 
@@ -27,9 +28,9 @@ func TestLFSRulesAgreeWithGit(t *testing.T) {
 		}
 		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
 		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
-		rules := must.Get(parseLFSRules(t.Context(), text))
+		rules := gitrules.Compile(gitrules.LFSRules(text))
 		for i, path := range paths {
-			if want := answers[3*i+2]; must.Get(rules.large(t.Context(), path)) != (want == "lfs") {
+			if want := answers[3*i+2]; must.Get(matches(t.Context(), rules, path, false)) != (want == "lfs") {
 				t.Fatalf("with %q, git says %s of %q", text, want, path)
 			}
 		}
@@ -50,13 +51,13 @@ func TestPreuploadFollowsTheCommittedRules(t *testing.T) {
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"}) // as in a repository from before version 2, there is no file
 	r.commit(file(repos.AttributesPath, []byte("* filter=lfs\n*.bin -filter\n")))
 	want(map[string]string{"a/w.bin": "regular", "a.csv": "lfs", "README.md": "regular", ".gitattributes": "regular", "a/.gitattributes": "regular"})
-	r.commit(file(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", maxRuleFile/10))))
+	r.commit(file(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", gitrules.MaxFile/10))))
 	want(map[string]string{"a.csv": "lfs", "a.txt": "regular"})
 	r.hub.Reader = failing{r.Reader, 0}
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"})
 
 	r.want(200, "ann", "POST /api/repos/create", `{"name": "new"}`)
-	if got := r.want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").body; got != defaultAttributes {
+	if got := r.want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").body; got != gitrules.Defaults {
 		t.Errorf("a new repository has %q", got)
 	}
 }

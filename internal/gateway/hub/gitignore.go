@@ -4,19 +4,23 @@ import (
 	"context"
 	"strings"
 
+	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 )
 
-const gitignorePath = ".gitignore"
+const (
+	gitignorePath = ".gitignore"
+	maxRule       = 2 << 10
+)
 
 // gitignore is the rules of a repository's root .gitignore.
-type gitignore []globRule
+type gitignore struct{ rules *gitrules.Set }
 
 func parseGitignore(ctx context.Context, text string) (gitignore, error) {
-	if len(text) > maxRuleFile {
-		return nil, api.Invalid("%s can have at most %d bytes", gitignorePath, maxRuleFile)
+	if len(text) > gitrules.MaxFile {
+		return gitignore{}, api.Invalid("%s can have at most %d bytes", gitignorePath, gitrules.MaxFile)
 	}
-	var rules []globRule
+	var rules []gitrules.Rule
 	for line := range strings.Lines(strings.TrimPrefix(text, bom)) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
 		trimmed := strings.TrimRight(line, " ")
@@ -27,12 +31,13 @@ func parseGitignore(ctx context.Context, text string) (gitignore, error) {
 			continue
 		}
 		if len(rules) == maxRules || len(trimmed) > maxRule {
-			return nil, api.Invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
+			return gitignore{}, api.Invalid("%s can have at most %d rules, of %d bytes each", gitignorePath, maxRules, maxRule)
 		}
 		glob, negated := strings.CutPrefix(trimmed, "!")
-		rules = append(rules, globRule{glob: glob, negated: negated})
+		rules = append(rules, gitrules.Rule{Glob: glob, Negated: negated})
 	}
-	return compileRules(ctx, rules)
+	set, err := compileRules(ctx, rules)
+	return gitignore{set}, err
 }
 
 // ignores reports whether the file, or a folder above it, is ignored. It fails only if ctx ends.
@@ -40,7 +45,7 @@ func (g gitignore) ignores(ctx context.Context, path string) (bool, error) {
 	end := -1
 	for part := range strings.SplitSeq(path, "/") {
 		end += 1 + len(part)
-		if ignored, err := lastMatch(ctx, g, path[:end], end < len(path)); ignored || err != nil {
+		if ignored, err := matches(ctx, g.rules, path[:end], end < len(path)); ignored || err != nil {
 			return ignored, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/upload"
 )
@@ -85,7 +86,7 @@ func (c *call) preupload(req preuploadRequest) error {
 		return err
 	}
 	if req.GitIgnore == nil {
-		committed, err := c.contents().Named(head, gitignorePath, maxRuleFile+1)
+		committed, err := c.contents().Named(head, gitignorePath, gitrules.MaxFile+1)
 		if req.GitIgnore = &committed; err != nil {
 			return err
 		}
@@ -115,7 +116,7 @@ func (c *call) preupload(req preuploadRequest) error {
 				return slowRules(gitignorePath)
 			}
 		}
-		byRule, err := rules.large(matching, f.Path)
+		byRule, err := matches(matching, rules, f.Path, false)
 		if err != nil {
 			return slowRules(repos.AttributesPath)
 		}

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/memory"
@@ -105,7 +106,7 @@ func (c *call) createRepo() error {
 	}
 	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
 	if c.Cluster.Version() >= catalog.V2 {
-		create.Attributes = defaultAttributes
+		create.Attributes = gitrules.Defaults
 	}
 	repo, err := api.Do(c.Lookup, create)
 	if err != nil {
