@@ -10,8 +10,6 @@ The stock client's own tests expect things that, done as the public Hub does the
 | | **The name keeps meaning the tag, as in git** | Built. A commit by the short name is refused, so nobody pushes to one thing and pulls another. |
 | Squashing `refs/pr/N` | One commit with no parent | No. The base is then freed, and a merge would lose the deletions and bring back files that the target has deleted. |
 | | **One commit on top of the base** | Built. It frees the same files, and fails the test that counts one commit. |
-| A rule in `.gitattributes` for every large file | The hub adds one to each commit that needs it | Not built. Commits to a branch would race for that file, pull requests would conflict on it, and a resent commit would no longer be the same. |
-| | **A wide default list** | Built. It has images, sound and `tokenizer.json`. A clone has pointers for other large files until `git lfs pull`. |
 
 ## Where names are checked
 

@@ -143,6 +143,6 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 	files.areIn(t, filepath.Join(g.home, dir))
 
 	// Any later commit names the files that were there before it.
-	contents{"README.md": []byte("# Old")}.publish(t, m.new, repo)
+	files.with(contents{"README.md": []byte("# Old")}).publish(t, m.new, repo)
 	g.cleanClone(url, files)
 }

@@ -145,6 +145,7 @@ func (f *forest) rulesMerge(proposed Difference, now TreeEntry) bool {
 // keepTargetsRules drops a pull request's change to .gitattributes if that only adds rules, and the target has changed the file too.
 func (f *forest) keepTargetsRules(diffs []Difference, target Commit) []Difference {
 	return slices.DeleteFunc(diffs, func(d Difference) bool {
-		return d.Path == AttributesPath && !sameFile(f.file(target.Root, d.Path), d.Old) && f.usersPart(d.New) == f.usersPart(d.Old)
+		return d.Path == AttributesPath && f.v.Version() >= catalog.V2 &&
+			!sameFile(f.file(target.Root, d.Path), d.Old) && f.usersPart(d.New) == f.usersPart(d.Old)
 	})
 }

@@ -155,6 +155,8 @@ type Merge struct {
 	Repo    catalog.RepoID
 	Num     int
 	Comment string
+	// AddRules is as in MakeCommit.
+	AddRules bool `cbor:",omitzero" since:"2"`
 }
 
 // Apply implements Command.
@@ -179,9 +181,10 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
 	next := Commit{Summary: fmt.Sprintf("%s (#%d)", d.Title, d.Num), Description: "Proposed by " + d.Author + ".", Card: head.Card}
 	var cover *covering
-	if tx.Version() >= catalog.V2 {
-		cover, diffs = &covering{head: head}, newForest(tx.View, c.Repo).keepTargetsRules(diffs, head)
+	if c.AddRules {
+		cover = &covering{head: head}
 	}
+	diffs = newForest(tx.View, c.Repo).keepTargetsRules(diffs, head)
 	if next, err = commitProposed(tx, &repo, c.User, ref.Name, head, next, d.Num, diffs, cover); err != nil {
 		return gitobj.Oid{}, err
 	}

@@ -30,6 +30,9 @@ func TestNamesThatClientsCannotUseAreRefused(t *testing.T) {
 	catalogtest.Do(r, ref("ex/new", false))
 	undo := undoing(r)
 	catalogtest.Refuses(r, catalog.Exists, undo)
+	for _, undo.As = range []string{"exp", "main/a", "v1/fix"} {
+		catalogtest.Refuses(r, catalog.Exists, undo)
+	}
 	undo.As = "former"
 	finish(r, undo)
 

@@ -202,7 +202,7 @@ func TestUndoingAPurgePutsFilesBackWhereThereIsRoom(t *testing.T) {
 	for _, e := range r.List(repo, catalogtest.Ask(r, repos.Resolve{Repo: repo}).Root, 0) {
 		got = append(got, fmt.Sprint(e.Name, e.Size))
 	}
-	if !slices.Equal(got, []string{"a1", "b5", "c9"}) || r.View().Meta().LogicalBytes != 3 {
+	if !slices.Equal(got, []string{".gitattributes39", "a1", "b5", "c9"}) || r.View().Meta().LogicalBytes != 3 {
 		t.Errorf("main has %v, and %d bytes are committed", got, r.View().Meta().LogicalBytes)
 	}
 }

@@ -24,6 +24,9 @@ var Defaults = func() (text string) {
 	return text
 }()
 
+// DefaultRules is Defaults, compiled once.
+var DefaultRules = Compile(LFSRules(Defaults))
+
 // LFSRules lists the lines of a .gitattributes that set or unset the filter attribute. A negated rule unsets it.
 func LFSRules(text string) (rules []Rule) {
 	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {

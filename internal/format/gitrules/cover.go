@@ -60,7 +60,10 @@ func lineFor(pattern string) string {
 
 // Cover returns a .gitattributes with lines appended for those large files that it does not name. It fails only if spend does.
 func Cover(text string, files []string, spend Spend) (string, error) {
-	rules, byKind := Compile(LFSRules(text)), map[string][]string{}
+	rules, byKind := DefaultRules, map[string][]string{}
+	if text != Defaults {
+		rules = Compile(LFSRules(text))
+	}
 	overruled := map[string]bool{} // the kinds for which the user has unset the filter somewhere
 	for _, file := range files {
 		verdict, err := rules.Match(file, false, spend)

@@ -52,9 +52,9 @@ func (c *call) commit() error {
 
 // newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
 func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
-	ctx, version := c.Request.Context(), c.Cluster.Version()
-	cmd.AddRules = version >= catalog.V2 && !c.flag("verbatim")
-	return &commitBody{ctx: ctx, version: version, cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
+	ctx := c.Request.Context()
+	cmd.AddRules = c.addsRules()
+	return &commitBody{ctx: ctx, version: c.Cluster.Version(), cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
 		return c.Files.PutBytes(ctx, c.target(), contents...)
 	}}
 }

@@ -152,7 +152,7 @@ func (c *call) merge(req struct{ Comment string }) error {
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
 		return err
 	}
-	id, err := withFiles(c, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment}, sums)
+	id, err := withFiles(c, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment, AddRules: c.addsRules()}, sums)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/memory"
@@ -22,8 +23,6 @@ func matches(ctx context.Context, rules *gitrules.Set, path string, folder bool)
 	verdict, err := rules.Match(path, folder, func(int) error { return ctx.Err() })
 	return verdict == gitrules.Matched, err
 }
-
-var defaultRules = gitrules.Compile(gitrules.LFSRules(gitrules.Defaults))
 
 // readRulesWithin bounds the wait for a .gitattributes that is not kept in the catalog.
 const readRulesWithin = 3 * time.Second
@@ -44,17 +43,20 @@ func (c *call) readAttributes(e repos.TreeEntry) (text string, ok bool) {
 func (c *call) lfsRulesAt(at repos.Commit) (*gitrules.Set, error) {
 	e, err := c.contents().Stat(at, repos.AttributesPath)
 	if err != nil || !e.IsFile() {
-		return defaultRules, err
+		return gitrules.DefaultRules, err
 	}
 	text, ok := c.readAttributes(e)
 	if !ok || text == gitrules.Defaults {
-		return defaultRules, nil
+		return gitrules.DefaultRules, nil
 	} else if e.Size > gitrules.MaxFile {
 		text = text[:strings.LastIndexByte(text, '\n')+1]
 	}
 	rules := gitrules.LFSRules(text)
 	return compileRules(c.Request.Context(), rules[:min(len(rules), maxRules)])
 }
+
+// addsRules reports whether the call's commit is to name its large files in .gitattributes. An import asks for the files as they are.
+func (c *call) addsRules() bool { return c.Cluster.Version() >= catalog.V2 && !c.flag("verbatim") }
 
 // storedAttributes is for MakeCommit.StoredAttributes. If the file cannot be read now, a later commit adds the rules.
 func (c *call) storedAttributes(head repos.Commit) []byte {

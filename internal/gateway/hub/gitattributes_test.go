@@ -4,11 +4,15 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
 	"granary/internal/format/gitrules"
+	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
 
@@ -59,5 +63,55 @@ func TestPreuploadFollowsTheCommittedRules(t *testing.T) {
 	r.want(200, "ann", "POST /api/repos/create", `{"name": "new"}`)
 	if got := r.want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").body; got != gitrules.Defaults {
 		t.Errorf("a new repository has %q", got)
+	}
+}
+
+func TestGitReadsAddedRulesAsMeant(t *testing.T) {
+	dir, git := newGit(t)
+	some, own := picker(), "*.bin -filter"
+	name := func() string {
+		return some(4, "", "a", " ", `"`, "#", "!", "*", "?", "[", "]", `\`, "é", "\u00a0", ".x", ".bin", "'", "[attr]")
+	}
+	// The counts reach each width of rule. Only the first is exact.
+	for _, shape := range []struct{ files, folders, tops, names int }{{100, 100, 100, 100}, {2000, 2000, 9, 20}, {2000, 3, 3, 2000}, {2000, 2000, 9, 2000}, {3000, 3000, 3000, 3000}} {
+		pick := func(n int) (names []string) {
+			for i := range n {
+				names = append(names, some(1, "", name()+strconv.Itoa(i)+name(), strconv.Itoa(i)+name(), name()+strconv.Itoa(i)))
+			}
+			return names
+		}
+		tops, folders, names := pick(shape.tops), pick(shape.folders), pick(shape.names)
+		var large, others []string
+		for i := range shape.files {
+			large = append(large, tops[i%len(tops)]+"/"+folders[i%len(folders)]+"/"+names[i%len(names)])
+			if shape.files == 100 {
+				large = append(large, names[i])
+				others = append(others, "b/"+names[i], strings.NewReplacer("*", "b", "?", "b", `\`, "").Replace(names[i]))
+			}
+		}
+		text := must.Get(gitrules.Cover(own, large, func(int) error { return nil }))
+		if again := must.Get(gitrules.Cover(text, large, func(int) error { return nil })); again != text || len(text) > 80<<10 || gitrules.WithoutAdded(text) != own+"\n" {
+			t.Fatalf("%v: the rules have %d bytes, and then %d", shape, len(text), len(again))
+		}
+		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
+		paths := append(others, large...)
+		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
+		for i, path := range paths {
+			if (answers[3*i+2] == "lfs") != slices.Contains(large, path) {
+				t.Fatalf("%v: git says %s of %q", shape, answers[3*i+2], path)
+			}
+		}
+	}
+}
+
+func TestACommitReadsRulesFromBundles(t *testing.T) {
+	r := newRig(t)
+	own := []byte(strings.Repeat("# as the first release stored it\n", 200))
+	infos := must.Get(r.Store.PutBytes(t.Context(), r.ann, own, []byte("weights")))
+	ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []repos.Change{
+		{Path: repos.AttributesPath, Kind: repos.Stored, SHA256: infos[0].SHA256, Oid: gitobj.BlobOid(own)}}})
+	r.commit(line("lfsFile", object{"path": "w.dat", "oid": infos[1].SHA256.String()}))
+	if got := r.want(200, "ann", "GET /ann/model/resolve/main/.gitattributes", "").body; !strings.HasPrefix(got, string(own)+"/w.dat ") {
+		t.Errorf("the rules are %q", got)
 	}
 }

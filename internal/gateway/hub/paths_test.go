@@ -39,7 +39,7 @@ func TestGitsOwnNamesAreThoseThatFsckReports(t *testing.T) {
 
 func TestOnlyNewFilesAreRefusedForTheirPaths(t *testing.T) {
 	r := newRig(t)
-	bad := []string{"plots/x:y.txt", "é:a", `a/\b`, "git~1", "a/.git./b", ".gitattributes/a", ".cache/huggingface/a", strings.Repeat("n", maxFileName+1)}
+	bad := []string{"plots/x:y.txt", "é:a", `a/\b`, "git~1", "a/git~1/x", "a/.git./b", ".git./x", ".git /x", ".gitattributes/a", ".cache/huggingface/a", strings.Repeat("n", maxFileName+1)}
 	for _, path := range bad {
 		r.want(400, "ann", "POST "+model+"/commit/main", header+file(path, nil))
 	}

@@ -1,0 +1,140 @@
+package repos_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitrules"
+	"granary/internal/must"
+)
+
+// ruledRepo is a repository whose commits add rules, as a gateway's do.
+type ruledRepo struct {
+	*catalogtest.Rig
+	id catalog.RepoID
+}
+
+func newRuledRepo(t *testing.T) ruledRepo {
+	r := catalogtest.New(t)
+	return ruledRepo{r, r.NewRepo("admin/m")}
+}
+
+func (r ruledRepo) large(path string) repos.Change { return r.Put(r.id, path, repos.Large, path) }
+func (r ruledRepo) own(text string) repos.Change {
+	return r.Put(r.id, repos.AttributesPath, repos.Inline, text)
+}
+func (r ruledRepo) head() repos.Commit { return catalogtest.Ask(r.Rig, repos.Resolve{Repo: r.id}) }
+
+func (r ruledRepo) command(changes ...repos.Change) repos.MakeCommit {
+	return repos.MakeCommit{User: r.Admin, Repo: r.id, Summary: fmt.Sprint(r.Sent), Changes: changes, AddRules: true}
+}
+
+func (r ruledRepo) commit(changes ...repos.Change) { catalogtest.Do(r.Rig, r.command(changes...)) }
+
+func (r ruledRepo) propose(changes ...repos.Change) repos.Merge {
+	commit := r.command(changes...)
+	commit.NewPull = true
+	return repos.Merge{User: r.Admin, Repo: r.id, Num: catalogtest.Do(r.Rig, commit).Pull, AddRules: true}
+}
+
+// check wants a rule for every large file of main, and `own` as the user's part. It returns the whole text.
+func (r ruledRepo) check(own string) string {
+	r.T.Helper()
+	root := r.head().Root
+	entry := catalogtest.Ask(r.Rig, repos.Stat{Repo: r.id, Root: root, Path: repos.AttributesPath})
+	text := string(catalogtest.Ask(r.Rig, repos.GetBlob{Repo: r.id, SHA256: entry.SHA256}))
+	rules := gitrules.Compile(gitrules.LFSRules(text))
+	for _, e := range r.List(r.id, root, 0) {
+		if e.Kind == repos.Large && must.Get(rules.Match(e.Name, false, func(int) error { return nil })) != gitrules.Matched {
+			r.T.Fatalf("%s has no rule in %.500q", e.Name, text)
+		}
+	}
+	if gitrules.WithoutAdded(text) != own {
+		r.T.Fatalf("the user's part of %.500q is not %.500q", text, own)
+	}
+	repos.Recount(r.T, r.View(), r.id)
+	return text
+}
+
+func TestRulesOutliveAReplacedOrDeletedFile(t *testing.T) {
+	r := newRuledRepo(t)
+	r.Commit(r.id, r.large("old/a"), r.large("old/gone"), r.large("deleted/a"), r.large("shrunk"))
+	r.commit(repos.Change{Path: "old/gone"}, repos.Change{Path: "deleted"}, r.Put(r.id, "shrunk", repos.Inline, "s"), r.large("old/b"))
+	if text := r.check(""); strings.Count(text, "\n") != 2 || !r.head().Covered {
+		t.Errorf("two files have the rules %q", text)
+	}
+	r.commit(r.own("old/* -filter"))
+	r.check("old/* -filter\n")
+	before := r.head().ID
+	if r.commit(r.own("old/* -filter")); r.head().ID != before {
+		t.Error("the same file made another commit")
+	}
+	r.commit(repos.Change{Path: repos.AttributesPath})
+	r.check("")
+
+	dropped := r.large("old/a")
+	catalogtest.Do(r.Rig, repos.DropFiles{User: r.Admin, Repo: r.id, Branch: "main", Files: []repos.Change{dropped}, Request: 7})
+	purge(r.Rig, r.id, 7, dropped.SHA256)
+	r.commit(r.own("# new\n"))
+	finish(r.Rig, undoing(r.Rig))
+	if text := r.check("# new\n"); !strings.Contains(text, "/old/a ") {
+		t.Errorf("the undo left %q", text)
+	}
+}
+
+func TestRulesAreAddedToAFileInBundles(t *testing.T) {
+	r, own := newRuledRepo(t), strings.Repeat("# long\n", 1000)
+	r.Commit(r.id, r.Put(r.id, repos.AttributesPath, repos.Stored, own))
+	if r.commit(r.large("a")); r.head().Covered {
+		t.Error("a commit that could not read the rules claims to have them all")
+	}
+	commit := r.command(r.large("b"))
+	commit.StoredAttributes = []byte(own)
+	catalogtest.Do(r.Rig, commit)
+	r.check(own)
+}
+
+func TestAddedRulesNeverConflict(t *testing.T) {
+	r := newRuledRepo(t)
+	r.commit(r.own("# base\n"), r.large("base"))
+	a, b := r.propose(r.large("a")), r.propose(r.large("b"))
+	edit, rival, late := r.propose(r.own("# edit\n"), r.large("c")), r.propose(r.own("# rival\n")), r.propose(r.large("d"))
+	r.commit(r.large("main"))
+	catalogtest.Do(r.Rig, a)
+	catalogtest.Do(r.Rig, b)
+	r.check("# base\n")
+	catalogtest.Do(r.Rig, edit)
+	catalogtest.Refuses(r.Rig, catalog.Exists, rival)
+	catalogtest.Do(r.Rig, late)
+	r.check("# edit\n")
+}
+
+func TestRulesOfTheLargestCommitsStaySmall(t *testing.T) {
+	r := newRuledRepo(t)
+	file := r.large("f")
+	many := func(format string) (changes []repos.Change) {
+		for i := range repos.MaxChanges {
+			file.Path = fmt.Sprintf(format, i%1000, i)
+			changes = append(changes, file)
+		}
+		return changes
+	}
+	catalogtest.Do(r.Rig, r.propose(many("csv/%d/%d.csv")...))
+	r.commit(many("hashes/%d/%x")...)
+	r.commit(many("kinds/%d/data.%d")...)
+	if text := r.check(""); len(text) > 80<<10 {
+		t.Errorf("the rules have %d bytes", len(text))
+	}
+	// The tree is now too large to go through, so a new file keeps the old rules.
+	r.commit(r.own("# mine\n"))
+	before := r.head().ID
+	if r.commit(r.own("# mine\n")); r.head().ID != before {
+		t.Error("the same file made another commit")
+	}
+	r.commit(r.large("one more"))
+	r.check("# mine\n")
+}
