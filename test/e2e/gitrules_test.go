@@ -144,5 +144,8 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 
 	// Any later commit names the files that were there before it.
 	files.with(contents{"README.md": []byte("# Old")}).publish(t, m.new, repo)
-	g.cleanClone(url, files)
+	dir, said = g.cloneHas(url, files)
+	if strings.Contains(said, "at "+g.run(dir, "rev-parse", "HEAD")[:7]) { // the import's tag still has no rules
+		t.Errorf("the clone said: %s", said)
+	}
 }

@@ -50,7 +50,7 @@ func (p *pack) warnOfPointers(sent []*repos.Commit, wants []plumbing.Hash) strin
 		}
 	}
 	if warning.Len() > 0 {
-		warning.WriteString("Such files are only pointers until you run: git lfs pull\n")
+		warning.WriteString("In a checkout of such a commit, they are only pointers until you run: git lfs pull\n")
 	}
 	return warning.String()
 }
