@@ -54,6 +54,13 @@ extra-clients: $(patsubst test/extra/%.txt,$(GRANARY_VENVS)/%/bin/pip,$(wildcard
 $(GRANARY_VENVS)/rust/bin/rust-client: $(wildcard test/extra/rust/Cargo.* test/extra/rust/src/*)
 	cargo install --quiet --locked --debug --force --path test/extra/rust --root $(GRANARY_VENVS)/rust --target-dir $(GRANARY_VENVS)/rust/target
 
+# An OpenID Connect provider, to sign in with.
+test-extra: $(GRANARY_VENVS)/provider/node_modules/.package-lock.json
+$(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/package-lock.json
+	mkdir -p $(GRANARY_VENVS)/provider
+	cp test/extra/provider/package*.json $(GRANARY_VENVS)/provider
+	cd $(GRANARY_VENVS)/provider && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error
+
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(PYTHON) -m venv $(GRANARY_VENVS)/$*
 	$@ install --quiet --disable-pip-version-check -r test/extra/$*.txt || { rm $@; exit 1; }

@@ -3,7 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 
@@ -32,21 +32,15 @@ func WriteError(w http.ResponseWriter, err error) {
 	http.Error(w, err.Error(), cmp.Or(Status(err), http.StatusInternalServerError))
 }
 
-// Guard admits only callers that hold this node's token.
-func (id Identity) Guard(next http.Handler) http.Handler {
-	want := []byte("Bearer " + id.Token)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {
-			w.Header().Set(keyHeader, keyName(id.Name, id.Serial))
-			http.Error(w, "wrong credentials for "+id.Name, http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
 // Caller is the name of the node that sent r.
 func Caller(r *http.Request) string { return r.Header.Get(callerHeader) }
+
+// UserToken is what the sender of r gave to WithUserToken, or zero.
+func UserToken(r *http.Request) (hash [32]byte) {
+	b, _ := hex.DecodeString(r.Header.Get(userHeader)) // a damaged one is no user's
+	copy(hash[:], b)
+	return hash
+}
 
 // CallerSupports is the highest cluster version that the sender of r supports. The first release states none.
 func CallerSupports(r *http.Request) int {

@@ -78,7 +78,7 @@ func (l *leader) noteOrphan(v *catalog.View, at storage.Location) {
 	defer o.mu.Unlock()
 	g, _ := storage.GenerationByID(v, at.Gen)
 	switch n := o.on(at.Node); {
-	case n.waiting[at] || at.Index != storage.CopyIndex && o.whole(v, l.picture.Load(), &g):
+	case n.waiting[at] || !storage.OnStager(v, at) && o.whole(v, l.picture.Load(), &g):
 	case len(n.waiting) < orphansPerNode:
 		n.waiting[at] = true
 	default:
@@ -186,7 +186,7 @@ func (l *leader) sortOrphans(batch []storage.Location) (cmd storage.AdoptPieces,
 			n, node, whole := o.on(at.Node), storage.NodeByID(v, at.Node), o.whole(v, p, &g)
 			life, damaged := n.damaged[at]
 			switch {
-			case !storage.IsOrphan(v, at) || node.ID == 0 || whole && at.Index != storage.CopyIndex:
+			case !storage.IsOrphan(v, at) || node.ID == 0 || whole && !storage.OnStager(v, at):
 				delete(n.waiting, at)
 				delete(n.damaged, at)
 			case whole:
@@ -272,6 +272,14 @@ func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
 		}
 	}
 	advice := "If `granary nodes` lacks a host, `granary host add` it."
+	backups := storage.ReadBackups(v)
+	for _, b := range slices.Backward(backups.Kept) {
+		if backups.Held != 0 && b.Adopted {
+			advice += fmt.Sprintf(" The backup of %s may have the lost files, and is kept until they are back or deleted: restore it with `granary control restore --backup %d`.",
+				b.Time.Format(time.RFC3339), b.ID)
+			break
+		}
+	}
 	if left > 0 {
 		advice = fmt.Sprintf("%d hosts and stagers have yet to be searched for them: start any that are down. %s", left, advice)
 	}

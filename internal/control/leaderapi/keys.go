@@ -1,0 +1,41 @@
+package leaderapi
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Keys says what is left to do about key files.
+type Keys struct {
+	// Shared names the stagers and gateways that hold the cluster's key, and so may do everything.
+	Shared []string `json:"hold_cluster_key,omitempty"`
+	// OldHosts names the hosts that run the first release, which takes only the cluster's key.
+	OldHosts []string `json:"old_hosts,omitempty"`
+	// Rotating is set while the leader accepts both an old and a new key.
+	Rotating bool `json:"rotating,omitempty"`
+}
+
+// Warnings tells the operator the next step.
+func (k Keys) Warnings() (all []string) {
+	if k.Rotating {
+		all = append(all, "The cluster's key is being rotated, and the old one still opens everything. `granary key check` gives the next step.")
+	}
+	switch {
+	case len(k.Shared) > 0 && len(k.OldHosts) > 0:
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", Few(k.Shared), Few(k.OldHosts)))
+	case len(k.Shared) > 0:
+		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", Few(k.Shared)))
+	case len(k.OldHosts) > 0:
+		all = append(all, fmt.Sprintf("Upgrade %s: stagers and gateways with keys of their own cannot use a host of the first release.", Few(k.OldHosts)))
+	}
+	return all
+}
+
+// Few lists the first of the names.
+func Few(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
