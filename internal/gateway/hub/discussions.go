@@ -164,5 +164,6 @@ func (s *Server) Merge(l api.Lookup, cmd repos.Merge) (gitobj.Oid, error) {
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
 		return gitobj.Oid{}, err
 	}
+	cmd.AddRules = c.addsRules()
 	return withFiles(c, cmd, sums)
 }
