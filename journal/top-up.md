@@ -59,7 +59,7 @@ The slowest of all 240 rough 5% pushes with holding took 1.20 s, so the larger s
 ## Choice
 
 Held first. A full shard takes 0.5 s on a host's link, and far longer on a slow one, which a push of one second cannot hide.
-The price is the new kind of piece, and writing each missing shard four times. The spare host remains for when stagers do not take the shards, and
+The price is the new kind of piece, and writing each missing shard four times: `--parts causes` counts 3.15 times the missing shards as extra, against 0.98. The spare host remains for when stagers do not take the shards, and
 staging again is the last resort.
 
 ## Renames and copies
