@@ -193,7 +193,7 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 
 func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
-	p := s.startHAProxy(binary, "first", "gateway-0", "gateway-0")
+	p := s.startHAProxy(binary, "first", "", "gateway-0", "gateway-0")
 	conn, err := tls.Dial("tcp", p.address, p.trust)
 	must(t, err)
 	defer conn.Close()
