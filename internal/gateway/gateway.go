@@ -28,6 +28,7 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/rollout"
+	"granary/internal/gateway/signin"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/web"
@@ -46,9 +47,10 @@ const DropCache rpc.Method[struct{}, struct{}] = "/v1/gateway/drop-cache"
 type Config struct {
 	Self          storage.Node // Name, Role and URL
 	Dir           string
-	Secret        rpc.Secret
+	Secret        *rpc.Signing
 	Cluster       *remote.Client
 	AnonymousRead bool
+	Provider      *signin.Provider
 	CacheSize     int64
 	Memory        int64
 	PlacementWait time.Duration
@@ -104,7 +106,7 @@ func New(cfg Config) (g *Gateway, err error) {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
-	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead}
+	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
 	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache, Kept: reader.Kept,
 		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
 	g.files = store
@@ -112,7 +114,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	xet.AnonymousRead = cfg.AnonymousRead
 	large := lfs.New(store, xet)
 
-	mux := http.NewServeMux()
+	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
 	pulls := pullapi.New(auth, g.cache, store.Reader, store.Dedup, int(heap/32))
@@ -124,8 +126,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.Releases = g.board.Releases
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large,
-		Fallback: web.New(auth, store.Reader, operators)}))
+	hubAPI := hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large})
+	hubAPI.Fallback = web.New(hubAPI, operators, int(heap/32))
+	mux.Handle("/", hubAPI)
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"granary/internal/control/leaderapi"
 )
 
 // Status holds the stable fields of `granary status --json`.
@@ -18,6 +20,7 @@ type Status struct {
 	UniqueBytes  int64 `json:"unique_bytes"`
 	DeadBytes    int64 `json:"dead_bytes"`
 	Backups      []struct{ Shards int }
+	Keys         leaderapi.Keys
 }
 
 // Status runs `granary status`.

@@ -143,24 +143,34 @@ func forgetName(tx *catalog.Tx, repo Repo, name string) {
 	}
 }
 
-// CreateRepo makes a repository with one empty commit on main.
+// CreateRepo makes a repository with one commit on main.
 type CreateRepo struct {
 	User    catalog.UserID
 	Type    RepoType
 	Name    string // owner/name
 	Private bool
+	// Attributes is the text of the commit's only file, .gitattributes. Without it, the commit is empty.
+	Attributes string `cbor:",omitzero" since:"2"`
 }
+
+// AttributesPath is the file that tells git-lfs which files are large.
+const AttributesPath = ".gitattributes"
 
 // Apply implements Command.
 func (c CreateRepo) Apply(tx *catalog.Tx) (Repo, error) {
-	repo := Repo{ID: catalog.RepoID(tx.NewID()), Type: c.Type, Creator: c.User, Private: c.Private, Created: tx.Now, Refs: 1}
+	repo := Repo{ID: catalog.RepoID(tx.NewID()), Type: c.Type, Creator: accounts.Holder(tx.View, c.User), Private: c.Private, Created: tx.Now, Refs: 1}
 	if c.Type != Model && c.Type != Dataset {
 		return repo, catalog.Refuse(catalog.Invalid, "unknown repository type %.20q", c.Type)
 	}
 	if err := nameRepo(tx.View, c.User, &repo, c.Name); err != nil {
 		return repo, err
 	}
-	addCommit(tx, &repo, c.User, MainRef, emptyCommit())
+	if c.Attributes == "" {
+		addCommit(tx, &repo, c.User, MainRef, emptyCommit())
+	} else if _, err := commitChanges(tx, &repo, c.User, MainRef, Commit{}, emptyCommit(),
+		[]Change{{Path: AttributesPath, Kind: Inline, Content: []byte(c.Attributes)}}, nil); err != nil {
+		return repo, err
+	}
 	publish(tx, repo)
 	return repo, nil
 }
@@ -207,15 +217,20 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 	if err = cmp.Or(err, mayRemove(tx.View, c.User, repo)); err != nil {
 		return repo, err
 	}
+	return move(tx, c.User, repo, c.To)
+}
+
+// move gives the repository a name that the user may take.
+func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, error) {
 	former, owner := append(repo.Former, repo.Name), repo.Owner
-	if err := nameRepo(tx.View, c.User, &repo, c.To); err != nil {
+	if err := nameRepo(tx.View, user, &repo, to); err != nil {
 		return repo, err
 	}
 	if repo.Owner != owner {
 		if err := checkQuota(tx.View, repo.Owner, repo.Bytes); err != nil {
 			return repo, err
 		}
-		repo.Creator = c.User
+		repo.Creator = accounts.Holder(tx.View, user)
 		noteRefsChanged(tx, &repo) // the new owner may protect other refs
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })

@@ -53,6 +53,7 @@ type Status struct {
 	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
 	VitalDomains []string `json:"vital_domains,omitempty"`
+	Keys         Keys     `json:"keys"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -170,6 +171,7 @@ type BundleInfo struct {
 	Size       int64    `json:"size"`
 	Stagers    []string `json:"stagers"`
 	Hosts      []string `json:"hosts"`
+	Held       []string `json:"held_on,omitempty"`      // a stager's name for each missing shard that it holds
 	Reach      *Reach   `json:"within_reach,omitempty"` // nil if the leader runs the first release
 }
 
@@ -177,6 +179,9 @@ type BundleInfo struct {
 type Reach struct {
 	Copies int `json:"copies"`
 	Shards int `json:"shards"`
+	// Held and SafelyHeld are as in storage.Health.
+	Held       int `json:"held,omitzero"`
+	SafelyHeld int `json:"safely_held,omitzero"`
 }
 
 // GCReport is what one cleanup pass did.

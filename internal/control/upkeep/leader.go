@@ -29,6 +29,8 @@ type Config struct {
 	// Feed tells of the changes that the local catalog applies.
 	Feed    *catalog.Feed
 	Backups *backup.Writer
+	// Rotating reports whether this node's key file has two secrets. It may be nil.
+	Rotating func() bool
 	Settings
 }
 
@@ -93,6 +95,7 @@ func (k *Service) Register(mux *http.ServeMux) {
 	handle(k, mux, leaderapi.DoneMethod, (*leader).done)
 	handle(k, mux, leaderapi.TopUpMethod, (*leader).topUp)
 	handle(k, mux, leaderapi.SuspectMethod, (*leader).suspect)
+	handle(k, mux, leaderapi.DiscardMethod, (*leader).discard)
 	handle(k, mux, leaderapi.StatusMethod, (*leader).status)
 	handle(k, mux, leaderapi.InspectMethod, (*leader).inspect)
 	handle(k, mux, leaderapi.GCMethod, (*leader).gc)

@@ -128,8 +128,9 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		}
 		out.Nodes = append(out.Nodes, node)
 	}
+	out.Keys = l.keys(p)
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings())...)
 	return out, nil
 }
 
@@ -165,6 +166,8 @@ func (l *leader) inspect(ctx context.Context, hashes []xet.Hash) ([]leaderapi.Bu
 			for at, piece := range g.Pieces() {
 				switch name := p.node(at.Node).Name; {
 				case !p.remains(*piece):
+				case g.Holds(at):
+					b.Held = append(b.Held, name)
 				case at.Index == storage.CopyIndex:
 					b.Stagers = append(b.Stagers, name)
 				default:

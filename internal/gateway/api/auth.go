@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/gateway/signin"
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a
@@ -19,10 +22,15 @@ type Auth struct {
 	Cluster *remote.Client
 	// AnonymousRead lets callers with no token read public repositories.
 	AnonymousRead bool
+	// Provider signs people in. It is nil if they sign in only with tokens.
+	Provider *signin.Provider
 }
 
-// Caller is who sent a request. Its ID is zero if there was no token.
-type Caller struct{ accounts.Bearer }
+// Caller is who sent a request. Its ID is zero if there was no token, and scoped if the token is.
+type Caller struct {
+	accounts.Bearer
+	outOfScope bool // see Auth.Enter
+}
 
 // NewToken returns a fresh secret. Store only accounts.HashToken of it.
 func NewToken() string { return "hf_" + rand.Text() + rand.Text()[:8] }
@@ -114,9 +122,10 @@ func WithSession(next http.Handler) http.Handler {
 }
 
 // Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
-// caller's own token.
+// caller's own token, or for a session the provider's word.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
-	if left := max(time.Until(c.Token.Expires), 1); !c.Token.Expires.IsZero() && (asked == 0 || asked > left) {
+	end := cmp.Or(c.Token.Vouched, c.Token.Expires)
+	if left := max(time.Until(end), 1); !end.IsZero() && (asked == 0 || asked > left) {
 		return left
 	}
 	return asked
@@ -127,7 +136,9 @@ type Guard func(Caller) error
 
 // SignedIn refuses a caller with no token.
 func (c Caller) SignedIn() error {
-	if c.ID == 0 {
+	if c.outOfScope {
+		return Errorf(http.StatusForbidden, "this repository is outside the token's scope")
+	} else if c.ID == 0 {
 		return errNoToken
 	}
 	return nil
@@ -189,4 +200,18 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 		return repos.Repo{}, err
 	}
 	return repo, nil
+}
+
+// Enter is Repo for a request that concerns one repository alone. If that is outside the scope of the
+// caller's token and open to callers with no token, c becomes such a caller.
+func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
+	repo, err := a.Repo(r, *c, t, name, need)
+	if c.ID.Scoped() && catalog.CodeOf(err) == repos.RepoNotFound {
+		outsider := Caller{outOfScope: true}
+		if open, openErr := a.Repo(r, outsider, t, name, need); !errors.Is(openErr, errHidden) {
+			*c = outsider
+			return open, openErr
+		}
+	}
+	return repo, err
 }

@@ -49,7 +49,7 @@ func (s *Server) route(t repos.RepoType, serve func(*call) error) api.Handler {
 func inRepo(need accounts.Access, serve func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
 		name := c.Request.PathValue("owner") + "/" + strings.TrimSuffix(c.Request.PathValue("name"), ".git")
-		if c.repo, err = c.Auth.Repo(c.Request, c.caller, c.kind, name, need); err != nil {
+		if c.repo, err = c.Auth.Enter(c.Request, &c.caller, c.kind, name, need); err != nil {
 			return err
 		}
 		return serve(c)
@@ -93,6 +93,15 @@ func finish[R any](c *call, cmd catalog.Command[R]) error {
 func (c *call) rev() string            { return c.Request.PathValue("rev") }
 func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
 func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
+
+// pageOf is the URL of a repository's page. The stock client before 1.0 takes what precedes a model's owner for the
+// repository's type, and raises if that is a proxy's prefix. A doubled slash stops that, and leads to the same page.
+func (c *call) pageOf(repo repos.Repo) string {
+	if client, ok := api.Stock(c.Request); ok && !client.AtLeast(1, 0) && repo.Type == repos.Model && api.Prefix(c.Request) != "" {
+		return c.url("/" + repo.Path())
+	}
+	return c.url(repo.Path())
+}
 
 func (c *call) target() upload.Target {
 	return upload.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}

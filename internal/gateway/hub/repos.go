@@ -45,6 +45,21 @@ func (v visibility) private(otherwise bool) (bool, error) {
 	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
 }
 
+// newPrivate is private for a repository that is to have the given name. Older clients send `private: false`
+// when their user has said nothing, so only the field visibility overrides an owner's default.
+func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, error) {
+	private, err := v.private(otherwise)
+	if private || err != nil || v.Visibility != "" {
+		return private, err
+	}
+	ownerName, _, _ := strings.Cut(name, "/")
+	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: ownerName})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		return true, nil // the command refuses, unless the owner has just been added
+	}
+	return owner.PrivateByDefault, err
+}
+
 type repoRequest struct {
 	Name, Organization, Type string
 	ResourceGroupID, Region  string
@@ -69,12 +84,12 @@ func (c *call) named() (req repoRequest, t repos.RepoType, name string, err erro
 func (c *call) created(repo repos.Repo, err error) error {
 	if catalog.CodeOf(err) == catalog.Exists {
 		e := api.Explain(err)
-		e.Fields = object{"url": c.url(repo.Path())}
+		e.Fields = object{"url": c.pageOf(repo)}
 		return e
 	} else if err != nil {
 		return err
 	}
-	return c.reply(object{"url": c.url(repo.Path()), "name": repo.Name, "id": objectID(repo.ID)})
+	return c.reply(object{"url": c.pageOf(repo), "name": repo.Name, "id": objectID(repo.ID)})
 }
 
 func (c *call) createRepo() error {
@@ -90,7 +105,7 @@ func (c *call) createRepo() error {
 	case req.Template != "":
 		return notImplemented("templates: duplicate a repository instead")
 	}
-	private, err := req.private(false)
+	private, err := c.newPrivate(req.visibility, name, false)
 	if err != nil {
 		return err
 	}
@@ -103,7 +118,11 @@ func (c *call) createRepo() error {
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
 		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
 	}
-	repo, err := api.Do(c.Lookup, repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private})
+	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
+	if c.Cluster.Version() >= catalog.V2 {
+		create.Attributes = defaultAttributes
+	}
+	repo, err := api.Do(c.Lookup, create)
 	if err != nil {
 		repo = repos.Repo{Type: t, Name: name}
 	} else if first != nil {

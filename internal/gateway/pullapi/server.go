@@ -43,7 +43,7 @@ func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.
 }
 
 // Register adds the API to a gateway's public routes.
-func (s *Server) Register(mux *http.ServeMux) {
+func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
 	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))
@@ -69,7 +69,7 @@ func (s *Server) route(serve func(*call) error) api.Handler {
 		if kind != repos.Model && kind != repos.Dataset {
 			return api.Invalid("a repository's type is model or dataset")
 		}
-		repo, err := s.auth.Repo(r, caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
+		repo, err := s.auth.Enter(r, &caller, kind, r.PathValue("owner")+"/"+r.PathValue("name"), accounts.Read)
 		if err != nil {
 			return err
 		}
