@@ -23,6 +23,9 @@ The leader plans on a snapshot, and `Expire` confirms as [a purge](purges-and-ta
 events that the purge's check did not notice: reopening a pull request, and opening one on an earlier commit. Both now make a check stale.
 A file that is committed again is passed over, so a busy run cannot starve its own retention.
 
+A large file may have the bytes of a regular one, and git cannot clone a history that lacks a regular file. Retention reads every page for those.
+A purge must answer at once, so it goes by a mark on the large file. The mark stays until no commit has either file, and the first release set none.
+
 ## What a quota limits
 
 Stored bytes are the real cost, but an owner's share of them changes when a stranger deletes a fork, and is not known at a commit.

@@ -15,8 +15,6 @@ func TestGitFollowsRemovalsSquashesAndUndos(t *testing.T) {
 	c := start(t)
 	client, g := c.Client(cluster.Current), newGitUser(t, c.Token)
 	url := c.Endpoint + "/" + repo
-	hubCall(t, client, fmt.Sprintf(`api.create_repo(%q, private=True)
-api.upload_file(repo_id=%[1]q, path_in_repo=".gitattributes", path_or_fileobj=b"*.safetensors filter=lfs")`, repo))
 	var commits, weights [4]string
 	for i := range commits {
 		commits[i], weights[i] = commitNoise(t, client, repo)
