@@ -89,7 +89,7 @@ func withinReach(b leaderapi.BundleInfo) string {
 	case b.Reach.Copies > 0:
 		return fmt.Sprintf("%d of %d copies", b.Reach.Copies, storage.Copies)
 	}
-	return count(int64(b.Reach.Shards), "shard")
+	return count(int64(storage.Health(*b.Reach).AllShards()), "shard")
 }
 
 // share formats part as a percentage of whole, rounded down, or is empty if either is nothing.

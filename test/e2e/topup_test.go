@@ -76,6 +76,9 @@ func TestHeldShardsSurviveTwentyHostsAndTwoStagers(t *testing.T) {
 	c := start(t)
 	next, b := heldPush(t, c)
 	must(t, c.Wipe(slices.Concat(b.Hosts[:20], b.Held[:2])...))
+	if st := awaitStatus(t, c, func(s leaderapi.Status) bool { return slices.Max(s.ShardsLeft[:11]) > 0 }); slices.Max(st.ShardsLeft[:10]) > 0 {
+		t.Fatalf("the status leaves out the held shard: %v", st.ShardsLeft)
+	}
 	must(t, c.Sim("reset", "host"))
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, next)

@@ -158,8 +158,11 @@ type Health struct {
 // Durable reports whether a commit may rest on the bundle.
 func (h Health) Durable() bool { return h.Copies >= Copies || h.Shards+h.SafelyHeld == Shards }
 
+// AllShards is how many different shards there are, on hosts or held.
+func (h Health) AllShards() int { return h.Shards + h.Held }
+
 // Readable reports whether the pieces that count are enough to read the bundle.
-func (h Health) Readable() bool { return h.Copies > 0 || h.Shards+h.Held >= ShardsNeeded }
+func (h Health) Readable() bool { return h.Copies > 0 || h.AllShards() >= ShardsNeeded }
 
 // HealthOf counts g's pieces.
 func HealthOf(v *catalog.View, g Generation) Health {

@@ -40,7 +40,7 @@ type Status struct {
 	UniqueBytes  int64         `json:"unique_bytes"`
 	// DeadBytes estimates the part of UniqueBytes that no file uses. In a large catalog it is as old as LastCleanup.
 	DeadBytes int64 `json:"dead_bytes"`
-	// ShardsLeft counts placed bundles by how many of their shards are within reach.
+	// ShardsLeft counts placed bundles by how many of their shards are within reach, on hosts or held.
 	ShardsLeft [storage.Shards + 1]int64 `json:"shards_left"`
 	// CensusAgeSeconds is the age of Degraded, Lost and ShardsLeft, which take a while to count in a large catalog.
 	CensusAgeSeconds float64      `json:"census_age_seconds"`

@@ -18,8 +18,8 @@ type census struct {
 	began time.Time
 	took  time.Duration
 
-	short          [storage.Shards]int64 // placed bundles, by the shards within reach
-	spoilt         int64                 // bundles that cannot be rebuilt, and that no committed file uses
+	short          [storage.Shards + 1]int64 // placed bundles that lack a host, by the shards within reach, held ones included
+	spoilt         int64                     // bundles that cannot be rebuilt, and that no committed file uses
 	exposed, lost  int64
 	unreadable     []uint64                 // generations with too few pieces that count
 	waiting, bytes int64                    // bundles that need repair, whether or not it can start, and their size
@@ -69,7 +69,7 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	}
 	current := !storage.IsSuperseded(v, g.Ref.Gen) // a superseded generation is repaired, but only backups need it, so it is not counted
 	if current && g.Placed && near.Shards < storage.Shards {
-		c.short[near.Shards]++
+		c.short[near.AllShards()]++
 	}
 	if current && !g.Placed && !near.Durable() {
 		c.exposed++

@@ -170,8 +170,8 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 // weakest finds the file's weakest bundle, if any is short of pieces.
 func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem, found bool) {
 	for hash, g := range files.Generations(v, repo, sum) {
-		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.Shards, h.Copies) < slack(worst.Shards, worst.Copies)) {
-			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.Shards, Copies: h.Copies}, true
+		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.AllShards(), h.Copies) < slack(worst.Shards, worst.Copies)) {
+			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}, true
 		}
 	}
 	return worst, found

@@ -85,7 +85,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 		return out, err
 	}
 	copy(out.ShardsLeft[:], c.short[:])
-	out.ShardsLeft[storage.Shards] = out.Bundles.Placed - out.Bundles.Degraded
+	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
 
 	l.mu.Lock()

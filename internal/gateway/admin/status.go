@@ -156,6 +156,8 @@ func (st Status) Safety() (safe bool, why string) {
 	case st.Pending.Hosts > 0:
 		why = fmt.Sprintf("Safe, even without the hosts not heard from (%d): the weakest bundle can lose at least %d more.",
 			st.Pending.Hosts, fewest-st.Pending.Hosts-storage.ShardsNeeded)
+	case st.Bundles.Degraded > 0 && fewest == storage.Shards:
+		why = "Safe: stagers hold the shards that hosts have lost, until other hosts take them."
 	case st.Bundles.Degraded > 0:
 		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-storage.ShardsNeeded)
 	case st.Bundles.Staged > 0:

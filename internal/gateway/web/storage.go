@@ -49,7 +49,7 @@ func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, reada
 	for _, b := range bundles {
 		condition := conditionOf(b)
 		if counts[condition]++; condition == degraded {
-			fewest = min(fewest, b.Reach.Shards)
+			fewest = min(fewest, storage.Health(*b.Reach).AllShards())
 		}
 	}
 	for condition, line := range [conditions]storageLine{
