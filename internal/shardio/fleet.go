@@ -41,7 +41,11 @@ type direction struct {
 	budget *hedge.Budget
 }
 
-func newDirection(op string) *direction { return &direction{op, newScores(), newBudget()} }
+func newDirection(op string, alike float64) *direction {
+	d := &direction{op, newScores(), newBudget()}
+	d.alike = alike
+	return d
+}
 
 // New returns the fleet in c's roster, and reports its Scores with c's heartbeats.
 func New(c *remote.Client) *Fleet {
@@ -55,7 +59,7 @@ func New(c *remote.Client) *Fleet {
 // NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
 func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
 	return &Fleet{client: piece.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
-		puts: newDirection("put"), gets: newDirection("get"),
+		puts: newDirection("put", 0), gets: newDirection("get", gain),
 		widenings: &hedge.Budget{Spares: budgetShare * 10, Per: 10, Burst: 5 * budgetBurst}}
 }
 

@@ -118,6 +118,20 @@ func TestSlowHostIsAvoidedAndLaterTriedAgain(t *testing.T) {
 	}
 }
 
+func TestReadsTellHostsApartOnlyIfOneIsFarSlower(t *testing.T) {
+	s, now := NewWithRoster(nil, nil).gets, time.Now()
+	cost := func(host string, slowness float64) float64 {
+		s.end(host, s.begin(host, now), at(60, speed{slowness * healthy.latency, slowness * healthy.pace}, fullShard), false, now)
+		return s.expect(host, fullShard, now) / s.expect("unknown", fullShard, now)
+	}
+	for range 100 {
+		cost("good", 1)
+	}
+	if spared, busy, slow := cost("spared", 0.6), cost("busy", 1.6), cost("slow", 3); spared != 1 || busy != 1 || slow < 2.5 {
+		t.Errorf("hosts of 0.6, 1.6 and 3 times the usual time cost %.2f, %.2f and %.2f", spared, busy, slow)
+	}
+}
+
 func TestHostThatKeepsFailingIsTriedEverLessOften(t *testing.T) {
 	s, now := newScores(), time.Now()
 	var rests []int

@@ -31,6 +31,10 @@ type scores struct {
 	hosts map[string]*score
 	usual speed // follows the median of all samples
 	seen  speed // not a speed, but the number of samples behind each field of usual
+
+	// Hosts that take less than alike times the usual time count as usual. Smaller differences
+	// mostly record past load, and to follow them would crowd each burst onto the hosts that the last one spared.
+	alike float64
 }
 
 // score is one host's record.
@@ -86,7 +90,11 @@ func (s *scores) expect(host string, bytes int64, now time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.current(host, now)
-	return s.speedOf(h).time(bytes*int64(1+h.active)) + h.penalty
+	known := s.speedOf(h)
+	if known.time(bytes) < s.alike*s.usual.time(bytes) {
+		known = s.usual
+	}
+	return known.time(bytes*int64(1+h.active)) + h.penalty
 }
 
 // queued is the seconds that host should need for its other transfers, if each has that many bytes.
