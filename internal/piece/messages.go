@@ -21,6 +21,8 @@ type Put struct {
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
 	Repair bool  // the piece may use the part of the capacity that is kept back for repair
 
+	Headroom int64 // the part of Len that must be free but will not be written, so the tenant may keep it
+
 	keepOld bool // a piece of the same name must not change
 }
 

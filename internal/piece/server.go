@@ -85,9 +85,10 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	if err != nil || length < 0 {
 		return rpc.Errorf(http.StatusBadRequest, "a PUT must declare its length")
 	}
+	headroom, _ := strconv.ParseInt(q.Get("headroom"), 10, 64) // most PUTs have none
 	body := &putBody{w: w, body: r.Body, idle: s.idle}
 	receipt, err := s.Put(Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"),
-		keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
+		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err
 	}

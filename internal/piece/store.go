@@ -59,6 +59,7 @@ type Store struct {
 	held     int64           // the room that finished pieces take
 	changes  uint64          // counts the changes to held, for Recount
 	reserved int64           // the room promised to Puts under way
+	headroom int64           // the part of that which they will not write
 	buckets  map[uint64]bool // the folders that exist and are synced
 }
 
@@ -174,6 +175,7 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 		return 0, ErrFull
 	}
 	s.reserved += charge(p.Len)
+	s.headroom += p.Headroom
 	return s.boot, nil
 }
 
@@ -224,6 +226,7 @@ func (s *Store) discard(tmp string, p Put) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reserved -= charge(p.Len)
+	s.headroom -= p.Headroom
 }
 
 // publish turns a synced file and its reservation into a piece.
@@ -249,6 +252,7 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 	s.held += charge(size) - replaced
 	s.changes++
 	s.reserved -= charge(p.Len)
+	s.headroom -= p.Headroom
 	return nil
 }
 

@@ -35,7 +35,7 @@ func (s *Store) IdleRoom() int64 {
 	if s.capacity == math.MaxInt64 {
 		return max(free/2, 0)
 	}
-	return max(min(s.capacity-s.held-s.reserved, free-free/16), 0)
+	return max(min(s.capacity-s.held-s.reserved+s.headroom, free-free/16), 0)
 }
 
 // MoveOut turns a piece into a file of the tenant's.

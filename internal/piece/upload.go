@@ -40,6 +40,9 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	if p.AtMost {
 		url += "&at-most"
 	}
+	if p.Headroom > 0 {
+		url += fmt.Sprint("&headroom=", p.Headroom)
+	}
 	if p.Repair {
 		url += "&repair"
 	}

@@ -42,7 +42,7 @@ var errNoRoom = errors.New("no room")
 func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *incoming) ([]storage.Receipt, error) {
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small {
-		put.Len += headroom
+		put.Len, put.Headroom = put.Len+headroom, headroom
 	}
 	if w.line.empty() {
 		if receipts, err := w.race(ctx, put, in, func() {}); !errors.Is(err, errNoRoom) {
