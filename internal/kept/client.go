@@ -251,6 +251,16 @@ func (b *lentBody) Close() error {
 	return nil
 }
 
+// Replace tells the keepers that compaction has put fresh in old's place. No push will read old
+// again, though it stays for a grace. If it was worth keeping, then so is fresh.
+func (c *Client) Replace(ctx context.Context, old, fresh bundle.Ref) {
+	advice := []Advice{{Gen: old.Gen, Spare: AllPages}}
+	if c.Held(ctx, old) != (Pages{}) {
+		advice = append(advice, Advice{Gen: fresh.Gen, Wanted: AllPages})
+	}
+	c.Advise(ctx, advice)
+}
+
 // Advise passes each piece of advice to its generation's keeper.
 func (c *Client) Advise(ctx context.Context, advice []Advice) {
 	byKeeper := map[*keeper][]Advice{}

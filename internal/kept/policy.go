@@ -22,7 +22,8 @@ const (
 //
 //  1. spare pages, which only replaced versions had;
 //  2. copies that pushes built on, but not within staleAfter;
-//  3. copies that no push has built on, which may be one-off uploads;
+//  3. copies that no push has built on, which may be one-off uploads: the oldest first, but a backlog
+//     takes the newest, so that its own bundles do not flush the first versions that came before it;
 //  4. copies that have been displaced before, so that a backlog which comes and goes always takes the same ones;
 //  5. the other copies, least recently wanted first.
 //
@@ -157,7 +158,7 @@ func (p *policy) remove(e *entry) {
 }
 
 // victim returns the pages that go next, or a nil entry if none may.
-func (p *policy) victim(now time.Time, forUpload bool) (*entry, Pages) {
+func (p *policy) victim(now time.Time, forUpload, backlog bool) (*entry, Pages) {
 	if spare := oldest(&p.spare); spare != nil {
 		return spare, spare.spare
 	}
@@ -169,6 +170,9 @@ func (p *policy) victim(now time.Time, forUpload bool) (*entry, Pages) {
 	}
 	if once == nil && forUpload {
 		return cmp.Or(back, again), AllPages
+	}
+	if once != nil && backlog && now.Sub(once.used) <= staleAfter {
+		return p.once.Back().Value.(*entry), AllPages
 	}
 	return once, AllPages
 }

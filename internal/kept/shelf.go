@@ -133,13 +133,18 @@ func (s *Shelf) drop() error {
 
 // Owed returns pages that were displaced or refused, and for which there is room again, for the caller to Fill.
 func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
-	health, err := s.store.Health()
-	if err != nil {
+	if _, err := s.store.Health(); err != nil {
 		return 0, pages, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), health.Used > health.Capacity/16, time.Now())
+	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), s.backlog(), time.Now())
+}
+
+// backlog reports whether uploads take more of the store than they do while the hosts keep up.
+func (s *Shelf) backlog() bool {
+	health, err := s.store.Health()
+	return err == nil && health.Used > health.Capacity/16
 }
 
 // Fill writes whole pages of a bundle's body at off, and its table. Without room, it returns piece.ErrFull.
@@ -250,7 +255,7 @@ func (s *Shelf) load() error {
 // makeRoom evicts until the shelf fits in the store's idle room.
 func (s *Shelf) makeRoom(forUpload bool) error {
 	for room := s.store.IdleRoom(); s.Size() > room || len(s.policy.copies) > maxCopies; {
-		e, pages := s.policy.victim(time.Now(), forUpload)
+		e, pages := s.policy.victim(time.Now(), forUpload, forUpload && s.backlog())
 		if e == nil {
 			return piece.ErrFull
 		}

@@ -207,10 +207,56 @@ func TestWhatAFillDisplacesOrIsRefusedIsOwed(t *testing.T) {
 
 func TestACopyIsWantedBeforeItIsPlaced(t *testing.T) {
 	r := newRig(t)
-	r.want(1)
+	r.want(1, 4)
 	r.place(1, 2, 3, 4, 5)
-	r.expect(1, 3, 4, 5)
-	must.Do(r.read(1, 0, uploadLen))
+	r.expect(1, 2, 4, 5)
+	must.Do(errors.Join(r.read(1, 0, uploadLen), r.read(4, 0, uploadLen)))
+}
+
+func TestABacklogDisplacesItsOwnBundlesBeforeEarlierOnes(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3, 4, 5, 6, 7, 8) // in so small a store, one upload is a backlog
+	r.expect(1, 2, 3, 8)
+
+	p, now := r.shelf.policy, time.Now()
+	if e, _ := p.victim(now, true, false); e.gen != 1 {
+		t.Errorf("with no backlog, generation %d goes first", e.gen)
+	}
+	if e, _ := p.victim(now.Add(2*staleAfter), true, true); e.gen != 1 {
+		t.Errorf("of stale copies, generation %d goes first", e.gen)
+	}
+}
+
+func TestAnUploadsHeadroomDisplacesNothing(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3)
+	const headroom = 8 * PageLen
+	put := piece.Put{Name: piece.CopyName(101, 101), Len: uploadLen + headroom, AtMost: true, Headroom: headroom}
+	must.Get(r.store.Put(put, bytes.NewReader(stored(101))))
+	r.expect(1, 2, 3)
+	r.stage(102)
+	r.expect(1, 2)
+}
+
+func TestACompactedBundleTakesItsOldGenerationsRankAndRoom(t *testing.T) {
+	r := newRig(t)
+	r.place(1, 2, 3)
+	must.Do(r.shelf.advise([]Advice{{Gen: 1, Wanted: AllPages}, {Gen: 2, Wanted: AllPages}, {Gen: 3, Wanted: AllPages}}))
+	r.place(4)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) { // a loaded keeper may be passed over
+		r.Replace(t.Context(), refOf(3), refOf(4))
+		r.shelf.mu.Lock()
+		told := r.shelf.policy.again.Len() == 4
+		r.shelf.mu.Unlock()
+		if told || time.Now().After(deadline) {
+			break
+		}
+	}
+	r.place(5, 6)
+	r.expect(1, 2, 4, 6)
+	if held := r.shelf.held(4, bodyLen); held != pages(0, 4) {
+		t.Errorf("the new generation has the pages %b", held)
+	}
 }
 
 func TestABacklogThatReturnsTakesTheSameCopies(t *testing.T) {

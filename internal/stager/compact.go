@@ -44,6 +44,7 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	if err == nil {
 		result.Stored, result.Written = len(shards), shards
 		result.Freed = int64(job.Generation.Ref.BodyLen) - int64(fresh.Ref.BodyLen)
+		s.bundles.Kept.Replace(ctx, job.Generation.Ref, fresh.Ref)
 	} else {
 		// The swap may have run though its answer was lost, so the catalog says which shards may go.
 		// If these calls fail, the leader closes the attempt and its inventories find the shards.
