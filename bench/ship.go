@@ -161,6 +161,10 @@ func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint
 
 // timePushes fails unless staging drains afterwards and every repository reads back right.
 func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups [][]checkpoint.Push, ready func() error) error {
+	before, err := l.hub.gatewayCounters(ctx)
+	if err != nil {
+		return err
+	}
 	w, err := l.measure(ctx, groups, ready)
 	for _, p := range w.pushes {
 		fmt.Printf("%-5s %-4s repository %2d, %-10s empty cache %-5v %6.2f s\n", fleet, p.Order, p.Repo, p.Change, p.EmptyCache, p.seconds)
@@ -174,6 +178,12 @@ func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups []
 	if err != nil {
 		return err
 	}
+	after, err := l.hub.gatewayCounters(ctx)
+	if err != nil {
+		return err
+	}
+	const coldSeries = `granary_check_read_bytes_total{source="elsewhere"}`
+	r.add(fleet+"_cold_share", (after[coldSeries]-before[coldSeries])/(l.compression*float64(w.changedFiles)))
 	r.add(fleet+"_drain_s", w.drainSeconds)
 	r.add(fleet+"_host_bytes_x", l.hostBytes(w))
 	r.add(fleet+"_extra_mb", mb(w.extraWritten())/float64(len(w.pushes)))
@@ -219,7 +229,7 @@ func (r shipRun) report(out *figures) {
 		}
 		out.set(fleet+"_pushes", r.count(fleet+"_s"))
 		out.set(fleet+"_refusals", r.count(fleet+"_refusals"))
-		medians(fleet+"_host_bytes_x", fleet+"_extra_mb")
+		medians(fleet+"_host_bytes_x", fleet+"_cold_share", fleet+"_extra_mb")
 		out.set(fleet+"_drain_s", r.quantile(fleet+"_drain_s", 1))
 		out.set(fleet+"_p50_s", r.median(fleet+"_s"))
 		out.set(fleet+"_tensors_p99_s", r.quantile(fleet+"_tensors_s", 0.99))

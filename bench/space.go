@@ -15,7 +15,7 @@ type spaceCmd struct {
 	Versions  int               `default:"50" help:"Versions to push."`
 	Change    checkpoint.Change `default:"tensors" enum:"tensors,rows,layout,everything" help:"The kind of each change: ${enum}."`
 	Grace     time.Duration     `default:"30s" help:"The cluster's --gc-grace. It must outlast a pass, or bundles of poor yield are compacted at once too."`
-	Meanwhile bool              `help:"Also time a push and a pull during the pass that compacts. Their bytes would blur the other figures, so those are left out."`
+	Meanwhile string            `default:"" enum:",push,pull" help:"Time a push or a pull before, during and after the pass that compacts, in place of the other figures."`
 	Target    targetFlags       `embed:""`
 }
 
@@ -46,11 +46,14 @@ func (c *spaceCmd) Run(ctx context.Context, out *figures) error {
 				return err
 			}
 		}
+		if _, err := t.drain(); err != nil {
+			return err
+		}
 		if err := s.timeClients(ctx, "before"); err != nil {
 			return err
 		}
 		cleanUp := s.cleanUp
-		if c.Meanwhile {
+		if c.Meanwhile != "" {
 			cleanUp = func() error { return s.timeDuringCompaction(ctx) }
 		}
 		if err := errors.Join(t.client(0, nil).Squash(ctx, s.user.repo), cleanUp()); err != nil {
@@ -76,14 +79,13 @@ func (s *spaceRun) pushNext(ctx context.Context) (seconds float64, _ error) {
 	return s.user.upload(ctx, 0, s.folder)
 }
 
-// timeClients pushes one more version, and pulls it from cold caches.
+// timeClients pushes one more version, and pulls it from cold caches. With --meanwhile it does only one
+// of them, since emptying the caches for a pull would slow the next push.
 func (s *spaceRun) timeClients(ctx context.Context, when string) error {
-	pushed, err := s.pushNext(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := s.hub.drain(); err != nil {
-		return err
+	if s.Meanwhile != "pull" {
+		if err := s.timePush(ctx, when); err != nil || s.Meanwhile == "push" {
+			return err
+		}
 	}
 	if err := s.hub.dropCaches(); err != nil {
 		return err
@@ -93,10 +95,24 @@ func (s *spaceRun) timeClients(ctx context.Context, when string) error {
 		pulled, err = s.hub.download(ctx, 1, s.user.repo, digests(s.folder.Checkpoint))
 		return err
 	})
-	s.out.set(when+"_push_s", pushed)
 	s.out.set(when+"_cold_pull_s", pulled)
-	if !s.Meanwhile {
+	if when != "during" {
 		s.out.set(when+"_pull_host_bytes_x", float64(spent.hostOut)/s.live)
+	}
+	return err
+}
+
+func (s *spaceRun) timePush(ctx context.Context, when string) error {
+	var pushed float64
+	spent, err := s.hub.spend(func() (err error) {
+		if pushed, err = s.pushNext(ctx); err == nil {
+			_, err = s.hub.drain()
+		}
+		return err
+	})
+	s.out.set(when+"_push_s", pushed)
+	if when != "during" {
+		s.out.set(when+"_push_host_bytes_x", float64(spent.hostOut)/s.live)
 	}
 	return err
 }
