@@ -46,7 +46,19 @@ func (c HandOver) Apply(tx *catalog.Tx) (Repo, error) {
 	if other, err := (GetRepo{repo.Type, to.Name + "/" + name}).Run(tx.View); err == nil && other.ID != repo.ID {
 		name = from.Name + "-" + name
 	}
+	keepSafeguards(tx, repo)
 	return move(tx, to.ID, repo, to.Name+"/"+name)
+}
+
+// keepSafeguards makes the owner's protections and retention rule the repository's own. The operator cannot
+// see them, and the new owner's rule could purge what they kept.
+func keepSafeguards(tx *catalog.Tx, repo Repo) {
+	rule, _ := RuleOf(tx.View, repo)
+	rules.Put(tx, catalog.IDKey(repo.ID), rule)
+	for _, p := range protectionsOf(tx.View, Repo{Owner: repo.Owner}) {
+		p.Owner = 0
+		protectionRows.Put(tx, catalog.IDKey(repo.ID).Str(p.Pattern), p)
+	}
 }
 
 // Audit implements catalog.Audited.

@@ -368,3 +368,23 @@ func TestARefCannotTakeOverAShortCommitID(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandOverKeepsWhatTheLeaverProtectedAndRetained(t *testing.T) {
+	r := catalogtest.New(t)
+	lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+	catalogtest.Do(r, repos.SetRule{User: r.Admin, Owner: lab, Rule: &repos.Rule{Last: 1}})
+	ann := r.NewUser("ann")
+	repo := catalogtest.Do(r, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/m"}).ID
+	catalogtest.Do(r, repos.CreateRef{User: ann, Repo: repo, Name: "v1", Tag: true})
+	catalogtest.Do(r, repos.Protect{User: ann, Owner: ann, Tag: true, Pattern: "v*"})
+	catalogtest.Do(r, accounts.SetDisabled{By: r.Admin, User: "ann", Disabled: true})
+	moved := catalogtest.Do(r, repos.HandOver{By: r.Admin, Repo: repo, From: ann, To: lab})
+
+	if rule, _ := repos.RuleOf(r.View(), moved); rule != (repos.Rule{}) {
+		t.Errorf("the repository kept everything, and now keeps %s", rule)
+	}
+	deletion := repos.DeleteRef{User: r.Admin, Repo: repo, Name: "v1", Tag: true}
+	catalogtest.Refuses(r, catalog.Forbidden, deletion)
+	catalogtest.Do(r, repos.Protect{User: r.Admin, Repo: repo, Tag: true, Pattern: "v*", Lift: true})
+	catalogtest.Do(r, deletion)
+}
