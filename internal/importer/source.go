@@ -65,10 +65,11 @@ func (j *Job) survey(ctx context.Context) (selection, error) {
 		if err != nil {
 			return out, err
 		}
-		if made[d.SHA] = d.LastModified; all.tags[rev] != "" {
-			out.tags[rev] = d.SHA
-		} else if all.branches[rev] != "" && rev != "main" && rev != workBranch {
-			out.branches[rev] = d.SHA
+		tag, branch := strings.TrimPrefix(rev, repos.TagPrefix), strings.TrimPrefix(rev, repos.BranchPrefix)
+		if made[d.SHA] = d.LastModified; all.tags[tag] != "" {
+			out.tags[tag] = d.SHA
+		} else if all.branches[branch] != "" && branch != "main" && branch != workBranch {
+			out.branches[branch] = d.SHA
 		}
 	}
 	delete(made, main.SHA)

@@ -123,6 +123,15 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 	g.run("copy", "pull", "--ff-only")
 	check()
 
+	// A branch that takes a tag's name does not change what the name gives.
+	for _, args := range [][]string{{"tag", "create", "admin/lab-data", "v1"}, {"branch", "create", "admin/lab-data", "v1", "--revision", g.run("copy", "rev-parse", "HEAD~")}} {
+		_, err := client.HF(slices.Concat([]string{"repos"}, args, []string{"--repo-type", "dataset"})...)
+		must(t, err)
+	}
+	if g.run(".", "clone", "--branch", "v1", url, "release"); g.run("release", "rev-parse", "HEAD") != g.run("copy", "rev-parse", "HEAD") {
+		t.Error("git cloned the branch, and not the tag")
+	}
+
 	g.run("copy", "commit", "--allow-empty", "-m", "mine")
 	_, err := g.try("copy", "push")
 	refused(t, err, "hf upload admin/lab-data . --repo-type dataset")

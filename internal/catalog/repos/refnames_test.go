@@ -53,6 +53,9 @@ func TestABranchNeverHidesATag(t *testing.T) {
 	if catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: "v1"}).ID != tagged || catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: commit.Rev}).ID != head {
 		t.Error("the short name must give the tag, and the full name the branch")
 	}
+	catalogtest.Refuses(r, catalog.Invalid, repos.DeleteRef{User: r.Admin, Repo: repo, Name: "v1", Tag: true})
+	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: repo, Name: "v1"})
+	finish(r, undoing(r))
 	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: "dev"})
 	catalogtest.Refuses(r, catalog.Invalid, repos.CreateRef{User: r.Admin, Repo: repo, Name: "dev", Tag: true})
 }

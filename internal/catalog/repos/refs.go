@@ -267,12 +267,14 @@ func (c DeleteRef) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err != nil {
 		return none, err
 	}
-	name, _ := refName(c.Name, c.Tag)
+	name, twin := refName(c.Name, c.Tag)
 	ref, ok := refs.Get(tx.View, refKey(c.Repo, name))
 	if !ok {
 		return none, noRevision(name)
 	} else if name == MainRef {
 		return none, catalog.Refuse(catalog.Forbidden, "the main branch cannot be deleted")
+	} else if c.Tag && tx.Version() >= catalog.V2 && refs.Has(tx.View, refKey(c.Repo, twin)) {
+		return none, catalog.Refuse(catalog.Invalid, "whoever uses the tag %s would then get the branch of that name: delete the branch first", c.Name)
 	}
 	dropRef(tx, &repo, ref)
 	noteReassigned(tx, refKey(c.Repo, name))

@@ -332,7 +332,7 @@ func (u *undoer) undoRef() (done bool, err error) {
 	switch {
 	case kind != "pull" && (len(name) > maxPathPart || badRefName.MatchString(name)):
 		return false, catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", name)
-	case !exists && refs.Has(tx.View, refKey(u.Repo, twin)), exists && u.As != "":
+	case !exists && kind == "tag" && refs.Has(tx.View, refKey(u.Repo, twin)), exists && u.As != "":
 		return false, catalog.Refuse(catalog.Exists, "the name %s is in use: give another with --as", name)
 	case !exists && kind != "pull":
 		if err := checkUsable(tx.View, u.Repo, name); err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
@@ -49,6 +50,8 @@ func (c *call) gitRefs() error {
 	}
 	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
 	c.w.Header().Set("Cache-Control", "private, no-cache")
+	hidden := HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref repos.Ref) bool { return hidden[ref.Name] })
 	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
 	return nil
 }

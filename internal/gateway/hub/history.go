@@ -24,6 +24,15 @@ func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
 	return out
 }
 
+// HiddenBranches has the full name of any branch whose short name means a tag.
+func HiddenBranches(refs []repos.Ref) map[string]bool {
+	hidden := map[string]bool{}
+	for _, tag := range RefsUnder(refs, repos.TagPrefix) {
+		hidden[repos.BranchPrefix+tag.Name] = true
+	}
+	return hidden
+}
+
 func (c *call) refs() error {
 	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
 	if err != nil {

@@ -115,7 +115,13 @@ func (p *webPage) refs() error {
 	if err != nil {
 		return err
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": hub.RefsUnder(refs, repos.BranchPrefix), "Tags": hub.RefsUnder(refs, repos.TagPrefix)})
+	branches, hidden := hub.RefsUnder(refs, repos.BranchPrefix), hub.HiddenBranches(refs)
+	for i, branch := range branches {
+		if full := repos.BranchPrefix + branch.Name; hidden[full] {
+			branches[i].Name = full
+		}
+	}
+	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": hub.RefsUnder(refs, repos.TagPrefix)})
 }
 
 func (p *webPage) history() error {
