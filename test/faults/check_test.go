@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"net/http"
 	"slices"
 	"testing"
+
+	"granary/internal/dev/hubclient"
 )
 
 func TestCheck(t *testing.T) {
@@ -103,5 +106,21 @@ func TestRewindKeepsWhatTheBackupMayHold(t *testing.T) {
 	}
 	if left := h.Events(); len(left) != 2 || left[1].Outcome != Unknown {
 		t.Errorf("left %v", left)
+	}
+}
+
+func TestACommitUnderWayMayBeSeenUntilItIsRefused(t *testing.T) {
+	h, c := &History{}, &hubclient.Client{}
+	files := map[string]string{markerPath: "a"}
+	h.record(c, Event{Kind: Create}, func(*Event) error { return nil })
+	h.record(c, Event{Kind: Commit, Marker: "a", Files: files}, func(*Event) error {
+		h.record(c, Event{Kind: Head, Marker: "a", Files: files}, func(*Event) error { return nil })
+		if found := Check(h.SoFar()); len(found) > 0 {
+			t.Errorf("while the commit is under way: %v", found)
+		}
+		return &hubclient.Error{Status: http.StatusBadRequest}
+	})
+	if len(Check(h.SoFar())) == 0 {
+		t.Error("a commit was seen and then refused, and that passed")
 	}
 }

@@ -139,7 +139,8 @@ type History struct {
 
 	mu       sync.Mutex
 	events   []Event
-	deleting map[ref]int // deletions under way
+	underWay map[*Event]bool // each as it was when its call began
+	deleting map[ref]int     // deletions under way
 	err      error
 }
 
@@ -168,6 +169,7 @@ func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) 
 		defer h.countDeletion(e.ref(), -1)
 	}
 	e.Gateway, e.Call = c.Endpoint, now()
+	begun := h.begin(e)
 	err := call(&e)
 	e.Return, e.Outcome, e.Status = now(), outcomeOf(e, err), hubclient.Status(err)
 	if err != nil {
@@ -176,11 +178,22 @@ func (h *History) record(c *hubclient.Client, e Event, call func(*Event) error) 
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	delete(h.underWay, begun)
 	h.events = append(h.events, e)
 	if h.Log != nil {
 		h.err = cmp.Or(h.err, json.NewEncoder(h.Log).Encode(e))
 	}
 	return e
+}
+
+func (h *History) begin(e Event) *Event {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.underWay == nil {
+		h.underWay = map[*Event]bool{}
+	}
+	h.underWay[&e] = true
+	return &e
 }
 
 func (h *History) countDeletion(r ref, delta int) {
@@ -204,6 +217,20 @@ func (h *History) Events() []Event {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.Clip(h.events)
+}
+
+// SoFar is Events and then the calls that are under way, as if each had just timed out.
+// Others may have seen what such a call did, so a check in the middle of a run needs them.
+func (h *History) SoFar() []Event {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	events := slices.Clip(h.events)
+	for begun := range h.underWay {
+		e := *begun
+		e.Return, e.Outcome = now(), Unknown
+		events = append(events, e)
+	}
+	return events
 }
 
 // Saved returns the acknowledged commits, branches and tags that no deletion may have removed.

@@ -98,7 +98,7 @@ func (r *run) found(violations ...Violation) {
 	}
 }
 
-func (r *run) check() { r.found(Check(r.workload.History.Events())...) }
+func (r *run) check() { r.found(Check(r.workload.History.SoFar())...) }
 
 func (r *run) broken() bool {
 	r.mu.Lock()
