@@ -31,6 +31,7 @@ const testMaxConn = 400
 type proxied struct {
 	*site
 	address string
+	prefix  string
 	hub     *hubclient.Client
 }
 
@@ -65,7 +66,7 @@ func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) pro
 	must(s, cmd.Start())
 	s.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
 	transport := &http.Transport{TLSClientConfig: s.trust}
-	p := proxied{s, address(name), &hubclient.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
+	p := proxied{s, address(name), prefix, &hubclient.Client{Endpoint: "https://" + address(name) + prefix, Token: s.token, Transport: transport}}
 	eventually(s.T, "HAProxy answers", func() bool { return answers(&http.Client{Transport: transport}, p.hub.Endpoint+"/readyz") })
 	return p
 }
@@ -90,7 +91,7 @@ func (p proxied) connect(ctx context.Context, statuses ...int) (get func() error
 	context.AfterFunc(ctx, func() { conn.Close() })
 	in := bufio.NewReader(conn)
 	return func() error {
-		if _, err := fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: hub\r\n\r\n"); err != nil {
+		if _, err := fmt.Fprintf(conn, "GET %s/healthz HTTP/1.1\r\nHost: hub\r\n\r\n", p.prefix); err != nil {
 			return err
 		}
 		resp, err := http.ReadResponse(in, nil)
