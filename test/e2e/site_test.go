@@ -61,7 +61,7 @@ func newSite(t *testing.T) *site {
 		s.start(name)
 	}
 	members := append(numbered("stager", 4), numbered("gateway", 2)...)
-	s.run(append([]string{"key", "issue", "stager-4", "gateway-2"}, members...)...)
+	s.run(append([]string{"key", "issue", "stager-4", "gateway-2", "gateway-3"}, members...)...)
 	for _, name := range members {
 		s.start(name)
 	}
