@@ -65,6 +65,6 @@ same copies each time, and once it has displaced one twice, its room is left emp
 
 These are single runs, with the backlog's own traffic included. The goal is still missed: the slowest of 60 pushes took 3.72 s against 1.46 s calm, and the median 1.79 s against
 0.90 s. The room left is 0.76 times the checkpoints' size, so some pushes must read from hosts that are busy with the backlog. That machine's processors
-also place the backlog, and the two causes were not separated. A steady backlog was not measured.
+also place the backlog, and the two causes were not separated. A steady backlog was not measured. [Later work](backlog-and-compaction.md) found more causes.
 
 Copies that another fill displaced, or that found no room, were at first never read back. After a burst of first pushes a tenth stayed missing. They are now owed like the others.
