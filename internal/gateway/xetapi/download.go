@@ -42,8 +42,8 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	if p.redirected {
 		return s.sendFromSuccessor(w, r, p, ranges, bundleread.ErrUnreadable)
 	}
-	s.expect(r.Context(), p, ranges[0].From)
-	err = s.send(w, r, p.Ref, ranges, p.Scattered)
+	s.expect(r.Context(), p, p.inBundle(ranges[0])[0].From)
+	err = s.send(w, r, p, ranges)
 	if goneOrUnreadable(err) {
 		return s.sendFromSuccessor(w, r, p, ranges, err)
 	}
@@ -52,10 +52,11 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 
 // requested reads a Range header, and refuses bytes that the pass does not cover.
 func (p urlPass) requested(header string) ([]byteRange, error) {
-	ranges, err := parseRanges(header, int64(p.Ref.BodyLen))
+	_, size := p.places()
+	ranges, err := parseRanges(header, size)
 	for i, wanted := range ranges {
 		if !p.covers(wanted) {
-			return nil, api.Invalid("the URL does not cover bytes %d-%d", wanted.From, wanted.To-1)
+			return nil, api.Invalid("the URL does not cover bytes %d-%d: a proxy may widen ranges only once the cluster's upgrade is finished", wanted.From, wanted.To-1)
 		}
 		if i > 0 && wanted.From < ranges[i-1].To {
 			return nil, api.Invalid("ranges must be in order and must not overlap")
@@ -64,22 +65,31 @@ func (p urlPass) requested(header string) ([]byteRange, error) {
 	return ranges, err
 }
 
-// send answers with ranges of a bundle's body. It returns an error only if it has written nothing.
-func (s *Server) send(w http.ResponseWriter, r *http.Request, ref bundle.Ref, ranges []byteRange, scattered bool) error {
-	read := s.cache.Send
-	if scattered {
-		read = s.cache.SendFrames
+// send answers with ranges of what p serves. It returns an error only if it has written nothing.
+func (s *Server) send(w http.ResponseWriter, r *http.Request, p urlPass, ranges []byteRange) error {
+	readBody := s.cache.Send
+	if p.Scattered {
+		readBody = s.cache.SendFrames
 	}
+	read := func(wanted byteRange, send func([]byte, bulksend.Extent) error) error {
+		for _, part := range p.inBundle(wanted) {
+			if err := readBody(r.Context(), p.Ref, int(part.From), int(part.To), send); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	_, size := p.places()
 	out := &api.Download{W: w, R: r, Status: http.StatusPartialContent, Header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if r.Header.Get("Range") == "" {
 		out.Status = http.StatusOK
 	}
 	if len(ranges) > 1 {
-		return out.Finish(sendParts(r.Context(), out, read, ref, ranges))
+		return out.Finish(sendParts(out, read, ranges, size))
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(ranges[0].To-ranges[0].From, 10))
-	out.Header.Set("Content-Range", api.ContentRange(ranges[0].From, ranges[0].To, int64(ref.BodyLen)))
-	return out.Finish(read(r.Context(), ref, int(ranges[0].From), int(ranges[0].To), out.Send))
+	out.Header.Set("Content-Range", api.ContentRange(ranges[0].From, ranges[0].To, size))
+	return out.Finish(read(ranges[0], out.Send))
 }
 
 var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
@@ -100,35 +110,45 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, p url
 	if ref == p.Ref {
 		return failure
 	}
+	next := p
+	next.Ref = ref
 	if ref.TableSum != p.Ref.TableSum {
 		table, err := s.cache.Table(r.Context(), ref)
 		if err != nil {
 			return err
 		}
-		if ranges, err = p.moved(ranges, table); err != nil {
+		if next, ranges, err = p.moved(ranges, ref, table); err != nil {
 			return err
 		}
 	}
-	if s.redirected(w, r, p.Ref, ref) {
+	if s.redirected(w, r, p, ref) {
 		return nil
 	}
-	return s.send(w, r, ref, ranges, p.Scattered)
+	return s.send(w, r, next, ranges)
 }
 
-// moved finds the ranges' chunks in another generation. Each range must be one of the pass's spans
-// exactly, since the client would join a part of one to bytes of the old encoding.
-func (p urlPass) moved(ranges []byteRange, to bundle.Table) (moved []byteRange, _ error) {
-	for _, r := range ranges {
-		i := slices.IndexFunc(p.Spans, func(s chunkRange) bool { return s.From == r.From && s.To == r.To })
-		if i < 0 || p.released || to.Lacks(p.Spans[i].Start, p.Spans[i].End) {
-			return nil, errStoredAnew
-		}
-		moved = append(moved, byteRange{From: int64(to.Offset(p.Spans[i].Start)), To: int64(to.Offset(p.Spans[i].End))})
+// moved finds the pass's chunks, and the ranges', in another generation. Each range must be one of
+// the pass's spans exactly, since the client would join a part of one to bytes of the old encoding.
+func (p urlPass) moved(ranges []byteRange, ref bundle.Ref, table bundle.Table) (next urlPass, moved []byteRange, _ error) {
+	var chunks []interval
+	for _, s := range p.Spans {
+		chunks = append(chunks, interval{s.Start, s.End})
 	}
-	return moved, nil
+	next = p
+	next.Ref, next.Spans = ref, spansOf(table, chunks)
+	before, _ := p.places()
+	after, _ := next.places()
+	for _, r := range ranges {
+		i := slices.Index(before, r)
+		if i < 0 || p.released || table.Lacks(chunks[i].Start, chunks[i].End) {
+			return p, nil, errStoredAnew
+		}
+		moved = append(moved, after[i])
+	}
+	return next, moved, nil
 }
 
-// expect starts loading the ranges of p that lie after from. A client asks for
+// expect starts loading the ranges of p that lie after from in the bundle. A client asks for
 // them a few at a time, and would otherwise wait for the hosts at each.
 func (s *Server) expect(ctx context.Context, p urlPass, from int64) {
 	later := func(yield func(off, end int) bool) {
@@ -145,17 +165,17 @@ func (s *Server) expect(ctx context.Context, p urlPass, from int64) {
 	}
 }
 
-// bodyReader is Cache.Send or Cache.SendFrames.
-type bodyReader func(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error
+// rangeReader passes on a range of what a URL serves.
+type rangeReader func(wanted byteRange, send func([]byte, bulksend.Extent) error) error
 
-func sendParts(ctx context.Context, out *api.Download, read bodyReader, ref bundle.Ref, ranges []byteRange) error {
+func sendParts(out *api.Download, read rangeReader, ranges []byteRange, size int64) error {
 	parts := multipart.NewWriter(out)
 	out.Header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
 	for _, r := range ranges {
 		var part io.Writer // opened late, because that starts the response
-		if err := read(ctx, ref, int(r.From), int(r.To), func(b []byte, _ bulksend.Extent) (err error) {
+		if err := read(r, func(b []byte, _ bulksend.Extent) (err error) {
 			if part == nil {
-				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {api.ContentRange(r.From, r.To, int64(ref.BodyLen))}})
+				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {api.ContentRange(r.From, r.To, size)}})
 			}
 			if err == nil {
 				_, err = part.Write(b)

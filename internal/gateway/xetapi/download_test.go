@@ -23,6 +23,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
 	"granary/internal/must"
@@ -164,13 +165,61 @@ func TestReconstructionCoversExactlyItsRange(t *testing.T) {
 	}
 }
 
-func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
-	r := newPullRig(t)
+// twoRanges returns the URL of the old bundle, of which the file skips the middle.
+func (r *pullRig) twoRanges() planFetch {
 	p := r.plan(2, "")
 	f := p.Bundles[p.Terms[0].Hash][0]
 	if len(f.Ranges) != 2 {
-		t.Fatalf("the old bundle has ranges %v", f.Ranges)
+		r.T.Fatalf("the old bundle has ranges %v", f.Ranges)
 	}
+	return f
+}
+
+// stored reads chunks of the old bundle without a URL.
+func (r *pullRig) stored(chunks interval) (frames []byte) {
+	ctx, ref := r.T.Context(), r.file.Refs[0]
+	table := must.Get(r.Cache.Table(ctx, ref))
+	must.Do(r.Cache.Send(ctx, ref, table.Offset(chunks.Start), table.Offset(chunks.End), func(b []byte, _ bulksend.Extent) error {
+		frames = append(frames, b...)
+		return nil
+	}))
+	return frames
+}
+
+func TestEveryRangeOfAURLHoldsOnlyItsOwnChunks(t *testing.T) {
+	r := newPullRig(t)
+	f := r.twoRanges()
+	own, seam := slices.Concat(r.stored(f.Ranges[0].Chunks), r.stored(f.Ranges[1].Chunks)), f.Ranges[1].Bytes.Start
+	if !bytes.Equal(r.get(f.URL, "").body, own) {
+		t.Error("the whole of the URL is not its chunks end to end")
+	}
+	for _, asked := range []interval{{0, 0}, {0, seam}, {seam - 1, seam}, {seam, seam}, {seam - 1000, len(own) + 1000}} {
+		got, end := r.get(f.URL, asked.text()), min(asked.End+1, len(own))
+		if !bytes.Equal(got.body, own[asked.Start:end]) || got.header.Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", asked.Start, end-1, len(own)) {
+			t.Errorf("bytes %s: status %d, and %d bytes as %s", asked.text(), got.status, len(got.body), got.header.Get("Content-Range"))
+		}
+	}
+	if got := r.get(f.URL, fmt.Sprint(len(own), "-")); got.status != http.StatusRequestedRangeNotSatisfiable {
+		t.Errorf("past the end: status %d", got.status)
+	}
+
+	// Other chunks of the same bundle have another path, which this pass does not open.
+	p := r.plan(2, "1000000-1000000")
+	other := p.Bundles[p.Terms[0].Hash][0].URL
+	if got := r.get(strings.Replace(f.URL, pathOf(f.URL), pathOf(other), 1), "0-0"); got.status != http.StatusUnauthorized {
+		t.Errorf("the path of other chunks: status %d", got.status)
+	}
+}
+
+func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
+	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { opensOnlyItsRanges(t, version) })
+	}
+}
+
+func opensOnlyItsRanges(t *testing.T, version catalog.Version) {
+	r := newPullRigAt(t, version)
+	f := r.twoRanges()
 	first, second := f.Ranges[0].Bytes, f.Ranges[1].Bytes
 
 	both := r.get(f.URL, first.text()+","+second.text())
@@ -183,16 +232,19 @@ func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
 		}
 	}
 
-	_, query, _ := strings.Cut(f.URL, "?")
-	otherBundle := r.url + dataPath + r.server.contentName(r.file.Refs[1], r.file.Refs[1]) + "?" + query
+	if version == catalog.V1 { // later URLs have no offsets for the gaps
+		for _, gap := range []string{"", interval{first.Start, first.End + 1}.text(), interval{second.Start - 1, second.End}.text(), interval{first.Start, second.End}.text()} {
+			if got := r.get(f.URL, gap); got.status != http.StatusBadRequest {
+				t.Errorf("bytes=%s: status %d", gap, got.status)
+			}
+		}
+	}
+
+	otherBundle := strings.Replace(f.URL, pathOf(f.URL), pathOf(r.plan(2, "").Bundles[r.file.Bundles[1].String()][0].URL), 1)
 	for name, c := range map[string]struct {
 		got  answer
 		want int
 	}{
-		"no range":     {r.get(f.URL, ""), http.StatusBadRequest},
-		"one past":     {r.get(f.URL, interval{first.Start, first.End + 1}.text()), http.StatusBadRequest},
-		"one before":   {r.get(f.URL, interval{second.Start - 1, second.End}.text()), http.StatusBadRequest},
-		"over the gap": {r.get(f.URL, interval{first.Start, second.End}.text()), http.StatusBadRequest},
 		"cut short":    {r.get(f.URL[:len(f.URL)-1], first.text()), http.StatusUnauthorized},
 		"other bundle": {r.get(otherBundle, first.text()), http.StatusUnauthorized},
 		"expired":      {r.get(r.resigned(f.URL, func(p *urlPass) { p.Expires = time.Now().Unix() - 1 }), first.text()), http.StatusGone},

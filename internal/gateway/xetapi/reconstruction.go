@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/bundle"
@@ -119,7 +120,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 		}
 	}
 
-	expires := time.Now().Add(passLifetime).Unix()
+	expires, releasedPath := time.Now().Add(passLifetime).Unix(), s.cluster.Version() < catalog.V2
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -141,12 +142,12 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 			}
 			scattered := isScattered(table, used[b])
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
-				p, ranges := passFor(table, group)
-				p.Expires, p.Holder, p.File, p.Ref, p.Scattered = expires, holder, file.SHA256, ref, scattered
+				p := urlPass{Expires: expires, Holder: holder, File: file.SHA256, Ref: ref, Spans: spansOf(table, group),
+					Scattered: scattered, releasedPath: releasedPath}
 				if indexes[0] < soon && fetches[b] == nil {
 					s.expect(ctx, p, -1)
 				}
-				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), ranges})
+				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), p.planRanges()})
 			}
 			return nil
 		})
@@ -185,13 +186,19 @@ func isScattered(table bundle.Table, chunks []interval) bool {
 	})
 }
 
-func passFor(table bundle.Table, chunks []interval) (p urlPass, ranges []planRange) {
+func spansOf(table bundle.Table, chunks []interval) (spans []chunkRange) {
 	for _, c := range chunks {
-		from, to := table.Offset(c.Start), table.Offset(c.End)
-		ranges = append(ranges, planRange{c, interval{from, to - 1}})
-		p.Spans = append(p.Spans, chunkRange{Start: c.Start, End: c.End, From: int64(from), To: int64(to)})
+		spans = append(spans, chunkRange{Start: c.Start, End: c.End, From: int64(table.Offset(c.Start)), To: int64(table.Offset(c.End))})
 	}
-	return p, ranges
+	return spans
+}
+
+func (p urlPass) planRanges() (ranges []planRange) {
+	places, _ := p.places()
+	for i, s := range p.Spans {
+		ranges = append(ranges, planRange{interval{s.Start, s.End}, interval{int(places[i].From), int(places[i].To) - 1}})
+	}
+	return ranges
 }
 
 // firstVersion returns the plan in the form of the API's first version, with a URL beside each

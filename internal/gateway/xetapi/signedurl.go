@@ -17,26 +17,28 @@ import (
 // dataPath starts every signed URL. The name of its content follows, and the pass is in the query.
 const dataPath = Prefix + "data/"
 
-// content is what a URL's path stands for. With the Range header it determines the answer's bytes,
-// whoever asks, so a caching proxy may ignore the query. Its name is keyed, because such a proxy
-// must not open a bundle to someone who knows only its hash.
+// content is what a URL's path stands for: some chunks of a bundle, end to end. It is the same
+// whoever asks, and a pass opens all of it, so a caching proxy may ignore the query and fetch any
+// range. Its name is keyed, because such a proxy must not open it to someone who knows only a hash.
 type content struct {
 	_        struct{} `cbor:",toarray"`
 	Hash     xet.Hash
 	TableSum [16]byte // it differs between two encodings of the same chunks
+	Spans    []chunkRange
 }
 
-// namesOf gives one name, or two while the cluster's key is being rotated.
-func (s *Server) namesOf(ref bundle.Ref) []string {
-	return s.paths.Names(content{Hash: ref.Hash, TableSum: ref.TableSum})
+// namesOf names p's chunks as a generation encodes them. It gives one name, or two while the
+// cluster's key is being rotated.
+func (s *Server) namesOf(p urlPass, in bundle.Ref) []string {
+	return s.paths.Names(content{Hash: in.Hash, TableSum: in.TableSum, Spans: p.Spans})
 }
 
-// contentName names the chunks at offsets of one generation, as another sends them. It has a second
-// part if the two are encoded differently.
-func (s *Server) contentName(asked, sent bundle.Ref) string {
-	name := s.namesOf(asked)[0]
-	if sent.TableSum != asked.TableSum {
-		name += "-" + s.contentName(sent, sent)
+// contentName names p's chunks as a generation sends them. It has a second part if that is encoded
+// differently from p's own.
+func (s *Server) contentName(p urlPass, sent bundle.Ref) string {
+	name := s.namesOf(p, p.Ref)[0]
+	if sent.TableSum != p.Ref.TableSum {
+		name += "-" + s.namesOf(p, sent)[0]
 	}
 	return name
 }
@@ -53,8 +55,9 @@ type urlPass struct {
 	// Scattered is what cache.Scattered says of all that the file uses of the bundle.
 	Scattered bool
 
-	released   bool // it was made by the first release, and names neither a user nor chunks
-	redirected bool // its URL names the encoding of a later generation
+	released     bool // it was made by the first release, and names neither a user nor chunks
+	releasedPath bool // its URL has the first release's form, whose offsets are the bundle's own
+	redirected   bool // its URL names the encoding of a later generation
 }
 
 // chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
@@ -64,7 +67,7 @@ type chunkRange struct {
 	From, To   int64
 }
 
-// byteRange is bytes [From, To) of a bundle's body.
+// byteRange is bytes [From, To) of a file, a bundle's body or what a URL serves.
 type byteRange struct {
 	_        struct{} `cbor:",toarray"`
 	From, To int64
@@ -77,14 +80,10 @@ const (
 	rangesPerPass = 100
 )
 
-func (p urlPass) covers(r byteRange) bool {
-	return slices.ContainsFunc(p.Spans, func(own chunkRange) bool { return own.From <= r.From && r.To <= own.To })
-}
-
 // signedURL is the URL of a pass, without the hub's address.
 func (s *Server) signedURL(p urlPass) string {
-	name := s.contentName(p.Ref, p.Ref)
-	if s.cluster.Version() < catalog.V2 {
+	name := s.contentName(p, p.Ref)
+	if p.releasedPath {
 		name = s.releasedURLs.Sign(p.forReleasedGateway())
 	}
 	return dataPath + name + "?pass=" + s.urls.Sign(p)
@@ -99,25 +98,25 @@ func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 	}
 	p, ok := s.urls.Open(query.Get("pass"))
 	if isReleased {
+		p.releasedPath = true
 		return p, ok && old.Ref == p.Ref
 	}
 	asked, _, redirected := strings.Cut(name, "-")
 	p.redirected = redirected
-	return p, ok && slices.Contains(s.namesOf(p.Ref), asked)
+	return p, ok && slices.Contains(s.namesOf(p, p.Ref), asked)
 }
 
 // redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
 // path of the first release is left alone: reconstructions seldom share one, and a gateway
 // of that release would not know the new one.
-func (s *Server) redirected(w http.ResponseWriter, r *http.Request, asked, sent bundle.Ref) bool {
-	name := r.PathValue("bundle")
-	_, encoding, other := strings.Cut(name, "-") // openURL has checked the first part
-	named := !other && sent.TableSum == asked.TableSum || other && sent.TableSum != asked.TableSum && slices.Contains(s.namesOf(sent), encoding)
-	if _, isReleased := s.releasedURLs.Open(name); isReleased || named {
+func (s *Server) redirected(w http.ResponseWriter, r *http.Request, p urlPass, sent bundle.Ref) bool {
+	_, encoding, other := strings.Cut(r.PathValue("bundle"), "-") // openURL has checked the first part
+	named := !other && sent.TableSum == p.Ref.TableSum || other && sent.TableSum != p.Ref.TableSum && slices.Contains(s.namesOf(p, sent), encoding)
+	if p.releasedPath || named {
 		return false
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(w, r, dataPath+s.contentName(asked, sent)+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
+	http.Redirect(w, r, dataPath+s.contentName(p, sent)+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
 	return true
 }
 

@@ -25,6 +25,7 @@ func (r *pullRig) firstRange() (url, bytes string) {
 func (r *pullRig) resigned(url string, change func(*urlPass)) string {
 	_, text, _ := strings.Cut(url, "?pass=")
 	p, _ := r.server.urls.Open(text)
+	_, p.releasedPath = r.server.releasedURLs.Open(path.Base(pathOf(url)))
 	change(&p)
 	return r.url + r.server.signedURL(p)
 }
@@ -79,18 +80,39 @@ func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To = 100, 200
 	})
-	if !bytes.Equal(r.get(other, "100-199").body, want) {
+	if !bytes.Equal(r.get(other, "0-99").body, want) {
 		t.Error("a generation with another encoding gave other chunks")
 	}
-	if got := r.get(other, "150-199"); got.status != http.StatusGone {
+	if got := r.get(other, "50-99"); got.status != http.StatusGone {
 		t.Errorf("part of a range in another encoding: status %d", got.status)
+	}
+}
+
+func TestLaterRangesMoveWithAnEarlierOnesEncoding(t *testing.T) {
+	r := newPullRig(t)
+	f := r.twoRanges()
+	earlier := r.resigned(f.URL, func(p *urlPass) {
+		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
+		p.Spans[0].From, p.Spans[0].To, p.Spans[1].From, p.Spans[1].To = 0, 100, 500, 600
+	})
+	// Dragonfly follows the redirect itself, and only Content-Range keeps it from storing the answer.
+	got := r.get(earlier, "100-199")
+	if !bytes.Equal(got.body, r.stored(f.Ranges[1].Chunks)) || !strings.HasPrefix(got.header.Get("Content-Range"), "bytes "+f.Ranges[1].Bytes.text()+"/") {
+		t.Errorf("status %d, and %d bytes as %s", got.status, len(got.body), got.header.Get("Content-Range"))
+	}
+	if got := r.get(earlier, "0-199"); got.status != http.StatusGone {
+		t.Errorf("a widened range in another encoding: status %d", got.status)
 	}
 }
 
 func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
 	r := newPullRigAt(t, catalog.V1)
-	url, whole := r.firstRange()
+	f := r.twoRanges() // the second lies at the bundle's own offsets only in this form of URL
+	url, whole := f.URL, f.Ranges[1].Bytes.text()
 	want := r.get(url, whole).body
+	if !bytes.Equal(want, r.stored(f.Ranges[1].Chunks)) {
+		t.Fatal("the URL gave other chunks")
+	}
 	withoutQuery, _, _ := strings.Cut(url, "?")
 	old, ok := r.server.releasedURLs.Open(path.Base(withoutQuery))
 	if !ok || old.Ref != r.file.Refs[0] || old.Of.Terms == r.file.Digest() {
@@ -108,7 +130,8 @@ func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
 	if got := r.get(r.url+dataPath+r.server.releasedURLs.Sign(old), whole); got.status != http.StatusGone {
 		t.Errorf("an expired URL of the first release: status %d", got.status)
 	}
-	if url, _ = r.firstRange(); !strings.Contains(url, dataPath+r.server.contentName(r.file.Refs[0], r.file.Refs[0])+"?") {
+	url, _ = r.firstRange()
+	if _, released := r.server.releasedURLs.Open(path.Base(pathOf(url))); released {
 		t.Errorf("after the upgrade the URL is %s", url)
 	}
 }
@@ -165,7 +188,7 @@ func TestHeadChecksAccessAndReadsNothing(t *testing.T) {
 	if got := r.ask(http.MethodHead, url, whole); got.Code != http.StatusNoContent || r.Cache.Stats().Served != served {
 		t.Errorf("status %d, and %d bytes were read", got.Code, r.Cache.Stats().Served-served)
 	}
-	if got := r.ask(http.MethodHead, url, "0-"); got.Code != http.StatusBadRequest {
+	if got := r.ask(http.MethodHead, url, "99999999-"); got.Code != http.StatusRequestedRangeNotSatisfiable {
 		t.Errorf("a range that the URL does not cover: status %d", got.Code)
 	}
 	ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("ann")}})
