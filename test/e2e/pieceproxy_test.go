@@ -107,7 +107,7 @@ func TestAProxyThatCachesPiecesFetchesEachVersionOnce(t *testing.T) {
 
 	chunks := make([][]byte, 60)
 	for i := range chunks {
-		chunks[i] = noise(uint64(i), 50_000)
+		chunks[i] = noise(byte(i), 50_000)
 	}
 	for version, skips := range []func(chunk int) bool{
 		func(int) bool { return false },
