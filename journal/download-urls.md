@@ -35,12 +35,30 @@ file's new terms would need each range's places in the file, and it takes a lost
 ## One path for every caller
 
 A caching proxy keys on the path and the range. With the bundle's hash as the path, two encodings of one bundle shared a key, and
-anyone who knew a hash could ask the proxy for its bytes. The path is now a keyed name of the hash and the chunk table's digest. Chunks from a
+anyone who knew a hash could ask the proxy for its bytes. The path is now a keyed name of the hash, the chunk table's digest and the URL's chunks. Chunks from a
 generation in another encoding are reached by a 307 to a path that names both encodings, since not every proxy honours `no-store`. The client
 keeps its `Range` and its terms through a redirect. A pass opens only its own path, or one caller could put bytes under another's key.
 
-A path for each range would suit proxies that fetch fixed slices. It would put a signed URL beside every range, and a request could
-no longer start loading its neighbours, so it was not built.
+## Proxies that fetch whole pieces
+
+At first a path stood for a whole bundle, and its offsets were the bundle's. Dragonfly asks for byte 0 to learn the size, and then for aligned
+pieces of 4 MiB. nginx's slices are alike. A changed file skips chunks of its old bundles, so both reached into the gaps, and the download failed with a 400.
+
+| Option | Why not, or cost |
+|---|---|
+| Send the gaps | They may be another repository's, or purged |
+| Send zeros for the gaps | A proxy would serve them to a file that has those chunks |
+| Zeros, under a path that names the ranges | Right, but the hub sends and the proxy stores filler: up to a piece for one chunk |
+| A path for each range | A signed URL beside every range, and a request cannot start loading its neighbours |
+| **A URL serves its ranges end to end, and its path names them** | Two versions that use a bundle differently share none of it in a proxy |
+| The same, for all that the file uses of the bundle | Clients that cut a file into other reconstructions would share more. But they would ask for different parts of one range, which a piece from another encoding would spoil |
+
+The client takes a range's offsets from the reconstruction and only repeats them, so it makes as many requests as before, for the same bytes.
+Everyone who shares a path asks for the same whole ranges. A piece from a new encoding is sent only if it is one of those, and its `Content-Range` gives its
+new place, which Dragonfly refuses unless it is the old one. Any other piece gets a 410, and the next run has new paths.
+
+With a row changed in every 4 MB, a second Dragonfly daemon still took 519 of 864 MB from the hub, under the same paths. It skips its peers for a range of up to 4 MiB.
+`prefetch` left that at 513 MB, and `disableBackToSource` with a seed peer [ended it](../docs/performance/pull.md#through-caching-proxies).
 
 ## Keeping the check cheap
 
@@ -55,7 +73,7 @@ holds at once. A download needs a quorum for its next reconstruction anyway.
 
 ## During an upgrade
 
-A released gateway reads a pass from the path and ignores the query, so until the version rises a URL carries both. Its
+A released gateway reads a pass from the path and ignores the query, so until the version rises a URL carries both, and keeps the bundle's own offsets. Its
 digest of the terms is zero, which never matches, so a released gateway answers 503 where it would have answered 403. A released
 gateway's own URLs name no user and no chunks: new gateways serve them for their hour and then answer 410. Reconstructions
 still honour the promises that released gateways make.
