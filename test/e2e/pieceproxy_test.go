@@ -110,9 +110,9 @@ func TestAProxyThatCachesPiecesFetchesEachVersionOnce(t *testing.T) {
 		chunks[i] = noise(byte(i), 50_000)
 	}
 	for version, skips := range []func(chunk int) bool{
-		func(int) bool { return false },
 		func(chunk int) bool { return chunk%10 == 0 },
-		func(chunk int) bool { return chunk%10 == 3 }, // it has the second's size
+		func(chunk int) bool { return chunk%10 == 3 }, // it has the first's size
+		func(int) bool { return false },
 	} {
 		var listed []int
 		for i := range chunks {
