@@ -113,8 +113,10 @@ func (c *checker) checkContent(e Event) {
 		if len(e.Files) > 0 {
 			c.report(AllOrNone, "files %v appear without their marker: %v", e.Files, e)
 		}
-	case !ok || sent.Repo != e.Repo:
-		c.report(RightBytes, "nobody sent this marker here: %v", e)
+	case !ok:
+		c.report(RightBytes, "nobody sent this marker: %v", e)
+	case sent.Repo != e.Repo:
+		c.report(RightBytes, "this marker was sent to another repository:\n  %v\n  %v", sent, e)
 	case sent.Outcome != OK && sent.Outcome != Unknown:
 		c.report(AllOrNone, "a commit that failed is visible:\n  %v\n  %v", sent, e)
 	case e.Files != nil && !maps.Equal(e.Files, sent.Files):
