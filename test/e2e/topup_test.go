@@ -95,3 +95,10 @@ func TestHeldShardsReachHostsAfterAPowerCut(t *testing.T) {
 	must(t, c.Sim("drop-caches"))
 	pull(t, c, repo, next)
 }
+
+func TestAShardOnOneStagerAddsNoMargin(t *testing.T) {
+	c := start(t)
+	_, b := heldPush(t, c)
+	must(t, c.Wipe(b.Held[:2]...))
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.ShardsLeft[29] > 0 })
+}

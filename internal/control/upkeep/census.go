@@ -69,7 +69,8 @@ func (c *tally) add(v *catalog.View, g *storage.Generation) {
 	}
 	current := !storage.IsSuperseded(v, g.Ref.Gen) // a superseded generation is repaired, but only backups need it, so it is not counted
 	if current && g.Placed && near.Shards < storage.Shards {
-		c.short[near.AllShards()]++
+		// A shard on fewer than three stagers adds no margin, though the bundle may be read through it.
+		c.short[max(near.Shards+near.SafelyHeld, min(near.AllShards(), storage.ShardsNeeded))]++
 	}
 	if current && !g.Placed && !near.Durable() {
 		c.exposed++
