@@ -147,3 +147,44 @@ Both are fixed: a note is now only a hint whatever its age, and the list keeps t
 
 **Not checked.** The index at full size, or across buckets of the real size; peers on separate machines, behind a balancer, or sending wrong bytes; a ticket's expiry;
 the catalog benchmark's polling; `test/upgrade` itself; power cuts; timings.
+
+## Compaction, retention, undo, git and import (c233787)
+
+A model that wrote none of the code ran five storms with nine stock clients: 10,103 steps, 73,316 downloads checked by SHA-256, 357 faults, 790 compactions and
+1,387 undos. They broke no promise. Its aimed scenes found 15 faults, nearly all where two features meet. All are fixed.
+
+| Finding | Why our tests missed it |
+|---|---|
+| `git clone` gave pointers for weights, with exit 0 | The test uploaded its own `.gitattributes` |
+| `--last 3` kept one upload, when the client split it over step-numbered files | Our uploads were one commit each |
+| Control disks from before a compaction lost a file, and cleanup then deleted the only backup that had it | No scene put a rollback after a compaction |
+| Retention took a regular file with a large one's bytes, and purged what a moved branch had just had | Only heads were looked at, and only commits' times |
+| An undo that a quota refused stayed half done | Our purges fitted in one step |
+| `fsck --deep` skipped a slow host's pieces of backups | It shared the background mending's short wait |
+
+The third has the least fix: the backup is kept, and `status` names it. A plain restore still takes the newest.
+One host did not come back from a restart, and its log was not kept.
+
+## Held shards, keys, scopes and names (6fbb1a5 to 075b9fb)
+
+Another model ran four storms: 20,586 operations, 9,578 checked downloads, 210 faults, 47 rotations and 2,259 compactions. It found no wrong or old bytes and no leak.
+In two storms 87 final reads got 401, because the driver retired the key at once and the client keeps its Xet token; the manual now says so.
+
+| Finding | Fix |
+|---|---|
+| A writer's branch answered for a protected tag in `git clone --branch` | git is not shown such a branch, and the tag cannot be deleted while it exists |
+| A hand-over dropped the leaver's protections, and the new owner's rule purged the history | The repository keeps both |
+| `status` and `fsck` left out held shards, and then, after the first fix, trusted a single holder | They count for reading, and for margin only on three stagers |
+
+**Changed tests.** The two checkers judged every edit to a fault test since 4cbe104. One is looser: `TestBackupOutlivesAReplacementInAMix` allows the one refusal that a push
+across the loss of its bundle must get.
+
+**Not checked.** OpenID Connect, TLS, power cuts, mixed releases and real sizes. No storm requires that a shard was ever held.
+
+## What failing tests showed
+
+- **All five replicas differed.** It showed only as a line in the log of a test that had failed for another reason. The audit trail numbers entries in the order of a command's writes,
+  and `NodesBooted` had always gone through a map, which until then did no harm. No storm looked for that line. Now every cluster test fails on it, and a test refuses such loops.
+- **A drain could wait an hour,** in 3 of 40 runs. The catalog set off the mending of backups, which then went by a roster that did not yet show the change. It is 0 of 150 since.
+- **A soak (seed 7000) saw a commit that nobody had sent.** Its bytes were a whole model of the harness's own, and the check ran in mid-storm on finished calls only. We infer that a stock client
+  was still repeating that commit. The history was not kept, and three more runs of the seed did not meet the case. Interim checks now count calls under way; the last check is unchanged.
