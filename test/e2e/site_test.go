@@ -1,17 +1,10 @@
 package e2e
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"io"
-	"math/big"
 	"net"
 	"net/http"
 	"os"
@@ -51,7 +44,8 @@ func newSite(t *testing.T) *site {
 	must(t, err)
 	s := &site{T: t, dir: t.TempDir(), binary: binary, nodes: map[string]*machine{}}
 	t.Cleanup(func() { cluster.Report(t, s.dir) })
-	s.issueCertificate()
+	s.trust, err = cluster.IssueCertificate(s.dir)
+	must(t, err)
 	s.balance()
 
 	s.run("init", "--controls", strings.Join(s.peers(numbered("control", 5)...), ","))
@@ -261,27 +255,4 @@ func (s *site) balance() {
 			go forward(front, turn)
 		}
 	}()
-}
-
-// issueCertificate writes a private authority to ca.pem, and the hub's certificate and key to hub.pem.
-func (s *site) issueCertificate() {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	must(s, err)
-	now := time.Now()
-	ca := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "authority"},
-		NotBefore: now.Add(-time.Hour), NotAfter: now.Add(24 * time.Hour), IsCA: true, BasicConstraintsValid: true,
-		KeyUsage: x509.KeyUsageCertSign, SubjectKeyId: []byte{1}}
-	hub := &x509.Certificate{SerialNumber: big.NewInt(2), Subject: pkix.Name{CommonName: "hub"},
-		NotBefore: ca.NotBefore, NotAfter: ca.NotAfter, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	sign := func(cert *x509.Certificate) []byte {
-		der, err := x509.CreateCertificate(rand.Reader, cert, ca, key.Public(), key)
-		must(s, err)
-		return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	must(s, err)
-	must(s, os.WriteFile(s.path("ca.pem"), sign(ca), 0o600))
-	must(s, os.WriteFile(s.path("hub.pem"), append(sign(hub), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})...), 0o600))
-	s.trust = &tls.Config{RootCAs: x509.NewCertPool()}
-	s.trust.RootCAs.AppendCertsFromPEM(sign(ca))
 }
