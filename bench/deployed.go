@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,14 +22,23 @@ import (
 // runControls replaces the control nodes with processes that have a deployment's delays, and
 // these flags. `granary up` shortens the delays to seconds, and not every release lets it be told otherwise.
 func (t *target) runControls(flags ...string) error {
-	if err := errors.Join(t.stopControls(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
+	if err := errors.Join(t.stopReplaced(), t.cluster.Kill(t.cluster.Names("control")...)); err != nil {
 		return err
 	}
-	t.controlFlags = flags
+	t.flags["control"] = flags
 	return t.revive(t.cluster.Names("control"))
 }
 
-func (t *target) startControl(name string) error {
+// runGateways replaces the gateways with processes that have these flags too. Call it after runControls.
+func (t *target) runGateways(flags ...string) error {
+	if err := t.cluster.Kill(t.cluster.Names("gateway")...); err != nil {
+		return err
+	}
+	t.flags["gateway"] = flags
+	return t.revive(t.cluster.Names("gateway"))
+}
+
+func (t *target) startNode(role, name string) error {
 	config, err := t.deployedConfig(name)
 	if err != nil {
 		return err
@@ -37,12 +47,12 @@ func (t *target) startControl(name string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(t.binary, append([]string{"node", "control", "--config", config}, t.controlFlags...)...)
+	cmd := exec.Command(t.binary, append([]string{"node", role, "--config", config}, t.flags[role]...)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 		return err
 	}
-	t.controls[name] = cmd
+	t.replaced[name] = cmd
 	return nil
 }
 
@@ -59,9 +69,9 @@ func (t *target) signal(names []string, sig syscall.Signal) (err error) {
 func (t *target) kill(names []string) error {
 	err := t.signal(names, syscall.SIGKILL)
 	for _, name := range names {
-		if cmd := t.controls[name]; cmd != nil {
+		if cmd := t.replaced[name]; cmd != nil {
 			_ = cmd.Wait() // it reports the kill
-			delete(t.controls, name)
+			delete(t.replaced, name)
 		}
 	}
 	return errors.Join(err, t.cluster.Kill(names...))
@@ -70,8 +80,8 @@ func (t *target) kill(names []string) error {
 func (t *target) revive(names []string) (err error) {
 	var others []string
 	for _, name := range names {
-		if slices.Contains(t.cluster.Names("control"), name) {
-			err = errors.Join(err, t.startControl(name))
+		if role, _, _ := strings.Cut(name, "-"); t.flags[role] != nil {
+			err = errors.Join(err, t.startNode(role, name))
 		} else {
 			others = append(others, name)
 		}
@@ -82,7 +92,7 @@ func (t *target) revive(names []string) (err error) {
 	return errors.Join(err, t.cluster.Revive(others...))
 }
 
-// deployedConfig writes a control node's flags without those that `granary up` shortens, and returns the path.
+// deployedConfig writes a node's flags without those that `granary up` shortens, and returns the path.
 func (t *target) deployedConfig(name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(t.cluster.Dir, "config", name+".json"))
 	if err != nil {
@@ -100,12 +110,12 @@ func (t *target) deployedConfig(name string) (string, error) {
 	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
 }
 
-func (t *target) stopControls() (err error) {
-	for _, cmd := range t.controls {
+func (t *target) stopReplaced() (err error) {
+	for _, cmd := range t.replaced {
 		err = errors.Join(err, cmd.Process.Kill())
 		_ = cmd.Wait() // it reports the kill
 	}
-	clear(t.controls)
+	clear(t.replaced)
 	return err
 }
 

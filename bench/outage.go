@@ -41,18 +41,18 @@ func (c *outageCmd) Validate() error {
 func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 	rng, s := c.Data.random(out), &samples{}
 	err := c.Target.sized(int64(c.AtOnce)*int64(c.Data.Size), 1.0/3).with(func(hub *target) error {
+		l, _, err := newLab(ctx, hub, c.Data, c.AtOnce, rng)
+		if err == nil {
+			_, err = hub.deploy(ctx, 0)
+		}
+		if err != nil {
+			return err
+		}
 		return hub.behindHAProxy(ctx, c.HAProxy, func() error {
-			l, _, err := newLab(ctx, hub, c.Data, c.AtOnce, rng)
-			if err == nil {
-				_, err = hub.deploy(ctx, 0)
-			}
 			for _, event := range slices.Repeat(c.Events, c.Repeats) {
-				if err == nil {
-					err = c.measure(ctx, l, rng, event, s)
+				if err := c.measure(ctx, l, rng, event, s); err != nil {
+					return err
 				}
-			}
-			if err != nil {
-				return err
 			}
 			return l.check(ctx)
 		})

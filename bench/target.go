@@ -49,10 +49,10 @@ type target struct {
 	local       bool             // the nodes are processes of this machine
 	stop        func() error
 
-	binary       string
-	controls     map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
-	controlFlags []string             // what those were given
-	lost         []string             // the hosts that are gone for good
+	binary   string
+	replaced map[string]*exec.Cmd // by name, once they have replaced those of `granary up`
+	flags    map[string][]string  // what those were given, by role
+	lost     []string             // the hosts that are gone for good
 
 	counting sync.Mutex // held while hosts' counters are read
 	killed   usage      // what killed hosts had counted
@@ -63,7 +63,7 @@ func (f targetFlags) isNew() bool { return !f.Yardstick && f.Attach == "" && len
 
 func (f targetFlags) open() (t *target, err error) {
 	t = &target{endpoints: f.Endpoints, user: f.User, token: f.Token, bandwidth: int64(f.HostBandwidth), stop: func() error { return nil },
-		binary: f.Binary, controls: map[string]*exec.Cmd{}}
+		binary: f.Binary, replaced: map[string]*exec.Cmd{}, flags: map[string][]string{}}
 	if t.work, err = os.MkdirTemp(f.Work, "granary-bench-"); err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (f targetFlags) with(job func(*target) error) error {
 	return errors.Join(job(t), t.close())
 }
 
-func (t *target) close() error { return errors.Join(t.stop(), t.stopControls(), os.RemoveAll(t.work)) }
+func (t *target) close() error { return errors.Join(t.stop(), t.stopReplaced(), os.RemoveAll(t.work)) }
 
 func (t *target) startYardstick() error {
 	root, err := cluster.Root()

@@ -50,7 +50,7 @@ func (t *target) usage() (usage, error) {
 }
 
 func (t *target) pid(n cluster.Node) int {
-	if cmd := t.controls[n.Name]; cmd != nil {
+	if cmd := t.replaced[n.Name]; cmd != nil {
 		return cmd.Process.Pid
 	}
 	return n.PID
