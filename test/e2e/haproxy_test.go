@@ -34,7 +34,7 @@ type proxied struct {
 	hub     *hubclient.Client
 }
 
-// startHAProxy runs deploy/haproxy.cfg before two gateways. Only its addresses, certificates and connection limit differ.
+// startHAProxy runs deploy/haproxy.cfg before one or two gateways. Only its addresses, certificates and connection limit differ.
 // The prefix is "" or the one that the file suggests.
 func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) proxied {
 	root, err := cluster.Root()
@@ -46,8 +46,11 @@ func (s *site) startHAProxy(binary, name, prefix string, gateways ...string) pro
 	if prefix != "" {
 		config = strings.ReplaceAll(config, "#http-request", "http-request")
 	}
+	if len(gateways) == 1 {
+		config = strings.ReplaceAll(config, "server gateway-1", "#")
+	}
 	for old, ours := range map[string]string{
-		"bind :443": "bind " + address(name), "10.0.2.1:443": address(gateways[0]), "10.0.2.2:443": address(gateways[1]),
+		"bind :443": "bind " + address(name), "10.0.2.1:443": address(gateways[0]), "10.0.2.2:443": address(gateways[len(gateways)-1]),
 		"/etc/haproxy": s.dir, "hub.example.com": "hub",
 		"/run/haproxy/granary.sock": name + ".sock", "MAXCONN 100000": fmt.Sprint("MAXCONN ", testMaxConn),
 	} {
@@ -188,25 +191,5 @@ func TestHAProxyNeverMakesAClientUseItsOldCopy(t *testing.T) {
 		if regexp.MustCompile(`request failed.*admin/abandoned`).Match(log) {
 			t.Errorf("%s held the request to its end, so it never learnt that the client had left", name)
 		}
-	}
-}
-
-func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
-	binary, s := needProgram(t, "haproxy"), newSite(t)
-	p := s.startHAProxy(binary, "first", "", "gateway-0", "gateway-0")
-	conn, err := tls.Dial("tcp", p.address, p.trust)
-	must(t, err)
-	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "POST /api/repos/create HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", s.token)
-	must(t, err)
-	eventually(t, "the gateway waits for the body", func() bool { return s.inFlight("gateway-0") > 0 })
-	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
-	defer s.destroy("gateway-0")
-	must(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
-	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if os.IsTimeout(err) {
-		t.Error("the client still waits")
-	} else if err == nil && (resp.Body.Close() != nil || resp.StatusCode != http.StatusBadGateway) {
-		t.Errorf("the request ended for another reason: %s", resp.Status)
 	}
 }

@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"granary/test/cluster"
+)
+
+// unreliable stands before gateway-0, under the name "unreliable".
+type unreliable struct {
+	handshake atomic.Int64 // the delay of each
+
+	mu   sync.Mutex
+	lose *regexp.Regexp // requests, as "METHOD PATH", whose first answer is lost
+	seen map[string]int // how often each of those came
+}
+
+func (s *site) startUnreliable() *unreliable {
+	u := &unreliable{}
+	u.loseAnswers("^$")
+	gateway := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: fmt.Sprint("127.0.0.1:", s.machine("gateway-0").public)})
+	gateway.Transport, gateway.ErrorLog = &http.Transport{TLSClientConfig: s.trust}, log.New(io.Discard, "", 0)
+	server := &http.Server{ErrorLog: gateway.ErrorLog, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if u.loses(r.Method + " " + r.URL.Path) {
+			gateway.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		gateway.ServeHTTP(w, r)
+	})}
+	server.TLSConfig = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(time.Duration(u.handshake.Load()))
+		return nil, nil
+	}}
+	l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", s.machine("unreliable").public))
+	must(s, err)
+	go server.ServeTLS(l, s.path("hub.pem"), s.path("hub.pem"))
+	s.Cleanup(func() { server.Close() })
+	return u
+}
+
+// loseAnswers starts a new count, and returns the last one.
+func (u *unreliable) loseAnswers(pattern string) (seen map[string]int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	seen, u.seen, u.lose = u.seen, map[string]int{}, regexp.MustCompile(pattern)
+	return seen
+}
+
+func (u *unreliable) loses(request string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.lose.MatchString(request) {
+		u.seen[request]++
+	}
+	return u.seen[request] == 1
+}
+
+// beginUpload sends a request but for the end of its body, and waits until gateway-0 has it.
+func (p proxied) beginUpload() (conn net.Conn, rest string) {
+	conn, err := tls.Dial("tcp", p.address, p.trust)
+	must(p, err)
+	p.Cleanup(func() { conn.Close() })
+	rest = `"name": "begun"}`
+	_, err = fmt.Fprintf(conn, "POST /api/repos/create HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{", p.token, 1+len(rest))
+	must(p, err)
+	eventually(p.T, "the gateway waits for the body", func() bool { return p.inFlight("gateway-0") > 0 })
+	return conn, rest
+}
+
+func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	conn, _ := s.startHAProxy(binary, "first", "", "gateway-0").beginUpload()
+	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
+	defer s.destroy("gateway-0")
+	// The checks take up to 31 s. After 60 s the proxy would drop this client for its own silence.
+	must(t, conn.SetReadDeadline(time.Now().Add(50*time.Second)))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if os.IsTimeout(err) {
+		t.Error("the client still waits")
+	} else if err == nil && (resp.Body.Close() != nil || resp.StatusCode != http.StatusBadGateway) {
+		t.Errorf("the request ended for another reason: %s", resp.Status)
+	}
+}
+
+func TestHAProxyKeepsThePushesOfASlowGateway(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	gateway := s.startUnreliable()
+	p := s.startHAProxy(binary, "first", "", "unreliable")
+	conn, rest := p.beginUpload()
+	gateway.handshake.Store(int64(2500 * time.Millisecond))
+	time.Sleep(8 * time.Second)
+	_, err := io.WriteString(conn, rest)
+	must(t, err)
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		t.Errorf("the request under way got %s", resp.Status)
+	}
+	must(t, upload(p.stockClient(cluster.Current), repo, newCheckpoint(t, mib, 1)))
+}
+
+func TestHAProxyHasTheStepsOfAPushRepeatedButNoCommit(t *testing.T) {
+	binary, s := needProgram(t, "haproxy"), newSite(t)
+	gateway := s.startUnreliable()
+	p := s.startHAProxy(binary, "first", "/hub", "unreliable")
+	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
+		client, repo, dir := p.stockClient(version), fmt.Sprint("admin/repeated-", i), t.TempDir()
+		card := filepath.Join(dir, "README.md")
+		must(t, os.WriteFile(card, []byte("---\nlicense: mit\n---\n"), 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, "model.bin"), []byte(strings.Repeat(version, 1000)), 0o600))
+
+		gateway.loseAnswers(`/repos/create|/validate-yaml|/branch/|/preupload/|/objects/batch|/xet-write-token/`)
+		_, err := client.HF("upload", repo, dir, "--revision", "new")
+		must(t, err)
+		if lost := gateway.loseAnswers(`/commit/`); len(lost) < 5 {
+			t.Errorf("%s: too few answers were lost: %v", version, lost)
+		}
+
+		_, err = client.HF("upload", repo, card)
+		if sent := gateway.loseAnswers("^$")["POST /api/models/"+repo+"/commit/main"]; sent != 1 || err == nil {
+			t.Errorf("%s: a commit whose answer was lost was sent %d times, with the error %v", version, sent, err)
+		}
+	}
+}
