@@ -2,29 +2,50 @@
 
 ## Problem
 
-A killed gateway's connections are reset, and its clients try again at once. One that freezes or loses power closes nothing.
-`bench outage` showed that its pushes then waited five minutes or more.
+A killed gateway's connections are reset. One that freezes or loses power closes nothing, and its pushes waited five minutes or more.
+The proxy must close them, but it cannot tell a frozen gateway from a slow one except by waiting.
+And either way, `hf` failed if the lost request was one that it does not repeat.
 
-## Options
+## When to close
 
 | HAProxy, when a gateway fails its checks | Result |
 |---|---|
-| Sends it no new requests, and leaves the rest (`7bc04b9`) | Pushes wait for the client's own timeouts |
-| Closes its transfers, downloads too (`2bffffc`) | A closed download fails in older clients. Left open, it is retried on another gateway when the frozen one is killed |
-| **Closes only the requests of pushes** | The client repeats a bundle by itself. If `create_repo` was under way, `hf` fails and must be run again |
+| Sends it no new requests, and leaves the rest (`7bc04b9`) | Pushes wait for the client's own timeouts, and some requests have none |
+| Closes its transfers, downloads too (`2bffffc`) | A closed download fails in older clients |
+| Closes its pushes after two handshakes of over 1 s (`6d31a14`) | Nearly meets the goal of 5 s, but closed the push of a live gateway whose handshakes took 2.5 s |
+| **Sends it no new requests after those, and closes its pushes after two checks of 10 s** | The same slow gateway keeps its push, and takes a new one. A frozen one costs half a minute |
 
-Lookups are never closed, because the stock client would then use its old copy. A gateway that answers that it is not ready keeps its
-pushes, so a rolling restart or an election closes nothing. `/readyz` waits 3 s for a leader, down from 10, so that the check's timeout can be short.
+Seconds by which the longest push is later, with TLS. Median and range of three runs in turn, of
+[the manual's command](../docs/performance/push.md#a-node-is-lost-or-comes-back) on its machine:
 
-## Measured
-
-From the fault to the closed connection, with HAProxy 2.6:
-
-| Fault | Noticed by | Seconds |
+| | Two handshakes, `6d31a14` | Two checks of 10 s, `afeefac` |
 |---|---|---|
-| The machine is gone: a mock behind a veth pair that loses its address | Two connects time out | 2.5, 2.5, 2.8 |
-| The process is frozen, and is reached by TLS as in `deploy/haproxy.cfg` | Two handshakes time out | 3.0, one run |
-| The same without TLS, as in `bench outage` | Two checks time out, since the kernel still accepts | about 10 |
+| A gateway is killed | 1.2 (0.1-3.1) | 1.3 (0.4-3.0) |
+| A machine is killed | 2.5 (1.4-2.8) | 0.7 (0.5-2.2) |
+| A gateway freezes | 4.9 (4.3-5.2) | 26.0 (25.6-26.2) |
+| A machine freezes | 6.5 (5.6-6.6) | 28.5 (25.2-30.5) |
+| Losses after which `hf` had to be run again | 7 of 12 | 0 of 12 |
 
-[The manual](../docs/performance/push.md#a-node-is-lost-or-comes-back) has whole pushes. The price is that a live gateway which takes over a second for two
-handshakes in a row also loses its pushes' connections. That has not been tried on a saturated gateway.
+We chose the slower design. Gateways are slow at peak load, and all at once. Closing their pushes then adds load, and
+six closes of one bundle fail a whole push. A freeze is rare, and costs only a wait. The slow gateway was a real one behind a relay that delays
+handshakes; a saturated one was not tried.
+
+A server in HAProxy has one check, so there are two backends. While they disagree, for up to 30 s, new pushes go through the one that
+never closes. If their gateway freezes too, they wait as in the first row.
+
+## What the client does not repeat
+
+From the source of huggingface_hub 0.36, 1.32 and 2.9:
+
+| Request | Repeated by | Now |
+|---|---|---|
+| Bundles, manifests, LFS parts | All | |
+| Create a repository or a branch, check a card | None | The proxy redirects to the same URL |
+| Preupload, LFS batch, write token | 1.32 and 2.9 | The same, for 0.36 |
+| A folder's commit | 1.32 and 2.9, with Xet | Still fails in 0.36, or without Xet |
+| Any other commit, as of one file | None | Still fails: a second copy could undo another's commit |
+| Open a pull request | None | Still fails: there would be two |
+| Complete an LFS upload | 1.32 and 2.9 | Still fails in 0.36, which does not name itself in that request |
+
+HAProxy's own retries were no use here: they do not follow a close that it made itself, or hold a body larger than its buffer.
+If the lost request had created the repository or branch, its repeat gets 409, which `hf upload` accepts.
