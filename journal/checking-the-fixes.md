@@ -181,10 +181,16 @@ across the loss of its bundle must get.
 
 **Not checked.** OpenID Connect, TLS, power cuts, mixed releases and real sizes. No storm requires that a shard was ever held.
 
+## HAProxy and download URLs (6087baf)
+
+A third model put stock clients behind the shipped HAProxy config: 96 pushes, 317 downloads, 9 faults and 413 compactions. Download URLs gave the right bytes throughout.
+The proxy had clients [repeat some changes](silent-gateways.md#what-the-client-does-not-repeat), which is fixed. Two findings are stated limits: `upload_folder` itself
+repeats a commit whose answer was lost, and a push that begins while the proxy's two checks disagree is never closed.
+
 ## What failing tests showed
 
 - **All five replicas differed.** It showed only as a line in the log of a test that had failed for another reason. The audit trail numbers entries in the order of a command's writes,
   and `NodesBooted` had always gone through a map, which until then did no harm. No storm looked for that line. Now every cluster test fails on it, and a test refuses such loops.
 - **A drain could wait an hour,** in 3 of 40 runs. The catalog set off the mending of backups, which then went by a roster that did not yet show the change. It is 0 of 150 since.
-- **A soak (seed 7000) saw a commit that nobody had sent.** Its bytes were a whole model of the harness's own, and the check ran in mid-storm on finished calls only. We infer that a stock client
-  was still repeating that commit. The history was not kept, and three more runs of the seed did not meet the case. Interim checks now count calls under way; the last check is unchanged.
+- **Two soaks (seeds 7000 and 7003) saw a commit that nobody had sent.** Its bytes were a whole model of the harness's own, and the check ran in mid-storm on finished calls only. We infer that a stock client
+  was still repeating that commit. The history was not kept, and three more runs of seed 7000 did not meet the case. Interim checks now count calls under way; the last check is unchanged.

@@ -40,7 +40,8 @@ From the source of huggingface_hub 0.36, 1.32 and 2.9:
 | Request | Repeated by | Now |
 |---|---|---|
 | Bundles, manifests, LFS parts | All | |
-| Create a repository or a branch, check a card | None | The proxy redirects to the same URL |
+| Check a card | None | The proxy redirects to the same URL |
+| Create a repository or a branch | None | Still fails: see below |
 | Preupload, LFS batch, write token | 1.32 and 2.9 | The same, for 0.36 |
 | A folder's commit | 1.32 and 2.9, with Xet | Still fails in 0.36, or without Xet |
 | Any other commit, as of one file | None | Still fails: a second copy could undo another's commit |
@@ -48,4 +49,9 @@ From the source of huggingface_hub 0.36, 1.32 and 2.9:
 | Complete an LFS upload | 1.32 and 2.9 | Still fails in 0.36, which does not name itself in that request |
 
 HAProxy's own retries were no use here: they do not follow a close that it made itself, or hold a body larger than its buffer.
-If the lost request had created the repository or branch, its repeat gets 409, which `hf upload` accepts.
+
+**Wrong guess: a creation does no harm twice.** `afeefac` had creations repeated too, since the repeat gets 409 and `hf upload` accepts that.
+A checker then showed that the repeat is a second change: it can bring back what somebody deleted in between, and a caller
+that does not accept 409 is told that its own creation failed. So only steps that change nothing are repeated. The table's "0 of 12" was
+measured with creations repeated. The same check found that a commit to an owner named `resolve` matched the pattern for downloads, and was sent twice.
+Lookups now go by method as well as path.

@@ -90,8 +90,8 @@ func TestHAProxyEndsAnUploadToAFrozenGateway(t *testing.T) {
 	conn, _ := s.startHAProxy(binary, "first", "", "gateway-0").beginUpload()
 	must(t, s.machine("gateway-0").cmd.Process.Signal(syscall.SIGSTOP))
 	defer s.destroy("gateway-0")
-	// The checks take up to 31 s. After 60 s the proxy would drop this client for its own silence.
-	must(t, conn.SetReadDeadline(time.Now().Add(50*time.Second)))
+	// The checks take up to 31 s.
+	must(t, conn.SetReadDeadline(time.Now().Add(40*time.Second)))
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if os.IsTimeout(err) {
 		t.Error("the client still waits")
@@ -117,26 +117,32 @@ func TestHAProxyKeepsThePushesOfASlowGateway(t *testing.T) {
 	must(t, upload(p.stockClient(cluster.Current), repo, newCheckpoint(t, mib, 1)))
 }
 
-func TestHAProxyHasTheStepsOfAPushRepeatedButNoCommit(t *testing.T) {
+func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 	binary, s := needProgram(t, "haproxy"), newSite(t)
 	gateway := s.startUnreliable()
 	p := s.startHAProxy(binary, "first", "/hub", "unreliable")
+	s.run("org", "add", "resolve") // the paths of its commits look like those of downloads
 	for i, version := range []string{cluster.Current, cluster.V132, cluster.V036} {
-		client, repo, dir := p.stockClient(version), fmt.Sprint("admin/repeated-", i), t.TempDir()
+		client, repo, dir := p.stockClient(version), fmt.Sprint("resolve/repeated-", i), t.TempDir()
 		card := filepath.Join(dir, "README.md")
 		must(t, os.WriteFile(card, []byte("---\nlicense: mit\n---\n"), 0o600))
 		must(t, os.WriteFile(filepath.Join(dir, "model.bin"), []byte(strings.Repeat(version, 1000)), 0o600))
 
-		gateway.loseAnswers(`/repos/create|/validate-yaml|/branch/|/preupload/|/objects/batch|/xet-write-token/`)
+		gateway.loseAnswers(`/validate-yaml|/preupload/|/objects/batch|/xet-write-token/`)
 		_, err := client.HF("upload", repo, dir, "--revision", "new")
 		must(t, err)
-		if lost := gateway.loseAnswers(`/commit/`); len(lost) < 5 {
+		if lost := gateway.loseAnswers("^$"); len(lost) < 3 {
 			t.Errorf("%s: too few answers were lost: %v", version, lost)
 		}
 
-		_, err = client.HF("upload", repo, card)
-		if sent := gateway.loseAnswers("^$")["POST /api/models/"+repo+"/commit/main"]; sent != 1 || err == nil {
-			t.Errorf("%s: a commit whose answer was lost was sent %d times, with the error %v", version, sent, err)
+		for revision, change := range map[string]string{
+			"main": "POST /api/models/" + repo + "/commit/main", "other": "POST /api/models/" + repo + "/branch/other", "new": "POST /api/repos/create",
+		} {
+			gateway.loseAnswers(change)
+			_, err = client.HF("upload", repo, card, "--revision", revision)
+			if sent := gateway.loseAnswers("^$")[change]; sent != 1 || err == nil {
+				t.Errorf("%s: %s lost its answer and was sent %d times, with the error %v", version, change, sent, err)
+			}
 		}
 	}
 }
