@@ -2,6 +2,7 @@ package xetapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -12,6 +13,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
@@ -102,6 +105,27 @@ func TestLaterRangesMoveWithAnEarlierOnesEncoding(t *testing.T) {
 	}
 	if got := r.get(earlier, "0-199"); got.status != http.StatusGone {
 		t.Errorf("a widened range in another encoding: status %d", got.status)
+	}
+}
+
+func TestURLFollowsOnlyChunksThatItNamesAndThatRemain(t *testing.T) {
+	var compacted bundle.Table // it lacks the second of three chunks
+	for _, size := range []int{100, 0, 300} {
+		compacted = compacted.Append(xet.Hash{}, make([]byte, size), make([]byte, 500))
+	}
+	for name, c := range map[string]struct {
+		pass    urlPass
+		follows bool
+	}{
+		"its chunk remains":                {urlPass{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
+		"one of its chunks was dropped":    {urlPass{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
+		"the first release named no chunk": {urlPass{Spans: []chunkRange{{To: 100}}, released: true}, false},
+	} {
+		whole, _ := c.pass.places()
+		next, _, err := c.pass.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
+		if c.follows && (err != nil || next.Spans[0] != chunkRange{Start: 2, End: 3, From: 100, To: 400}) || !c.follows && !errors.Is(err, errStoredAnew) {
+			t.Errorf("%s: spans %v, error %v", name, next.Spans, err)
+		}
 	}
 }
 
