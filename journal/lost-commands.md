@@ -25,6 +25,10 @@ replaced, or that cleanup deleted; and a backup's shards are never rebuilt.
   catalog counts shards on hosts that were drained and switched off, and the spare is the real one.
 - **The leader reads each orphan,** 32 at a time, and not a stager: jobs are planned from listed pieces only. This was not timed at size.
 
+After a restore or `--accept-loss`, no piece counts until its node has been listed. After any other election among all five, pieces go on counting, and until then
+the leader [asks for those that a command would rest on](two-histories.md#pieces-that-lost-commands-deleted). It waits 10 s at most, and 2 s once most have answered.
+If they are gone, the upload sends its bytes, or the commit fails and the next push sends them.
+
 ## Generations that a backup needs
 
 | Option | Why not |
