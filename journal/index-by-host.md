@@ -37,7 +37,8 @@ Keeping the advantage would mean moving 5% of all shards a second time. Groups w
 every released bundle would be an exception. The index changes nothing that is stored.
 
 [Measured](../docs/performance/catalog.md#hosts-that-come-and-go): 1.4 s to verify a host, and 1.4 s to plan a lost one's repair.
-The price is 15 s before a new leader can do either, and a peak of 7.3 GB where it was 3.8.
+The price is 15 s before a new leader can do either, and a peak of 7.3 GB where it was 3.8. Pushes, pulls and placement go on meanwhile.
+As a rule of thumb, the default 8 GiB serves those 27 million bundles, and each further million needs about 200 MB.
 
 **It follows row changes, not commands.** The machine passes on the old and new row of each generation, so no command has
 to remember the index. Reading a changed bucket again was simpler, but a day of repair changes every bucket.

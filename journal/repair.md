@@ -21,6 +21,8 @@ shards to spare the wait is cheap. A staged bundle has only 2 copies to spare an
 The hub counts as cut off when more than two thirds of the hosts are silent. Half was the first thought, but
 the promise is about losing 20 of 30, and between a half and two thirds repair still has something to work with.
 
+With fewer than 30 usable hosts, each bundle gets a shard on every one of them and stays staged. Nothing more runs for it until another host appears.
+
 ## What a new leader knows
 
 A run on separate machines destroyed 160 of 600 hosts, so that their packets vanished, and changed leader in between.

@@ -62,6 +62,9 @@ Held first. A full shard takes 0.5 s on a host's link, and far longer on a slow 
 The price is the new kind of piece, and writing each missing shard four times: `--parts causes` counts 3.15 times the missing shards as extra, against 0.98. The spare host remains for when stagers do not take the shards, and
 staging again is the last resort.
 
+Shards go straight to hosts before cluster version 2, if more than 10 are missing, or if three stagers do not take them. The gateway stages
+the bundle again if no host can take a shard, if the top-up fails twice, or if none of the push's top-ups has finished for 10 s.
+
 ## Renames and copies
 
 The stock client states a size for an upload and none for a copy, and that is the only difference in its commit. So a change
