@@ -47,6 +47,8 @@ With nothing cached anywhere, hosts sent 1.02 times the changed files' stored si
 - **The gateway reads the hosts, not the keeper.** A keeper then answers at once or has failed, which makes a short timeout safe.
 - **No prefetch.** The current client says only the sizes of its files, unchanged ones included, so any prefetch breaks the bound on host bytes.
   The price is that a cold check of files under 512 MiB starts after the last bundle. It takes the calm time plus the read, and not the longer of the two.
+- **Read-ahead has its own buffers,** a sixteenth of the gateway's memory and at least 64 MiB, so nothing evicts bytes before the hash reaches them.
+  Pushes share those and the hosts equally, and one has at most half.
 - **Reading back.** The benchmark's first pushes briefly filled staging, and the next push of each displaced run was cold. Keepers now read such copies back.
 
 ## What failed
