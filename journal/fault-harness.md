@@ -1,7 +1,7 @@
 # The fault harness
 
 The five promises had to be shown on separate processes, under faults as harsh as the promises allow, by a checker
-that can itself be seen to fail. [docs/guarantees.md](../docs/guarantees.md) says what it does. This is why, and what
+that can itself be seen to fail. [test/README.md](../test/README.md) says what it does. This is why, and what
 it found.
 
 ## Choices
