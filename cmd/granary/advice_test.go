@@ -19,7 +19,8 @@ import (
 // advice returns, by file, the texts that tell an operator what to run.
 func advice() map[string][]string {
 	texts := map[string][]string{}
-	for _, path := range []string{"docs/backup.md", "docs/control-nodes.md", "deploy/alerts.yml", "deploy/granary@.service"} {
+	for _, path := range []string{"docs/operations.md", "docs/control-nodes.md", "docs/backup.md", "docs/keys.md", "docs/repair-and-cleanup.md",
+		"docs/cache.md", "docs/guarantees.md", "deploy/alerts.yml", "deploy/granary@.service"} {
 		texts[path] = []string{string(must.Get(os.ReadFile(path)))}
 	}
 	for _, root := range []string{"cmd", "internal"} {
@@ -45,7 +46,7 @@ func advice() map[string][]string {
 func TestAdviceNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	t.Chdir("../..")
 	root := newParser(t.Context()).Model.Node
-	flags := map[string]bool{"now": true} // systemctl's
+	flags := map[string]bool{"now": true, "system": true} // systemctl's and useradd's
 	must.Do(kong.Visit(root, func(n kong.Visitable, next kong.Next) error {
 		if f, ok := n.(*kong.Flag); ok {
 			flags[f.Name] = true
