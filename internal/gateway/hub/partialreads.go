@@ -46,9 +46,7 @@ func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
 	switch part := c.Request.Header.Get("Range"); {
 	case part == "":
 	case part == safetensorsProbe:
-		for _, name := range others {
-			c.deleteCookie(name)
-		}
+		c.deleteCookies(others...)
 	case len(others) > 0:
 		return c.changed(reopen)
 	case !c.lacksCookie(this):
@@ -88,6 +86,9 @@ func (c *call) noteListed(at repos.Commit, prefix, path string) {
 	}
 	seen, _ := c.Cluster.Versions(c.Request.Context()) // from the request's confirmation, so it cannot fail
 	if name := c.fileKey(prefix, path); !c.hasCookie(name) && len(c.cookiesStarting(prefix)) >= maxListed-1 {
+		if prefix == folderPrefix {
+			c.makeRoomFor(folderPrefix, maxListed, name) // threads may have added many at once
+		}
 		prefix, path = treePrefix, "" // one cookie stands for the rest of a walk over many folders
 	}
 	c.remember(prefix, maxListed, c.fileKey(prefix, path), fmt.Sprintf(".%d.%d", seen.LastCommand, at.Seq))
@@ -115,12 +116,19 @@ func (c *call) hasListed(e repos.TreeEntry, since uint64) bool {
 // remember sets a cookie, and keeps the caller to the most recent of its kind. A cookie's value is
 // when it was last set, and then the note.
 func (c *call) remember(prefix string, most int, name, note string) {
+	c.makeRoomFor(prefix, most, name)
+	http.SetCookie(c.w, &http.Cookie{Name: name, Value: strconv.FormatInt(time.Now().UnixMilli(), 36) + note, Path: "/"})
+}
+
+// makeRoomFor deletes the oldest cookies of a kind, so that with the named one there are at most that many.
+func (c *call) makeRoomFor(prefix string, most int, name string) {
 	all := slices.DeleteFunc(c.cookiesStarting(prefix), func(k *http.Cookie) bool { return k.Name == name })
 	slices.SortFunc(all, func(a, b *http.Cookie) int { return cmp.Compare(b.Value, a.Value) })
+	var oldest []string
 	for _, old := range all[min(len(all), most-1):] {
-		c.deleteCookie(old.Name)
+		oldest = append(oldest, old.Name)
 	}
-	http.SetCookie(c.w, &http.Cookie{Name: name, Value: strconv.FormatInt(time.Now().UnixMilli(), 36) + note, Path: "/"})
+	c.deleteCookies(oldest...)
 }
 
 // forgetReadsOf lets a client read the versions that it is being shown in a
@@ -135,10 +143,12 @@ func (c *call) forgetReadsOf(listed []repos.TreeEntry) {
 			current[c.fileKey(readPrefix, e.Name)] = versionKey(e)
 		}
 	}
+	var outdated []string
 	for _, cookie := range c.cookiesStarting(readPrefix) {
 		file, version, _ := strings.Cut(cookie.Name, ".")
 		if now, ok := current[file]; ok && now != version {
-			c.deleteCookie(cookie.Name)
+			outdated = append(outdated, cookie.Name)
 		}
 	}
+	c.deleteCookies(outdated...)
 }

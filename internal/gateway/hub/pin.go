@@ -19,6 +19,7 @@ package hub
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ const (
 	offeredPrefix, maxOffered = "gr_offered_", 32
 	// xetUserCookie marks a process that has asked for a Xet token.
 	xetUserCookie = "gr_xet"
+	// maxSetCookies keeps an answer within the 100 headers that HAProxy and Python's http.client accept.
+	maxSetCookies = 72
 
 	// maxPlainDownload is the largest file that the client will fetch without Xet.
 	maxPlainDownload = 50e9
@@ -94,7 +97,7 @@ func (c *call) checkSameVersion(client api.StockClient, at repos.Commit, e repos
 	}
 	this, others := c.versionCookies(offeredPrefix, e)
 	if c.isXetUser() {
-		c.deleteCookie(xetUserCookie) // it has switched Xet off since, so its HEAD set no cookie
+		c.deleteCookies(xetUserCookie) // it has switched Xet off since, so its HEAD set no cookie
 	} else if len(others) == 0 && !c.lacksCookie(this) {
 		return nil
 	}
@@ -150,6 +153,12 @@ func (c *call) lacksCookie(name string) bool {
 	return !c.hasCookie(name) && c.Cluster.Version() >= catalog.V2
 }
 
-func (c *call) deleteCookie(name string) {
-	http.SetCookie(c.w, &http.Cookie{Name: name, Path: "/", MaxAge: -1})
+// deleteCookies deletes as many as the answer has room for, and leaves the rest to later answers. It
+// chooses by chance, so that the answers to many threads do not all delete the same ones.
+func (c *call) deleteCookies(names ...string) {
+	for _, i := range rand.Perm(len(names)) {
+		if len(c.w.Header().Values("Set-Cookie")) < maxSetCookies {
+			http.SetCookie(c.w, &http.Cookie{Name: names[i], Path: "/", MaxAge: -1})
+		}
+	}
 }

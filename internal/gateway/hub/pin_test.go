@@ -2,9 +2,12 @@ package hub
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -148,6 +151,43 @@ func TestCookiesStayFew(t *testing.T) {
 	}
 	p.ask(200, "GET /ann/model/resolve/main/"+names[0], downloading)
 	p.ask(206, "GET /ann/model/resolve/main/"+names[len(names)-1], reading, "Range", "bytes=2-")
+}
+
+// Threads that read at once each add a cookie, and all drop the same old one.
+func TestAnswersToManyThreadsFitThroughAProxy(t *testing.T) {
+	const threads, rounds, mostHeaders = 128, 3, 100 // HAProxy and Python's http.client refuse more
+	r := newRig(t)
+	var names []string
+	for _, folder := range manyNames(threads * rounds) {
+		names = append(names, folder+"/w")
+	}
+	r.setLarge(1, names...)
+	p, hub := r.process(), must.Get(url.Parse(r.url))
+	atOnce := func(status int, names []string, request func(name string) string) {
+		before := p.jar.Cookies(hub)
+		for _, name := range names {
+			thread := r.process()
+			thread.jar.SetCookies(hub, before)
+			a := thread.ask(status, request(name), reading, "Range", "bytes=1-2")
+			if n := len(slices.Concat(slices.Collect(maps.Values(a.Header))...)); n > mostHeaders {
+				t.Fatalf("the answer to %s has %d headers", request(name), n)
+			}
+			p.jar.SetCookies(hub, a.Cookies())
+		}
+	}
+	for some := range slices.Chunk(names, threads) {
+		atOnce(200, some, func(name string) string { return "GET " + model + "/tree/main/" + path.Dir(name) })
+		atOnce(206, some, func(name string) string { return "GET /ann/model/resolve/main/" + name })
+	}
+	if n := len(p.jar.Cookies(hub)); n > 2*maxListed+maxRead+threads {
+		t.Errorf("the client has %d cookies", n)
+	}
+
+	r.setLarge(2, names...)
+	for range 3 {
+		atOnce(200, names[:1], func(string) string { return "GET " + model + "/tree/main?recursive=true" })
+	}
+	atOnce(206, names, func(name string) string { return "GET /ann/model/resolve/main/" + name })
 }
 
 func TestConditionalRequests(t *testing.T) {
