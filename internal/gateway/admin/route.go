@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"granary/internal/gateway/api"
+	"granary/internal/must"
+	"granary/internal/pull/hubcall"
 )
 
 // Prefix starts the path of every route.
@@ -40,6 +42,9 @@ type Client struct {
 	Token    string `env:"HF_TOKEN" hidden:""`
 }
 
+// httpClient takes the token along on a redirect only to the same server.
+var httpClient = must.Get(hubcall.NewHTTP(""))
+
 // Call makes one request.
 func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp, err error) {
 	if c.Endpoint == "" || c.Token == "" {
@@ -55,7 +60,7 @@ func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp
 	}
 	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(c.Token))
 	req.Header.Set("Content-Type", "application/json")
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := httpClient.Do(req)
 	if err != nil {
 		return out, fmt.Errorf("no answer from the hub: %w", err)
 	}

@@ -41,7 +41,8 @@ func announcer(hub *hubcall.Client, listening *net.TCPAddr) (_ *hubcall.Client, 
 	}
 	transport = transport.Clone()
 	transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: listening.IP}}).DialContext
-	bound := &hubcall.Client{Endpoint: hub.Endpoint, Token: hub.Token, Type: hub.Type, Repo: hub.Repo, HTTP: &http.Client{Transport: transport}}
+	bound := hub.About(hub.Type, hub.Repo)
+	bound.HTTP = &http.Client{Transport: transport, CheckRedirect: hub.HTTP.CheckRedirect}
 	return bound, uint16(listening.Port)
 }
 

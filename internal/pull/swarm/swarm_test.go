@@ -231,3 +231,17 @@ func TestOffersAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestARedirectedAnnouncementTakesNoTokenElsewhere(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if token := r.Header.Get("Authorization"); token != "" {
+			t.Errorf("another server was sent %q", token)
+		}
+	}))
+	defer other.Close()
+	moved := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
+	defer moved.Close()
+	hub := &hubcall.Client{Endpoint: moved.URL, Token: func() string { return "secret" }, HTTP: must.Get(hubcall.NewHTTP(""))}
+	bound, _ := announcer(hub, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must.Do(bound.Call(t.Context(), time.Second, "/announce", []byte("{}"), nil))
+}
