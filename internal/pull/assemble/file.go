@@ -45,6 +45,9 @@ func (f *File) open() (*os.File, error) {
 
 var hashBuffers pool.Of[[256 << 10]byte]
 
+// syncFile is a variable so that a test can be a disk that fails.
+var syncFile = (*os.File).Sync
+
 // verify reports whether the file has its SHA-256, and if so makes it durable. It calls await, if
 // that is not nil, to learn how much further it may read.
 func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (bool, error) {
@@ -75,7 +78,15 @@ func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (b
 	if info, err := src.Stat(); err != nil || info.Size() != f.Size || hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {
 		return false, f.unlessInPlace(err)
 	}
-	return true, src.Sync()
+	if err := syncFile(src); err != nil {
+		// Only one sync reports a failed write. A later one would succeed without the bytes, which can still be read.
+		// So they must be written again, and a file that is in place counts as wrong.
+		if f.InPlace.Load() {
+			return false, nil
+		}
+		return false, errors.Join(err, os.Truncate(f.Staged, 0))
+	}
+	return true, nil
 }
 
 // unlessInPlace drops an error about a file that was there before, since that can be replaced.

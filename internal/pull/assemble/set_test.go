@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"granary/internal/format/bundle"
@@ -161,6 +162,33 @@ func TestRightPartsOfAWrongFileAreRefused(t *testing.T) {
 	s, _ := setFor(t, hub, data, r)
 	if _, err := s.Fill(t.Context(), parts.HubOnly{}); err == nil {
 		t.Error("a file with another SHA-256 was accepted")
+	}
+}
+
+// Linux reports a failed write to one sync. The bytes can still be read, and later syncs succeed without them.
+func TestBytesThatFailedToSyncAreWrittenAgain(t *testing.T) {
+	hub := newBundle(1 << 20)
+	want, r := hub.file(recipe.Run{From: 0, To: 3})
+	defer func() { syncFile = (*os.File).Sync }()
+	for _, inPlace := range []bool{false, true} {
+		syncFile = func(*os.File) error {
+			syncFile = (*os.File).Sync
+			return syscall.EIO
+		}
+		_, f := setFor(t, hub, want, r)
+		must.Do(os.WriteFile(f.Final, want, 0o600))
+		pull := func() error {
+			hub.sent.Store(0)
+			f.InPlace.Store(inPlace)
+			_, err := must.Get(New(t.Context(), hub, []*File{f}, []recipe.Recipe{r}, new(atomic.Int64))).Fill(t.Context(), parts.HubOnly{})
+			return err
+		}
+		if pull() != nil {
+			must.Do(pull())
+		}
+		if f.InPlace.Load() || !inPlace && hub.sent.Load() != f.Size || !bytes.Equal(must.Get(os.ReadFile(f.Staged)), want) {
+			t.Errorf("in place %t: the pull ends with the bytes that the disk did not take", inPlace)
+		}
 	}
 }
 
