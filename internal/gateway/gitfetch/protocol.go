@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -115,11 +116,24 @@ func Answer(ctx context.Context, w io.Writer, body io.Reader, repo Repo) error {
 	}
 	bands := sideband.NewMuxer(sideband.Sideband64k, w)
 	_, _ = bands.WriteChannel(sideband.ProgressMessage, []byte(p.warning)) // if the client has left, the next write fails too
-	if err := writeBuffered(bands, p); err != nil {
+	if err := writeBuffered(packBand{bands}, p); err != nil {
 		_, _ = bands.WriteChannel(sideband.ErrorMessage, []byte(api.Explain(err).Message+"\n")) // the client may have left
 		return err
 	}
 	return pktline.NewEncoder(w).Flush()
+}
+
+// packBand cuts writes to fit a packet. The Muxer's own cuts are four bytes too long, and fail.
+type packBand struct{ *sideband.Muxer }
+
+func (b packBand) Write(p []byte) (written int, _ error) {
+	for data := range slices.Chunk(p, pktline.MaxPayloadSize-1) {
+		n, err := b.Muxer.Write(data)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func writeBuffered(w io.Writer, p *pack) error {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-git/go-git/v5/plumbing/protocol/packp/sideband"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
@@ -39,6 +41,16 @@ func packets(lines ...string) (out string) {
 		}
 	}
 	return out
+}
+
+// A compressor may write a block of 65,535 bytes at once.
+func TestAnyWriteFitsIntoPackets(t *testing.T) {
+	var wire bytes.Buffer
+	want := bytes.Repeat([]byte("pack"), 50_000)
+	_, err := packBand{sideband.NewMuxer(sideband.Sideband64k, &wire)}.Write(want)
+	if got, _ := io.ReadAll(sideband.NewDemuxer(sideband.Sideband64k, &wire)); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("%d of %d bytes arrived: %v", len(got), len(want), err)
+	}
 }
 
 func FuzzEveryRequestGetsAPackOrAReason(f *testing.F) {
