@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -182,11 +183,14 @@ func TestNoRequestGoesToAnAddressThatHasAnotherKey(t *testing.T) {
 }
 
 func TestTheHubServesAServerThatTheTrackerRefuses(t *testing.T) {
-	h := newHub(t)
-	h.pull(h.node(0), fromHub)
-	h.pull(h.node(0), fromPeers)
-	h.refuse.Store(true)
-	h.pull(h.node(0), fromHub)
+	// This clock stands still while sockets are open, so no peer is late however busy the machine is.
+	synctest.Test(t, func(t *testing.T) {
+		h := newHub(t)
+		h.pull(h.node(0), fromHub)
+		h.pull(h.node(0), fromPeers)
+		h.refuse.Store(true)
+		h.pull(h.node(0), fromHub)
+	})
 }
 
 func TestAFullDiskEndsTheFetch(t *testing.T) {
