@@ -56,14 +56,19 @@ func (s *Snapshot) Download(ctx context.Context, e Entry, w io.Writer) (Trace, e
 // by comparing the Trace with that of one Download.
 func (s *Snapshot) Skim(ctx context.Context, e Entry) (Trace, error) {
 	if e.XetHash == "" {
-		return s.Download(ctx, e, io.Discard)
+		return Trace{}, s.downloadPlain(ctx, e, io.Discard, python)
 	}
 	return s.reconstruct(ctx, e, nil)
 }
 
 // DownloadPlain is Download without Xet: one GET, tried once.
 func (s *Snapshot) DownloadPlain(ctx context.Context, e Entry, w io.Writer) error {
-	return s.client.Do(ctx, s.client.resolve(s.repo, s.Commit, e.Path), func(resp *http.Response) error {
+	return s.downloadPlain(ctx, e, w, nil)
+}
+
+// downloadPlain writes the file to w from its start in each try.
+func (s *Snapshot) downloadPlain(ctx context.Context, e Entry, w io.Writer, retry policy) error {
+	return s.client.Do(ctx, s.client.resolve(s.repo, s.Commit, e.Path).with(retry), func(resp *http.Response) error {
 		sum := newCheck(e)
 		if _, err := io.Copy(io.MultiWriter(sum, w), resp.Body); err != nil {
 			return err

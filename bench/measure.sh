@@ -1,0 +1,40 @@
+#!/bin/sh
+# Takes the measurements of docs/performance.md that need only one machine. Each ends with its figures on one line.
+#
+#     TMPDIR=/dev/shm bench/measure.sh NAME...
+#
+# Run it from the top of a clone, after `make build clients`. BINARY names another release's binary to measure.
+set -eu
+go build -o bin/bench ./bench
+bench() { bin/bench "$@" --binary "${BINARY:-bin/granary}"; }
+
+for name; do
+	case $name in
+	rough) bench ship --parts calm,rough --size 256MB --pushes "${PUSHES:-136}" --rounds 1 --pullers 0 ;;
+	backlog) bench ship --parts calm,rough --size 256MB --pushes 24 --rounds 1 --pullers 0 --backlog 0.42 ;;
+	causes) bench ship --parts causes --size 256MB --files 4 ;;
+	outage) bench outage --size 96MB ;;
+	push) bench stages --cache-size 8GiB --size 4GB --repeats 1 --pushes tensors,tensors+empty,fork+empty ;;
+	small-files) bench stages --size 1GB --files 2000 --repeats 1 --pushes tensors ;;
+	fleet)
+		bench fleet --hosts 30 --gateways 4 --host-latency 0s --host-bandwidth 1GB \
+			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
+		;;
+	server) go test ./test/e2e -run none -bench PullCost -benchtime 1x ;;
+	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # needs GRANARY_CHECKPOINTS: see finetune/finetune.py
+	download) bench ship --parts single --size 1GB --repeats 1 ;;
+	crowd) bench release --with kill --gateways 4 --hosts 40 --size 280MB --cache-size 172MB --pullers 200 --spread 6s ;;
+	lookups) bench release --with lookups --gateways 1 --hosts 30 --slow-share 0 --size 280MB --cache-size 172MB ;;
+	scattered) bench chain --hosts 40 --size 256MB --files 4 --cache-size 1GB --change rows ;;
+	loop) bench pull --pullers 1 --at-once 8 --gateways 1 --hosts 40 --size 810MB --cache-size 500MB --passes 4 ;;
+	serve) bench serve --hosts 30 --for 2s ;;
+	space-tensors | space-rows) bench space --size 256MB --files 4 --hosts 40 --change "${name#space-}" ;;
+	compacting-push | compacting-pull) bench space --size 1GB --files 4 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
+	repair) bench repair --hosts 40 --size 1GB --cache-size 256MB --lose 8 ;;
+	hub) bench hub --hosts 30 ;;
+	*)
+		echo "no measurement is named $name" >&2
+		exit 2
+		;;
+	esac
+done
