@@ -35,8 +35,7 @@ every use of a semaphore or of CBOR's limits, and the calls for holes, locks and
 
 ## Seen and left
 
-- Git refuses the paths `git~1`, `.git.` and `.git `, and the hub accepts them. Git cannot check out such a commit, and says so.
 - `%q` follows Go's Unicode tables, and refusals that use it are stored. Replicas built with different tables could store different words
-  for a newly assigned character. The comparison of replicas would then have one of them start again empty.
+  for a newly assigned character. The comparison of replicas would then have one of them start again empty. The one key that was made with it no longer is.
 - An order to skip drops the log before Raft hears that it is applied. A voter that campaigns in that instant panics, and restarts unharmed.
 - On NFS, a program that opens a file during a local folder's switch may leave a `.nfs` file in the work folder. Pulls would fail until it closes that.

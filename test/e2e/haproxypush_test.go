@@ -135,6 +135,10 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 			t.Errorf("%s: too few answers were lost: %v", version, lost)
 		}
 
+		gateway.loseAnswers(`/paths-info/`) // a lookup, though it is a POST
+		_, err = client.Python(`import sys, huggingface_hub as h; assert h.get_paths_info(sys.argv[1], "model.bin", revision="new")`, repo)
+		must(t, err)
+
 		for revision, change := range map[string]string{
 			"main": "POST /api/models/" + repo + "/commit/main", "other": "POST /api/models/" + repo + "/branch/other", "new": "POST /api/repos/create",
 		} {

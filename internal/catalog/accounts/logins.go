@@ -14,7 +14,7 @@ import (
 type Login struct{ Issuer, Subject string }
 
 func (l Login) key() catalog.Key {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q", l.Issuer, l.Subject))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%+q%+q", l.Issuer, l.Subject)) // plain %q changes with Go's Unicode tables
 	return sum[:]
 }
 
