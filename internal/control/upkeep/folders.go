@@ -9,12 +9,12 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -214,20 +214,12 @@ func (l *liveness) folderWarnings() (all []string) {
 		}
 	}
 	if len(wrong) > 0 {
-		all = append(all, "Some nodes have folders that do not match the catalog, and are left alone: "+fewOf(wrong)+
+		all = append(all, "Some nodes have folders that do not match the catalog, and are left alone: "+leaderapi.Few(wrong)+
 			". Put each folder back where it belongs. If it belongs nowhere, empty it.")
 	}
 	if len(sparing) > 0 {
-		all = append(all, "Some nodes hold pieces that the catalog does not list there: "+fewOf(sparing)+
+		all = append(all, "Some nodes hold pieces that the catalog does not list there: "+leaderapi.Few(sparing)+
 			". They are kept, since a bundle here or in another cluster might need them.")
 	}
 	return all
-}
-
-func fewOf(items []string) string {
-	const most = 5
-	if len(items) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(items[:most], ", "), len(items)-most)
-	}
-	return strings.Join(items, ", ")
 }

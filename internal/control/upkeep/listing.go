@@ -108,7 +108,7 @@ type sighting struct {
 
 // identify looks a piece up in the catalog. It also returns the generation, which is zero unless it is stored.
 func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, storage.Generation) {
-	at := locate(node, have.Name)[0]
+	at := have.Name.On(node)
 	g, stored := storage.GenerationByID(v, at.Gen)
 	seen := sighting{at: at, size: have.Size, stored: stored, fits: stored && have.Size == pieceLen(g.Ref, at)}
 	for listed := range g.Pieces() {
@@ -121,7 +121,7 @@ func identify(v *catalog.View, node catalog.NodeID, have piece.Info) (sighting, 
 
 func locate(node catalog.NodeID, names ...piece.Name) (pieces []storage.Location) {
 	for _, n := range names {
-		pieces = append(pieces, storage.Location{Node: node, Gen: n.Gen, Attempt: n.Attempt, Index: n.Index})
+		pieces = append(pieces, n.On(node))
 	}
 	return pieces
 }

@@ -20,8 +20,8 @@ type otherBackups struct {
 // findOtherBackups asks each host once after it starts. An operator who has founded a
 // new cluster where a restore was due should hear of that while it is easy to undo.
 func (l *leader) findOtherBackups() error {
-	var meta catalog.Meta
-	if err := l.read(func(v *catalog.View) { meta = *v.Meta() }); err != nil || meta.Version < catalog.V2 {
+	meta, err := l.meta()
+	if err != nil || meta.Version < catalog.V2 {
 		return err
 	}
 	due := slices.DeleteFunc(l.picture.Load().reachable(storage.Host), func(n storage.Node) (asked bool) {
