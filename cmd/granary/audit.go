@@ -56,7 +56,7 @@ func (c *auditCmd) Run(ctx context.Context) error {
 	return c.print(entries, nil, func(t *table) {
 		t.row("TIME", "USER", "ACTION", "REPOSITORY", "DETAIL")
 		for _, e := range entries {
-			t.row(e.Time.Local().Format(time.DateTime), cmp.Or(e.User, "(the hub)"), e.Action, cmp.Or(repos.Repo{Type: e.RepoType, Name: e.Repo}.Path()[1:], "-"), e.Detail)
+			t.row(e.Time.Local().Format(time.DateTime), cmp.Or(e.User, "(the hub)"), e.Action, cmp.Or(repos.Repo{Type: e.RepoType, Name: e.Repo}.DisplayName(), "-"), e.Detail)
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (c *undoList) Run(ctx context.Context) error {
 	return c.print(all, err, func(t *table) {
 		t.row("ID", "TIME", "USER", "ACTION", "REPOSITORY", "DETAIL")
 		for _, u := range all {
-			t.row(u.ID, u.Time.Local().Format(time.DateTime), cmp.Or(u.User, "(retention)"), u.Action, repos.Repo{Type: u.RepoType, Name: u.Repo}.Path()[1:], u.Detail)
+			t.row(u.ID, u.Time.Local().Format(time.DateTime), cmp.Or(u.User, "(retention)"), u.Action, repos.Repo{Type: u.RepoType, Name: u.Repo}.DisplayName(), u.Detail)
 		}
 	})
 }

@@ -224,5 +224,5 @@ func notePurge(tx *catalog.Tx, repo Repo, freed Freed) {
 func NameFile(v *catalog.View, id catalog.RepoID, sum catalog.SHA256) (repo, path string) {
 	r, _ := ByID(v, id)
 	f, _ := largeFiles.Get(v, files.Key(id, sum))
-	return strings.TrimPrefix(r.Path(), "/"), f.Path
+	return r.DisplayName(), f.Path
 }

@@ -87,7 +87,7 @@ func (q ReadTrail) repoSubjects(v *catalog.View, reader accounts.Identity) ([]ca
 	if last := catalog.Acts(v, 0, 1, name); missing != nil && len(last) > 0 {
 		holder = last[0]
 	}
-	owner, _ := accounts.ByName(v, ownerName(q.Repo))
+	owner, _ := accounts.ByName(v, OwnerName(q.Repo))
 	switch {
 	case mayRead(v, reader, holder), holder.Owner != 0 && reader.AccessIn(owner.ID) == accounts.Admin:
 		return []catalog.Subject{name, catalog.OfRepo(holder.Repo)}, nil

@@ -61,12 +61,21 @@ func (r Repo) Path() string {
 	return "/" + r.Name
 }
 
-// SplitPath reads a repository's name as people write it, such as admin/model or datasets/admin/corpus.
+// DisplayName is the repository's name as people write it, such as admin/model or datasets/admin/corpus.
+func (r Repo) DisplayName() string { return r.Path()[1:] }
+
+// SplitPath is the reverse of DisplayName.
 func SplitPath(path string) (RepoType, string) {
 	if name, ok := strings.CutPrefix(path, "datasets/"); ok {
 		return Dataset, name
 	}
 	return Model, path
+}
+
+// OwnerName is the first half of a repository's name.
+func OwnerName(repo string) string {
+	owner, _, _ := strings.Cut(repo, "/")
+	return owner
 }
 
 // APIPath starts the URLs of the repository's API.

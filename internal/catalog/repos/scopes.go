@@ -64,7 +64,7 @@ func (q NameScopes) Run(v *catalog.View) ([][]string, error) {
 		for _, repoID := range who.Scope.Repos {
 			name := "(a repository that is gone or hidden)"
 			if repo, ok := ByID(v, repoID); ok && AccessOf(who, repo) != accounts.NoAccess {
-				name = repo.Path()[1:]
+				name = repo.DisplayName()
 			}
 			out[i] = append(out[i], name)
 		}

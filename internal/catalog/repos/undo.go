@@ -189,8 +189,8 @@ func (u *undoer) revive(sum catalog.SHA256) error {
 // undelete brings a repository back with the owner, creator and visibility that it had.
 func (u *undoer) undelete() (done bool, _ error) {
 	tx, k, name := u.tx, catalog.IDKey(u.Repo), cmp.Or(u.As, u.repo.Name)
-	if !strings.EqualFold(ownerName(name), ownerName(u.repo.Name)) {
-		return false, catalog.Refuse(catalog.Invalid, "the new name must start with %s/. Move the repository afterwards", ownerName(u.repo.Name))
+	if !strings.EqualFold(OwnerName(name), OwnerName(u.repo.Name)) {
+		return false, catalog.Refuse(catalog.Invalid, "the new name must start with %s/. Move the repository afterwards", OwnerName(u.repo.Name))
 	}
 	namer := u.repo.Owner
 	if u.As != "" && u.User.Scoped() {

@@ -9,7 +9,6 @@ package repos
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -350,10 +349,4 @@ func (q ListUndoable) Run(v *catalog.View) (out Undoables, _ error) {
 		out.Next = ids[page-1]
 	}
 	return out, nil
-}
-
-// ownerName is the first half of a repository's name.
-func ownerName(repo string) string {
-	owner, _, _ := strings.Cut(repo, "/")
-	return owner
 }

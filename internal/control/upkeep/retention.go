@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -102,7 +101,7 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 				going = append(going, compaction.File{Repo: repo.ID, SHA256: f.SHA256})
 				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
 					out.Listed = append(out.Listed, leaderapi.Expiring{
-						Repo: strings.TrimPrefix(repo.Path(), "/"), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
+						Repo: repo.DisplayName(), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
 				}
 			}
 		}

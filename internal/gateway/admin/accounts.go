@@ -123,10 +123,10 @@ func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfe
 	}
 	out := make([]Transfer, len(owned))
 	for i, repo := range owned {
-		out[i].From = repo.Path()[1:]
+		out[i].From = repo.DisplayName()
 		switch moved, err := api.Do(l, repos.HandOver{By: c.ID, Repo: repo.ID, From: from.ID, To: to.ID}); {
 		case err == nil:
-			out[i].To = moved.Path()[1:]
+			out[i].To = moved.DisplayName()
 		case catalog.CodeOf(err) != "":
 			out[i].Problem = err.Error()
 		default:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -89,8 +88,8 @@ func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _
 		if !listed(repo.Owner) || !readable && !inside(repo.Owner) {
 			return
 		}
-		u, owner := Usage{Name: strings.TrimPrefix(repo.Path(), "/"), LogicalBytes: repo.Bytes}, owners[repo.Owner]
-		owner.Name, _, _ = strings.Cut(repo.Name, "/")
+		u, owner := Usage{Name: repo.DisplayName(), LogicalBytes: repo.Bytes}, owners[repo.Owner]
+		owner.Name = repos.OwnerName(repo.Name)
 		owner.LogicalBytes += repo.Bytes
 		if freed, counted := freeable.Repos[repo.ID]; counted && inside(repo.Owner) {
 			u.FreedBytes, owner.FreedBytes = &freed, new(freeable.Owners[repo.Owner])

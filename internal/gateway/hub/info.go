@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
@@ -48,12 +47,11 @@ type siblingJSON struct {
 }
 
 func describe(repo repos.Repo, at repos.Commit) repoJSON {
-	author, _, _ := strings.Cut(repo.Name, "/")
 	out := repoJSON{
 		ObjectID: objectID(repo.ID), ID: repo.Name,
 		CreatedAt: api.Time(repo.Created), LastModified: api.Time(at.Time), Private: repo.Private,
 		Tags: append([]string{}, at.Card.Tags...), Pipeline: at.Card.Pipeline, Library: at.Card.Library,
-		fullJSON: &fullJSON{Author: author, SHA: at.ID.String(), UsedStorage: repo.Bytes, XetEnabled: true},
+		fullJSON: &fullJSON{Author: repos.OwnerName(repo.Name), SHA: at.ID.String(), UsedStorage: repo.Bytes, XetEnabled: true},
 	}
 	if repo.Type == repos.Model {
 		out.ModelID = repo.Name

@@ -53,8 +53,7 @@ func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, erro
 	if private || err != nil || v.Visibility != "" {
 		return private, err
 	}
-	ownerName, _, _ := strings.Cut(name, "/")
-	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: ownerName})
+	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: repos.OwnerName(name)})
 	if catalog.CodeOf(err) == catalog.NotFound {
 		return true, nil // the command refuses, unless the owner has just been added
 	}

@@ -43,8 +43,7 @@ func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out [
 }
 
 func (f Filter) matches(repo *repos.Repo, words []string) bool {
-	owner, _, _ := strings.Cut(repo.Name, "/")
-	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, owner) {
+	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, repos.OwnerName(repo.Name)) {
 		return false
 	}
 	if f.Task != "" && f.Task != repo.Card.Pipeline {

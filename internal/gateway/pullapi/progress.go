@@ -2,7 +2,6 @@ package pullapi
 
 import (
 	"net/http"
-	"strings"
 
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
@@ -22,7 +21,7 @@ func (s *Server) Watch(mux api.Router, board *rollout.Board) {
 		if err := report.Check(); err != nil {
 			return api.Invalid("%v", err)
 		}
-		board.Record(c.caller.Name, strings.TrimPrefix(c.repo.Path(), "/"), report)
+		board.Record(c.caller.Name, c.repo.DisplayName(), report)
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	}))
