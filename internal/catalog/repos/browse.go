@@ -81,7 +81,7 @@ func (q GetPaths) Run(v *catalog.View) ([]PathInfo, error) {
 	f, out := newForest(v, q.Repo), make([]PathInfo, len(q.Paths))
 	for i, path := range q.Paths {
 		e := f.stat(c.Root, path)
-		out[i] = PathInfo{e, (e.Kind == Stored || e.Kind == Large) && !files.IsCommitted(v, q.Repo, e.SHA256)}
+		out[i] = PathInfo{e, e.Kind.InBundles() && !files.IsCommitted(v, q.Repo, e.SHA256)}
 	}
 	return out, nil
 }

@@ -225,9 +225,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	commits.Put(tx, catalog.IDKey(repo.ID).Bytes(c.ID[:]), c)
 	commitSeqs.Put(tx, catalog.IDKey(repo.ID).U64(c.Seq), c.ID)
 	setRef(tx, repo.ID, Ref{Name: ref, Commit: c.ID})
-	if repo.Modified = tx.Now; ref == MainRef {
-		repo.Head, repo.Card = c.ID, c.Card
-	}
+	noteMoved(tx, repo, ref, c)
 	putRepo(tx, *repo)
 	return c
 }

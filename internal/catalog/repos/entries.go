@@ -23,6 +23,9 @@ const (
 	link // from an index page to a page below it
 )
 
+// InBundles reports whether files of this kind are stored in bundles, and not in the catalog.
+func (k EntryKind) InBundles() bool { return k == Stored || k == Large }
+
 // TreeEntry is one name in a folder. In a page, a folder's Name ends in a slash,
 // which makes byte order git's order. In a query's answer, Name is the whole path.
 type TreeEntry struct {

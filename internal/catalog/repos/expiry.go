@@ -49,7 +49,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if sum := catalog.SHA256(key[8:]); !k.kept[sum] && !x.isRecent(f.Pushed) {
 			if info, ok := files.Committed(v, repo.ID, sum); ok {
-				doomed = append(doomed, LargeFile{info, f.Path, pushedTo(v, repo.ID, f), f.Pushed, f.Regular})
+				doomed = append(doomed, f.describe(v, repo.ID, info))
 			}
 		}
 	}

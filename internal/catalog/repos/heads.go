@@ -160,7 +160,7 @@ func (q AddedFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
 		return nil, err
 	}
 	for _, d := range f.diff(nil, "", q.Base, q.Root) {
-		if d.New.Kind == Stored || d.New.Kind == Large {
+		if d.New.Kind.InBundles() {
 			out = append(out, d.New.SHA256)
 		}
 	}

@@ -73,6 +73,11 @@ type LargeFile struct {
 	Regular   bool `cbor:",omitzero" since:"2"` // a commit has had its bytes as a regular file
 }
 
+// describe joins the row to the file's record.
+func (f largeFile) describe(v *catalog.View, repo catalog.RepoID, info files.FileInfo) LargeFile {
+	return LargeFile{info, f.Path, pushedTo(v, repo, f), f.Pushed, f.Regular}
+}
+
 // ListLargeFiles lists large files that have not been purged, by SHA-256.
 type ListLargeFiles struct {
 	Repo catalog.RepoID
@@ -94,7 +99,7 @@ func (q ListLargeFiles) Run(v *catalog.View) (out LargeFiles, _ error) {
 			break
 		}
 		if info, ok := files.Committed(v, q.Repo, catalog.SHA256(k[8:])); ok {
-			out.Files = append(out.Files, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed, f.Regular})
+			out.Files = append(out.Files, f.describe(v, q.Repo, info))
 		}
 	}
 	return out, nil
@@ -114,7 +119,7 @@ func (q GetLargeFiles) Run(v *catalog.View) (out []LargeFile, _ error) {
 	for _, sum := range q.SHA256s {
 		f, known := largeFiles.Get(v, files.Key(q.Repo, sum))
 		if info, ok := files.Committed(v, q.Repo, sum); known && ok {
-			out = append(out, LargeFile{info, f.Path, pushedTo(v, q.Repo, f), f.Pushed, f.Regular})
+			out = append(out, f.describe(v, q.Repo, info))
 		}
 	}
 	return out, nil

@@ -147,7 +147,7 @@ func (c Protect) Apply(tx *catalog.Tx) (none struct{}, err error) {
 	switch _, malformed := matches(p.Pattern, ""); {
 	case !p.ByOwner && (c.Repo == 0 || old.ByOwner):
 		return none, catalog.Refuse(catalog.Forbidden, "only an admin of %s may change this protection", accounts.ByID(tx.View, repo.Owner).Name)
-	case malformed != nil || len(example) > maxPathPart || badRefName.MatchString(example):
+	case malformed != nil || !isValidRefName(example):
 		return none, catalog.Refuse(catalog.Invalid, "%.255q is not a pattern for names: use a name, or one with *, ? or [0-9] in it", c.Pattern)
 	case c.Lift && !exists:
 		return none, catalog.Refuse(catalog.NotFound, "%q is not one of the patterns that were set here: see `granary protect list`", c.Pattern)

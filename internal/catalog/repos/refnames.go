@@ -12,12 +12,21 @@ import (
 // badRefName is git's rule, and also keeps out names that would read as another revision.
 var badRefName = regexp.MustCompile(`[\x00-\x20\x7f~^:?*\[\\\x{FFFD}]|\.\.|@\{|//|(^|/)\.|\.lock(/|$)|^[/-]|[/.]$|^refs/|^(|@|HEAD|[0-9a-fA-F]{40})$`)
 
+func isValidRefName(name string) bool {
+	return len(name) <= maxPathPart && !badRefName.MatchString(name)
+}
+
+func invalidRefName(name string) error {
+	return catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", name)
+}
+
 // unusableRefName matches valid names that clients cannot use. The stock client takes 64 digits for a commit id, and
 // keeps pull requests in a folder named refs. Git has a file named HEAD beside the branches, and adds ".lock" to a name.
 var unusableRefName = regexp.MustCompile(`^([0-9a-f]{64}|refs)$|^HEAD/`)
 
 const maxUsableRefName = maxPathPart - len(".lock")
 
+// refName gives the full name of a branch or tag, and its twin: the same name as the other kind.
 func refName(name string, tag bool) (own, twin string) {
 	if tag {
 		return TagPrefix + name, BranchPrefix + name

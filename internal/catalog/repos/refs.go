@@ -152,6 +152,13 @@ func setRef(tx *catalog.Tx, repo catalog.RepoID, ref Ref) {
 	refs.Put(tx, k, ref)
 }
 
+// noteMoved updates what a repository's row says of its newest commit. The caller stores the row.
+func noteMoved(tx *catalog.Tx, repo *Repo, ref string, head Commit) {
+	if repo.Modified = tx.Now; ref == MainRef {
+		repo.Head, repo.Card = head.ID, head.Card
+	}
+}
+
 // addRef and dropRef leave it to the caller to store the repository's row.
 func addRef(tx *catalog.Tx, repo *Repo, ref Ref) error {
 	if repo.Refs++; repo.Refs > maxRefs {
@@ -186,8 +193,8 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	from, err := resolve(tx.View, c.Repo, c.From)
 	switch own, twin := refName(c.Name, c.Tag); {
-	case len(c.Name) > maxPathPart || badRefName.MatchString(c.Name):
-		err = catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", c.Name)
+	case !isValidRefName(c.Name):
+		err = invalidRefName(c.Name)
 	case len(c.Message) > MaxMessage:
 		err = catalog.Refuse(catalog.Invalid, "a message can have at most %d bytes", MaxMessage)
 	case refs.Has(tx.View, refKey(c.Repo, own)):
@@ -246,9 +253,8 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 		return head.ID, err
 	}
 	setRef(tx, c.Repo, Ref{Name: ref, Commit: head.ID})
-	if repo.Modified, repo.RefsChanged = tx.Now, tx.Meta().LastCommand; ref == MainRef {
-		repo.Head, repo.Card = head.ID, head.Card
-	}
+	noteMoved(tx, &repo, ref, head)
+	repo.RefsChanged = tx.Meta().LastCommand
 	putRepo(tx, repo)
 	return head.ID, nil
 }

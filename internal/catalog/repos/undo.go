@@ -330,8 +330,8 @@ func (u *undoer) undoRef() (done bool, err error) {
 	}
 	now, exists := refs.Get(tx.View, refKey(u.Repo, ref.Name))
 	switch {
-	case kind != "pull" && (len(name) > maxPathPart || badRefName.MatchString(name)):
-		return false, catalog.Refuse(catalog.Invalid, "%.255q is not a valid name for a branch or tag", name)
+	case kind != "pull" && !isValidRefName(name):
+		return false, invalidRefName(name)
 	case !exists && kind == "tag" && refs.Has(tx.View, refKey(u.Repo, twin)), exists && u.As != "":
 		return false, catalog.Refuse(catalog.Exists, "the name %s is in use: give another with --as", name)
 	case !exists && kind != "pull":
@@ -360,9 +360,7 @@ func (u *undoer) undoRef() (done bool, err error) {
 	} else if err := addRef(tx, &u.repo, ref); err != nil {
 		return false, err
 	}
-	if u.repo.Modified = tx.Now; ref.Name == MainRef {
-		u.repo.Head, u.repo.Card = head.ID, head.Card
-	}
+	noteMoved(tx, &u.repo, ref.Name, head)
 	noteReassigned(tx, refKey(u.Repo, ref.Name))
 	u.result = fmt.Sprintf("the %s %s is at %s", kind, name, ref.Commit)
 	return true, settleRefs(tx, u.User, u.Repo, "move")
@@ -385,7 +383,7 @@ func (u *undoer) reviveTree(root PageID) (done bool, _ error) {
 	for {
 		list, err := ListTree{Repo: u.Repo, Root: root, Recursive: true, After: u.After, Limit: 64}.Run(u.tx.View)
 		for _, e := range list.Entries {
-			if err == nil && (e.Kind == Large || e.Kind == Stored) {
+			if err == nil && e.Kind.InBundles() {
 				if u.tx.Spent() {
 					return false, nil
 				}

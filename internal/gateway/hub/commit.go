@@ -59,13 +59,10 @@ func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
 	}}
 }
 
-// inBundles reports whether files of this kind are stored in bundles, and not in the catalog.
-func inBundles(kind repos.EntryKind) bool { return kind == repos.Stored || kind == repos.Large }
-
 // sums lists the commit's files that are stored in bundles.
 func (b *commitBody) sums() (sums []catalog.SHA256) {
 	for _, change := range b.cmd.Changes {
-		if inBundles(change.Kind) {
+		if change.Kind.InBundles() {
 			sums = append(sums, change.SHA256)
 		}
 	}

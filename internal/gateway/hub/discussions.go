@@ -157,7 +157,7 @@ func (s *Server) Merge(l api.Lookup, cmd repos.Merge) (gitobj.Oid, error) {
 		if d.New.Size >= prepareFrom {
 			large = append(large, d.New.SHA256)
 		}
-		if inBundles(d.New.Kind) {
+		if d.New.Kind.InBundles() {
 			sums = append(sums, d.New.SHA256)
 		}
 	}

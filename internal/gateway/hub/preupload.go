@@ -146,7 +146,7 @@ func slowRules(file string) error {
 func (c *call) lostAmong(existing []repos.PathInfo) (map[catalog.SHA256]bool, error) {
 	var sums []catalog.SHA256
 	for _, info := range existing {
-		if e := info.Entry; inBundles(e.Kind) {
+		if e := info.Entry; e.Kind.InBundles() {
 			sums = append(sums, e.SHA256)
 		}
 	}
