@@ -52,6 +52,18 @@ func UserCode(secret string) string {
 
 var userCodePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?([A-Z2-7]{4})$`)
 
+// ParseUserCode turns a code as a person typed it into the form that UserCode gives.
+func ParseUserCode(typed string) (code string, ok bool) {
+	parts := userCodePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(typed)))
+	if parts == nil {
+		return "", false
+	}
+	return strings.Join(parts[1:], "-"), true
+}
+
+// DeviceTokenName names the token that a login with this code makes.
+func DeviceTokenName(code string) string { return "login-" + code[:4] }
+
 // ApproveDevice lets a device sign in as User, or with Deny refuses it.
 type ApproveDevice struct {
 	User           catalog.UserID
@@ -62,14 +74,14 @@ type ApproveDevice struct {
 
 // Apply implements Command.
 func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
-	parts := userCodePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(c.Code)))
-	if parts == nil {
+	text, ok := ParseUserCode(c.Code)
+	if !ok {
 		return none, catalog.Refuse(catalog.Invalid, "a code looks like ABCD-EFGH-2345")
 	}
 	if _, err := tokenOwner(tx.View, c.User, IdentityOf(tx.View, c.User).Name); err != nil {
 		return none, err
 	}
-	code := catalog.Key(strings.Join(parts[1:], "-"))
+	code := catalog.Key(text)
 	if err := makeRoomForApproval(tx, c.User, code); err != nil {
 		return none, err
 	}
@@ -150,7 +162,7 @@ func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
 	if !ok || a.Denied || tx.Now.After(a.Expires) {
 		return false, nil
 	}
-	t := Token{User: a.User, Name: "login-" + c.Code[:4], ReadOnly: a.ReadOnly}
+	t := Token{User: a.User, Name: DeviceTokenName(c.Code), ReadOnly: a.ReadOnly}
 	if a.Lifetime != 0 {
 		t.Expires = a.Expires.Add(a.Lifetime - DeviceWindow)
 	}

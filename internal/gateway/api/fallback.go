@@ -31,7 +31,6 @@ type stockLookup struct {
 var (
 	listingPath = regexp.MustCompile(`^/api/(?:models|datasets)/[^/]+/[^/]+(?:$|/(?:revision|tree|paths-info)/([^/]+))`)
 	filePath    = regexp.MustCompile(`^(?:/datasets)?/[^/]+/[^/]+/resolve/([^/]+)/`)
-	commitID    = regexp.MustCompile(`^[0-9a-f]{40}$`)
 )
 
 func asLookup(r *http.Request) (stockLookup, bool) {
@@ -79,7 +78,7 @@ func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken {
 		return l.Downloading || !l.MarksDownloads && l.revision != ""
 	}
-	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && commitID.MatchString(l.revision)
+	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && repos.IsCommitID(l.revision)
 }
 
 // Releases before 1.0 follow a HEAD's redirects until Python's stack is full,

@@ -3,9 +3,7 @@ package web
 import (
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"granary/internal/catalog/accounts"
@@ -22,21 +20,21 @@ func (p *webPage) deviceForm() error {
 	return p.show("device", "Sign in a device", fields{"Code": p.Request.FormValue("user_code")})
 }
 
-var codePattern = regexp.MustCompile(`^([A-Z2-7]{4})[- ]?([A-Z2-7]{4})[- ]?([A-Z2-7]{4})$`)
-
 // deviceCode is the request's code in the form that devices show.
 func (p *webPage) deviceCode() (string, error) {
-	parts := codePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(p.Request.FormValue("user_code"))))
-	if parts == nil {
+	code, ok := accounts.ParseUserCode(p.Request.FormValue("user_code"))
+	if !ok {
 		return "", api.Invalid("A code looks like ABCD-EFGH-2345.")
 	}
-	return strings.Join(parts[1:], "-"), nil
+	return code, nil
 }
 
 // deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
 func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 	list, err := api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
-	i := slices.IndexFunc(list, func(t accounts.Token) bool { return t.Name == "login-"+code[:4] && !t.ExpiredAt(time.Now()) })
+	i := slices.IndexFunc(list, func(t accounts.Token) bool {
+		return t.Name == accounts.DeviceTokenName(code) && !t.ExpiredAt(time.Now())
+	})
 	if i < 0 {
 		return accounts.Token{}, err
 	}
