@@ -104,7 +104,7 @@ func change[R any](s *Server, r *http.Request, cmd catalog.Command[R]) (struct{}
 
 // handOver moves the repositories one by one, and goes on past those that the catalog refuses.
 func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfer, error) {
-	l := api.Lookup{Request: r, Cluster: s.cluster}
+	l := s.lookup(r)
 	from, errFrom := api.Fresh(l, accounts.GetAccount{Name: in.From})
 	to, errTo := api.Fresh(l, accounts.GetAccount{Name: in.To})
 	if err := cmp.Or(errFrom, errTo, repos.CheckHandOver(from.Account, to.Account)); err != nil {
@@ -150,7 +150,7 @@ func (s *Server) listAccounts(r *http.Request, _ api.Caller, _ struct{}) (out []
 
 // ownOrg finds an organisation for one of its members, or for an operator.
 func (s *Server) ownOrg(r *http.Request, c api.Caller, name string) (accounts.Profile, error) {
-	org, err := api.Read(api.Lookup{Request: r, Cluster: s.cluster}, accounts.GetAccount{Name: name})
+	org, err := api.Read(s.lookup(r), accounts.GetAccount{Name: name})
 	switch {
 	case err != nil:
 	case org.Kind != accounts.Organisation:
@@ -167,7 +167,7 @@ func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct
 	if err != nil {
 		return struct{}{}, err
 	}
-	return api.Do(api.Lookup{Request: r, Cluster: s.cluster}, accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+	return api.Do(s.lookup(r), accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
 }
 
 // ListMembers lists an organisation's members to one of them, or to an operator.

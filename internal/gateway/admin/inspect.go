@@ -54,7 +54,7 @@ func (s *Server) inspect(r *http.Request, c api.Caller, in Inspection) (File, er
 	case !found[0].Entry.IsFile():
 		return File{}, api.Errorf(http.StatusNotFound, "%s has no file %.200q at %s", in.Repo, in.Path, rev)
 	case found[0].Purged:
-		return File{}, api.Removed(api.Lookup{Request: r, Cluster: s.cluster}, repo.ID, found[0].Entry.SHA256, in.Path)
+		return File{}, api.Removed(s.lookup(r), repo.ID, found[0].Entry.SHA256, in.Path)
 	}
 	return s.Inspect(ctx, repo.ID, found[0].Entry)
 }

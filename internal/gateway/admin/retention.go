@@ -31,7 +31,7 @@ type Retention struct {
 }
 
 func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention, _ error) {
-	l, changes := api.Lookup{Request: r, Cluster: s.cluster}, in.Rule != nil || in.Remove
+	l, changes := s.lookup(r), in.Rule != nil || in.Remove
 	if in.Rule != nil && in.Remove {
 		return out, api.Invalid("a rule cannot be both set and removed")
 	}

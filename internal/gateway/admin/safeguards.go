@@ -99,7 +99,7 @@ func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (Audit
 }
 
 func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
-	l := api.Lookup{Request: r, Cluster: s.cluster}
+	l := s.lookup(r)
 	found, err := api.Read(l, repos.ListUndoable{User: c.ID, ID: in.ID})
 	if err != nil || in.ID == 0 || len(found.Changes) == 0 {
 		return "", cmp.Or(err, repos.ErrNotUndoable)
@@ -110,15 +110,13 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 		step, err = api.Do(l, cmd)
 	}
 	if err != nil {
-		ctx, cancel := context.WithTimeout(remote.InAnyOrder(context.WithoutCancel(r.Context())), 10*time.Second)
-		defer cancel()
-		_, _ = remote.Do(ctx, s.cluster, repos.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID}) // if this fails, cleanup finds the job idle
+		api.Abandon(l, repos.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
 	}
 	return step.Result, err
 }
 
 func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct{}, _ error) {
-	repo, owner, err := s.findScope(api.Lookup{Request: r, Cluster: s.cluster}, c, in.Scope)
+	repo, owner, err := s.findScope(s.lookup(r), c, in.Scope)
 	if err != nil {
 		return none, err
 	}
@@ -126,7 +124,7 @@ func (s *Server) protect(r *http.Request, c api.Caller, in Protect) (none struct
 }
 
 func (s *Server) listProtections(r *http.Request, c api.Caller, in Scope) ([]Protection, error) {
-	repo, owner, err := s.findScope(api.Lookup{Request: r, Cluster: s.cluster}, c, in)
+	repo, owner, err := s.findScope(s.lookup(r), c, in)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,10 @@ func New(auth *api.Auth) *Server {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
+func (s *Server) lookup(r *http.Request) api.Lookup {
+	return api.Lookup{Request: r, Cluster: s.cluster}
+}
+
 func (s *Server) authenticate(r *http.Request) (*http.Request, api.Caller, error) {
 	if err := s.AwaitLeader(r.Context(), leaderWait); err != nil {
 		return r, api.Caller{}, err

@@ -45,7 +45,7 @@ func (s *Server) CreateToken(r *http.Request, c api.Caller, in NewToken) (Token,
 	if len(in.Scope) > 0 {
 		cmd = repos.CreateScopedToken{Token: plain, Scope: in.Scope}
 	}
-	t, err := api.Do(api.Lookup{Request: r, Cluster: s.cluster}, cmd)
+	t, err := api.Do(s.lookup(r), cmd)
 	out := describeToken(in.User, t)
 	out.Scope, out.Secret = in.Scope, secret
 	return out, err

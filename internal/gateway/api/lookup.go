@@ -55,3 +55,11 @@ func Read[R any](l Lookup, q catalog.Query[R]) (R, error)    { return held(l, re
 func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error)   { return held(l, remote.Fresh[R], q) }
 func Stable[R any](l Lookup, q catalog.Query[R]) (R, error)  { return held(l, remote.Stable[R], q) }
 func Forever[R any](l Lookup, q catalog.Query[R]) (R, error) { return held(l, remote.Forever[R], q) }
+
+// Abandon sends the command that gives up a failed job, even if the client has left or its token has ended.
+// A failure is ignored, since cleanup also gives up a job that it finds idle.
+func Abandon(l Lookup, cmd catalog.Command[struct{}]) {
+	ctx, cancel := context.WithTimeout(remote.InAnyOrder(context.WithoutCancel(l.Request.Context())), 10*time.Second)
+	defer cancel()
+	_, _ = remote.Do(ctx, l.Cluster, cmd)
+}

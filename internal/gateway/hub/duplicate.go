@@ -1,12 +1,9 @@
 package hub
 
 import (
-	"context"
 	"net/http"
-	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
@@ -30,7 +27,9 @@ func (c *call) duplicate(req duplicateRequest) error {
 		if repo, err = c.finishCopy(id); err == nil {
 			return c.created(repo, nil)
 		}
-		c.abandonCopy(id)
+		if c.Cluster.Version() >= catalog.V2 {
+			api.Abandon(c.Lookup, repos.AbandonDuplicate{User: c.caller.ID, Repo: id})
+		}
 	}
 	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, err)
 }
@@ -55,14 +54,4 @@ func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 			return step.Repo, err
 		}
 	}
-}
-
-// abandonCopy lets go of what a failed copy holds, even if its client has left or its token has ended.
-func (c *call) abandonCopy(id catalog.RepoID) {
-	if c.Cluster.Version() < catalog.V2 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(remote.InAnyOrder(context.WithoutCancel(c.Request.Context())), 10*time.Second)
-	defer cancel()
-	_, _ = remote.Do(ctx, c.Cluster, repos.AbandonDuplicate{User: c.caller.ID, Repo: id}) // if this fails, cleanup finds the copy idle
 }
