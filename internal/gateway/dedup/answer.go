@@ -31,7 +31,7 @@ const (
 )
 
 // ErrNoMatch means that the hub has nothing to offer for a chunk.
-var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
+var ErrNoMatch = catalog.Refuse(catalog.NotFound, "unknown chunk")
 
 // Answer answers a query about a chunk by calling send. It describes the whole file that holds the
 // chunk. If that file is small, or lies in another repository, of which the upload may be a fork, it

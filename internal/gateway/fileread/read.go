@@ -62,7 +62,7 @@ func (r *Reader) Drop() {
 // Read writes length bytes of the file, from offset, to w. Every byte has been checked before it is written.
 func (r *Reader) Read(ctx context.Context, w io.Writer, f files.Located, offset, length int64) error {
 	if offset < 0 || length < 0 || length > f.Size-offset {
-		return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf("bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)}
+		return catalog.Refuse(catalog.Invalid, "bytes [%d, %d) are not within a file of %d", offset, offset+length, f.Size)
 	}
 	l, err := r.Layout(ctx, f)
 	if err != nil {

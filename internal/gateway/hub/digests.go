@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 )
 
@@ -25,12 +26,12 @@ const (
 // counts, and keeps them by the file's SHA-256. Callers have found the file in a
 // revision that they may read.
 type digests struct {
-	kept *rendered
+	kept *answers.Cache
 	room *semaphore.Weighted
 }
 
 func newDigests() *digests {
-	return &digests{newRendered(keptDigests), semaphore.NewWeighted(digestRoom)}
+	return &digests{answers.New(keptDigests), semaphore.NewWeighted(digestRoom)}
 }
 
 // partFinder finds the part of a file that is to be summarised.

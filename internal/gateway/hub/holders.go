@@ -144,7 +144,7 @@ func (c *call) heldBy(head repos.Head, files []repos.LargeFile, below func(repos
 // staleIfRemoved makes a check start again if a revision has gone while it was being read.
 func staleIfRemoved(err error) error {
 	if catalog.CodeOf(err) == repos.RevisionNotFound {
-		return &catalog.Error{Code: repos.StaleCheck, Message: "a revision was removed while it was being read"}
+		return catalog.Refuse(repos.StaleCheck, "a revision was removed while it was being read")
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/lfs"
@@ -53,13 +54,13 @@ type Server struct {
 	// A model's URLs start with its owner's name, so their patterns would
 	// overlap the others on one mux.
 	fixed, datasets, models api.Mux
-	listings                *rendered
+	listings                *answers.Cache // as JSON
 	digests                 *digests
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), newRendered(renderedBytes), newDigests()}
+	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(keptListings), newDigests()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     signedIn((*call).whoami),
 		"GET /api/users/{account}/overview":                      signedIn((*call).overview),

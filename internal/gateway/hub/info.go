@@ -74,7 +74,7 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 		return err
 	}
 	blobs := c.flag("blobs")
-	out.Siblings, err = c.listings.get(fmt.Sprintf("siblings %d %x %t", repo, at.Root, blobs), func() any {
+	out.Siblings, err = c.listing(fmt.Sprintf("siblings %d %x %t", repo, at.Root, blobs), func() any {
 		siblings := make([]siblingJSON, 0, at.Count)
 		for e := range all {
 			s := siblingJSON{Name: e.Name}

@@ -116,7 +116,7 @@ func (c *call) createRepo() error {
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
-		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
+		return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name))
 	}
 	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
 	if c.Cluster.Version() >= catalog.V2 {

@@ -50,7 +50,7 @@ func (c *call) resolve() error {
 	}
 	name := c.Request.PathValue("path")
 	if !e.IsFile() {
-		return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("there is no file %.1024q in this revision", name)}
+		return catalog.Refuse(repos.EntryNotFound, "there is no file %.1024q in this revision", name)
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false

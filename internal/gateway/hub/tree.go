@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"encoding/json"
 	"fmt"
 	"mime"
 	"net/url"
@@ -47,10 +48,17 @@ func LastCommits(l api.Lookup, repo catalog.RepoID, at repos.Commit, entries []r
 	return api.Forever(l, repos.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
 }
 
+// keptListings is how many bytes of listings a gateway caches.
+const keptListings = 64 << 20
+
+// listing returns the JSON of what build makes, which must depend on nothing but the key.
+func (s *Server) listing(key string, build func() any) ([]byte, error) {
+	return s.listings.Get(key, func() ([]byte, error) { return json.Marshal(build()) })
+}
+
 // entries answers with some of a revision's entries, and if expand is set, with the commit that
-// last changed each. The answer is cached, so which must differ for every other selection of the
-// revision's entries.
-func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry, expand bool) (err error) {
+// last changed each. selection says how the entries were chosen, and is part of the answer's key in the cache.
+func (c *call) entries(at repos.Commit, selection string, entries []repos.TreeEntry, expand bool) (err error) {
 	var commits map[uint64]repos.Commit
 	if expand {
 		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
@@ -69,8 +77,8 @@ func (c *call) entries(at repos.Commit, which string, entries []repos.TreeEntry,
 		return err
 	}
 	sums := c.flag("sha256")
-	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes+removed, which)
-	body, err := c.listings.get(key, func() any { return entriesJSON(entries, commits, sums) })
+	key := fmt.Sprintf("entries %d %x %d %t %t %q %s", c.repo.ID, at.Root, at.FirstSeq, expand, sums, changes+removed, selection)
+	body, err := c.listing(key, func() any { return entriesJSON(entries, commits, sums) })
 	if err != nil {
 		return err
 	}

@@ -221,9 +221,7 @@ type fileWriter struct {
 
 func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
-	if err := f.prepareIndex(ctx, chunks); err != nil {
-		return err
-	}
+	f.prepareIndex(ctx, chunks)
 	room := frameRooms.Get()
 	defer frameRooms.Put(room)
 	for i, rest := 0, room[:]; i < len(chunks); i++ {
@@ -260,7 +258,7 @@ func (f *fileWriter) add(at position, hash xet.Hash, size int) {
 }
 
 // prepareIndex learns the files that are likely to hold these chunks.
-func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
+func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) {
 	offset := f.in.Offset + f.done
 	if stretch := offset / guessReach; stretch != f.guessed {
 		f.guessed = stretch
@@ -274,7 +272,6 @@ func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) error {
 			f.index.ask(ctx, c.hash, offset)
 		}
 	}
-	return nil
 }
 
 func eachChunk(chunks []chunk, do func(*chunk)) {

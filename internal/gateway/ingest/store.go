@@ -7,7 +7,6 @@
 package ingest
 
 import (
-	"fmt"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -68,5 +67,5 @@ func New(cfg Config) *Store {
 }
 
 func invalid(format string, args ...any) error {
-	return &catalog.Error{Code: catalog.Invalid, Message: fmt.Sprintf(format, args...)}
+	return catalog.Refuse(catalog.Invalid, format, args...)
 }

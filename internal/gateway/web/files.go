@@ -2,7 +2,6 @@ package web
 
 import (
 	"cmp"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -39,7 +38,7 @@ func (p *webPage) tree() error {
 		case e.IsFile():
 			return p.file(e)
 		case e.Kind == repos.NoEntry:
-			return &catalog.Error{Code: repos.EntryNotFound, Message: fmt.Sprintf("This revision has nothing named %.1024q.", p.path)}
+			return catalog.Refuse(repos.EntryNotFound, "This revision has nothing named %.1024q.", p.path)
 		}
 	}
 	list, err := api.Forever(p.Lookup, repos.ListTree{
