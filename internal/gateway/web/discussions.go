@@ -46,7 +46,7 @@ func (p *webPage) showThread(status int, data fields) error {
 	if err != nil {
 		return err
 	}
-	from, to := min(p.from(), len(t.Events)), min(p.from()+searchPage, len(t.Events))
+	from, to := p.shownOf(len(t.Events), searchPage)
 	comments := map[int]template.HTML{}
 	for _, e := range t.Events[from:to] {
 		if e.Type == repos.Commented {

@@ -35,7 +35,7 @@ func (p *webPage) showMembers(status int, data fields) error {
 	slices.SortFunc(list, func(a, b admin.Membership) int {
 		return strings.Compare(strings.ToLower(a.User), strings.ToLower(b.User))
 	})
-	from, to := min(p.from(), len(list)), min(p.from()+spacePage, len(list))
+	from, to := p.shownOf(len(list), spacePage)
 	data["Org"], data["Members"], data["Total"], data["Older"] = org, list[from:to], int64(len(list)), older(to, len(list))
 	data["MayManage"] = p.roleIn(org) == accounts.Admin && p.Caller.MayChange() == nil
 	p.write(status, "members", "Members of "+org, data)

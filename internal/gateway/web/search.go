@@ -22,6 +22,11 @@ func (p *webPage) from() int {
 	return int(n)
 }
 
+// shownOf returns the rows [from, to) that the page shows of a list, at most size of them.
+func (p *webPage) shownOf(rows, size int) (from, to int) {
+	return min(p.from(), rows), min(p.from()+size, rows)
+}
+
 // older returns the position at which a list's next page starts, or "" if there is none.
 func older(shownTo, total int) string {
 	if shownTo >= total {
@@ -65,7 +70,7 @@ func (p *webPage) search() error {
 		data["Unread"] = int64(len(readable) - len(cards))
 	}
 	found := rank(readable, cards, terms)
-	from, to := min(p.from(), len(found)), min(p.from()+searchPage, len(found))
+	from, to := p.shownOf(len(found), searchPage)
 	data["Query"], data["Tags"], data["Total"], data["Repos"], data["Older"] = query, f.Tags, int64(len(found)), found[from:to], older(to, len(found))
 	return p.show("search", title, data)
 }

@@ -9,6 +9,6 @@ func (p *webPage) space() error {
 	if err != nil {
 		return err
 	}
-	from, to := min(p.from(), len(all.Repos)), min(p.from()+spacePage, len(all.Repos))
+	from, to := p.shownOf(len(all.Repos), spacePage)
 	return p.show("space", "Space", fields{"Counted": all.Counted, "Owners": all.Owners, "Repos": all.Repos[from:to], "Older": older(to, len(all.Repos))})
 }
