@@ -30,7 +30,7 @@ func (c *controlBackup) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Backing up" })
 	if _, err := leader.Versions(patience); err != nil {
 		stop()
-		return fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
+		return errNoLeader
 	}
 	b, err := remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
 	stop()

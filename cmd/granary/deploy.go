@@ -55,6 +55,13 @@ func (k keyHolder) connect() (*rpc.Client, []rpc.Peer, error) {
 	return rpc.NewClient(secret, "operator"), controls, err
 }
 
+// leaderWith returns a client that calls the leader with the cluster's key.
+func leaderWith(key node.Key, controls node.Peers) *remote.Client {
+	return remote.New(rpc.NewClient(key.Root(), "operator"), controls)
+}
+
+var errNoLeader = fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
+
 type adminTokenCmd struct{ keyHolder }
 
 func (c *adminTokenCmd) Run(ctx context.Context) error {
@@ -68,7 +75,7 @@ func (c *adminTokenCmd) Run(ctx context.Context) error {
 	token, err := node.AdminToken(ctx, remote.New(client, controls))
 	stop()
 	if errors.Is(err, remote.ErrUnavailable) {
-		return fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
+		return errNoLeader
 	}
 	return confirm(err, "%s", token)
 }

@@ -31,7 +31,7 @@ func (c *hostKey) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := remote.New(rpc.NewClient(key.Root(), "operator"), controls)
+	leader := leaderWith(key, controls)
 	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	known, err := remote.Read(asking, leader, storage.ListNodes{})

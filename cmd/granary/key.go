@@ -12,7 +12,6 @@ import (
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/node"
-	"granary/internal/rpc"
 )
 
 func init() {
@@ -41,7 +40,7 @@ func (c *keyIssue) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := checkUpgraded(ctx, remote.New(rpc.NewClient(key.Root(), "operator"), controls)); err != nil {
+	if err := checkUpgraded(ctx, leaderWith(key, controls)); err != nil {
 		return err
 	}
 	key.Controls = controls.String()

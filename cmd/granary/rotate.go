@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -38,7 +39,7 @@ func (c *keyRotate) Run(ctx context.Context) error {
 	if !repeated && nextStep(key) != c.Step {
 		return fmt.Errorf("the next step for %s is %s", c.Key, nextStep(key))
 	}
-	leader := remote.New(rpc.NewClient(key.Root(), "operator"), controls)
+	leader := leaderWith(key, controls)
 	nodes, err := everyNode(ctx, leader)
 	if err != nil && c.Step == "switch" && c.SkipSilent && !repeated {
 		// After a disaster the only copy of the key may be from the step before. This step drops no secret.
@@ -136,7 +137,7 @@ func (c *keyCheck) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := remote.New(rpc.NewClient(key.Root(), "operator"), controls)
+	leader := leaderWith(key, controls)
 	nodes, err := everyNode(ctx, leader)
 	if err == nil {
 		err = surveyKeys(ctx, leader.RPC, key, nodes, true).failure()
@@ -167,9 +168,11 @@ func everyNode(ctx context.Context, leader *remote.Client) (peers []rpc.Peer, _ 
 
 // keySurvey names the nodes whose key files are not known to follow from the cluster's.
 type keySurvey struct {
-	behind, released, silent []string
-	why                      error         // of one that is silent
-	quiet                    time.Duration // the least of the gateways'
+	behind   []string // they have the files of an earlier step
+	outdated []string // they run the first release
+	silent   []string
+	why      error         // the failure of one that is silent
+	quiet    time.Duration // for how long no gateway has seen a token or URL of the other key
 }
 
 // surveyKeys asks every node. If patient, it gives them a moment to notice a file that has just been installed.
@@ -193,11 +196,11 @@ func surveyKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []r
 			clock.Sleep(ctx, 200*time.Millisecond)
 		}
 	})
-	s := keySurvey{quiet: 1<<63 - 1}
+	s := keySurvey{quiet: math.MaxInt64}
 	for i, a := range answers {
 		switch name := nodes[i].Name; {
 		case rpc.Status(a.err) == http.StatusNotFound:
-			s.released = append(s.released, name)
+			s.outdated = append(s.outdated, name)
 		case a.err != nil:
 			s.silent, s.why = append(s.silent, name), a.err
 		case !a.follows:
@@ -210,8 +213,8 @@ func surveyKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []r
 }
 
 func (s keySurvey) failure() (err error) {
-	if len(s.released) > 0 {
-		err = fmt.Errorf("these nodes run the first release, so upgrade them: %s", some(s.released))
+	if len(s.outdated) > 0 {
+		err = fmt.Errorf("these nodes run the first release, so upgrade them: %s", some(s.outdated))
 	}
 	if len(s.behind) > 0 {
 		err = errors.Join(err, fmt.Errorf("these nodes do not have the key files of the last step, so install them: %s", some(s.behind)))
