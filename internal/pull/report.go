@@ -1,9 +1,9 @@
 package pull
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"granary/internal/format/progress"
-	"granary/internal/must"
+	"granary/internal/pull/hubcall"
 )
 
 // reportTime bounds one report, and so how long the last can delay the exit.
@@ -40,11 +40,7 @@ type reporter struct {
 
 // Report makes p tell the hub of its pulls, until stop is called.
 func (p *Puller) Report(s Server) (stop func()) {
-	folder := p.LocalDir
-	if folder == "" {
-		folder = p.CacheDir
-	}
-	folder, _ = filepath.Abs(folder) // the pull fails if this does
+	folder, _ := filepath.Abs(cmp.Or(p.LocalDir, p.CacheDir)) // the pull fails if this does
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", s.Name, folder, p.Revision, p.Include, p.Exclude))
 	clip := func(text string) string { return progress.Clip(text, progress.MaxName) }
 	r := &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1),
@@ -140,5 +136,5 @@ func (r *reporter) send(ctx context.Context, report progress.Report) (taken bool
 	ctx, cancel := context.WithTimeout(ctx, reportTime)
 	defer cancel()
 	hub := r.puller.Hub
-	return report.State != "" && hub.Call(ctx, reportTime, hub.PullPath("/progress"), must.Get(json.Marshal(report)), func(*http.Response) error { return nil }) == nil
+	return report.State != "" && hub.Send(ctx, reportTime, hubcall.WithJSON(http.MethodPost, hub.PullPath("/progress"), report), nil) == nil
 }

@@ -73,9 +73,12 @@ func Decode(into any) func(*http.Response) error {
 	}
 }
 
-func whole(into *[]byte) func(*http.Response) error {
+func whole(into *[]byte) func(*http.Response) error { return upTo(maxAnswer, into) }
+
+// upTo reads at most limit bytes of an answer.
+func upTo(limit int64, into *[]byte) func(*http.Response) error {
 	return func(resp *http.Response) (err error) {
-		*into, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		*into, err = io.ReadAll(io.LimitReader(resp.Body, limit))
 		return err
 	}
 }
@@ -167,10 +170,7 @@ func parseListing(body []byte) (files []Entry, _ error) {
 // Tiny returns the bytes of a file that has no recipe. The caller checks them.
 func (c *Client) Tiny(ctx context.Context, commit string, e Entry) ([]byte, error) {
 	var body []byte
-	err := c.Call(ctx, Long, c.FilePath(commit, e.Path), nil, func(resp *http.Response) (err error) {
-		body, err = io.ReadAll(io.LimitReader(resp.Body, e.Size+1))
-		return err
-	})
+	err := c.Call(ctx, Long, c.FilePath(commit, e.Path), nil, upTo(e.Size+1, &body))
 	return body, err
 }
 
