@@ -13,7 +13,7 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// Expiry decides which large files a rule takes. It reads whole trees and histories, so it
+// Expiry decides which large files a rule lets expire. It reads whole trees and histories, so it
 // runs on a snapshot and never in a command. Expire then confirms its choice.
 type Expiry struct {
 	Rule Rule
@@ -22,12 +22,12 @@ type Expiry struct {
 	Settle time.Duration
 }
 
-// Plan lists the files that the rule takes, the oldest first.
+// Plan lists the files that the rule does not keep, the oldest first.
 func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []LargeFile, _ error) {
 	if x.Rule == (Rule{}) {
 		return nil, nil
 	}
-	k := keeper{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}}
+	s := survivors{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}}
 	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if strings.HasPrefix(ref.Name, PullPrefix) {
@@ -36,26 +36,26 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 			}
 		}
 		head, _ := commitByID(v, repo.ID, ref.Commit)
-		if k.keep(head.Root); strings.HasPrefix(ref.Name, BranchPrefix) {
-			k.keepHistory(x, ref.Name, head)
+		if s.keep(head.Root); strings.HasPrefix(ref.Name, BranchPrefix) {
+			s.keepHistory(x, ref.Name, head)
 			for ok := protected.covers(ref.Name); ok && ctx.Err() == nil; head, ok = commitByID(v, repo.ID, head.Parent) {
-				k.keep(head.Root)
+				s.keep(head.Root)
 			}
 		}
 	}
 	if x.Rule.Within > 0 {
-		k.keepRecent(x)
+		s.keepRecent(x)
 	}
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
-		if sum := catalog.SHA256(key[8:]); !k.kept[sum] && !x.isRecent(f.Pushed) {
+		if sum := catalog.SHA256(key[8:]); !s.kept[sum] && !x.isRecent(f.Pushed) {
 			if info, ok := files.Committed(v, repo.ID, sum); ok {
 				doomed = append(doomed, f.describe(v, repo.ID, info))
 			}
 		}
 	}
 	if len(doomed) > 0 {
-		k.keepRegular()
-		doomed = slices.DeleteFunc(doomed, func(f LargeFile) bool { return k.kept[f.SHA256] })
+		s.keepRegular()
+		doomed = slices.DeleteFunc(doomed, func(f LargeFile) bool { return s.kept[f.SHA256] })
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // the walks ended early, so not everything that stays was found
@@ -66,8 +66,8 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 
 func (x Expiry) isRecent(t time.Time) bool { return x.Rule.Within > 0 && x.Now.Sub(t) < x.Rule.Within }
 
-// keeper collects the files of the revisions that stay.
-type keeper struct {
+// survivors collects the files of the revisions that stay.
+type survivors struct {
 	ctx    context.Context
 	v      *catalog.View
 	repo   Repo
@@ -76,80 +76,80 @@ type keeper struct {
 	onMain map[gitobj.Oid]bool // main's history, once it is needed
 }
 
-func (k *keeper) keep(id PageID) {
-	if k.walked[id] || k.ctx.Err() != nil {
+func (s *survivors) keep(id PageID) {
+	if s.walked[id] || s.ctx.Err() != nil {
 		return
 	}
-	k.walked[id] = true
-	for _, e := range newForest(k.v, k.repo.ID).page(id).Entries {
+	s.walked[id] = true
+	for _, e := range newForest(s.v, s.repo.ID).page(id).Entries {
 		if !e.IsFile() {
-			k.keep(e.Page)
+			s.keep(e.Page)
 		} else if e.Kind != Inline {
-			k.kept[e.SHA256] = true
+			s.kept[e.SHA256] = true
 		}
 	}
 }
 
 // keepRegular keeps the regular files of every commit, whose bytes a large file may share.
 // It reads every page, since the first release did not set largeFile.Regular.
-func (k *keeper) keepRegular() {
-	for _, page := range pages.Scan(k.v, catalog.IDKey(k.repo.ID), nil) {
-		if k.ctx.Err() != nil {
+func (s *survivors) keepRegular() {
+	for _, page := range pages.Scan(s.v, catalog.IDKey(s.repo.ID), nil) {
+		if s.ctx.Err() != nil {
 			return
 		}
 		for _, e := range page.Entries {
 			if e.Kind == Stored {
-				k.kept[e.SHA256] = true
+				s.kept[e.SHA256] = true
 			}
 		}
 	}
 }
 
 // keepRecent keeps the commits that a branch has left lately, by a commit or otherwise.
-func (k *keeper) keepRecent(x Expiry) {
-	for _, c := range commits.Scan(k.v, catalog.IDKey(k.repo.ID), nil) {
-		if k.ctx.Err() != nil {
+func (s *survivors) keepRecent(x Expiry) {
+	for _, c := range commits.Scan(s.v, catalog.IDKey(s.repo.ID), nil) {
+		if s.ctx.Err() != nil {
 			return
 		}
 		if x.isRecent(c.Left) {
-			k.keep(c.Root)
+			s.keep(c.Root)
 		}
 		if x.isRecent(c.Time) {
-			parent, _ := commitByID(k.v, k.repo.ID, c.Parent)
-			k.keep(parent.Root)
+			parent, _ := commitByID(s.v, s.repo.ID, c.Parent)
+			s.keep(parent.Root)
 		}
 	}
 }
 
 // keepHistory keeps a branch's commits back to the oldest push that the rule asks for. Another branch
 // than main has no history of its own before the commit at which it left main.
-func (k *keeper) keepHistory(x Expiry, branch string, c Commit) {
+func (s *survivors) keepHistory(x Expiry, branch string, c Commit) {
 	var seen pushes
-	for wanted := x.Rule.Last; k.ctx.Err() == nil && (branch == MainRef || !k.isOnMain(c.ID)); {
-		parent, ok := commitByID(k.v, k.repo.ID, c.Parent)
+	for wanted := x.Rule.Last; s.ctx.Err() == nil && (branch == MainRef || !s.isOnMain(c.ID)); {
+		parent, ok := commitByID(s.v, s.repo.ID, c.Parent)
 		if !ok {
 			return
 		}
-		seen.add(newForest(k.v, k.repo.ID).diff(nil, "", parent.Root, c.Root))
+		seen.add(newForest(s.v, s.repo.ID).diff(nil, "", parent.Root, c.Root))
 		if wanted == 1 && seen.count == 1 && x.Now.Sub(c.Time) < x.Settle {
 			wanted = 2
 		}
 		if seen.count >= wanted {
 			return
 		}
-		k.keep(parent.Root)
+		s.keep(parent.Root)
 		c = parent
 	}
 }
 
-func (k *keeper) isOnMain(id gitobj.Oid) bool {
-	if k.onMain == nil {
-		k.onMain = map[gitobj.Oid]bool{}
-		for c, ok := commitByID(k.v, k.repo.ID, k.repo.Head); ok && k.ctx.Err() == nil; c, ok = commitByID(k.v, k.repo.ID, c.Parent) {
-			k.onMain[c.ID] = true
+func (s *survivors) isOnMain(id gitobj.Oid) bool {
+	if s.onMain == nil {
+		s.onMain = map[gitobj.Oid]bool{}
+		for c, ok := commitByID(s.v, s.repo.ID, s.repo.Head); ok && s.ctx.Err() == nil; c, ok = commitByID(s.v, s.repo.ID, c.Parent) {
+			s.onMain[c.ID] = true
 		}
 	}
-	return k.onMain[id]
+	return s.onMain[id]
 }
 
 // pushes counts the pushes in a history, which it is given from the newest commit back.

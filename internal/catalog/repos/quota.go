@@ -20,8 +20,8 @@ type Quota struct {
 // OverQuota refuses a change that would take an owner past their quota.
 const OverQuota catalog.Code = "OverQuota"
 
-// As a names table, this would make each push under a quota empty every gateway's cache. Used changes
-// only with a repository's row, which advances Versions.Names anyway.
+// quotas is not a names table, or each push under a quota would empty every gateway's cache. Cached
+// answers stay right, since Used changes only with a repository's row, which advances Versions.Names.
 var quotas = catalog.NewTable[Quota](0xb2).AddedIn(catalog.V2) // owner
 
 func init() {
@@ -46,9 +46,9 @@ func checkQuota(v *catalog.View, owner catalog.UserID, more int64) error {
 	return q.Admit(more)
 }
 
-// account moves a repository's bytes from what its stored row says to what is about to replace it.
-// now is the zero Repo if the row is being deleted.
-func account(tx *catalog.Tx, id catalog.RepoID, now Repo) {
+// updateQuotaUse keeps Quota.Used right when a repository's size or owner changes. Call it before
+// now replaces the stored row, or with the zero Repo before the row is deleted.
+func updateQuotaUse(tx *catalog.Tx, id catalog.RepoID, now Repo) {
 	old, _ := ByID(tx.View, id)
 	if old.Owner == now.Owner && old.Bytes == now.Bytes {
 		return

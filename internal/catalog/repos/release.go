@@ -102,7 +102,7 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 	})
 	if repo, exists := ByID(tx.View, id); exists && out.Bytes > 0 {
 		repo.Bytes -= out.Bytes
-		account(tx, id, repo)
+		updateQuotaUse(tx, id, repo)
 		repoRows.Put(tx, catalog.IDKey(id), repo)
 	}
 	return out

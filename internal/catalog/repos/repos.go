@@ -131,7 +131,7 @@ func nameRepo(v *catalog.View, user catalog.UserID, repo *Repo, full string) err
 }
 
 func putRepo(tx *catalog.Tx, repo Repo) {
-	account(tx, repo.ID, repo)
+	updateQuotaUse(tx, repo.ID, repo)
 	repoRows.Put(tx, catalog.IDKey(repo.ID), repo)
 }
 
@@ -204,7 +204,7 @@ func (c DeleteRepo) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	for _, name := range append(repo.Former, repo.Name) {
 		forgetName(tx, repo, name)
 	}
-	account(tx, c.Repo, Repo{})
+	updateQuotaUse(tx, c.Repo, Repo{})
 	repoRows.Delete(tx, catalog.IDKey(c.Repo))
 	bury(tx, c.User, repo)
 	return none, nil

@@ -78,7 +78,7 @@ func (p *picture) moveHeld(job *leaderapi.Job) {
 
 // crowded lists shards beyond their domain's cap. They come about because the
 // cap loosens while a domain is lost, and tightens when one returns or is added.
-func (p *picture) crowded(g *storage.Generation) (excess [storage.Shards]bool, any bool) {
+func (p *picture) crowded(g *storage.Generation) (excess [storage.Shards]bool, found bool) {
 	if len(p.targets) < 2 {
 		return excess, false
 	}
@@ -93,10 +93,10 @@ func (p *picture) crowded(g *storage.Generation) (excess [storage.Shards]bool, a
 				}
 			}
 			excess[i] = earlier >= p.domainCap
-			any = any || excess[i]
+			found = found || excess[i]
 		}
 	}
-	return excess, any
+	return excess, found
 }
 
 // shortfall lists the shards to write and to move, as far as there are hosts for them.

@@ -319,7 +319,7 @@ func (q *queue) assign(lim limits, now time.Time) {
 	}
 }
 
-func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any bool) {
+func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (started bool) {
 	kind := lane
 	if lane == topUps {
 		kind = leaderapi.Place // top-ups may take as much as placement, and spend no credit either
@@ -341,11 +341,11 @@ func (q *queue) assignLane(lane leaderapi.Kind, lim limits, now time.Time) (any 
 			break
 		}
 		q.spend(kind, t.traffic)
-		t.ID, any = rand.Uint64(), true
+		t.ID, started = rand.Uint64(), true
 		q.start(t, w)
 		w.signal()
 	}
-	return any
+	return started
 }
 
 // choose picks the least loaded stager with room, favouring one that has the

@@ -43,7 +43,7 @@ func (f *fill) run() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, p := range all {
-			f.memory.read(p)
+			f.memory.markRead(p)
 		}
 	})
 }
@@ -140,5 +140,5 @@ func (c *Cache) failed(p *page, err error) {
 	p.err = err
 	close(p.ready)
 	c.memory.forget(p)
-	c.memory.read(p)
+	c.memory.markRead(p)
 }

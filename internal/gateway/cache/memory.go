@@ -25,7 +25,7 @@ type page struct {
 	claim   claim
 	filling bool          // it is on its way from another node
 	pins    int           // it cannot be evicted while there are any
-	passes  int           // how often expose has been asked about it
+	sends   int           // how often expose has been asked about it
 	lends   int           // how many of the pins belong to readers' callbacks, which may be slow
 	unread  bool          // one of the pins keeps it for its first reader
 	unsaved bool          // one of the pins keeps it until it is on disk
@@ -140,7 +140,7 @@ func (m *memory) lend(p *page) bool {
 // saves a copy at each send, but the slot needs new memory once the page is evicted.
 func (m *memory) expose(p *page) (_ bulksend.Extent) {
 	const breakEven = 8
-	if p.passes++; !p.inSlot() || !p.slot.exposed && p.passes < breakEven && m.used > m.budget*7/8 {
+	if p.sends++; !p.inSlot() || !p.slot.exposed && p.sends < breakEven && m.used > m.budget*7/8 {
 		return
 	}
 	p.slot.exposed = true
@@ -154,8 +154,8 @@ func (m *memory) takeBack(p *page) {
 	}
 }
 
-// read drops the pin that kept p for its first reader.
-func (m *memory) read(p *page) {
+// markRead drops the pin that kept p for its first reader.
+func (m *memory) markRead(p *page) {
 	if p.unread {
 		p.unread = false
 		m.unpin(p)

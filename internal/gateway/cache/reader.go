@@ -88,7 +88,7 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 		if err != nil {
 			return err
 		}
-		n, err := r.pass(p, from, to, fn)
+		n, err := r.give(p, from, to, fn)
 		if err != nil {
 			return err
 		}
@@ -97,9 +97,9 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 	return nil
 }
 
-// pass gives fn bytes [from, to) of p, and releases p. Once slow readers hold
+// give calls fn with bytes [from, to) of p, and releases p. Once slow readers hold
 // their share of memory, it gives a copy of at most spareLen bytes. It returns how many it gave.
-func (r *reader) pass(p *page, from, to int, fn func(part) error) (n int, err error) {
+func (r *reader) give(p *page, from, to int, fn func(part) error) (n int, err error) {
 	out := part{data: p.data[from:to], edges: p.edges}
 	if r.summing {
 		out.sum = bundle.Checksum(p.data)
@@ -149,7 +149,7 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			p = r.memory.create(r.grid, i, claim)
 		} else {
 			r.memory.pin(p)
-			r.memory.read(p)
+			r.memory.markRead(p)
 		}
 		p.claim = claim
 		r.readAhead(i)

@@ -89,13 +89,13 @@ func (c *call) patch() error {
 	return c.reply(wire)
 }
 
-// readable is held for a file that the caller cannot do without.
+// readable is like findAnywhere, but fails if there is no such file.
 func (c *call) readable(name string) (f files.Located, _ error) {
 	sum, err := api.ParseSHA256(name)
 	if err != nil {
 		return f, err
 	}
-	if f, err = c.held(sum); err == nil && f.Size == 0 {
+	if f, err = c.findAnywhere(sum); err == nil && f.Size == 0 {
 		err = api.Errorf(http.StatusGone, "no repository that you can read has the file with SHA-256 %s", sum)
 	}
 	return f, err

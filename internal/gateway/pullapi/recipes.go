@@ -42,7 +42,7 @@ func (c *call) recipes() error {
 	c.dedup.NoteUse(c.caller.ID, c.repo.ID)
 	find := func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
 	if req.Held {
-		find = c.held
+		find = c.findAnywhere
 	}
 	bodies := make([][]byte, len(req.Files))
 	if err := parallel.For(c.Request.Context(), len(bodies), filesAtOnce, func(ctx context.Context, i int) error {
@@ -66,9 +66,9 @@ func (c *call) recipes() error {
 	return c.reply(bodies...)
 }
 
-// held finds a file in any repository that the caller can read. It returns an empty file if there
+// findAnywhere finds a file in any repository that the caller can read. It returns an empty file if there
 // is none, whether or not some other repository has it.
-func (c *call) held(sum catalog.SHA256) (none files.Located, _ error) {
+func (c *call) findAnywhere(sum catalog.SHA256) (none files.Located, _ error) {
 	f, err := c.file(c.repo.ID, sum)
 	if !absent(err) {
 		return f, err

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// A starved member takes a stripe over only once its holder has had it for a tenure. The tenure
+	// A starved member takes a stripe over only once its holder has had it for some time. That time
 	// doubles with each takeover, so that a slow hub is not asked for the same parts again and again.
-	firstTenure   = time.Second
+	firstHoldTime = time.Second
 	mostDoublings = 3
-	// excusedTenure is for a holder that says that it is waiting too. It may be lying.
-	excusedTenure = 30 * time.Second
+	// excusedHoldTime is for a holder that says that it is waiting too. It may be lying.
+	excusedHoldTime = 30 * time.Second
 	// handover is how long a new tracker keeps stripes for those who held them under the last.
 	handover = 2 * importerGap
 )
@@ -69,18 +69,18 @@ func (ps *posts[T]) claim(now time.Time, b bid[T]) peering.Stripes {
 		if p.holder == b.candidate || b.open&bit == 0 {
 			continue
 		}
-		held, tenure := ps.count(b.candidate), firstTenure<<p.takeovers
+		held, holdTime := ps.count(b.candidate), firstHoldTime<<p.takeovers
 		if p.holder != nobody && b.excused(p.holder, bit) {
-			tenure = excusedTenure
+			holdTime = excusedHoldTime
 		}
 		// Among a few, everyone may have a share already. So each visit can relieve a bad holder of one
 		// stripe more. Among many, that is the last resort.
-		room := held < share || held == first && (b.rivals < 2*peering.NumStripes || now.Sub(p.since) >= excusedTenure)
+		room := held < share || held == first && (b.rivals < 2*peering.NumStripes || now.Sub(p.since) >= excusedHoldTime)
 		switch {
 		case p.holder == nobody:
 		case room && b.replaces(p.holder):
 			p.ousted = p.holder
-		case b.starved&bit != 0 && room && now.Sub(p.since) >= tenure:
+		case b.starved&bit != 0 && room && now.Sub(p.since) >= holdTime:
 			p.takeovers, p.ousted = min(p.takeovers+1, mostDoublings), p.holder
 		case b.fit && p.ousted != b.candidate && ps.count(p.holder) > held+1:
 		default:

@@ -25,13 +25,13 @@ const (
 	maxCardWords    = 16 << 10 // bytes that are kept of it, if the budget has room
 	cardReaders     = 16
 	cardTime        = 10 * time.Second
-	// passWait is how long a search waits for cards to be read. It then says how many it has left out.
-	passWait = 2 * time.Second
+	// roundWait is how long a search waits for cards to be read. It then says how many it has left out.
+	roundWait = 2 * time.Second
 )
 
 // cardIndex holds the words of every repository's card, so that a search reads no file. It is in this gateway's
-// memory only. A search that finds an entry missing or out of date starts a pass, which reads the cards that
-// have changed. One pass runs at a time, and it goes on after that search has been answered.
+// memory only. A search that finds an entry missing or out of date starts a round, which reads the cards that
+// have changed. One round runs at a time, and it goes on after that search has been answered.
 //
 // Each repository has an equal part of the budget, and keeps the words that come first. The index knows
 // nothing of access: callers ask only about repositories that their user may read.
@@ -41,7 +41,7 @@ type cardIndex struct {
 
 	mu      sync.Mutex
 	entries map[catalog.RepoID]cardEntry
-	pass    chan struct{} // closed when the pass under way ends; nil if there is none
+	round   chan struct{} // closed when the round under way ends; nil if there is none
 }
 
 type cardEntry struct {
@@ -57,40 +57,40 @@ func (e cardEntry) describes(repo *repos.Repo) bool {
 
 // lookUp returns the words of each repository's card. Those that could not be read in time are missing.
 func (x *cardIndex) lookUp(ctx context.Context, list []*repos.Repo) map[catalog.RepoID]string {
-	ctx, cancel := context.WithTimeout(ctx, passWait)
+	ctx, cancel := context.WithTimeout(ctx, roundWait)
 	defer cancel()
 	words := map[catalog.RepoID]string{}
-	// The first pass may have begun before the latest commit, but the second has not.
-	for passes := 0; ; passes++ {
+	// The first round may have begun before the latest commit, but the second has not.
+	for rounds := 0; ; rounds++ {
 		x.mu.Lock()
 		for _, repo := range list {
 			if e := x.entries[repo.ID]; e.describes(repo) {
 				words[repo.ID] = e.words
 			}
 		}
-		done := len(words) == len(list) || passes == 2 || ctx.Err() != nil
-		if !done && x.pass == nil {
-			x.pass = make(chan struct{})
+		done := len(words) == len(list) || rounds == 2 || ctx.Err() != nil
+		if !done && x.round == nil {
+			x.round = make(chan struct{})
 			go x.refresh()
 		}
-		pass := x.pass
+		round := x.round
 		if x.mu.Unlock(); done {
 			return words
 		}
 		select {
-		case <-pass:
+		case <-round:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// refresh is one pass. It leaves a card that it cannot read to the next.
+// refresh is one round. It leaves a card that it cannot read to the next.
 func (x *cardIndex) refresh() {
 	defer func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		close(x.pass)
-		x.pass = nil
+		close(x.round)
+		x.round = nil
 	}()
 	ctx, cancel := context.WithTimeout(context.Background(), cardTime)
 	defer cancel()

@@ -89,9 +89,9 @@ func TestTheCardIndexBoundsItsWaitAndItsMemory(t *testing.T) {
 	b := withCards(t, 100)
 	var all []*repos.Repo
 	must.Do(api.EachRepo(t.Context(), b.Cluster, func(repo *repos.Repo) { all = append(all, repo) }))
-	x := &cardIndex{hub: b.site, budget: 10_000, pass: make(chan struct{})}
+	x := &cardIndex{hub: b.site, budget: 10_000, round: make(chan struct{})}
 	if words := x.lookUp(t.Context(), all); len(words) != 0 {
-		t.Errorf("a pass that never ends gave %d cards", len(words))
+		t.Errorf("a round that never ends gave %d cards", len(words))
 	}
 	x.refresh()
 	words, held := x.lookUp(t.Context(), all), 0
