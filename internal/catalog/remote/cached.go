@@ -26,7 +26,7 @@ func Fresh[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, er
 	if err != nil {
 		return out, err
 	}
-	return cached(ctx, c, q, func(f *flight) bool { return f.step >= c.changes.last(f.scope, v.Names) })
+	return cached(ctx, c, q, func(f *flight) bool { return f.readAt >= c.changes.last(f.scope, v.Names) })
 }
 
 // Stable is Fresh for a query whose answer, once it has one, changes only with Versions.Data.
@@ -57,9 +57,9 @@ func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, erro
 	return cached(ctx, c, q, readSince(0, math.MaxUint64))
 }
 
-// readSince accepts a value that was read at the first step or later, and a refusal at the second or later.
+// readSince accepts a value that was read at command number value or later, and likewise a refusal.
 func readSince(value, refusal uint64) func(*flight) bool {
-	return func(f *flight) bool { return f.err == nil && f.step >= value || f.err != nil && f.step >= refusal }
+	return func(f *flight) bool { return f.err == nil && f.readAt >= value || f.err != nil && f.readAt >= refusal }
 }
 
 // sharedFor bounds a call that many callers share. It goes on even if the one who started it has left.
@@ -67,13 +67,13 @@ const sharedFor = 30 * time.Second
 
 // flight is one call that many callers wait for.
 type flight struct {
-	done  chan struct{}
-	value any
-	err   error
-	step  uint64 // the catalog's step when the value was read
-	scope catalog.Scope
-	read  bool // false if the call failed
-	size  int
+	done   chan struct{}
+	value  any
+	err    error
+	readAt uint64 // the catalog's LastCommand when the value was read
+	scope  catalog.Scope
+	read   bool // false if the call failed
+	size   int
 }
 
 func (f *flight) wait(ctx context.Context) error {
@@ -110,8 +110,8 @@ func (c *Client) LimitCache(bytes int) {
 	c.answers.most = min(bytes, answerBytes)
 }
 
-// enter forgets every answer when the era changes. The catalog may then have gone back to an earlier step, and
-// answers from the steps that it lost would look current.
+// enter forgets every answer when the era changes. The catalog may then have gone back to an earlier command, and
+// answers from the commands that it lost would look current.
 func (a *answers) enter(era uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -161,7 +161,7 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 		return
 	}
 	f.value, f.err = catalog.Result[R](reply)
-	f.step, f.scope, f.read = reply.Versions.LastCommand, reply.Scope, true
+	f.readAt, f.scope, f.read = reply.Versions.LastCommand, reply.Scope, true
 
 	a := c.answers
 	a.mu.Lock()

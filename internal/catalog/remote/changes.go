@@ -11,8 +11,8 @@ type changes struct {
 	mu     sync.RWMutex
 	era    uint64
 	names  uint64                    // Versions.Names at the last confirmation
-	all    uint64                    // the last step at which anything may have changed
-	byRepo map[catalog.RepoID]uint64 // later steps, which changed only these
+	all    uint64                    // the last command at which anything may have changed
+	byRepo map[catalog.RepoID]uint64 // later commands, which changed only these
 }
 
 // mostChangedRepos bounds changes.byRepo.
@@ -44,17 +44,17 @@ func (c *changes) learn(reply catalog.Reply, listed []catalog.RepoChange) {
 	}
 }
 
-// last is the last step that changed names within the scope, or a later one. It counts no
-// step after names, which must come from a confirmation that learn has been given.
+// last is the last command that changed names within the scope, or a later one. It counts no
+// command after names, which must come from a confirmation that learn has been given.
 func (c *changes) last(scope catalog.Scope, names uint64) uint64 {
 	if !scope.Narrow {
 		return names
 	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	step := c.all
+	command := c.all
 	for _, repo := range scope.Repos {
-		step = max(step, c.byRepo[repo])
+		command = max(command, c.byRepo[repo])
 	}
-	return min(step, names)
+	return min(command, names)
 }

@@ -4,7 +4,7 @@
 // Do runs a command exactly once, however often it is resent. Read is linearizable, and costs the leader a query.
 // The cached reads (Fresh, Stable and Granted) are linearizable for what they promise, yet the leader's load
 // follows only the number of nodes. Each waits for a confirmation that began after it did, and a client has one
-// under way at a time. The confirmation says at which steps things last changed, and in which repositories. That
+// under way at a time. The confirmation says at which commands things last changed, and in which repositories. That
 // tells the client which of its cached answers still hold.
 package remote
 
@@ -35,15 +35,15 @@ type Client struct {
 	// RPC reaches every other node too.
 	RPC *rpc.Client
 
-	leaders  *leaders
-	step     atomic.Uint64 // the latest catalog step heard of
-	lastStep atomic.Uint64 // the step of the last reply, which falls if the catalog has lost steps
-	version  atomic.Int64  // the cluster's version, as last heard
-	barrier  barrier
-	changes  changes
-	answers  *answers
-	closed   chan struct{}
-	close    func()
+	leaders        *leaders
+	highestCommand atomic.Uint64 // the highest LastCommand of any reply
+	latestCommand  atomic.Uint64 // that of the latest reply, which is lower if the catalog has lost commands
+	version        atomic.Int64  // the cluster's version, as last heard
+	barrier        barrier
+	changes        changes
+	answers        *answers
+	closed         chan struct{}
+	close          func()
 
 	self    atomic.Pointer[storage.Node]
 	roster  atomic.Pointer[Roster]
@@ -85,7 +85,7 @@ func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, e
 // propose sends the entry under a new ID, until a leader answers.
 func (c *Client) propose(ctx context.Context, entry catalog.Entry) (catalog.Reply, error) {
 	rand.Read(entry.ID[:])
-	entry.After = c.step.Load()
+	entry.After = c.highestCommand.Load()
 	if !c.leaders.heardLately() {
 		versions, err := c.confirm(ctx)
 		if err != nil {
@@ -143,8 +143,8 @@ func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, e
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
 	c.version.Store(int64(reply.Version))
-	c.lastStep.Store(reply.Versions.LastCommand)
-	for old := c.step.Load(); old < reply.Versions.LastCommand && !c.step.CompareAndSwap(old, reply.Versions.LastCommand); {
-		old = c.step.Load()
+	c.latestCommand.Store(reply.Versions.LastCommand)
+	for old := c.highestCommand.Load(); old < reply.Versions.LastCommand && !c.highestCommand.CompareAndSwap(old, reply.Versions.LastCommand); {
+		old = c.highestCommand.Load()
 	}
 }

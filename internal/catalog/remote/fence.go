@@ -49,8 +49,8 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	fence := catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
 	token, _ := ctx.Value(tokenKey{}).(accounts.TokenHash)
 	for overtaken := 0; ; {
-		// The step is read before the connection is checked, so the client was still connected at that step.
-		fence.Connected = max(fence.Connected, c.lastStep.Load())
+		// The number is read before the connection is checked, so the client was still connected at that command.
+		fence.Connected = max(fence.Connected, c.latestCommand.Load())
 		if c.Version() >= catalog.V2 {
 			entry.Fence, entry.Token, entry.Needs = fence, token, max(entry.Needs, catalog.V2)
 		} else if err := c.checkToken(ctx, token); err != nil {

@@ -88,10 +88,10 @@ func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
 	return catalog.Result[R](reply)
 }
 
-// idGap is more steps than a catalog takes in years.
+// idGap is more commands than a catalog runs in years.
 const idGap = 1 << 36
 
-// floorFor returns a number above every step and log index that can have been used since the newest backup. It also
+// floorFor returns a number above every command number and log index that can have been used since the newest backup. It also
 // grows with the clock, to be above an earlier restore, which left no other trace.
 func floorFor(newest index, now time.Time) uint64 {
 	since := func(t time.Time) uint64 { return uint64(max(now.Unix()-t.Unix(), 0)) << 20 }

@@ -35,9 +35,9 @@ type holders struct {
 
 const maxHoldersNamed = 100
 
-// holderReport says which refs held some files, as of the catalog's step or a later one.
+// holderReport says which refs held some files, at the catalog's command number asOf or later.
 type holderReport struct {
-	step    uint64
+	asOf    uint64
 	holders []holders // in the order of the files
 	refs    map[string]bool
 }
@@ -48,11 +48,11 @@ type headReader func(api.Lookup, catalog.Query[repos.Heads]) (repos.Heads, error
 // findHolders finds the refs that hold each file. It reads each page of a tree once, however many
 // refs share it.
 func (c *call) findHolders(read headReader, files []repos.LargeFile) (holderReport, error) {
-	heads, step, err := c.heads(read)
+	heads, asOf, err := c.heads(read)
 	if err != nil {
 		return holderReport{}, err
 	}
-	out := holderReport{step, make([]holders, len(files)), map[string]bool{}}
+	out := holderReport{asOf, make([]holders, len(files)), map[string]bool{}}
 	var roots []repos.PageID
 	histories := map[string][]repos.PageID{}
 	for _, head := range heads {
@@ -149,22 +149,22 @@ func staleIfRemoved(err error) error {
 	return err
 }
 
-// heads lists tags, then branches, then open pull requests. It also returns the catalog's step
+// heads lists tags, then branches, then open pull requests. It also returns the catalog's LastCommand
 // when the listing began.
-func (c *call) heads(read headReader) (all []repos.Head, step uint64, _ error) {
+func (c *call) heads(read headReader) (all []repos.Head, asOf uint64, _ error) {
 	for q, more := (repos.ListHeads{Repo: c.repo.ID}), true; more; {
 		page, err := read(c.Lookup, q)
 		if err != nil {
 			return nil, 0, err
 		}
-		all, step = append(all, page.Heads...), cmp.Or(step, page.LastCommand)
+		all, asOf = append(all, page.Heads...), cmp.Or(asOf, page.LastCommand)
 		q.From, more = page.Next, page.Next != ""
 	}
 	// By name, the tags come last.
 	if i := slices.IndexFunc(all, func(h repos.Head) bool { return strings.HasPrefix(h.Ref, repos.TagPrefix) }); i >= 0 {
 		all = slices.Concat(all[i:], all[:i])
 	}
-	return all, step, nil
+	return all, asOf, nil
 }
 
 // filesBelow returns a function that says which of the files the tree under one of the roots has.

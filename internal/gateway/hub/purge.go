@@ -130,8 +130,8 @@ func (p *purging) try() error {
 }
 
 // check refuses protected files and forgets those that are gone already. It
-// returns the branches that have the others, and the step that it checked.
-func (p *purging) check() (branches []string, step uint64, _ error) {
+// returns the branches that have the others, and the number of the command at which it checked.
+func (p *purging) check() (branches []string, checked uint64, _ error) {
 	files, err := api.Read(p.Lookup, repos.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
 	if err != nil {
 		return nil, 0, err
@@ -148,7 +148,7 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 		p.left, branches = append(p.left, files[i].SHA256), append(branches, h.refs...)
 	}
 	slices.Sort(branches)
-	return slices.Compact(branches), found.step, nil
+	return slices.Compact(branches), found.asOf, nil
 }
 
 // removeFrom deletes the files from a branch. If one is committed again meanwhile, the purge that
