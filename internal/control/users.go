@@ -49,7 +49,7 @@ func forUser(from rpc.Party, r catalog.Request) bool {
 	switch c := r.Decoded().(type) {
 	case storage.AddNodes:
 		return slices.ContainsFunc(c.Nodes, func(n storage.Node) bool { return n.Name != from.Name })
-	case accounts.SignIn: // the gateway's word for the provider's opens only an account that is linked already
+	case accounts.SignIn: // a gateway's own key may sign in to an account that is linked already, but not link one
 		return c.LinkTo != 0
 	}
 	return slices.Contains(forUsers, r.Op) || slices.Contains(forOperators, r.Op)

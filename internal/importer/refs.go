@@ -35,7 +35,7 @@ func change(ctx context.Context, hub *hubcall.Client, method, path string, body 
 	return hub.Send(ctx, hubcall.Long, hubcall.WithJSON(method, hub.HubPath(path), body), nil)
 }
 
-// tag never moves a tag.
+// tag creates a tag. If it exists and names another commit, tag leaves it and fails.
 func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 	if have.tags[name] == "" {
 		err := change(ctx, j.To, http.MethodPost, "/tag/"+commit, map[string]string{"tag": name})

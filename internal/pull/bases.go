@@ -27,8 +27,8 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 	for _, b := range j.bases() {
 		r, known := j.recipes[b.ETag]
 		if !known {
-			// A kept recipe that shares nothing says little if the hub has lost the file since, because
-			// a later upload could not reuse its bundles.
+			// A kept recipe may be out of date: if the hub has lost the file since, later uploads put the
+			// same chunks in other bundles. So ask again about a near file that seems to share nothing.
 			r, known = keptRecipe(b)
 			known = known && (set.Needs(r) || !b.Near || len(r.Bundles) == 0 || len(ask) == mostAsked)
 		}
@@ -121,7 +121,8 @@ func (j *job) keepRecipes() {
 			j.folder.KeepRecipe(t.ETag(), r.Marshal())
 		}
 	}
-	// A whole revision has taken all that these had to give. An empty recipe spares cutting them again.
+	// Once a whole revision is pulled, it has every useful chunk of the local files that were cut.
+	// An empty recipe keeps the next pull from cutting them again.
 	for _, b := range j.chunked {
 		if b.ETag != "" && len(j.rev.Chosen) == len(j.rev.All) {
 			j.folder.KeepRecipe(b.ETag, recipe.Recipe{}.Marshal())

@@ -128,7 +128,7 @@ type job struct {
 	local    atomic.Int64
 }
 
-// attempt is given what the hub had sent when the pull began.
+// attempt tries the pull once. before is how many bytes the hub had sent when the first attempt began.
 func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err error) {
 	j := &job{Puller: p, rev: folder.Revision{Name: p.Revision}, recipes: map[string]recipe.Recipe{}}
 	if j.folder, err = p.destination(); err != nil {

@@ -125,7 +125,7 @@ func (r *reporter) run(ctx context.Context) {
 			}
 		}
 	}
-	// The last word also says that the server no longer follows, so that it is not missed at the next release.
+	// The last report also says that this server has stopped following, so the next release does not wait for it.
 	if last := r.current(); last.Follows || last.State != told.State || last.Try != told.Try {
 		last.Follows = false
 		r.send(context.Background(), last)

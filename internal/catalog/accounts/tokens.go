@@ -25,7 +25,7 @@ type Token struct {
 	Expires  time.Time `cbor:",omitzero"` // zero for never
 	// ScopedID is the id under which the token acts, if it has a scope.
 	ScopedID catalog.UserID `cbor:",omitzero" since:"2"`
-	// Vouched is how long the provider's word holds, for the token of a sign-in. It bounds the tokens that this one makes.
+	// Vouched is set only on the token of a sign-in at the provider. Tokens that this one creates expire by then.
 	Vouched time.Time `cbor:",omitzero" since:"2"`
 }
 

@@ -24,7 +24,7 @@ import (
 // one could date from before the leader first probed that holder.
 const silentBeats = 3
 
-// Join registers this node by Name, Role, URL, Boot and Disk, and fetches the
+// Join registers this node by Name, Role, URL, BootID and Disk, and fetches the
 // first roster. It waits for as long as another process has the name.
 func (c *Client) Join(ctx context.Context, self storage.Node) error {
 	known, err := Read(ctx, c, storage.ListNodes{})

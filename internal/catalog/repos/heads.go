@@ -25,7 +25,7 @@ const StaleCheck catalog.Code = "StaleCheck"
 
 var errStaleCheck = catalog.Refuse(StaleCheck, "the repository changed while its files were being checked: try again")
 
-// noteRefsChanged leaves it to the caller to store the repository's row.
+// noteRefsChanged makes earlier checks of the refs stale. The caller must then store the repository's row.
 func noteRefsChanged(tx *catalog.Tx, repo *Repo) {
 	if tx.Version() >= catalog.V2 {
 		repo.RefsChanged = tx.Meta().LastCommand

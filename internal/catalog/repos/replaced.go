@@ -68,7 +68,7 @@ func reassignmentKey(name catalog.Key) catalog.Key {
 	return catalog.Key{sum[0], sum[1], sum[2] & 0x0f}
 }
 
-// noteReassigned takes a repoNameKey or a refKey.
+// noteReassigned records that a name loses its meaning now. name is a repoNameKey or a refKey.
 func noteReassigned(tx *catalog.Tx, name catalog.Key) {
 	if tx.Version() >= catalog.V2 {
 		reassignments.Put(tx, reassignmentKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})

@@ -65,7 +65,7 @@ func dropGeneration(tx *catalog.Tx, g Generation) []Location {
 	return condemned
 }
 
-// AnySuperseded reports whether sweepSuperseded has anything to look at.
+// AnySuperseded reports whether SweepSuperseded has anything to look at.
 func AnySuperseded(v *catalog.View) bool {
 	_, found := superseded.First(v, nil)
 	return found

@@ -122,7 +122,7 @@ func WithSession(next http.Handler) http.Handler {
 }
 
 // Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
-// caller's own token, or for a session the provider's word.
+// caller's own token, or, if that is a session's, its Vouched time.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	end := cmp.Or(c.Token.Vouched, c.Token.Expires)
 	if left := max(time.Until(end), 1); !end.IsZero() && (asked == 0 || asked > left) {

@@ -45,8 +45,8 @@ type Origin interface {
 
 // Config describes a gateway's cache.
 type Config struct {
-	Dir     string // the bytes of memory and disk together
-	Size    int64  // of memory and disk together
+	Dir     string // the folder for pages on disk
+	Size    int64  // bytes of memory and disk together
 	Memory  int64  // the most of Size to keep in memory; 0 is an eighth of the machine's
 	Heap    int64  // how much of Memory may be on the Go heap, if more than an eighth
 	Cluster *remote.Client

@@ -104,7 +104,7 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 	return append(likely, head...), err
 }
 
-// startingAt drops the terms that come before the chunk'd.
+// startingAt drops the terms that come before the one that holds the chunk.
 func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Hash) (fileread.Layout, error) {
 	found, first := errors.New("found"), 0
 	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {

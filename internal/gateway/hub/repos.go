@@ -46,7 +46,7 @@ func (v visibility) private(otherwise bool) (bool, error) {
 	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
 }
 
-// newPrivate is private for a repository that is to have the given name. Older clients send `private: false`
+// newPrivate decides whether a new repository of this name is private. Older clients send `private: false`
 // when their user has said nothing, so only the field visibility overrides an owner's default.
 func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, error) {
 	private, err := v.private(otherwise)

@@ -17,7 +17,7 @@ const (
 	callbackPage = "/login/callback"
 	// attemptCookie holds a sign-in's secret and its form's fields, while the browser is at the provider.
 	attemptCookie = "granary_sign_in"
-	// sessionLife is how soon a person in a browser must show the provider's word again.
+	// sessionLife is how soon a person in a browser must sign in at the provider again.
 	sessionLife = 24 * time.Hour
 )
 
