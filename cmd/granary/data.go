@@ -131,6 +131,3 @@ func (c *fsckCmd) Run(ctx context.Context) error {
 	}
 	return err
 }
-
-// some lists the first few names.
-func some(names []string) string { return leaderapi.Few(names) }

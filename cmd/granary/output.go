@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
@@ -122,4 +124,15 @@ func yesNo(b bool) string {
 		return "yes"
 	}
 	return "no"
+}
+
+// some lists the first few names.
+func some(names []string) string { return leaderapi.Few(names) }
+
+// share formats part as a percentage of whole, rounded down, or is empty if either is nothing.
+func share(part, whole int64, format string) string {
+	if part <= 0 || whole <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, math.Floor(100*float64(part)/float64(whole)))
 }

@@ -92,14 +92,6 @@ func withinReach(b leaderapi.BundleInfo) string {
 	return count(int64(storage.Health(*b.Reach).AllShards()), "shard")
 }
 
-// share formats part as a percentage of whole, rounded down, or is empty if either is nothing.
-func share(part, whole int64, format string) string {
-	if part <= 0 || whole <= 0 {
-		return ""
-	}
-	return fmt.Sprintf(format, math.Floor(100*float64(part)/float64(whole)))
-}
-
 func printNodes(t *table, st admin.Status) {
 	var notes [][2]string
 	for _, m := range st.Controls {

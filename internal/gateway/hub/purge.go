@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,10 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
 
@@ -187,27 +184,4 @@ func (c *call) reportFreed(freed repos.Freed, out object) error {
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
 	return c.reply(out)
-}
-
-// rehashed gives purged files that have come back the Xet hash that they have now.
-// It also returns the changes as text, which is empty if there are none.
-func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
-	if c.repo.Purges == 0 {
-		return entries, "", nil
-	}
-	q := files.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
-	for _, e := range entries {
-		if e.Kind == repos.Large {
-			q.Listed[e.Xet] = e.SHA256
-		}
-	}
-	now, err := api.Fresh(c.Lookup, q)
-	if len(now) == 0 {
-		return entries, "", err
-	}
-	entries = slices.Clone(entries) // they are shared with the cache
-	for i, e := range entries {
-		entries[i].Xet = cmp.Or(now[e.Xet], e.Xet)
-	}
-	return entries, fmt.Sprint(now), nil
 }

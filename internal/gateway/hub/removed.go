@@ -1,11 +1,13 @@
 package hub
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -54,4 +56,27 @@ func (c *call) tellOfRemoved() error {
 		c.w.Header().Set("X-Hf-Warning", "granary-removed; This revision is no longer whole. "+api.HeaderText(gaps.Why))
 	}
 	return nil
+}
+
+// rehashed gives purged files that have come back the Xet hash that they have now.
+// It also returns the changes as text, which is empty if there are none.
+func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
+	if c.repo.Purges == 0 {
+		return entries, "", nil
+	}
+	q := files.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
+	for _, e := range entries {
+		if e.Kind == repos.Large {
+			q.Listed[e.Xet] = e.SHA256
+		}
+	}
+	now, err := api.Fresh(c.Lookup, q)
+	if len(now) == 0 {
+		return entries, "", err
+	}
+	entries = slices.Clone(entries) // they are shared with the cache
+	for i, e := range entries {
+		entries[i].Xet = cmp.Or(now[e.Xet], e.Xet)
+	}
+	return entries, fmt.Sprint(now), nil
 }
