@@ -1,8 +1,6 @@
 package files
 
 import (
-	"slices"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 )
@@ -45,7 +43,7 @@ func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
 func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalog.SHA256, origin Origin) (FileInfo, error) {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)
-	if !row.Committed && !slices.Contains(row.Uploaders, user) {
+	if !row.mayCommit(user) {
 		return FileInfo{}, catalog.Refuse(FileMissing, "no uploaded file has SHA-256 %s", sum)
 	}
 	recipe, _ := recipes.Get(tx.View, k)

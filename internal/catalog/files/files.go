@@ -74,6 +74,11 @@ type fileRow struct {
 
 const maxUploaders = 64
 
+// mayCommit reports whether the user may name the file in a commit.
+func (r fileRow) mayCommit(user catalog.UserID) bool {
+	return r.Committed || slices.Contains(r.Uploaders, user)
+}
+
 var (
 	fileRows    = catalog.NewTable[fileRow](0x1c).ByRepo() // repository, SHA-256
 	recipes     = catalog.NewTable[Recipe](0x1d).ByRepo()  // the same
@@ -86,10 +91,8 @@ var (
 
 func init() {
 	fileRows.GrantsAccess(func(v *catalog.View, k catalog.Key, old fileRow) bool {
-
 		repo, sum := splitFileKey(k)
 		return old.Committed && !IsCommitted(v, repo, sum)
-
 	})
 	catalog.RegisterCommand(catalog.V1, "RecordFiles", RecordFiles{})
 }
@@ -109,8 +112,8 @@ func sampleKey(sample uint64, repo catalog.RepoID) catalog.Key {
 	return catalog.IDKey(sample).U64(uint64(repo))
 }
 
-// heldKey is the key of a row that says that a repository has the file with this hash.
-func heldKey(hash [32]byte, repo catalog.RepoID) catalog.Key {
+// hashRepoKey is the key of a row that says that a repository has the file with this hash.
+func hashRepoKey(hash [32]byte, repo catalog.RepoID) catalog.Key {
 	return catalog.Key(hash[:]).U64(uint64(repo))
 }
 
@@ -160,7 +163,7 @@ func RowKeys(repo catalog.RepoID, sum catalog.SHA256) [][]byte {
 
 // rowKeys has all the rows of a small file. Those of a large one are left to prefetchRecipe.
 func (c RecordFiles) rowKeys(f File) [][]byte {
-	keys := append(RowKeys(c.Repo, f.SHA256), filesByHash.RowKey(heldKey(f.Hash, c.Repo)), filesBySHA.RowKey(heldKey(f.SHA256, c.Repo)))
+	keys := append(RowKeys(c.Repo, f.SHA256), filesByHash.RowKey(hashRepoKey(f.Hash, c.Repo)), filesBySHA.RowKey(hashRepoKey(f.SHA256, c.Repo)))
 	if len(f.Samples) > 0 {
 		keys = append(keys, samples.RowKey(sampleKey(f.Samples[0], c.Repo)))
 	}
@@ -220,8 +223,8 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 	fileRows.Put(tx, k, row)
 	recipes.Put(tx, k, f.Recipe)
 
-	filesByHash.Put(tx, heldKey(f.Hash, repo), f.SHA256)
-	filesBySHA.Put(tx, heldKey(f.SHA256, repo), struct{}{})
+	filesByHash.Put(tx, hashRepoKey(f.Hash, repo), f.SHA256)
+	filesBySHA.Put(tx, hashRepoKey(f.SHA256, repo), struct{}{})
 	for _, s := range f.Samples {
 		sk := sampleKey(s, repo)
 		// An upload that may never be committed must not hide a committed file.
@@ -238,8 +241,8 @@ func recordFile(tx *catalog.Tx, repo catalog.RepoID, user catalog.UserID, f File
 
 func unindexFile(tx *catalog.Tx, repo catalog.RepoID, f File) {
 	tx.DataChanged()
-	filesByHash.Delete(tx, heldKey(f.Hash, repo))
-	filesBySHA.Delete(tx, heldKey(f.SHA256, repo))
+	filesByHash.Delete(tx, hashRepoKey(f.Hash, repo))
+	filesBySHA.Delete(tx, hashRepoKey(f.SHA256, repo))
 	for _, s := range f.Samples {
 		sk := sampleKey(s, repo)
 		if sum, _ := samples.Get(tx.View, sk); sum == f.SHA256 {

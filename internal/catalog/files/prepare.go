@@ -1,8 +1,6 @@
 package files
 
 import (
-	"slices"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 )
@@ -58,7 +56,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 	for room := stepBundles; out.Done < min(len(c.SHA256s), StepFiles) && room > 0; out.Done++ {
 		k := Key(c.Repo, c.SHA256s[out.Done])
 		row, _ := fileRows.Get(tx.View, k)
-		if !row.Committed && !slices.Contains(row.Uploaders, c.User) {
+		if !row.mayCommit(c.User) {
 			continue
 		}
 		recipe, _ := recipes.Get(tx.View, k)

@@ -77,7 +77,7 @@ type GetFile struct {
 // Run implements Query.
 func (q GetFile) Run(v *catalog.View) (Located, error) {
 	if q.SHA256 == (catalog.SHA256{}) {
-		q.SHA256, _ = filesByHash.Get(v, catalog.Key(q.Hash[:]).U64(uint64(q.Repo)))
+		q.SHA256, _ = filesByHash.Get(v, hashRepoKey(q.Hash, q.Repo))
 	}
 	if info, ok := Committed(v, q.Repo, q.SHA256); ok {
 		if l, ok := locate(v, q.Repo, info); ok {

@@ -93,7 +93,7 @@ func New(name string, base Faults, stored func() int64) *Node {
 }
 
 // Wrap puts the faults in front of next, and serves the calls that steer them.
-// It belongs inside rpc.Identity.Guard.
+// It belongs inside rpc.Gate.Guard.
 func (n *Node) Wrap(next http.Handler) http.Handler {
 	type none = struct{}
 	mux := http.NewServeMux()
