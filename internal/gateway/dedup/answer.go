@@ -31,7 +31,7 @@ const (
 )
 
 // ErrNoMatch means that the hub has nothing to offer for a chunk.
-var ErrNoMatch error = &catalog.Error{Code: catalog.NotFound, Message: "unknown chunk"}
+var ErrNoMatch = catalog.Refuse(catalog.NotFound, "unknown chunk")
 
 // Answer answers a query about a chunk by calling send. It describes the whole file that holds the
 // chunk. If that file is small, or lies in another repository, of which the upload may be a fork, it
@@ -104,7 +104,7 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 	return append(likely, head...), err
 }
 
-// startingAt drops the terms that come before the chunk'd.
+// startingAt drops the terms that come before the one that holds the chunk.
 func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Hash) (fileread.Layout, error) {
 	found, first := errors.New("found"), 0
 	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
