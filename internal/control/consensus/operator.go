@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -29,28 +31,60 @@ type Change struct {
 	Remove bool
 	// AcceptLoss allows an election although a quorum of the disks is empty or gone.
 	AcceptLoss bool
+	// OnlyAsLeader tells a node that has just lost the lead to refuse the change, and not to keep it for a roll call.
+	OnlyAsLeader bool
 }
 
-// Reconfigure makes a change through the leader. If there is none, a node can
-// still be declared gone: every node that answers then stops waiting for it.
+var errAskAgain = rpc.Errorf(http.StatusMisdirectedRequest, "%v", ErrNotLeader)
+
+// Reconfigure makes a change through the leader, or through the next one if that stops leading. If there
+// is none, a node can still be declared gone: every node that answers then stops waiting for it.
 func Reconfigure(ctx context.Context, c *rpc.Client, peers []rpc.Peer, change Change) error {
-	statuses := Survey(ctx, c, peers)
+	var statuses []Status
+	for try := range clock.Tries(ctx, 50, clock.Steady(200*time.Millisecond)) {
+		statuses = Survey(ctx, c, peers)
+		leader, members := leaderIn(statuses)
+		if members == nil && try == 0 {
+			break
+		} else if members == nil {
+			continue
+		}
+		if try > 0 && change.Remove && !slices.ContainsFunc(members, func(m Member) bool { return m.Name == change.Old }) {
+			return nil // an earlier try made it
+		}
+		forLeader := change
+		forLeader.OnlyAsLeader = true
+		_, err := reconfigure.Call(ctx, c, leader, forLeader)
+		if status := rpc.Status(err); err == nil || status != 0 && status != http.StatusMisdirectedRequest {
+			return err
+		}
+	}
+	return declareToWaiting(ctx, c, statuses, change)
+}
+
+// leaderIn returns a leader that some node names, and the members as that node has them.
+func leaderIn(statuses []Status) (leader rpc.Peer, members []Member) {
+	for _, st := range statuses {
+		if i := slices.IndexFunc(st.Members, func(m Member) bool { return m.State == StateLeader }); i >= 0 {
+			return st.Members[i].Peer, st.Members
+		}
+	}
+	return leader, nil
+}
+
+func declareToWaiting(ctx context.Context, c *rpc.Client, statuses []Status, change Change) error {
 	if len(statuses) == 0 {
 		return errors.New("no control node answers")
 	}
 	var targets []rpc.Peer
 	for _, st := range statuses {
 		for _, m := range st.Members {
-			if m.State == StateLeader {
-				_, err := reconfigure.Call(ctx, c, m.Peer, change)
-				return err
-			}
 			if m.State == StateWaiting && !slices.Contains(targets, m.Peer) {
 				targets = append(targets, m.Peer)
 			}
 		}
 	}
-	err := errors.New("the control nodes are still starting; try again")
+	err := errors.New("the control nodes are still starting, or their leader does not answer; try again")
 	told := false
 	for _, p := range targets {
 		_, err = reconfigure.Call(ctx, c, p, change)
@@ -72,6 +106,9 @@ func Survey(ctx context.Context, c *rpc.Client, peers []rpc.Peer) []Status {
 
 func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, err error) {
 	if st := n.Status(); st.Leader == "" {
+		if change.OnlyAsLeader {
+			return none, errAskAgain
+		}
 		if change.Old == "" || change.Remove {
 			return none, refuse("adding or removing a control node needs a leader. %s", st.Waiting)
 		}
@@ -96,6 +133,9 @@ func (n *Node) reconfigure(ctx context.Context, change Change) (none struct{}, e
 		}
 		return next, g.allow(change, next)
 	})
+	if errors.Is(err, ErrNotLeader) {
+		err = errAskAgain
+	}
 	return none, err
 }
 

@@ -135,3 +135,18 @@ func TestMembershipChangesUnderALeader(t *testing.T) {
 	change(Change{Old: "control-2", Remove: true}, "only 2 disks")
 	c.expect("k", "v")
 }
+
+// For a while the followers still name a leader that has died.
+func TestAChangeOfMembersWaitsForTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.set("k", "v")
+	old := c.leader()
+	c.kill(old)
+	if err := c.reconfigure(Change{Old: c.peers[old].Name, Remove: true}); err != nil {
+		t.Fatal(err)
+	}
+	if members := c.node(c.leader()).Status().Members; len(members) != 4 {
+		t.Errorf("the members are %v", members)
+	}
+}
