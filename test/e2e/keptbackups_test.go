@@ -91,3 +91,24 @@ func TestBackupIsMendedPastAStalledHostAndItsLossIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupsShardsDoNotComeBackWithEmptiedHosts(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{Hosts: 30})
+	emptied := c.Names("host")[:21]
+	takeBackup(t, c)
+	await(t, c, backupHas(allShards))
+	must(t, c.Wipe(emptied...))
+	await(t, c, backupHas(func(n int) bool { return n == 9 }))
+
+	revived := make(chan error, 1)
+	go func() { revived <- c.Revive(emptied...) }()
+	for after := 0; after < 20; after += len(revived) { // while they start, and 20 times more
+		var s cluster.Status
+		if must(t, c.JSON(&s, "status", "--json")); s.Backups[0].Shards > 9 {
+			t.Errorf("the status counts %d shards, and the hosts have 9", s.Backups[0].Shards)
+			break
+		}
+	}
+	must(t, <-revived)
+}

@@ -81,13 +81,21 @@ func (r *Report) find(id uint64) (layout, bool) {
 	return layout{}, false
 }
 
-// Shards is how many shards the weakest part of a backup has on hosts that pass the test.
-func (r *Report) Shards(id uint64, reaches func(catalog.NodeID) bool) (fewest int, known bool) {
+// Shards is how many shards the weakest part of a backup has on hosts that pass the test. The test is given
+// each host as it was when its shards were found.
+func (r *Report) Shards(id uint64, reaches func(then storage.Node) bool) (fewest int, known bool) {
 	l, known := r.find(id)
+	if !known {
+		return 0, false
+	}
+	reached := map[catalog.NodeID]bool{}
+	for _, host := range r.hosts {
+		reached[host.ID] = reaches(host)
+	}
 	for i, shards := range l.segments {
 		n := 0
 		for _, p := range shards {
-			if p.Node != 0 && reaches(p.Node) {
+			if reached[p.Node] {
 				n++
 			}
 		}
@@ -95,7 +103,7 @@ func (r *Report) Shards(id uint64, reaches func(catalog.NodeID) bool) (fewest in
 			fewest = n
 		}
 	}
-	return fewest, known
+	return fewest, true
 }
 
 // Report returns the latest report, at once.

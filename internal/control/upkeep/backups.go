@@ -12,7 +12,7 @@ import (
 // backupHealth judges the kept backups by the hosts that are up now.
 func (l *leader) backupHealth(v *catalog.View, p *picture) (all []leaderapi.BackupHealth) {
 	for _, b := range storage.ReadBackups(v).Kept {
-		if shards, known := l.Backups.Report().Shards(b.ID, func(id catalog.NodeID) bool { return p.node(id).up }); known {
+		if shards, known := l.Backups.Report().Shards(b.ID, p.answersWithSameDisk); known {
 			all = append(all, leaderapi.BackupHealth{ID: b.ID, Time: b.Time, Shards: shards})
 		}
 	}
@@ -28,7 +28,7 @@ func (l *leader) drainsOf(v *catalog.View, p *picture, c *census) map[catalog.No
 		if !b.OwesGenerations() {
 			return false
 		}
-		shards, known := l.Backups.Report().Shards(b.ID, func(id catalog.NodeID) bool { return !p.node(id).Lost })
+		shards, known := l.Backups.Report().Shards(b.ID, func(host storage.Node) bool { return !p.node(host.ID).Lost })
 		return !known || shards >= storage.ShardsNeeded
 	})
 	for id, listed := range c.draining {

@@ -272,7 +272,7 @@ func (l *liveness) look(records []storage.Node, meta catalog.Meta, now time.Time
 		if l.cutOff && n.Role == storage.Host {
 			n.excused = now
 		}
-		st := standing{Node: r, up: n.up(), sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
+		st := standing{Node: r, up: n.up(), diskNow: n.health.Disk, sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
 		st.awaited, st.wrongFolder, st.site = l.awaited(n, now), n.whyWrong != "", n.site
 		m := remote.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
 		if n.health.Boot == 0 {

@@ -17,6 +17,8 @@ type standing struct {
 	gone   bool // it is lost, or would be if the hub were not cut off
 	target bool // it can take a new piece
 
+	diskNow uint64 // as the last probe found it, which the record may not have yet
+
 	awaited     bool   // an inventory will soon say which of its pieces count
 	wrongFolder bool   // its folder does not match the catalog, and is left alone
 	site        string // its failure domain, however that is spelt
@@ -92,6 +94,12 @@ func (p *picture) remains(piece storage.Piece) bool {
 func (p *picture) reaches(piece storage.Piece) bool {
 	n := p.node(piece.Node)
 	return n.up && n.Proves(piece)
+}
+
+// answersWithSameDisk reports whether a node is up, and has not changed disks since this record of it.
+func (p *picture) answersWithSameDisk(then storage.Node) bool {
+	n := p.node(then.ID)
+	return n.up && (then.Disk == 0 || n.diskNow == 0 || n.diskNow == then.Disk)
 }
 
 // health counts the pieces that pass a test.
