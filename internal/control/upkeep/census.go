@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -180,12 +181,16 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 			l.census.Store(&current)
 			return &current, nil
 		}
-		if old.took > quickCensus && time.Since(old.began) < 2*old.took {
+		if old.took > quickCensus && time.Since(old.began) < 2*old.took && !p.recoveredFrom(old.by) {
 			return old, nil
 		}
 	}
 	began := time.Now()
 	c, err := l.survey(ctx, p)
+	for errors.Is(err, errRecovered) {
+		marks, p, began = l.marks.Load(), l.picture.Load(), time.Now()
+		c, err = l.survey(ctx, p)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -30,6 +31,9 @@ type lack struct {
 	unread bool  // only the bundle's row can tell
 }
 
+var errRecovered = errors.New("hosts have come back since the census began")
+
+// survey gives up with errRecovered if p shows an outage that has eased since.
 func (l *leader) survey(ctx context.Context, p *picture) (*tally, error) {
 	x, err := l.currentIndex(ctx)
 	if err != nil {
@@ -41,6 +45,9 @@ func (l *leader) survey(ctx context.Context, p *picture) (*tally, error) {
 		x.domains = domains
 	}
 	for _, first := range x.firsts() {
+		if l.picture.Load().recoveredFrom(p) {
+			return nil, errRecovered
+		}
 		var unread []uint64
 		x.with(first, func(b *bucket) {
 			b.countShares(x.domains)
@@ -61,6 +68,28 @@ func (l *leader) survey(ctx context.Context, p *picture) (*tally, error) {
 	s.trim()
 	return s.tally, err
 }
+
+// recoveredFrom reports whether an earlier picture had enough hosts out of reach to make bundles unreadable, and
+// this one has at most half as many. A census of such an outage reads most rows, for minutes, and repair and the
+// status would wait for a result that is wrong by then. Asking for half bounds how often a census starts again.
+func (p *picture) recoveredFrom(earlier *picture) bool {
+	then, now := 0, 0
+	for i := range p.nodes {
+		is, was := &p.nodes[i], earlier.node(catalog.NodeID(i))
+		if is.Role != storage.Host || is.BootID == 0 || is.Lost && was.Lost {
+			continue
+		}
+		if !was.inReach() {
+			then++
+		}
+		if !is.inReach() {
+			now++
+		}
+	}
+	return then > storage.Shards-storage.ShardsNeeded && 2*now <= then
+}
+
+func (n *standing) inReach() bool { return n.up && n.Verified && !n.Lost }
 
 // roomy reports whether the targets could take more than 30 shards of one bundle. Then picture.room is never zero.
 func (p *picture) roomy() bool {
