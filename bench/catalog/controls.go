@@ -21,47 +21,56 @@ import (
 // controls are five real processes.
 type controls struct {
 	binary, dir string
+	secret      rpc.Secret
 	client      *rpc.Client
 	peers       node.Peers
 	procs       [5]*exec.Cmd
 	peak        int64 // bytes resident, over all processes that have ended
 }
 
-// startControls gives each node the seed's tables by hard links, so that five take the room of one.
-func startControls(binary, seed, dir string) (*controls, error) {
-	secret := rpc.NewSecret()
-	c := &controls{binary: binary, dir: dir, client: rpc.NewClient(secret, "operator")}
-	files, err := filepath.Glob(filepath.Join(seed, "db", "*"))
-	if err != nil || len(files) == 0 {
-		return nil, fmt.Errorf("there is no catalog in %s: run load first", seed)
-	}
+// startControls starts each node on the seed's catalog.
+func startControls(binary, seed, dir string, secret rpc.Secret) (*controls, error) {
+	c := &controls{binary: binary, dir: dir, secret: secret, client: rpc.NewClient(secret, "operator")}
 	for i := range c.procs {
 		l := must(net.Listen("tcp", "127.0.0.1:0"))
 		c.peers = append(c.peers, rpc.Peer{Name: fmt.Sprint("control-", i), URL: "http://" + l.Addr().String()})
-		db := filepath.Join(c.nodeDir(i), "db")
-		must(0, errors.Join(l.Close(), os.MkdirAll(db, 0o700)))
-		for _, f := range files {
-			if to := filepath.Join(db, filepath.Base(f)); strings.HasSuffix(f, ".sst") {
-				must(0, os.Link(f, to))
-			} else {
-				must(0, os.WriteFile(to, must(os.ReadFile(f)), 0o600))
-			}
+		if err := errors.Join(l.Close(), linkCatalog(seed, c.nodeDir(i))); err != nil {
+			return nil, err
 		}
 	}
-	must(0, os.WriteFile(filepath.Join(dir, "key"), must(json.Marshal(node.ClusterKey(secret, c.peers))), 0o600))
+	must(0, os.WriteFile(c.keyFile(), must(json.Marshal(node.ClusterKey(secret, c.peers))), 0o600))
 	for i := range c.procs {
 		c.start(i)
 	}
 	return c, nil
 }
 
+// linkCatalog copies a node's folder, with hard links for the tables, so that five take the room of one.
+func linkCatalog(from, to string) error {
+	files, err := filepath.Glob(filepath.Join(from, "db", "*"))
+	if err != nil || len(files) == 0 {
+		return fmt.Errorf("there is no catalog in %s: run load first", from)
+	}
+	must(0, os.MkdirAll(filepath.Join(to, "db"), 0o700))
+	for _, f := range files {
+		if to := filepath.Join(to, "db", filepath.Base(f)); strings.HasSuffix(f, ".sst") {
+			must(0, os.Link(f, to))
+		} else {
+			must(0, os.WriteFile(to, must(os.ReadFile(f)), 0o600))
+		}
+	}
+	return nil
+}
+
+func (c *controls) keyFile() string { return filepath.Join(c.dir, "key") }
+
 func (c *controls) nodeDir(i int) string { return filepath.Join(c.dir, c.peers[i].Name) }
 
 func (c *controls) start(i int) {
 	log := must(os.OpenFile(c.nodeDir(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
-	cmd := exec.Command(c.binary, "node", "control", "--name", c.peers[i].Name, "--dir", c.nodeDir(i), "--key", filepath.Join(c.dir, "key"),
-		"--listen", c.peers[i].URL, "--gc-grace=1ms", "--host-lost-after=5s")
+	cmd := exec.Command(c.binary, "node", "control", "--name", c.peers[i].Name, "--dir", c.nodeDir(i), "--key", c.keyFile(),
+		"--listen", c.peers[i].URL, "--gc-grace=1ms", "--host-lost-after=5s", "--repair-bandwidth=10TB")
 	cmd.Stderr = log
 	must(0, cmd.Start())
 	c.procs[i] = cmd
@@ -71,9 +80,12 @@ func (c *controls) kill(i int) {
 	if p := c.procs[i]; p != nil {
 		_ = p.Process.Kill()
 		_ = p.Wait()
-		c.peak, c.procs[i] = max(c.peak, p.ProcessState.SysUsage().(*syscall.Rusage).Maxrss<<10), nil
+		c.peak, c.procs[i] = max(c.peak, peakMemory(p)), nil
 	}
 }
+
+// peakMemory is the most bytes that an ended process had resident.
+func peakMemory(p *exec.Cmd) int64 { return p.ProcessState.SysUsage().(*syscall.Rusage).Maxrss << 10 }
 
 func (c *controls) stop() {
 	for i := range c.procs {

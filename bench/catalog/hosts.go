@@ -1,115 +1,220 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/dev/sim"
 	"granary/internal/format/erasure"
 	"granary/internal/format/xet"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
-// standIns answer the leader's probes and inventories as 600 hosts would that held every shard.
-type standIns struct {
-	loaded uint64
-	boots  [hosts]atomic.Uint64  // 0 while down
-	sums   [][hosts]piece.Digest // of the loaded shards, by bucket
-	disk   *piece.Store          // the first host's loaded shards
-
-	mu    sync.RWMutex
-	added []uint64 // generations since the load, in order
+// fleet is 600 stand-ins for hosts. They answer probes, inventories and deletes as if they held every bundle's
+// shards. Only the shards of backups are real.
+type fleet struct {
+	hosts   [hosts]*standIn
+	deleted []atomic.Uint32 // for each loaded generation, a bit for each shard
+	disk    *piece.Store    // the first host's loaded shards, which are never deleted from it
 }
 
-func newStandIns(ctx context.Context, hub shape) (*standIns, error) {
-	s := &standIns{loaded: hub.bundles(), sums: make([][hosts]piece.Digest, (firstGen+hub.bundles())>>bucketBits+1), disk: must(piece.Open(hub.diskDir(), 0))}
-	return s, hub.eachBucket(ctx, func(bucket, from, to uint64) error {
+type standIn struct {
+	*fleet
+	number int
+	dir    string // of its backups
+	server *httptest.Server
+	down   atomic.Bool
+	life   atomic.Pointer[life]
+
+	mu    sync.Mutex
+	sums  []piece.Digest // of the loaded shards, by bucket
+	added []piece.Info   // the shards since the load, in order
+}
+
+// life is what a restart replaces.
+type life struct {
+	boot    uint64
+	backups *piece.Store
+	routes  *http.ServeMux
+}
+
+// hostLink is what the shards of backups pass through.
+var hostLink = sim.Faults{Latency: 50 * time.Millisecond, Bandwidth: 12_500_000}
+
+func startFleet(ctx context.Context, hub shape, secret rpc.Secret, backupsDir string) (*fleet, error) {
+	f := &fleet{deleted: make([]atomic.Uint32, hub.bundles()), disk: must(piece.Open(hub.diskDir(), 0))}
+	for i := range f.hosts {
+		h := &standIn{fleet: f, number: i, dir: filepath.Join(backupsDir, hostName(i)),
+			sums: make([]piece.Digest, (firstGen+hub.bundles())>>bucketBits+1)}
+		h.restart()
+		h.server, f.hosts[i] = httptest.NewServer(secret.Identity(hostName(i)).Guard(h)), h
+	}
+	return f, hub.eachBucket(ctx, func(bucket, from, to uint64) error {
 		for gen := from; gen < to; gen++ {
 			for i := range storage.Shards {
-				host := (firstHost(gen) + i*stride) % hosts
-				shard, _ := shardOn(host, gen)
-				s.sums[bucket][host] += shard.Digest()
+				if host := hostOf(gen, i); host != 0 { // the first reads its disk
+					f.hosts[host].sums[bucket] += shard(gen, i, shardLen).Digest()
+				}
 			}
 		}
 		return nil
 	})
 }
 
-var shardLen = erasure.ShardLen(ref(0, xet.Hash{}))
-
-func shardOn(host int, gen uint64) (piece.Info, bool) {
-	d := (host - firstHost(gen) + hosts) % hosts
-	return piece.Info{Name: piece.Name{Gen: gen, Attempt: gen, Index: uint8(d / stride)}, Size: shardLen}, d%stride == 0 && d/stride < storage.Shards
+// join gives the catalog the hosts' addresses. It then counts their shards at once, as if they had never restarted.
+func (f *fleet) join(ctx context.Context, c *remote.Client) error {
+	add := hostNodes()
+	for i, h := range f.hosts {
+		add.Nodes[i].URL, add.Nodes[i].BootID, add.Nodes[i].Disk = h.server.URL, h.boot(), h.diskID()
+	}
+	nodes, err := remote.Do(ctx, c, add)
+	if err != nil {
+		return err
+	}
+	verified := storage.NodesVerified{NodeStarts: map[catalog.NodeID]uint32{}}
+	for _, n := range nodes {
+		verified.NodeStarts[n.ID] = n.Starts
+	}
+	_, err = remote.Do(ctx, c, verified)
+	return err
 }
 
-// digests takes ranges that split no bucket's loaded shards, as the leader's do.
-func (s *standIns) digests(ctx context.Context, host int, ranges []piece.Range) (d piece.Digests, err error) {
-	if d.Sums = make([]piece.Digest, len(ranges)); host == 0 {
-		d, err = s.disk.Digests(ctx, ranges)
+func (f *fleet) stop() {
+	for _, h := range f.hosts {
+		h.server.CloseClientConnections()
+		h.server.Close()
 	}
-	d.Boot = s.boots[host].Load()
-	for i, r := range ranges {
-		for b := r.FromGen >> bucketBits; host != 0 && b<<bucketBits < r.ToGen && b < uint64(len(s.sums)); b++ {
-			d.Sums[i] += s.sums[b][host]
-		}
-		r.FromGen = max(r.FromGen, firstGen+s.loaded)
-		d.Sums[i] += piece.DigestOf(s.list(host, r).Pieces)
-	}
-	return d, err
 }
 
-func (s *standIns) handler() http.Handler {
-	all := http.NewServeMux()
-	for host := range hosts {
-		s.boots[host].Store(hostBoot)
-		mux := http.NewServeMux()
-		rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
-			return rpc.Health{Boot: s.boots[host].Load(), Capacity: 1 << 45}, nil
-		})
-		rpc.Method[piece.Range, piece.ListPage]("/v1/list").Handle(mux, func(_ context.Context, r piece.Range) (piece.ListPage, error) { return s.list(host, r), nil })
-		rpc.Method[[]piece.Name, struct{}]("/v1/delete").Handle(mux, func(context.Context, []piece.Name) (struct{}, error) { return struct{}{}, nil })
-		piece.DigestMethod.Handle(mux, func(ctx context.Context, r []piece.Range) (piece.Digests, error) { return s.digests(ctx, host, r) })
-		prefix := fmt.Sprint("/", host)
-		all.HandleFunc(prefix+"/", func(w http.ResponseWriter, r *http.Request) {
-			if s.boots[host].Load() == 0 {
-				panic(http.ErrAbortHandler)
-			}
-			http.StripPrefix(prefix, mux).ServeHTTP(w, r)
-		})
+// place gives the hosts the shards of a new generation, and returns their receipts.
+func (f *fleet) place(gen uint64, size int64) []storage.Receipt {
+	all := receipts(gen)
+	for i := range all {
+		h := f.hosts[hostOf(gen, i)]
+		h.mu.Lock()
+		at, _ := h.findAdded(gen)
+		h.added = slices.Insert(h.added, at, shard(gen, i, size))
+		h.mu.Unlock()
+		all[i].BootID = h.boot()
 	}
 	return all
 }
 
-func (s *standIns) add(gen uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	at, _ := slices.BinarySearch(s.added, gen)
-	s.added = slices.Insert(s.added, at, gen)
+var shardLen = erasure.ShardLen(ref(0, xet.Hash{}))
+
+func shard(gen uint64, index int, size int64) piece.Info {
+	return piece.Info{Name: piece.Name{Gen: gen, Attempt: gen, Index: uint8(index)}, Size: size}
 }
 
-func (s *standIns) list(host int, r piece.Range) piece.ListPage {
-	page := piece.ListPage{Boot: s.boots[host].Load()}
+// shardOn finds a loaded generation's shard on a host.
+func shardOn(host int, gen uint64) (piece.Info, bool) {
+	d := (host - hostOf(gen, 0) + hosts) % hosts
+	return shard(gen, d/stride, shardLen), d%stride == 0 && d/stride < storage.Shards
+}
+
+func (f *fleet) endOfLoad() uint64 { return firstGen + uint64(len(f.deleted)) }
+
+func (h *standIn) restart() {
+	backups, mux, pieces := must(piece.Open(h.dir, 0)), http.NewServeMux(), http.NewServeMux()
+	backups.Register(pieces)
+	mux.Handle(piece.PiecePath, sim.New(hostName(h.number), hostLink, nil).Wrap(pieces))
+	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
+		return rpc.Health{Boot: h.boot(), Capacity: 1 << 45, Disk: h.diskID(), Supports: rpc.Supported}, nil
+	})
+	rpc.Method[piece.Range, piece.ListPage]("/v1/list").Handle(mux, h.list)
+	rpc.Method[[]piece.Name, struct{}]("/v1/delete").Handle(mux, h.delete)
+	piece.DigestMethod.Handle(mux, h.digests)
+	h.life.Store(&life{must(backups.Health()).Boot, backups, mux})
+}
+
+func (h *standIn) boot() uint64 { return h.life.Load().boot }
+
+func (h *standIn) diskID() uint64 { return uint64(h.number + 1) }
+
+func (h *standIn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if h.down.Load() {
+		panic(http.ErrAbortHandler)
+	}
+	h.life.Load().routes.ServeHTTP(w, r)
+}
+
+// findAdded finds the first added shard from a generation on. The caller holds h.mu.
+func (h *standIn) findAdded(gen uint64) (int, bool) {
+	return slices.BinarySearchFunc(h.added, gen, func(p piece.Info, gen uint64) int { return cmp.Compare(p.Name.Gen, gen) })
+}
+
+// addedIn returns the added shards in a range. The caller holds h.mu.
+func (h *standIn) addedIn(r piece.Range) []piece.Info {
+	from, _ := h.findAdded(r.FromGen)
+	to, _ := h.findAdded(r.ToGen)
+	return h.added[from:max(from, to)]
+}
+
+// digests takes ranges that split no bucket's loaded shards, as the leader's do.
+func (h *standIn) digests(ctx context.Context, ranges []piece.Range) (d piece.Digests, err error) {
+	if d.Sums = make([]piece.Digest, len(ranges)); h.number == 0 {
+		if d, err = h.disk.Digests(ctx, ranges); err != nil {
+			return d, err
+		}
+	}
+	d.Boot = h.boot()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i, r := range ranges {
+		for b := r.FromGen >> bucketBits; b<<bucketBits < r.ToGen && b < uint64(len(h.sums)); b++ {
+			d.Sums[i] += h.sums[b]
+		}
+		d.Sums[i] += piece.DigestOf(h.addedIn(r))
+	}
+	return d, nil
+}
+
+func (h *standIn) list(_ context.Context, r piece.Range) (page piece.ListPage, _ error) {
+	if r.FromGen >= piece.Reserved {
+		return h.life.Load().backups.List(r)
+	}
 	if r.After != nil {
 		r.FromGen = r.After.Gen + 1
 	}
-	offer := func(gen uint64) {
-		if shard, ok := shardOn(host, gen); ok && !page.More {
-			page.Pieces = append(page.Pieces, shard)
-			page.More = len(page.Pieces) == piece.MaxBatch
+	for gen := max(r.FromGen, firstGen); gen < min(r.ToGen, h.endOfLoad()) && len(page.Pieces) <= piece.MaxBatch; gen++ {
+		if p, ok := shardOn(h.number, gen); ok && h.deleted[gen-firstGen].Load()&(1<<p.Name.Index) == 0 {
+			page.Pieces = append(page.Pieces, p)
 		}
 	}
-	for gen := max(r.FromGen, firstGen); gen < min(r.ToGen, firstGen+s.loaded) && !page.More; gen++ {
-		offer(gen)
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for at, _ := slices.BinarySearch(s.added, r.FromGen); at < len(s.added) && s.added[at] < r.ToGen; at++ {
-		offer(s.added[at])
-	}
-	return page
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all := append(page.Pieces, h.addedIn(r)...)
+	return piece.ListPage{Boot: h.boot(), Pieces: all[:min(len(all), piece.MaxBatch)], More: len(all) > piece.MaxBatch}, nil
 }
+
+func (h *standIn) delete(_ context.Context, names []piece.Name) (none struct{}, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, name := range names {
+		at, added := h.findAdded(name.Gen)
+		p, loaded := shardOn(h.number, name.Gen)
+		switch bit := uint32(1) << name.Index; {
+		case name.Gen >= piece.Reserved:
+			err = cmp.Or(err, h.life.Load().backups.Delete(name))
+		case added:
+			h.added = slices.Delete(h.added, at, at+1)
+		case loaded && name.Gen < h.endOfLoad() && h.deleted[name.Gen-firstGen].Or(bit)&bit == 0:
+			h.sums[name.Gen>>bucketBits] -= p.Digest()
+		}
+	}
+	return none, err
+}
+
+func hostName(i int) string { return fmt.Sprint("host-", i) }

@@ -78,7 +78,7 @@ func loadPart(ctx context.Context, dir string, from, to int) error {
 		return err
 	}
 	must(backup.Apply(db, accounts.Found{}))
-	must(backup.Apply(db, hostNodes("http://unset", hostBoot)))
+	must(backup.Apply(db, hostNodes()))
 	must(backup.Apply(db, files.FinishCleanup{}))
 	skipTo := func(id uint64) {
 		meta := *catalog.NewView(db).Meta()

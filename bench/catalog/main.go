@@ -1,5 +1,5 @@
 // Command catalog builds the catalog of a large hub and measures real control
-// nodes on it. The hosts are stand-ins that hold no bytes.
+// nodes on it. The hosts are stand-ins that hold only the shards of backups.
 package main
 
 import (
@@ -67,15 +67,21 @@ func ref(gen uint64, hash xet.Hash) bundle.Ref {
 // A generation's shards lie on every seventh host from a random first one.
 const stride = 7
 
-func firstHost(gen uint64) int { return int((gen * 0x9e3779b97f4a7c15 >> 32) % hosts) }
+func hostOf(gen uint64, shard int) int {
+	return (int(gen*0x9e3779b97f4a7c15>>32%hosts) + shard*stride) % hosts
+}
+
+func receipts(gen uint64) []storage.Receipt {
+	all := make([]storage.Receipt, storage.Shards)
+	for i := range all {
+		all[i] = storage.Receipt{Node: catalog.NodeID(hostOf(gen, i) + 1), BootID: hostBoot, Index: uint8(i)}
+	}
+	return all
+}
 
 // upload is the record of a bundle that is already on its 30 hosts.
 func upload(gen uint64, hash xet.Hash) storage.RecordUpload {
-	c := storage.RecordUpload{Ref: ref(gen, hash), Key: digest('k', gen), User: admin, Receipts: make([]storage.Receipt, storage.Shards)}
-	for i := range c.Receipts {
-		c.Receipts[i] = storage.Receipt{Node: catalog.NodeID((firstHost(gen)+i*stride)%hosts + 1), BootID: hostBoot, Index: uint8(i)}
-	}
-	return c
+	return storage.RecordUpload{Ref: ref(gen, hash), Key: digest('k', gen), User: admin, Receipts: receipts(gen)}
 }
 
 // checkpoint deals bundles into files, and returns the two steps that commit them.
@@ -100,9 +106,9 @@ func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.
 	return record, commit
 }
 
-func hostNodes(base string, boot uint64) (c storage.AddNodes) {
+func hostNodes() (c storage.AddNodes) {
 	for i := range hosts {
-		c.Nodes = append(c.Nodes, storage.Node{Name: fmt.Sprint("host-", i), Role: storage.Host, URL: fmt.Sprint(base, "/", i), BootID: boot})
+		c.Nodes = append(c.Nodes, storage.Node{Name: hostName(i), Role: storage.Host, URL: "http://unset", BootID: hostBoot})
 	}
 	return c
 }

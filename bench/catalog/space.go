@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"time"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
@@ -12,23 +10,21 @@ import (
 
 // space times setting a quota, counting what deletions would free, and a dry run over every repository.
 // The quota stays, so later commits are checked against it.
-func (c *runCmd) space(ctx context.Context) (note string, err error) {
-	start, steps := time.Now(), 0
-	lap := func(name string) {
-		note, start = note+fmt.Sprintf(" %s_s=%.2f", name, time.Since(start).Seconds()), time.Now()
-	}
+func (c *runCmd) space(ctx context.Context, note *notes) (err error) {
+	steps := 0
 	for q := (repos.Quota{}); q.Limit == 0 && err == nil; steps++ {
 		q, err = remote.Do(ctx, c.catalog, repos.SetQuota{By: admin, Owner: "admin", Limit: 1 << 62})
 	}
-	lap("quota")
+	note.lap("quota")
 	var counted leaderapi.Freeable
 	for counted.Counted.IsZero() && err == nil {
 		counted, err = remote.CallLong(ctx, c.catalog, leaderapi.FreeableMethod, struct{}{})
 	}
-	if lap("count"); err != nil {
-		return note, err
+	if note.lap("count"); err != nil {
+		return err
 	}
 	plan, err := remote.CallLong(ctx, c.catalog, leaderapi.DryRunMethod, repos.SetRule{User: admin, Owner: admin, Rule: &repos.Rule{Last: 2}})
-	lap("dry_run")
-	return note + fmt.Sprintf(" quota_steps=%d freeable_tb=%.1f expiring_files=%d", steps, float64(counted.Owners[admin])/1e12, plan.Files), err
+	note.lap("dry_run")
+	note.add("quota_steps=%d freeable_tb=%.1f expiring_files=%d", steps, float64(counted.Owners[admin])/1e12, plan.Files)
+	return err
 }

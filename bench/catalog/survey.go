@@ -18,7 +18,7 @@ import (
 type surveyCmd struct{ shape }
 
 func (c *surveyCmd) Run(ctx context.Context) error {
-	db, err := pebble.Open(filepath.Join(c.Dir, "seed", "db"), &pebble.Options{ReadOnly: true, CacheSize: 256 << 20, Logger: quiet{pebble.DefaultLogger}})
+	db, err := openCatalog(filepath.Join(c.Dir, "seed"))
 	if err != nil {
 		return err
 	}
@@ -38,6 +38,11 @@ func (c *surveyCmd) Run(ctx context.Context) error {
 	fmt.Printf("survey: bundles=%d partly_dead=%d took_s=%.1f cpu_s=%.1f peak_memory_gb=%.2f\n", v.Meta().Bundles, len(plan.Retire),
 		time.Since(start).Seconds(), cpu-dryRun, peak)
 	return err
+}
+
+// openCatalog opens a stopped node's folder for reading.
+func openCatalog(dir string) (*pebble.DB, error) {
+	return pebble.Open(filepath.Join(dir, "db"), &pebble.Options{ReadOnly: true, CacheSize: 256 << 20, Logger: quiet{pebble.DefaultLogger}})
 }
 
 func usage() (cpuSeconds, peakGB float64) {
