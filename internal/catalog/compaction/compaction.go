@@ -77,10 +77,7 @@ type Plan struct {
 // Survey reads every file's record and every generation. v must be one snapshot, and have no budget.
 func Survey(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
 	gap := storage.LastGap(v).To
-	err := eachPartlyUsed(ctx, v, mostRuns, func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
-		if storage.IsSuperseded(v, ref.Gen) {
-			return
-		}
+	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta().Bundles), func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
 		state := storage.ChunksOf(v, ref.Hash)
 		stored := bundle.Chunks(0, ref.Chunks()).Minus(state.Dropped)
 		dead, retired := stored.Minus(wanted), state.Retired

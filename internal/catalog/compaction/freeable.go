@@ -18,7 +18,7 @@ import (
 //
 // A bundle that only one holder uses counts in full. Of any other, each chunk that only it has counts at the bundle's mean.
 func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, groups map[uint32]uint32) (map[uint32]int64, error) {
-	return freeable(ctx, v, storage.GenerationRefs(v), files.CommittedRecipes(v, holderOf), groups)
+	return freeable(ctx, v, storage.CurrentRefs(v), files.CommittedRecipes(v, holderOf), groups)
 }
 
 // A File is one repository's file.
@@ -80,8 +80,8 @@ func freeable(ctx context.Context, v *catalog.View, generations iter.Seq[bundle.
 			freed[holder] += int64(ref.BodyLen) * int64(min(n, stored)) / int64(stored)
 		}
 	}
-	err := eachGeneration(ctx, generations, mostRuns, recipes, func(ref bundle.Ref, runs []run) {
-		if len(runs) > 0 && !storage.IsSuperseded(v, ref.Gen) {
+	err := eachGeneration(ctx, generations, mostRuns(v.Meta().Bundles), recipes, func(ref bundle.Ref, runs []run) {
+		if len(runs) > 0 {
 			add(ref, runs, func(holder uint32) uint32 { return holder })
 			add(ref, runs, func(holder uint32) uint32 { return groups[holder] })
 		}

@@ -14,8 +14,10 @@ import (
 	"granary/internal/format/xet"
 )
 
-// mostRuns bounds a survey's memory to 256 MB. A larger catalog is read several times, for one window of bundles each.
-const mostRuns = 1 << 24
+// mostRuns bounds a survey's memory to 24 bytes a bundle, a third of what the leader's index takes, or to 256 MB if that is
+// more. With more runs the catalog is read several times, for one window of bundles each. Under a fixed bound
+// the number of windows would grow with the catalog, and the time with its square.
+func mostRuns(bundles int64) int { return max(1<<24, int(bundles)*3/2) }
 
 // run is chunks [from, to) of a bundle, which some recorded file has.
 type run struct {
@@ -37,7 +39,7 @@ func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle
 // heldRecipes yields recipes, each with the number of whatever holds its chunks. It may be run several times.
 type heldRecipes = iter.Seq2[files.Recipe, uint32]
 
-// eachPartlyUsed visits each generation of whose bundle wanted files do not have every chunk. It passes the chunks
+// eachPartlyUsed visits each current generation of whose bundle wanted files do not have every chunk. It passes the chunks
 // that they have, and those that any recorded file has. It holds little more than most runs at a time.
 func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(ref bundle.Ref, wanted, recorded bundle.ChunkSet)) error {
 	const staying, leaving = 0, 1
@@ -52,7 +54,7 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 			}
 		}
 	}
-	return eachGeneration(ctx, storage.GenerationRefs(v), most, recipes, func(ref bundle.Ref, runs []run) {
+	return eachGeneration(ctx, storage.CurrentRefs(v), most, recipes, func(ref bundle.Ref, runs []run) {
 		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
 			var wanted, recorded bundle.ChunkSet
 			for _, r := range runs {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"granary/internal/catalog"
@@ -14,22 +15,33 @@ import (
 	"granary/internal/format/xet"
 )
 
-func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
-	const bundles, chunks = 200, 24
-	r, rng := catalogtest.New(t), rand.New(rand.NewPCG(1, 0))
+// rigWithStagers has three stagers, for upload.
+func rigWithStagers(t *testing.T) *catalogtest.Rig {
+	r := catalogtest.New(t)
 	var stagers storage.AddNodes
-	var receipts []storage.Receipt
 	for i := range storage.Copies {
 		stagers.Nodes = append(stagers.Nodes, storage.Node{Name: fmt.Sprint("stager-", i), Role: storage.Stager, URL: "http://node", BootID: 1})
-		receipts = append(receipts, storage.Receipt{Node: catalog.NodeID(i + 1), BootID: 1, Index: storage.CopyIndex})
 	}
 	catalogtest.Do(r, stagers)
+	return r
+}
+
+func upload(r *catalogtest.Rig, number, chunks int) bundle.Ref {
+	var receipts []storage.Receipt
+	for id := range catalog.NodeID(storage.Copies) {
+		receipts = append(receipts, storage.Receipt{Node: id + 1, BootID: 1, Index: storage.CopyIndex})
+	}
+	hash := xet.ChunkHash([]byte{byte(number)})
+	gen := catalogtest.Do(r, storage.OpenUpload{Hash: hash}).Gen
+	return catalogtest.Do(r, storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hash, TableLen: uint32(bundle.TableLen(chunks))}, Receipts: receipts}).Ref
+}
+
+func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
+	const bundles, chunks = 200, 24
+	r, rng := rigWithStagers(t), rand.New(rand.NewPCG(1, 0))
 	var hashes []xet.Hash
 	for i := range bundles {
-		hash := xet.ChunkHash([]byte{byte(i)})
-		gen := catalogtest.Do(r, storage.OpenUpload{Hash: hash}).Gen
-		catalogtest.Do(r, storage.RecordUpload{Ref: bundle.Ref{Gen: gen, Hash: hash, TableLen: uint32(bundle.TableLen(chunks))}, Receipts: receipts})
-		hashes = append(hashes, hash)
+		hashes = append(hashes, upload(r, i, chunks).Hash)
 	}
 
 	// The first half of the files is retired before the second is recorded.
@@ -56,7 +68,7 @@ func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
 			want[hash] = fmt.Sprintf("%x %x", sets[0], sets[1])
 		}
 	}
-	for _, most := range []int{8, 100, mostRuns} {
+	for _, most := range []int{8, 100, mostRuns(bundles)} {
 		got := map[xet.Hash]string{}
 		err := eachPartlyUsed(t.Context(), r.View(), most, func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
 			got[ref.Hash] += fmt.Sprintf("%x %x", wanted, recorded)
@@ -64,5 +76,22 @@ func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
 		if err != nil || !maps.Equal(got, want) || len(want) == bundles {
 			t.Errorf("with %d runs, %d bundles are partly used and not %d, or their chunks differ: %v", most, len(got), len(want), err)
 		}
+	}
+}
+
+func TestSupersededGenerationsAreNotSurveyed(t *testing.T) {
+	r := rigWithStagers(t)
+	var want, got []uint64
+	for i := range 12 {
+		ref := upload(r, i, 1)
+		for range i % 3 { // copies that have stopped counting make an upload replace the generation
+			catalogtest.Do(r, storage.NodesDoubted{IDs: []catalog.NodeID{1, 2, 3}})
+			ref = upload(r, i, 1)
+		}
+		want = append(want, ref.Gen)
+	}
+	err := eachPartlyUsed(t.Context(), r.View(), 8, func(ref bundle.Ref, _, _ bundle.ChunkSet) { got = append(got, ref.Gen) })
+	if err != nil || !slices.Equal(got, want) || !storage.AnySuperseded(r.View()) {
+		t.Errorf("generations %v were visited, and not %v: %v", got, want, err)
 	}
 }

@@ -224,11 +224,18 @@ func Generations(v *catalog.View, from uint64) iter.Seq[Generation] {
 	}
 }
 
-// GenerationRefs yields the Ref of every generation.
-func GenerationRefs(v *catalog.View) iter.Seq[bundle.Ref] {
+// CurrentRefs yields the Ref of every generation that is not superseded.
+func CurrentRefs(v *catalog.View) iter.Seq[bundle.Ref] {
 	return func(yield func(bundle.Ref) bool) {
+		// Both tables are in order. Looking each generation up would take longer than all the rest.
+		nextSuperseded, stop := iter.Pull(Superseded(v, 0))
+		defer stop()
+		skip, more := nextSuperseded()
 		for g := range Generations(v, 0) {
-			if !yield(g.Ref) {
+			for more && skip < g.Ref.Gen {
+				skip, more = nextSuperseded()
+			}
+			if skip != g.Ref.Gen && !yield(g.Ref) {
 				return
 			}
 		}
