@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/rpc"
 )
@@ -20,7 +21,14 @@ const (
 // Client calls the stores of other nodes. It bounds every answer and checks its
 // form, since a host may lie. Only the context bounds a call's time, and the
 // caller checks the bytes of a piece.
-type Client struct{ RPC *rpc.Client }
+type Client struct {
+	RPC *rpc.Client
+	// Cores, if set, bounds how many long listings are decoded at once. A slow node holds no place in it.
+	Cores *semaphore.Weighted
+}
+
+// longReply is the size from which decoding a reply takes a place in Client.Cores.
+const longReply = 16 << 10
 
 // Get opens n bytes of a piece, from off. The reader yields exactly that many,
 // or fails. The errors include ErrNotFound and ErrShort.
@@ -111,12 +119,22 @@ func (c Client) exchange(peer rpc.Peer, req *http.Request, out any, limit int64)
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, limit))
 	if err == nil {
-		err = cbor.Unmarshal(reply, out)
+		err = c.decode(req.Context(), reply, out)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", peer.Name, err)
 	}
 	return nil
+}
+
+func (c Client) decode(ctx context.Context, reply []byte, out any) error {
+	if c.Cores != nil && len(reply) >= longReply {
+		if err := c.Cores.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer c.Cores.Release(1)
+	}
+	return cbor.Unmarshal(reply, out)
 }
 
 func (c Client) do(peer rpc.Peer, req *http.Request) (*http.Response, error) {

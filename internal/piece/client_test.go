@@ -20,7 +20,7 @@ import (
 func serve(t *testing.T, h http.Handler) (Client, rpc.Peer) {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
-	return Client{rpc.NewClient(rpc.NewSecret(), "test")}, rpc.Peer{Name: "host-0", URL: server.URL}
+	return Client{RPC: rpc.NewClient(rpc.NewSecret(), "test")}, rpc.Peer{Name: "host-0", URL: server.URL}
 }
 
 func serveStore(t *testing.T, capacity int64) (*Store, Client, rpc.Peer) {

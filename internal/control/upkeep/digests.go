@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -39,7 +40,7 @@ func (l *leader) differingWindows(ctx context.Context, n storage.Node) iter.Seq2
 				return
 			}
 			for _, part := range differing {
-				if !yield(l.hostWindow(ctx, n.ID, part)) {
+				if !yield(l.hostWindow(ctx, n, part)) {
 					return
 				}
 			}
@@ -120,19 +121,74 @@ func (l *leader) digestListings(ctx context.Context, n storage.Node, parts []pie
 	})
 }
 
-// hostWindow reads what the catalog lists on a host in one part.
-func (l *leader) hostWindow(ctx context.Context, host catalog.NodeID, part piece.Range) (window, error) {
-	w := window{Range: part}
+// hostWindow says what to compare in a part of a host that does not match the index.
+func (l *leader) hostWindow(ctx context.Context, n storage.Node, part piece.Range) (window, error) {
+	w, ok, err := l.narrowWindow(ctx, n, part)
+	if ok || err != nil {
+		return w, err
+	}
 	x, err := l.currentIndex(ctx)
 	if err != nil {
 		return w, err
 	}
-	err = l.readGens(ctx, x.gensOn(host, bucketOf(part)), func(_ *catalog.View, g *storage.Generation) {
+	pieces, err := l.expectedOn(ctx, n.ID, part, x.gensOn(n.ID, bucketOf(part)))
+	return window{Range: part, pieces: pieces}, err
+}
+
+// narrowWindow lists a part, and reads the rows only of the generations for which the host does not have exactly
+// one piece. After a restore most parts of most hosts may differ, each in a few pieces, and reading
+// all their rows would read the catalog 30 times.
+//
+// These rows are read after the listing. That is as good as before, since they and the pieces that are left out must add
+// up to the digest that the index had before the listing. If they do not, it reports false.
+func (l *leader) narrowWindow(ctx context.Context, n storage.Node, part piece.Range) (_ window, ok bool, _ error) {
+	x, err := l.currentIndex(ctx)
+	if err != nil {
+		return window{}, false, err
+	}
+	first := bucketOf(part)
+	before := x.holding(n.ID, first)
+	var have []piece.Info
+	listing, cancel := context.WithTimeout(ctx, windowTime)
+	defer cancel()
+	for page, err := range l.pages(listing, n, part) {
+		if have = append(have, page.Pieces...); err != nil || len(have) > len(before.sound)+piece.MaxBatch {
+			return window{}, false, err
+		}
+	}
+
+	var matched piece.Digest
+	var unmatched []piece.Info
+	var doubtful []uint16
+	for _, offset := range before.sound {
+		gen := first + uint64(offset)
+		for len(have) > 0 && have[0].Name.Gen < gen {
+			unmatched, have = append(unmatched, have[0]), have[1:]
+		}
+		_, alsoMissing := slices.BinarySearch(before.missing, offset)
+		if len(have) > 0 && have[0].Name.Gen == gen && (len(have) == 1 || have[1].Name.Gen != gen) && !alsoMissing {
+			matched, have = matched+have[0].Digest(), have[1:]
+		} else {
+			doubtful = append(doubtful, offset)
+		}
+	}
+	want, err := l.expectedOn(ctx, n.ID, part, gensAt(first, doubtful, before.missing))
+	for _, p := range want {
+		if !p.missing {
+			matched += piece.Info{Name: p.name, Size: p.size}.Digest()
+		}
+	}
+	return window{part, want, &piece.ListPage{Pieces: append(unmatched, have...)}}, matched == before.digest, err
+}
+
+// expectedOn reads what the catalog lists of these generations on a host, within one part.
+func (l *leader) expectedOn(ctx context.Context, host catalog.NodeID, part piece.Range, gens []uint64) (pieces []expected, _ error) {
+	err := l.readGens(ctx, gens, func(_ *catalog.View, g *storage.Generation) {
 		for at, listed := range g.Pieces() {
 			if at.Node == host && at.Gen < part.ToGen {
-				w.pieces = append(w.pieces, expect(g, at, listed))
+				pieces = append(pieces, expect(g, at, listed))
 			}
 		}
 	})
-	return w, err
+	return pieces, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -88,7 +87,7 @@ func (l *leader) buildIndex() error {
 	}); err != nil {
 		return err
 	}
-	if err := parallel.For(l.ctx, len(buckets), max(runtime.GOMAXPROCS(0)/2, 1), func(_ context.Context, i int) error {
+	if err := parallel.For(l.ctx, len(buckets), spareCores(), func(_ context.Context, i int) error {
 		return l.read(buckets[i].load)
 	}); err != nil {
 		return err
@@ -151,15 +150,27 @@ func (x *index) digest(host catalog.NodeID, first uint64) (sum piece.Digest, sha
 	return sum, shards
 }
 
-// gensOn lists the generations of a bucket that have a shard on the host, missing or not, in order.
-func (x *index) gensOn(host catalog.NodeID, first uint64) (gens []uint64) {
+// holding returns a copy of what a host has of a bucket.
+func (x *index) holding(host catalog.NodeID, first uint64) (copied holding) {
 	x.with(first, func(b *bucket) {
 		if h := b.hosts[host]; h != nil {
-			for _, offset := range slices.Concat(h.sound, h.missing) {
-				gens = append(gens, first+uint64(offset))
-			}
+			copied = holding{sound: slices.Clone(h.sound), missing: slices.Clone(h.missing), digest: h.digest}
 		}
 	})
+	return copied
+}
+
+// gensOn lists the generations of a bucket that have a shard on the host, missing or not, in order.
+func (x *index) gensOn(host catalog.NodeID, first uint64) []uint64 {
+	h := x.holding(host, first)
+	return gensAt(first, h.sound, h.missing)
+}
+
+// gensAt lists the generations at these offsets in a bucket, in order.
+func gensAt(first uint64, offsets ...[]uint16) (gens []uint64) {
+	for _, offset := range slices.Concat(offsets...) {
+		gens = append(gens, first+uint64(offset))
+	}
 	slices.Sort(gens)
 	return slices.Compact(gens)
 }
@@ -167,7 +178,7 @@ func (x *index) gensOn(host catalog.NodeID, first uint64) (gens []uint64) {
 // readGens calls visit, which must not block, for each of the generations that still exists.
 func (l *leader) readGens(ctx context.Context, gens []uint64, visit func(*catalog.View, *storage.Generation)) error {
 	for batch := range slices.Chunk(gens, walkGens) {
-		if err := cmp.Or(ctx.Err(), l.read(func(v *catalog.View) {
+		if err := cmp.Or(ctx.Err(), l.readInTurn(ctx, func(v *catalog.View) {
 			for _, gen := range batch {
 				if g, ok := storage.GenerationByID(v, gen); ok {
 					visit(v, &g)

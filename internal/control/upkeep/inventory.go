@@ -35,6 +35,8 @@ var errRestarted = errors.New("the node restarted during its inventory")
 type window struct {
 	piece.Range
 	pieces []expected
+	// listing is set if the node has been asked already. It and pieces then both leave out what is known to match.
+	listing *piece.ListPage
 }
 
 // inventoried is the outcome of an inventory.
@@ -132,7 +134,7 @@ func (l *leader) stagedWindows() (func(context.Context, storage.Node) iter.Seq2[
 		slices.SortFunc(pieces, func(a, b expected) int { return a.name.Compare(b.name) })
 	}
 	return func(_ context.Context, n storage.Node) iter.Seq2[window, error] {
-		return func(yield func(window, error) bool) { yield(window{all, copies[n.ID]}, nil) }
+		return func(yield func(window, error) bool) { yield(window{Range: all, pieces: copies[n.ID]}, nil) }
 	}, err
 }
 
@@ -144,7 +146,11 @@ func (l *leader) compare(ctx context.Context, n storage.Node, w window) (found f
 	defer func() { found.strays, found.spared = strays.deleted, strays.spared }()
 	listing, cancel := context.WithTimeout(ctx, windowTime)
 	defer cancel()
-	for page, err := range l.pages(listing, n, w.Range) {
+	pages := l.pages(listing, n, w.Range)
+	if w.listing != nil {
+		pages = func(yield func(piece.ListPage, error) bool) { yield(*w.listing, nil) }
+	}
+	for page, err := range pages {
 		if err != nil {
 			return found, err
 		}

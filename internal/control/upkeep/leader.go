@@ -4,9 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -52,6 +55,7 @@ type leader struct {
 	ctx    context.Context
 	work   sync.WaitGroup
 	stores piece.Client
+	cores  *semaphore.Weighted // see readInTurn
 	began  time.Time
 	index  *index
 
@@ -80,8 +84,8 @@ type leader struct {
 }
 
 func newLeader(ctx context.Context, cfg Config) *leader {
-	now := time.Now()
-	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC}, began: now, busyAt: now,
+	now, cores := time.Now(), semaphore.NewWeighted(int64(spareCores()))
+	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC, Cores: cores}, cores: cores, began: now, busyAt: now,
 		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), rescuing: make(chan struct{}, 1), orphans: newOrphans(),
 		planning: make(chan struct{}, 1),
 		index:    &index{built: make(chan struct{}), buckets: map[uint64]*bucket{}},
@@ -183,6 +187,19 @@ func (l *leader) failed(what string, err error) bool {
 // read is View for a function that cannot fail.
 func (l *leader) read(f func(*catalog.View)) error {
 	return l.View(func(v *catalog.View) error { f(v); return nil })
+}
+
+// spareCores is how many cores work in the background may keep busy.
+func spareCores() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// readInTurn is read for work that hundreds of goroutines may have at once. If they all ran, Raft's own
+// goroutines would wait behind them for so long that this node lost its place, and the next leader would start the same work.
+func (l *leader) readInTurn(ctx context.Context, f func(*catalog.View)) error {
+	if err := l.cores.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.cores.Release(1)
+	return l.read(f)
 }
 
 func (l *leader) meta() (m catalog.Meta, err error) {

@@ -43,7 +43,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	}
 	var useless []storage.Location
 	p := s.picture.Load()
-	if err := s.read(func(v *catalog.View) {
+	if err := s.readInTurn(ctx, func(v *catalog.View) {
 		for _, have := range unlisted {
 			switch seen, g := identify(v, s.node.ID, have); {
 			case seen.stored && storage.IsHeldBack(v, seen.at):
