@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/piece"
 )
 
 const signalTime = 5 * time.Millisecond // for a signal to land
@@ -73,6 +74,28 @@ func (c *runCmd) cutOff(ctx context.Context, note *notes) {
 	note.restart()
 	c.awaitHealth(ctx)
 	note.lap("healthy")
+}
+
+// scatter takes one shard from each bucket of each host, and times an inventory of them all. Every bucket differs
+// like this after a restore of a backup that is older than the last cleanup pass. The damage stays, so it goes last.
+func (c *runCmd) scatter(ctx context.Context, note *notes) {
+	for _, h := range c.fleet.hosts {
+		var names []piece.Name
+		for gen := uint64(firstGen); gen < c.fleet.endOfLoad(); gen++ {
+			if p, ok := shardOn(h.number, gen); ok && p.Name.Index == 0 {
+				names, gen = append(names, p.Name), gen|(1<<bucketBits-1)
+			}
+		}
+		must(h.delete(ctx, names))
+	}
+	note.restart()
+	for _, h := range c.fleet.hosts {
+		h.restart()
+	}
+	for _, h := range c.fleet.hosts {
+		c.awaitNodes(ctx, []*standIn{h}, func(n storage.Node) bool { return n.BootID == h.boot() && isVerified(n) })
+	}
+	note.lap("verified")
 }
 
 func setDown(hosts []*standIn, down bool) {

@@ -30,7 +30,7 @@ import (
 type runCmd struct {
 	shape
 	Binary      string        `default:"bin/granary" type:"existingfile"`
-	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" help:"Any of ${enum}."`
+	Events      []string      `default:"census,steady,kill,freeze,census,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck" enum:"census,steady,kill,freeze,wipe,restart-host,lose-host,cut-off,space,cleanup,backup,restore,fsck,scatter" help:"Any of ${enum}."`
 	Steady      time.Duration `default:"30s" help:"How long the steady event lasts."`
 	Compactions int           `default:"50000" help:"How many of the due compactions cleanup runs."`
 	Shards      string        `type:"path" help:"Where the hosts keep backups, which take about four times the catalog's room (default: in --dir)."`
@@ -258,6 +258,8 @@ func (c *runCmd) cause(ctx context.Context, event string, leader int, note *note
 		c.loseHost(ctx, note)
 	case "cut-off":
 		c.cutOff(ctx, note)
+	case "scatter":
+		c.scatter(ctx, note)
 	case "space":
 		return c.space(ctx, note)
 	case "cleanup":
