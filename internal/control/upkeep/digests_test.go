@@ -23,7 +23,10 @@ func TestOnlyTheRowsThatDifferAreRead(t *testing.T) {
 	for range 40 {
 		shards = append(shards, r.place(inOrder)...)
 	}
-	absent, stray := shards[7], shards[20]
+	if firstInBucket(shards[0].Gen) != firstInBucket(shards[1].Gen) {
+		shards = shards[1:]
+	}
+	absent, stray := shards[0], shards[1]
 	stray.Index++
 	must.Do(r.disks[4].Delete(piece.NameAt(absent)))
 	r.put(stray, 3)
