@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
+	"granary/internal/parallel"
 	"granary/internal/rpc"
 )
 
@@ -130,31 +130,30 @@ type weakFile struct {
 
 func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckReport) error {
 	var weak []weakFile
-	var repo catalog.RepoID
-	var from catalog.SHA256
-	for more := true; more; {
-		more = false
-		p, n := l.picture.Load(), 0
-		if err := cmp.Or(ctx.Err(), l.read(func(v *catalog.View) {
-			for id, info := range files.ListCommitted(v, 0, repo, from) {
-				if n++; n > walkFiles {
-					repo, from, more = id, info.SHA256, true
-					return
-				}
-				if _, exists := repos.ByID(v, id); !exists {
-					continue // deleted, and not yet released
-				}
-				r.Files++
-				if problem, ok := c.weakest(p, v, id, info.SHA256); ok {
-					if weak = append(weak, weakFile{problem, id, info.SHA256}); problem.Lost {
-						r.Lost++
-					} else {
-						r.AtRisk++
+	for next := new(weakFile); next != nil; {
+		var batch []weakFile
+		if err := l.read(func(v *catalog.View) { batch, next = committedFrom(v, *next) }); err != nil {
+			return err
+		}
+		// Each bundle takes two scattered reads, so one core would need a quarter of an hour for 27 million.
+		p, parts := l.picture.Load(), slices.Collect(slices.Chunk(batch, walkFiles/32))
+		if err := parallel.For(ctx, len(parts), spareCores(), func(ctx context.Context, i int) error {
+			return l.readInTurn(ctx, func(v *catalog.View) {
+				for j, f := range parts[i] {
+					if files.IsCommitted(v, f.repo, f.sum) { // it may have been purged since it was listed
+						parts[i][j].FileProblem = c.weakest(p, v, f.repo, f.sum)
 					}
 				}
-			}
-		})); err != nil {
+			})
+		}); err != nil {
 			return err
+		}
+		for _, f := range batch {
+			if r.Files++; f.Lost {
+				weak, r.Lost = append(weak, f), r.Lost+1
+			} else if f.Bundle != "" {
+				weak, r.AtRisk = append(weak, f), r.AtRisk+1
+			}
 		}
 		slices.SortStableFunc(weak, func(a, b weakFile) int { return slack(a.Shards, a.Copies) - slack(b.Shards, b.Copies) })
 		weak = weak[:min(len(weak), maxProblems)]
@@ -167,12 +166,28 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 	})
 }
 
-// weakest finds the file's weakest bundle, if any is short of pieces.
-func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem, found bool) {
+// committedFrom lists a batch of committed files, from the given one on. next is nil at the end.
+func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weakFile) {
+	rows := 0
+	for id, info := range files.ListCommitted(v, 0, from.repo, from.sum) {
+		f := weakFile{repo: id, sum: info.SHA256}
+		if rows++; rows > walkFiles {
+			return batch, &f
+		}
+		if _, exists := repos.ByID(v, id); exists { // otherwise it is deleted, and not yet released
+			batch = append(batch, f)
+		}
+	}
+	return batch, nil
+}
+
+// weakest finds the file's weakest bundle. It returns the zero FileProblem if none is short of pieces.
+func (c checkup) weakest(p *picture, v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) (worst leaderapi.FileProblem) {
+	found := false
 	for hash, g := range files.Generations(v, repo, sum) {
 		if h := c.health(p, &g); !h.Durable() && (!found || slack(h.AllShards(), h.Copies) < slack(worst.Shards, worst.Copies)) {
 			worst, found = leaderapi.FileProblem{SHA256: sum.String(), Lost: !h.Readable(), Bundle: hash.String(), Shards: h.AllShards(), Copies: h.Copies}, true
 		}
 	}
-	return worst, found
+	return worst
 }
