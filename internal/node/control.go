@@ -51,7 +51,9 @@ func (f *Control) Run(ctx context.Context) error {
 	// command. These bytes make it run less often. They are never touched, and so take no memory.
 	ballast := make([]byte, f.Memory/128)
 	defer runtime.KeepAlive(ballast)
-	return f.run(ctx, "control", f.Key, f.Memory, func(keys *Keyring) (service, error) { return f.guarded("control", keys, f.build) })
+	// The collector lets the heap grow right up to its limit, and beyond while it is behind.
+	heap := f.Memory / 8 * 7
+	return f.run(ctx, "control", f.Key, heap, func(keys *Keyring) (service, error) { return f.guarded("control", keys, f.build) })
 }
 
 func (f *Control) build(keys *Keyring) (service, error) {
