@@ -77,6 +77,10 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("peak_memory_gb=%.2f\n", float64(c.controls.peak)/1e9)
 	}()
 	c.catalog = remote.New(c.controls.client, c.controls.peers)
+	until(ctx, func() bool { // the loaded catalog is at the first version, as that of a hub that is being upgraded
+		u, err := c.catalog.Upgrade(ctx)
+		return err == nil && u.Version == catalog.Latest
+	})
 	if err := c.fleet.join(ctx, c.catalog); err != nil {
 		return err
 	}
