@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,10 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 )
 
@@ -130,8 +127,8 @@ func (p *purging) try() error {
 }
 
 // check refuses protected files and forgets those that are gone already. It
-// returns the branches that have the others, and the step that it checked.
-func (p *purging) check() (branches []string, step uint64, _ error) {
+// returns the branches that have the others, and the number of the command at which it checked.
+func (p *purging) check() (branches []string, checked uint64, _ error) {
 	files, err := api.Read(p.Lookup, repos.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
 	if err != nil {
 		return nil, 0, err
@@ -148,7 +145,7 @@ func (p *purging) check() (branches []string, step uint64, _ error) {
 		p.left, branches = append(p.left, files[i].SHA256), append(branches, h.refs...)
 	}
 	slices.Sort(branches)
-	return slices.Compact(branches), found.step, nil
+	return slices.Compact(branches), found.asOf, nil
 }
 
 // removeFrom deletes the files from a branch. If one is committed again meanwhile, the purge that
@@ -187,27 +184,4 @@ func (c *call) reportFreed(freed repos.Freed, out object) error {
 	c.w.Header().Set("X-HF-Warning", fmt.Sprintf("freed-%s; Freed %s in %d files. Cleanup will remove the %s of stored data that nothing else uses.",
 		api.RequestID(c.w), humanize.Bytes(uint64(freed.Bytes)), freed.Files, humanize.Bytes(uint64(freed.StoredBytes))))
 	return c.reply(out)
-}
-
-// rehashed gives purged files that have come back the Xet hash that they have now.
-// It also returns the changes as text, which is empty if there are none.
-func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
-	if c.repo.Purges == 0 {
-		return entries, "", nil
-	}
-	q := files.NewHashes{Repo: c.repo.ID, Listed: map[xet.Hash]catalog.SHA256{}}
-	for _, e := range entries {
-		if e.Kind == repos.Large {
-			q.Listed[e.Xet] = e.SHA256
-		}
-	}
-	now, err := api.Fresh(c.Lookup, q)
-	if len(now) == 0 {
-		return entries, "", err
-	}
-	entries = slices.Clone(entries) // they are shared with the cache
-	for i, e := range entries {
-		entries[i].Xet = cmp.Or(now[e.Xet], e.Xet)
-	}
-	return entries, fmt.Sprint(now), nil
 }
