@@ -67,21 +67,34 @@ func TestAShardRecordedDuringAListingIsNotMarked(t *testing.T) {
 	}
 }
 
-func TestInventoriesWaitForASpareCoreAndProbesDoNot(t *testing.T) {
+func TestOnlyLongWorkWaitsForASpareCore(t *testing.T) {
 	r := newRig(t, 30, 1)
-	lost := r.place(inOrder)[0]
-	must.Do(r.disks[4].Delete(piece.NameAt(lost)))
+	var shards []storage.Location
+	for range 4 * fewItems {
+		shards = append(shards, r.place(inOrder)...)
+		must.Do(r.disks[4].Delete(piece.NameAt(shards[len(shards)-1])))
+	}
 	n := r.picture.Load().node(4).Node
 	must.Get(r.currentIndex(r.ctx))
 	must.Do(r.cores.Acquire(r.ctx, int64(spareCores())))
 	must.Get(r.stores.Probe(r.ctx, n.Peer()))
-	briefly, cancel := context.WithTimeout(r.ctx, 200*time.Millisecond)
-	defer cancel()
-	if _, err := r.inventory(briefly, storage.Host, []storage.Node{n}); !errors.Is(err, context.DeadlineExceeded) || len(r.missing()) > 0 {
-		t.Fatalf("the inventory did not wait: %v", err)
+	must.Get(r.deleteCondemned(r.ctx, n, shards[:1]))
+	for name, long := range map[string]func(context.Context) error{
+		"inventory": func(ctx context.Context) error {
+			_, err := r.inventory(ctx, storage.Host, []storage.Node{n})
+			return err
+		},
+		"deletion": func(ctx context.Context) error { _, err := r.deleteCondemned(ctx, n, shards); return err },
+	} {
+		briefly, cancel := context.WithTimeout(r.ctx, 200*time.Millisecond)
+		err := long(briefly)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the %s did not wait: %v", name, err)
+		}
 	}
 	r.cores.Release(int64(spareCores()))
-	if found := must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{n})); found.missing != 1 {
-		t.Fatalf("found %+v", found)
+	must.Get(r.inventory(r.ctx, storage.Host, []storage.Node{n}))
+	if missing := r.missing(); len(missing) != len(shards) {
+		t.Fatalf("%d of %d shards are marked", len(missing), len(shards))
 	}
 }

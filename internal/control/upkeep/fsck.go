@@ -138,7 +138,7 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 		// Each bundle takes two scattered reads, so one core would need a quarter of an hour for 27 million.
 		p, parts := l.picture.Load(), slices.Collect(slices.Chunk(batch, walkFiles/32))
 		if err := parallel.For(ctx, len(parts), spareCores(), func(ctx context.Context, i int) error {
-			return l.readInTurn(ctx, func(v *catalog.View) {
+			return l.readInTurn(ctx, len(parts[i]), func(v *catalog.View) {
 				for j, f := range parts[i] {
 					if files.IsCommitted(v, f.repo, f.sum) { // it may have been purged since it was listed
 						parts[i][j].FileProblem = c.weakest(p, v, f.repo, f.sum)

@@ -178,7 +178,7 @@ func gensAt(first uint64, offsets ...[]uint16) (gens []uint64) {
 // readGens calls visit, which must not block, for each of the generations that still exists.
 func (l *leader) readGens(ctx context.Context, gens []uint64, visit func(*catalog.View, *storage.Generation)) error {
 	for batch := range slices.Chunk(gens, walkGens) {
-		if err := cmp.Or(ctx.Err(), l.readInTurn(ctx, func(v *catalog.View) {
+		if err := cmp.Or(ctx.Err(), l.readInTurn(ctx, len(batch), func(v *catalog.View) {
 			for _, gen := range batch {
 				if g, ok := storage.GenerationByID(v, gen); ok {
 					visit(v, &g)

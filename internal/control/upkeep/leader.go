@@ -192,13 +192,19 @@ func (l *leader) read(f func(*catalog.View)) error {
 // spareCores is how many cores work in the background may keep busy.
 func spareCores() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
 
-// readInTurn is read for work that hundreds of goroutines may have at once. If they all ran, Raft's own
-// goroutines would wait behind them for so long that this node lost its place, and the next leader would start the same work.
-func (l *leader) readInTurn(ctx context.Context, f func(*catalog.View)) error {
-	if err := l.cores.Acquire(ctx, 1); err != nil {
-		return err
+// fewItems is how many pieces or files may be looked up without waiting for a turn.
+const fewItems = 16
+
+// readInTurn is read for work that hundreds of goroutines may have at once, each with some number of items to look up.
+// If they all ran, Raft's own goroutines would wait behind them for so long that this node lost its place, and the
+// next leader would start the same work.
+func (l *leader) readInTurn(ctx context.Context, items int, f func(*catalog.View)) error {
+	if items > fewItems {
+		if err := l.cores.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer l.cores.Release(1)
 	}
-	defer l.cores.Release(1)
 	return l.read(f)
 }
 

@@ -43,7 +43,7 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	}
 	var useless []storage.Location
 	p := s.picture.Load()
-	if err := s.readInTurn(ctx, func(v *catalog.View) {
+	if err := s.readInTurn(ctx, len(unlisted), func(v *catalog.View) {
 		for _, have := range unlisted {
 			switch seen, g := identify(v, s.node.ID, have); {
 			case seen.stored && storage.IsHeldBack(v, seen.at):
@@ -111,7 +111,7 @@ func (l *leader) deleteCondemned(ctx context.Context, n storage.Node, pieces []s
 	}
 	for batch := range slices.Chunk(pieces, stepPieces) {
 		var names []piece.Name
-		err := l.read(func(v *catalog.View) {
+		err := l.readInTurn(ctx, len(batch), func(v *catalog.View) {
 			for _, at := range batch {
 				if storage.IsCondemned(v, at) {
 					names = append(names, piece.NameAt(at))
