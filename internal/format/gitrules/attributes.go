@@ -1,9 +1,13 @@
 package gitrules
 
 import (
+	"iter"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"granary/internal/must"
 )
 
 // largePatterns name the files that a new repository keeps as large files at any size.
@@ -27,19 +31,17 @@ var Defaults = func() (text string) {
 // DefaultRules is Defaults, compiled once.
 var DefaultRules = Compile(LFSRules(Defaults))
 
-// LFSRules lists the lines of a .gitattributes that set or unset the filter attribute. A negated rule unsets it.
+// LFSRules lists the lines of a .gitattributes that set or unset the filter attribute. A negated rule unsets it,
+// or names a macro that may do so.
 func LFSRules(text string) (rules []Rule) {
-	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
-		if line = strings.TrimSpace(line); len(line) > MaxLine || strings.HasPrefix(line, "#") {
+	unsetting := unsettingMacros(text)
+	for line := range attributeLines(text) {
+		if line.macro != "" || strings.HasPrefix(line.glob, "!") { // git allows no negation here
 			continue
 		}
-		glob, attributes := cutPattern(line)
-		if strings.HasPrefix(glob, "!") || strings.HasPrefix(glob, "[attr]") {
-			continue // git allows no negation here, and the other defines a macro
-		}
-		for _, attribute := range slices.Backward(strings.Fields(attributes)) {
-			if name, _, _ := strings.Cut(strings.TrimLeft(attribute, "-!"), "="); name == "filter" {
-				rules = append(rules, Rule{Glob: glob, Negated: attribute != "filter=lfs", line: line})
+		for _, attribute := range slices.Backward(line.attributes) {
+			if nameOf(attribute) == "filter" || unsetting[attribute] {
+				rules = append(rules, Rule{Glob: line.glob, Negated: attribute != lfsFilter, line: line.text})
 				break
 			}
 		}
@@ -47,12 +49,93 @@ func LFSRules(text string) (rules []Rule) {
 	return rules
 }
 
+const lfsFilter = "filter=lfs"
+
+// unsettingMacros finds the macros that give another filter than git-lfs's, or none, or that name other macros.
+func unsettingMacros(text string) map[string]bool {
+	macros := map[string]bool{}
+	for line := range attributeLines(text) {
+		if line.macro != "" {
+			macros[line.macro] = false
+		}
+	}
+	if len(macros) == 0 {
+		return nil
+	}
+	for line := range attributeLines(text) {
+		for _, attribute := range line.attributes {
+			if _, nested := macros[attribute]; line.macro != "" && (nested || nameOf(attribute) == "filter" && attribute != lfsFilter) {
+				macros[line.macro] = true
+			}
+		}
+	}
+	return macros
+}
+
+type attributeLine struct {
+	text, glob string
+	macro      string // that the line defines
+	attributes []string
+}
+
+const blanks = " \t\r\n"
+
+// attributeLines yields the lines that a checkout obeys. It reads the file from git's index, where a byte order
+// mark is part of the first pattern, and a NUL ends the file. It skips a line that has a malformed attribute,
+// such as the # of a comment after a rule.
+func attributeLines(text string) iter.Seq[attributeLine] {
+	text, _, _ = strings.Cut(text, "\x00")
+	return func(yield func(attributeLine) bool) {
+		for raw := range strings.SplitSeq(text, "\n") {
+			line := attributeLine{text: strings.Trim(raw, blanks)}
+			if line.text == "" || line.text[0] == '#' || len(raw) > MaxLine {
+				continue
+			}
+			glob, rest := cutPattern(line.text)
+			line.glob, line.attributes = glob, fields(rest)
+			if name, ok := strings.CutPrefix(glob, "[attr]"); ok && name != "" {
+				if line.macro = append(fields(name), "")[0]; !validName(line.macro) {
+					continue
+				}
+			}
+			malformed := slices.ContainsFunc(line.attributes, func(attribute string) bool { return !validName(nameOf(attribute)) })
+			if !malformed && !yield(line) {
+				return
+			}
+		}
+	}
+}
+
+func fields(text string) []string {
+	return strings.FieldsFunc(text, func(c rune) bool { return strings.ContainsRune(blanks, c) })
+}
+
+// nameOf gives the NAME of -NAME, !NAME or NAME=VALUE.
+func nameOf(attribute string) string {
+	if attribute[0] == '-' || attribute[0] == '!' {
+		attribute = attribute[1:]
+	}
+	name, _, _ := strings.Cut(attribute, "=")
+	return name
+}
+
+func validName(name string) bool {
+	const allowed = "-._0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	return name != "" && name[0] != '-' && strings.TrimLeft(name, allowed) == ""
+}
+
+var (
+	escape = regexp.MustCompile(`\\[abfnrtv\\"]|\\[0-3][0-7]{2}`)
+	quoted = regexp.MustCompile(`^"((?:[^"\\]|` + escape.String() + `)*)"`)
+)
+
 // cutPattern splits a line after its pattern, which may be in quotes.
 func cutPattern(line string) (glob, rest string) {
-	if quoted, err := strconv.QuotedPrefix(line); err == nil && line[0] == '"' {
-		glob, _ = strconv.Unquote(quoted)
-		return glob, line[len(quoted):]
+	if m := quoted.FindStringSubmatch(line); m != nil {
+		glob = escape.ReplaceAllStringFunc(m[1], func(escaped string) string { return must.Get(strconv.Unquote(`"` + escaped + `"`)) })
+		glob, _, _ = strings.Cut(glob, "\x00")
+		return glob, line[len(m[0]):]
 	}
-	end := strings.IndexAny(line+" ", " \t")
+	end := strings.IndexAny(line+" ", blanks)
 	return line[:end], line[end:]
 }

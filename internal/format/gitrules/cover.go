@@ -77,7 +77,7 @@ func Cover(text string, files []string, spend Spend) (string, error) {
 	if len(byKind) == 0 {
 		return text, nil
 	}
-	text = endLine(text)
+	text = appendLines(text, "")
 	more := addition{lines: map[string]bool{}, size: len(text) - len(WithoutAdded(text))}
 	// Rare kinds go first, so that a common one does not take their room.
 	kinds, usual := slices.Sorted(maps.Keys(byKind)), strings.Fields(largePatterns)
@@ -96,7 +96,7 @@ func Cover(text string, files []string, spend Spend) (string, error) {
 			}
 		}
 	}
-	return text + strings.Join(slices.Sorted(maps.Keys(more.lines)), ""), nil
+	return appendLines(text, strings.Join(slices.Sorted(maps.Keys(more.lines)), "")), nil
 }
 
 // addition is the lines that one call of Cover adds.
@@ -123,7 +123,7 @@ func (a *addition) try(files []string, width func(string) string, room int) bool
 // WithoutAdded is the user's part of a .gitattributes.
 func WithoutAdded(text string) string {
 	var own strings.Builder
-	for line := range strings.Lines(endLine(text)) {
+	for line := range strings.Lines(appendLines(text, "")) {
 		if !strings.HasSuffix(line, added) {
 			own.WriteString(line)
 		}
@@ -149,12 +149,14 @@ func Carry(text, older string) string {
 	if more.Len() == 0 {
 		return text
 	}
-	return endLine(text) + more.String()
+	return appendLines(text, more.String())
 }
 
-func endLine(text string) string {
-	if text == "" || strings.HasSuffix(text, "\n") {
-		return text
+// appendLines puts lines where git reads them last: at the end, or before the first NUL.
+func appendLines(text, lines string) string {
+	read, _, _ := strings.Cut(text, "\x00")
+	if read != "" && !strings.HasSuffix(read, "\n") {
+		lines = "\n" + lines
 	}
-	return text + "\n"
+	return read + lines + text[len(read):]
 }

@@ -4,10 +4,12 @@
 package gitrules
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 // Limits of a file of rules.
@@ -103,7 +105,7 @@ func (s *Set) Match(path string, folder bool, spend Spend) (Verdict, error) {
 		if err := spend(len(subject) * len(s.rules[rule.place-1].Glob)); err != nil {
 			return Unmatched, err
 		}
-		if pattern := rule.pattern(); pattern != nil && pattern.MatchString(subject) {
+		if pattern := rule.pattern(); pattern != nil && pattern.MatchString(byteByByte(subject)) {
 			last = rule.place
 		}
 	}
@@ -116,47 +118,126 @@ func (s *Set) Match(path string, folder bool, spend Spend) (Verdict, error) {
 	return Matched, nil
 }
 
-var globToken = regexp.MustCompile(`(?s)\*+|\\.|\[[!^]?\]?(?:\[:[a-z]+:\]|\\.|[^\]\\])*\]|.`)
+// byteByByte makes each byte a character, since git matches bytes: to git, "?" is half of "é".
+func byteByByte(text string) string {
+	if !strings.ContainsFunc(text, func(c rune) bool { return c >= utf8.RuneSelf }) {
+		return text
+	}
+	wide := make([]rune, len(text))
+	for i := range wide {
+		wide[i] = rune(text[i])
+	}
+	return string(wide)
+}
 
 func compileGlob(glob string) *regexp.Regexp {
 	var re strings.Builder
-	tokens := globToken.FindAllString(glob, -1)
-	for i := 0; i < len(tokens); i++ {
-		token := tokens[i]
-		wholePart := strings.HasPrefix(token, "**") && (i == 0 || tokens[i-1] == "/")
-		switch {
-		case wholePart && i+1 == len(tokens):
-			re.WriteString(".*")
-		case wholePart && tokens[i+1] == "/":
+	for rest := glob; rest != ""; {
+		startsPart := len(rest) == len(glob) || glob[len(glob)-len(rest)-1] == '/'
+		var ok bool
+		switch after := strings.TrimLeft(rest, "*"); {
+		case startsPart && strings.HasPrefix(rest, "**") && strings.HasPrefix(after, "/"):
 			re.WriteString("(?:.*/)?")
-			i++
-		case token[0] == '*':
+			rest = after[1:]
+		case startsPart && strings.HasPrefix(rest, "**") && (after == "" || strings.HasPrefix(after, `\/`)):
+			re.WriteString(".*")
+			rest = after
+		case rest[0] == '*':
 			re.WriteString("[^/]*")
-		case token == "?":
+			rest = after
+		case rest[0] == '?':
 			re.WriteString("[^/]")
-		case token == "[" || token == `\`:
-			return nil
-		case token[0] == '[':
-			re.WriteString(globClass(token[1 : len(token)-1]))
+			rest = rest[1:]
+		case rest[0] == '[':
+			var class byteClass
+			if rest, ok = class.read(rest[1:]); !ok {
+				return nil
+			}
+			re.WriteString(class.String())
 		default:
-			re.WriteString(regexp.QuoteMeta(strings.TrimPrefix(token, `\`)))
+			var c byte
+			if c, rest, ok = cutByte(rest); !ok {
+				return nil
+			}
+			re.WriteString(regexp.QuoteMeta(string(rune(c))))
 		}
 	}
 	compiled, _ := regexp.Compile("(?s)^" + re.String() + "$")
 	return compiled
 }
 
-var escapedLetter = regexp.MustCompile(`(\\\\)|\\([^[:punct:]])`)
-
-// globClass translates the inside of a bracket expression.
-func globClass(set string) string {
-	set = escapedLetter.ReplaceAllString(set, "$1$2")
-	if strings.HasPrefix(set, "!") || strings.HasPrefix(set, "^") {
-		rest := set[1:]
-		if strings.HasPrefix(rest, "]") || strings.HasPrefix(rest, "-") {
-			rest = `\` + rest
-		}
-		return "[^/" + rest + "]"
+// cutByte takes a pattern's first byte, which may be escaped.
+func cutByte(glob string) (c byte, rest string, ok bool) {
+	if glob = strings.TrimPrefix(glob, `\`); glob == "" {
+		return 0, "", false
 	}
-	return "[" + set + "]"
+	return glob[0], glob[1:], true
+}
+
+// byteClass is the bytes that a bracket expression matches.
+type byteClass [256]bool
+
+// namedClasses holds the classes such as [:alpha:].
+var namedClasses = sync.OnceValue(func() map[string][]byte {
+	classes := map[string][]byte{}
+	for name := range strings.FieldsSeq("alnum alpha blank cntrl digit graph lower print punct space upper xdigit") {
+		class := regexp.MustCompile("[[:" + name + ":]]")
+		for c := range byte(utf8.RuneSelf) {
+			if class.Match([]byte{c}) {
+				classes[name] = append(classes[name], c)
+			}
+		}
+	}
+	return classes
+})
+
+// read takes what follows an opening bracket, and returns what follows the closing one.
+func (class *byteClass) read(glob string) (rest string, ok bool) {
+	negated := strings.HasPrefix(glob, "!") || strings.HasPrefix(glob, "^")
+	if negated {
+		glob = glob[1:]
+	}
+	for rest = glob; len(rest) == len(glob) || !strings.HasPrefix(rest, "]"); { // a bracket that comes first is a member
+		if strings.HasPrefix(rest, "[:") {
+			inside, after, _ := strings.Cut(rest[2:], "]")
+			if name, named := strings.CutSuffix(inside, ":"); named {
+				if namedClasses()[name] == nil {
+					return "", false
+				}
+				for _, c := range namedClasses()[name] {
+					class[c] = true
+				}
+				rest = after
+				continue
+			}
+		}
+		var from, to byte
+		if from, rest, ok = cutByte(rest); ok && strings.HasPrefix(rest, "-") && !strings.HasPrefix(rest, "-]") {
+			to, rest, ok = cutByte(rest[1:])
+		}
+		if !ok {
+			return "", false
+		}
+		for c := int(from); c <= int(max(from, to)); c++ {
+			class[c] = true
+		}
+	}
+	for c := range class {
+		class[c] = class[c] != negated && c != '/'
+	}
+	return rest[1:], true
+}
+
+// String is the class as a regular expression. An empty one has a character that stands for no byte.
+func (class *byteClass) String() string {
+	re := []byte(`[\x{100}`)
+	for from := 0; from < len(class); from++ {
+		if to := from; class[from] {
+			for to+1 < len(class) && class[to+1] {
+				to++
+			}
+			re, from = fmt.Appendf(re, `\x%02x-\x%02x`, from, to), to
+		}
+	}
+	return string(re) + "]"
 }

@@ -23,6 +23,7 @@ func parseGitignore(ctx context.Context, text string) (gitignore, error) {
 	var rules []gitrules.Rule
 	for line := range strings.Lines(strings.TrimPrefix(text, bom)) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
+		line, _, _ = strings.Cut(line, "\x00")
 		trimmed := strings.TrimRight(line, " ")
 		if escapes := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); escapes%2 == 1 && trimmed != line {
 			trimmed += " "

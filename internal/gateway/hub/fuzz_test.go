@@ -1,0 +1,145 @@
+package hub
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"math/big"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitrules"
+	"granary/internal/must"
+)
+
+// spell makes each byte above ASCII a word, since git is too slow to wait for the fuzzer to find them. Valid UTF-8 stays.
+func spell(text string, words ...string) string {
+	var out strings.Builder
+	for i, c := range text {
+		if c == '\ufffd' {
+			out.WriteString(words[int(text[i])%len(words)])
+		} else {
+			out.WriteRune(c)
+		}
+	}
+	return out.String()
+}
+
+var ruleWords = []string{"a", "b", "/", "*", "**", "?", "[", "]", "[!", "-", `\`, `"`, "é", "\xe9", "[:alpha:]", "[:punct:]", " ", "\n",
+	" filter=lfs\n", " -filter\n", "[attr]a ", "\u00a0"}
+
+// pathsOf lists the valid paths among the lines, and some that short patterns tell apart.
+func pathsOf(lines string) []string {
+	paths := strings.Split(spell(lines, "a", "b", "/", "é", "\n", " ", "]", ".")+"\na\nb\nab\na/b\nb/a/b\né\naé\n-\n]\n[\n\\\na b\na.bin", "\n")
+	return slices.DeleteFunc(paths, func(path string) bool { return repos.CheckPath(path) != nil || path[0] == ':' })
+}
+
+// gitsDisagree matches two stars that follow a name, which releases of git read differently.
+var gitsDisagree = regexp.MustCompile(`[^/*\s]\*\*`)
+
+func FuzzGitignoreAgreesWithGit(f *testing.F) {
+	for _, text := range []string{"*.log\n!keep.log\n/a/**/[!b]\\ \n", "?\n", "[é][é]\n", "a[+-9]b\n/a[[:punct:]]b\n", "[b-a]\n", "[a-\\]]\n[]-a]\n", "[[:a]\n", "**\\/b\n", "a\x00b\n"} {
+		f.Add(text, "a/x/keep.log")
+	}
+	f.Fuzz(func(t *testing.T, text, lines string) {
+		text, paths := spell(text, ruleWords...), pathsOf(lines)
+		rules, err := parseGitignore(t.Context(), text)
+		if err != nil || gitsDisagree.MatchString(text) || strings.Contains(strings.Join(paths, ""), gitignorePath) {
+			return
+		}
+		dir, git := newGit(t)
+		must.Do(os.WriteFile(filepath.Join(dir, gitignorePath), []byte(text), 0o600))
+		ignored := strings.Split(git(strings.Join(paths, "\x00"), "check-ignore", "-z", "--stdin"), "\x00")
+		for _, path := range paths {
+			if want := slices.Contains(ignored, path); must.Get(rules.ignores(t.Context(), path)) != want {
+				t.Fatalf("with %q, git says %v of %q", text, want, path)
+			}
+		}
+	})
+}
+
+// A checkout reads .gitattributes from the index. If that gives a large file no filter, the user gets its pointer.
+func FuzzCheckoutFiltersEveryLargeFile(f *testing.F) {
+	for _, text := range []string{
+		"*.bin filter=lfs diff=lfs merge=lfs -text\n\"a b\" filter=lfs\nb/** -filter\n", "*.bin filter=lfs # weights\n", "*.bin filter=lfs, -text\n",
+		bom + "*.bin filter=lfs\n", "*.bin\u00a0filter=lfs\n\u00a0a filter=lfs\nb filter=lfs\u00a0\n", "? filter=lfs\n", "/a[+-9]b filter=lfs\n",
+		"[attr]plain -filter\n* filter=lfs\n*.bin plain\n", "* filter=lfs\na x\n[attr]x y\n[attr]y !filter\n", "* filter=lfs\n[b-a] -filter\n",
+		"*\x00.\x00b\x00\n\x00", `"\x61" filter=lfs`, `"\142"filter=lfs`, "a --filter\n* filter=lfs\nb -filter=lfs", strings.Repeat(" ", gitrules.MaxLine) + "a filter=lfs\n",
+	} {
+		f.Add(text, "w/model.dat\n#x \"y\"/[z]*")
+	}
+	f.Fuzz(func(t *testing.T, text, lines string) {
+		text, paths := spell(text, ruleWords...), pathsOf(lines)
+		if gitsDisagree.MatchString(text) {
+			return
+		}
+		_, git := newGit(t)
+		filters := func(text string) []string {
+			git("", "update-index", "--add", "--cacheinfo", "100644", strings.TrimSpace(git(text, "hash-object", "-w", "--stdin")), repos.AttributesPath)
+			return strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "--cached", "-z", "--stdin", "filter"), "\x00")
+		}
+		free := func(int) error { return nil }
+		covered := must.Get(gitrules.Cover(text, paths, free))
+		rules, before, after := gitrules.Compile(gitrules.LFSRules(text)), filters(text), filters(covered)
+		for i, path := range paths {
+			if after[3*i+2] != "lfs" {
+				t.Fatalf("%q became %q, which leaves out %q", text, covered, path)
+			}
+			// A macro is followed only as far as it may unset the filter.
+			if want := before[3*i+2]; must.Get(matches(t.Context(), rules, path, false)) != (want == "lfs") && !strings.Contains(text, "[attr]") {
+				t.Fatalf("with %q, git says %s of %q", text, want, path)
+			}
+		}
+		if must.Get(gitrules.Cover(covered, paths, free)) != covered || gitrules.WithoutAdded(covered) != gitrules.WithoutAdded(text) {
+			t.Fatalf("%q became %q, which needs more rules or has lost the user's", text, covered)
+		}
+	})
+}
+
+func FuzzSummaries(f *testing.F) {
+	f.Add([]byte(`{"__metadata__": {"a": "}"}, "w": {"dtype": "BF16", "shape": [4294967296, 2, 0]} , "b":{"dtype":"F32","shape":[]}}`), uint32(100))
+	f.Add([]byte(`{"metadata": [], "weight_map": {"a": "x/1.safetensors", "b": "2.safetensors"}}`), uint32(0))
+	f.Add([]byte(`{"model-index":[{"name":"m","results":[{"task":{"type":"t"},"dataset":{"type":"d","name":"d"},"source":{"url":"u"},"metrics":[{"type":"a","value":1}]}]}]}`), uint32(0))
+	f.Fuzz(func(t *testing.T, text []byte, size uint32) {
+		_ = checkModelIndex(text)
+		var want map[string]json.RawMessage
+		got, members := map[string]json.RawMessage{}, 0
+		err := eachMember(text, func(name string, value []byte) error { got[name] = value; members++; return nil })
+		// What follows the object is not read.
+		whole := json.NewDecoder(bytes.NewReader(text)).Decode(&want) == nil && want != nil
+		if whole && (err != nil || !maps.EqualFunc(got, want, slices.Equal)) || !whole && err == nil {
+			t.Fatalf("the members are %q, with %v, and not %q", got, err, want)
+		}
+		paths, _ := parseIndex(text)
+		if slices.ContainsFunc(paths, func(path string) bool { return !filepath.IsLocal(path) }) {
+			t.Fatalf("the index names %q", paths)
+		}
+		counts, err := countParameters(text, int64(size))
+		if err != nil || members != len(want) {
+			return
+		}
+		delete(want, "__metadata__")
+		total := new(big.Int)
+		for _, entry := range want {
+			var tensor struct{ Shape []uint64 }
+			must.Do(json.Unmarshal(entry, &tensor))
+			n := big.NewInt(1)
+			for _, length := range tensor.Shape {
+				n.Mul(n, new(big.Int).SetUint64(length))
+			}
+			total.Add(total, n)
+		}
+		var sum uint64
+		for _, n := range counts {
+			sum += n
+		}
+		if !total.IsUint64() || total.Uint64() != sum || sum > 8*uint64(size) {
+			t.Fatalf("a file of %d bytes has %v parameters, counted as %v", size, total, counts)
+		}
+	})
+}
