@@ -19,6 +19,8 @@ const (
 	MaxName, MaxError = 128, 240
 	// maxCount is so small that a sum over all servers cannot overflow.
 	maxCount = 1 << 48
+	// maxMillis is 34 years. The status could not be encoded if a pull began before the year 0.
+	maxMillis = 1 << 40
 )
 
 // State is how far a pull has come.
@@ -61,7 +63,7 @@ func (r Report) Check() error {
 		return errors.New("a report needs a commit id")
 	case !slices.Contains([]State{Pulling, Finished, Failed}, r.State):
 		return errors.New("a report's state is pulling, finished or failed")
-	case min(r.Millis, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Millis, r.Done, r.Total, r.Hub, r.Peers) > maxCount:
+	case min(r.Millis, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Done, r.Total, r.Hub, r.Peers) > maxCount || r.Millis > maxMillis:
 		return errors.New("a report has a count that is out of range")
 	}
 	return nil
