@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,7 +28,7 @@ func matcher(globs []string) func(path string) bool {
 		if glob = strings.ReplaceAll(glob, `\`, "/"); strings.HasSuffix(glob, "/") {
 			glob += "*"
 		}
-		// What does not compile, such as the range [z-a], matches nothing.
+		// What does not compile, such as a pattern that is not UTF-8, matches nothing.
 		if re, err := regexp.Compile(`(?s)^` + globToken.ReplaceAllStringFunc(glob, translate) + `$`); err == nil {
 			patterns = append(patterns, re)
 		}
@@ -45,9 +46,22 @@ func translate(token string) string {
 	case token == "?":
 		return "."
 	case strings.HasPrefix(token, "[!"):
-		return "[^" + regexp.QuoteMeta(token[2:len(token)-1]) + "]"
+		return "[^" + members(token[2:len(token)-1]) + "]"
 	case len(token) > 2 && token[0] == '[':
-		return "[" + regexp.QuoteMeta(token[1:len(token)-1]) + "]"
+		return "[" + members(token[1:len(token)-1]) + "]"
 	}
 	return regexp.QuoteMeta(token)
+}
+
+var member = regexp.MustCompile(`(?s).-.|.`)
+
+// members translates the inside of a set. A range such as z-a is empty, and a set must not be, so each has a backslash, which no path has.
+func members(set string) string {
+	return `\\` + member.ReplaceAllStringFunc(set, func(m string) string {
+		ends := []rune(m)
+		if from, to := ends[0], ends[len(ends)-1]; from <= to {
+			return fmt.Sprintf(`\x{%x}-\x{%x}`, from, to)
+		}
+		return ""
+	})
 }
