@@ -93,7 +93,7 @@ func URL(addr string) (string, error) {
 	if !explicit && isLoopback(u.Hostname()) {
 		u.Scheme = "http"
 	}
-	return u.String(), nil
+	return u.Scheme + "://" + hostPort, nil
 }
 
 // splitListen gives an address to listen on its scheme, by the rule of URL.

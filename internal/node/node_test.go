@@ -34,7 +34,7 @@ func TestTLSIsOnExceptOnLoopback(t *testing.T) {
 }
 
 func FuzzPeers(f *testing.F) {
-	for _, seed := range []string{"control-0=10.0.0.1:7000, control-b=localhost:1", "control-0=a:1,control-0=b:1", "host-0=a:1", ""} {
+	for _, seed := range []string{"control-0=10.0.0.1:7000, control-b=localhost:1", "control-0=a:1,control-0=b:1", "host-0=a:1", "control-0=\xa4:0", ""} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
