@@ -1,0 +1,120 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/html"
+
+	"granary/internal/gateway/admin"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub"
+	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/xetapi"
+	"granary/internal/must"
+)
+
+func FuzzMarkdownStaysInItsPlace(f *testing.F) {
+	f.Add("# A\n[a](javascript:x) ![b](../c?d#e) <http://f> [^1]\n\n[^1]: g\n\n| a | b |\n|:-|-:|\n| `c` | ~~d~~ |\n\n- [x] e\n> 1. f")
+	f.Add(markup + `<a href=" java&#9;script:x" name=n><svg><style></style></svg><input type=checkbox onclick=x><!-- --><textarea>`)
+	f.Add("<table><caption><tr><td><div><b><p></b><ul><li><div><li></div><dl><dd><div><dt></div><h1><h2></section></article></div></table>")
+	f.Add("<dd><div><dt>")
+	// The real page, with a word in the card's place.
+	b := browse(ingesttest.New(f))
+	b.write(b.User("ann"), "main", "README.md", "CARD")
+	before, _, _ := strings.Cut(b.visit(200, "ann", "/ann/model", "").Body.String(), "<p>CARD</p>")
+	d := document{anchors: "c-", locate: func(view, to string) string { return "/" + view + "/" + url.PathEscape(path.Clean(to)) }}
+	f.Fuzz(func(t *testing.T, source string) {
+		out := string(d.render(source))
+		var next *html.Node
+		for n := range must.Get(html.Parse(strings.NewReader(before + out + "</article><footer>next</footer>"))).Descendants() {
+			if n.Type == html.ElementNode && n.Data == "footer" {
+				next = n
+			}
+		}
+		if next == nil || next.PrevSibling == nil || next.PrevSibling.Data != "article" || next.FirstChild.Type != html.TextNode {
+			t.Fatalf("%q reaches into the rest of the page", out)
+		}
+		for n := range next.PrevSibling.Descendants() {
+			if n.Type == html.ElementNode && slices.Contains(strings.Fields("script style iframe object embed form svg math meta base link"), n.Data) {
+				t.Fatalf("%q has a %s", out, n.Data)
+			}
+			for _, a := range n.Attr {
+				script := views[a.Key] != "" && strings.HasPrefix(strings.ToLower(strings.Join(strings.Fields(a.Val), "")), "javascript:")
+				if script || strings.HasPrefix(a.Key, "on") || a.Key == "style" || a.Key == "id" && !strings.HasPrefix(a.Val, d.anchors) {
+					t.Fatalf("%q has %s=%q", out, a.Key, a.Val)
+				}
+			}
+		}
+	})
+}
+
+// recorder lets a download set its deadline.
+type recorder struct{ *httptest.ResponseRecorder }
+
+func (recorder) SetWriteDeadline(time.Time) error { return nil }
+
+// Each line of a script is a request: its method, its target, and a header or a body, in which a tab ends a line. A new user
+// sends them, with USER standing for their name. The hub must never blame itself, nor show what another user keeps private.
+func FuzzRequests(f *testing.F) {
+	const model, repo, private = "/USER/model", "/api/models/USER/model", "only ann may read this"
+	for _, script := range []string{
+		"GET /ann/model/raw/main/README.md\nGET /?q=only+%22may%22&tag=a&from=1\nGET /api/models?search=a&sort=lastModified&limit=1&cursor=1,2&expand=cardData",
+		"GET " + repo + "/tree/main/a?recursive=1&expand=1&limit=1&cursor=YQ\nGET " + repo + "/commits/main?p=1&limit=1\nGET " + repo + "?blobs=1&expand=config&expand=safetensors",
+		"POST " + repo + `/commit/main?create_pr=1 {"key":"header","value":{"summary":"s","parentCommit":""}}` + "\t" +
+			`{"key":"file","value":{"path":"a/c","encoding":"base64","content":"YQ=="}}` +
+			"\nPOST " + repo + `/discussions/1/comment {"comment":"*a*"}` + "\nGET " + model + "/discussions/1\nGET " + repo + "/discussions/1?diff=1\nPOST " + repo + "/discussions/1/merge {}",
+		"POST " + repo + `/branch/a%2Fb {"startingPoint":"main"}` + "\nPOST " + repo + `/tag/main {"tag":"v1"}` + "\nDELETE " + repo + "/tag/v1\nGET " + model + "/info/refs?service=git-upload-pack",
+		"POST " + repo + "/paths-info/main paths=a&paths=a%2Fb&expand=true\nPOST " + repo + `/preupload/main {"files":[{"path":"a","size":1,"sample":"YQ=="}],"gitIgnore":"[a]"}`,
+		"GET " + model + "/resolve/main/a/b Range:bytes=1-2\nGET " + model + "/blob/main/README.md\nGET " + model + "/commit/main\nGET " + model + "/commits/main?from=1\nGET " + model + "/tree/main/a",
+		"POST " + repo + `/super-squash/main {"message":"m"}` + "\nGET " + repo + "/lfs-files?limit=1\nPOST " + repo + `/duplicate {"repository":"USER/copy"}` + "\nPUT " + repo + `/settings {"private":false}`,
+		`POST /api/repos/move {"fromRepo":"USER/model","toRepo":"USER/b"}` + "\n" + `DELETE /api/repos/delete {"organization":"USER","name":"b"}` + "\nPOST /api/granary/undo/list {}\n" + `POST /api/granary/undo/apply {"id":1,"as":"USER/c"}`,
+		`POST /api/granary/tokens/create-scoped {"user":"USER","name":"n","lifetime_ns":9000000000000000000,"scope":["USER/model"]}` + "\n" + `POST /api/granary/tokens/list "USER"` + "\nGET /settings/tokens\nGET /settings/audit?from=1",
+		`POST /api/granary/protections/set {"type":"model","repo":"USER/model","pattern":"m[a-z]*"}` + "\n" + `POST /api/granary/retain {"owner":"USER","dry_run":true,"rule":{"last":2,"within_ns":9000000000}}` + "\n" + `POST /api/granary/audit {"user":"USER","since":"2030-01-01T00:00:00Z"}`,
+		"POST " + model + `/info/lfs/objects/batch {"operation":"upload","transfers":["basic","multipart"],"objects":[{"oid":"` + strings.Repeat("a", 64) + `","size":99999999999}]}`,
+		`POST /api/validate-yaml {"content":"---\na: [b]\n---\n","repoType":"model"}` + "\nPOST /oauth/token grant_type=a&device_code=b\nPOST /settings/tokens name=a&days=1&scope=USER\nGET /login?next=/a",
+	} {
+		f.Add(script)
+	}
+	rig, users := ingesttest.New(f), 0
+	auth, xet := &api.Auth{Cluster: rig.Cluster}, xetapi.New(rig.Store)
+	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(rig.Store, xet)}), admin.New(auth)
+	hubAPI.Fallback = New(hubAPI, operators, searchMemory)
+	browser{rig, hubAPI}.write(rig.User("ann"), "main", "README.md", private)
+	f.Fuzz(func(t *testing.T, script string) {
+		users++
+		own, user := *rig, fmt.Sprint("user-", users)
+		own.T = t
+		browser{&own, hubAPI}.write(own.User(user), "main", "README.md", "# Card", "a/b", "text")
+		for _, line := range strings.SplitN(strings.ReplaceAll(script, "USER", user), "\n", 10) {
+			parts := append(strings.SplitN(line, " ", 3), "", "")
+			r, err := http.NewRequestWithContext(t.Context(), parts[0], "http://hub.test"+parts[1], strings.NewReader(strings.ReplaceAll(parts[2], "\t", "\n")))
+			if err != nil || strings.Contains(script, private) {
+				continue
+			}
+			r.Header.Set("Authorization", "Bearer "+user)
+			r.AddCookie(&http.Cookie{Name: api.SessionCookie, Value: user})
+			if name, value, _ := strings.Cut(parts[2], ":"); r.Method == http.MethodGet {
+				r.Header.Set(name, value)
+			} else if !strings.HasPrefix(parts[2], "{") {
+				r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+			}
+			w, to := recorder{httptest.NewRecorder()}, http.Handler(hubAPI)
+			if strings.HasPrefix(r.URL.Path, admin.Prefix) {
+				to = operators
+			}
+			to.ServeHTTP(w, r)
+			if t.Log(w.Code, line); w.Code >= 500 && w.Code != http.StatusNotImplemented || strings.Contains(w.Body.String(), private) {
+				t.Fatal(w.Body)
+			}
+		}
+	})
+}
