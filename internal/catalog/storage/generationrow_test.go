@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"math/rand"
 	"reflect"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
+	"granary/internal/must"
 )
 
 func TestGenerationRowKeepsEveryField(t *testing.T) {
@@ -27,5 +29,15 @@ func TestGenerationRowKeepsEveryField(t *testing.T) {
 
 func FuzzGenerationRow(f *testing.F) {
 	f.Add(make([]byte, generationRowHead+3))
-	f.Fuzz(func(_ *testing.T, b []byte) { _ = new(generationRow).UnmarshalBinary(b) })
+	f.Add(must.Get(generationRow{Copies: Pieces{{Node: 1}}, Shards: Pieces{{Node: 2, Attempt: 9, Wrong: true}}, Held: make([]HeldShard, 1)}.MarshalBinary()))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var first, again generationRow
+		if first.UnmarshalBinary(b) != nil {
+			return
+		}
+		b = must.Get(first.MarshalBinary())
+		if err := again.UnmarshalBinary(b); err != nil || !bytes.Equal(must.Get(again.MarshalBinary()), b) {
+			t.Fatalf("%+v came back as %+v (%v)", first, again, err)
+		}
+	})
 }

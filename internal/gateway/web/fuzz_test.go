@@ -13,11 +13,13 @@ import (
 
 	"golang.org/x/net/html"
 
+	"granary/internal/catalog/files"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/must"
 )
@@ -66,6 +68,16 @@ func (recorder) SetWriteDeadline(time.Time) error { return nil }
 // sends them, with USER standing for their name. The hub must never blame itself, nor show what another user keeps private.
 func FuzzRequests(f *testing.F) {
 	const model, repo, private = "/USER/model", "/api/models/USER/model", "only ann may read this"
+	rig, users, weights := ingesttest.New(f), 0, ingesttest.Noise(1, 20_000)
+	auth, xet, ann := &api.Auth{Cluster: rig.Cluster}, xetapi.New(rig.Store), rig.User("ann")
+	browser{rig, nil}.write(ann, "main", "README.md", private)
+	own, anns := rig.Push(ann, weights), rig.Push(ann, append([]byte(private), weights...))
+	const pull = "GET /api/pull/model/USER/model/"
+	for _, file := range []files.Located{own, anns} {
+		f.Add(fmt.Sprintf(pull+"recipes?held=false&outline=false&files=%[1]s\n"+pull+"frames/%[1]s/%[2]x?runs=0-20000\n"+pull+"marks/%[1]s/%[2]x?runs=0-20000\n"+
+			pull+"patch/%[3]s?bases=%[1]s&segments=0-100-2-0-1-4,100-50-1-0-0-0\nGET "+model+"/info/lfs/objects/%[1]s Range:bytes=0-99\n"+
+			"POST "+repo+`/lfs-files/batch {"deletions":{"sha":["%[1]s"],"rewriteHistory":true}}`, file.SHA256, file.Refs[0].Hash[:16], own.SHA256))
+	}
 	for _, script := range []string{
 		"GET /ann/model/raw/main/README.md\nGET /?q=only+%22may%22&tag=a&from=1\nGET /api/models?search=a&sort=lastModified&limit=1&cursor=1,2&expand=cardData",
 		"GET " + repo + "/tree/main/a?recursive=1&expand=1&limit=1&cursor=YQ\nGET " + repo + "/commits/main?p=1&limit=1\nGET " + repo + "?blobs=1&expand=config&expand=safetensors",
@@ -84,16 +96,19 @@ func FuzzRequests(f *testing.F) {
 	} {
 		f.Add(script)
 	}
-	rig, users := ingesttest.New(f), 0
-	auth, xet := &api.Auth{Cluster: rig.Cluster}, xetapi.New(rig.Store)
 	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(rig.Store, xet)}), admin.New(auth)
 	hubAPI.Fallback = New(hubAPI, operators, searchMemory)
-	browser{rig, hubAPI}.write(rig.User("ann"), "main", "README.md", private)
+	mux := api.NewMux()
+	pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20).Register(mux)
+	mux.Handle(admin.Prefix, operators)
+	mux.Handle("/", hubAPI)
 	f.Fuzz(func(t *testing.T, script string) {
 		users++
-		own, user := *rig, fmt.Sprint("user-", users)
-		own.T = t
-		browser{&own, hubAPI}.write(own.User(user), "main", "README.md", "# Card", "a/b", "text")
+		b, user := browser{new(*rig), nil}, fmt.Sprint("user-", users)
+		b.T = t
+		to := b.User(user)
+		b.write(to, "main", "README.md", "# Card", "a/b", "text")
+		b.Push(to, weights)
 		for _, line := range strings.SplitN(strings.ReplaceAll(script, "USER", user), "\n", 10) {
 			parts := append(strings.SplitN(line, " ", 3), "", "")
 			r, err := http.NewRequestWithContext(t.Context(), parts[0], "http://hub.test"+parts[1], strings.NewReader(strings.ReplaceAll(parts[2], "\t", "\n")))
@@ -107,11 +122,8 @@ func FuzzRequests(f *testing.F) {
 			} else if !strings.HasPrefix(parts[2], "{") {
 				r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 			}
-			w, to := recorder{httptest.NewRecorder()}, http.Handler(hubAPI)
-			if strings.HasPrefix(r.URL.Path, admin.Prefix) {
-				to = operators
-			}
-			to.ServeHTTP(w, r)
+			w := recorder{httptest.NewRecorder()}
+			mux.ServeHTTP(w, r)
 			if t.Log(w.Code, line); w.Code >= 500 && w.Code != http.StatusNotImplemented || strings.Contains(w.Body.String(), private) {
 				t.Fatal(w.Body)
 			}

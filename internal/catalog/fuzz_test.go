@@ -1,0 +1,176 @@
+package catalog_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
+	"granary/internal/must"
+)
+
+// arguments makes values from a fuzzer's bytes. Most are ids and names that the catalog has, so that requests get past their first check.
+type arguments struct {
+	*bytes.Reader
+	known map[reflect.Type][]any
+	now   time.Time
+}
+
+func (a arguments) below(n int) int {
+	b, _ := a.ReadByte() // zero at the end
+	return int(b) % n
+}
+
+func (a arguments) fill(v reflect.Value) {
+	switch known := a.known[v.Type()]; {
+	case !v.CanSet():
+	case known != nil:
+		v.Set(reflect.ValueOf(known[a.below(len(known))]))
+	case v.Type() == reflect.TypeFor[time.Time]():
+		v.Set(reflect.ValueOf(a.now.Add(time.Duration(a.below(256)-128) * 24 * time.Hour)))
+	case v.CanInt() || v.CanUint():
+		numbers := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 29, 30, 255, -1, 1 << 31, math.MaxInt64, math.MinInt64}
+		v.Set(reflect.ValueOf(numbers[a.below(len(numbers))]).Convert(v.Type()))
+	case v.Kind() == reflect.Bool:
+		v.SetBool(a.below(2) == 1)
+	case v.Kind() == reflect.String:
+		names := a.known[reflect.TypeFor[string]()]
+		v.SetString(names[a.below(len(names))].(string))
+	case v.Kind() == reflect.Array:
+		a.fill(v.Index(0))
+	case v.Kind() == reflect.Slice:
+		n := a.below(4)
+		v.Set(reflect.MakeSlice(v.Type(), n, n))
+		for i := range n {
+			a.fill(v.Index(i))
+		}
+	case v.Kind() == reflect.Pointer && a.below(2) == 1:
+		v.Set(reflect.New(v.Type().Elem()))
+		a.fill(v.Elem())
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			a.fill(v.Field(i))
+		}
+	}
+}
+
+// populate makes a little of everything, and returns its ids and names by their types.
+func populate(r *catalogtest.Rig) map[reflect.Type][]any {
+	repo, other, ann := r.NewRepo("admin/model"), r.NewRepo("admin/gone"), r.NewUser("ann")
+	org := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "org", Kind: accounts.Organisation}).ID
+	large, small := r.Put(repo, "a/w", repos.Large, "weights"), r.Put(repo, "a/b", repos.Inline, "text")
+	first := r.Commit(repo, large, small)
+	catalogtest.Do(r, repos.SetBranch{User: r.Admin, Repo: repo, Name: "a", From: "main"})
+	catalogtest.Do(r, repos.MakeCommit{User: r.Admin, Repo: repo, Rev: "main", NewPull: true, Summary: "pull", Changes: []repos.Change{{Path: "a/b"}}})
+	second := r.Commit(repo, r.Put(repo, "b", repos.Stored, "stored"))
+	r.Commit(other, r.Put(other, "a", repos.Large, "weights"))
+	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: other})
+	var nodes []storage.Node
+	var receipts []storage.Receipt
+	for i, name := range []string{"stager-0", "stager-1", "stager-2"} {
+		nodes = append(nodes, storage.Node{Name: name, Role: storage.Stager, URL: "http://" + name, BootID: 1})
+		receipts = append(receipts, storage.Receipt{Node: catalog.NodeID(i + 1), BootID: 1, Index: storage.CopyIndex})
+	}
+	catalogtest.Do(r, storage.AddNodes{Nodes: append(nodes, storage.Node{Name: "host-0", Role: storage.Host, URL: "http://host-0", BootID: 1})})
+	ref := bundle.Ref{Gen: catalogtest.Do(r, storage.OpenUpload{Hash: [32]byte{1}}).Gen, Hash: [32]byte{1}, BodyLen: 100, TableLen: uint32(bundle.TableLen(4))}
+	catalogtest.Do(r, storage.RecordUpload{Ref: ref, Receipts: receipts})
+	head := catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: "main"})
+
+	values := []any{r.Admin, r.Admin, r.Admin, ann, org, catalog.UserID(0), ann.WithScope(1), repo, repo, repo, other, catalog.RepoID(0), catalog.RepoID(r.View().Meta().LastCommand),
+		large.SHA256, catalog.SHA256(sha256.Sum256([]byte("stored"))), catalog.SHA256(sha256.Sum256(small.Content)), catalog.SHA256{},
+		repos.Model, repos.Dataset, repos.RepoType(""), storage.Host, storage.Stager, storage.Gateway, first, second, large.Oid, head.Root, repos.PageID{},
+		ref, bundle.Ref{}, accounts.HashToken("admin"), accounts.HashToken("new"), []byte(nil), []byte("* -filter"), []byte("{}"),
+		"main", "", first.String(), strings.Repeat("a", 300), "\xff\x00"}
+	for name := range strings.FieldsSeq(`a a a/ a/b a/w b b/c .gitattributes README.md refs/pr/1 refs/heads/a refs/tags/a * [ admin ann org
+		admin/model admin/gone org/model ann/a stager-0 host-0 open closed merged read write`) {
+		values = append(values, name)
+	}
+	known := map[reflect.Type][]any{}
+	for _, v := range values {
+		known[reflect.TypeOf(v)] = append(known[reflect.TypeOf(v)], v)
+	}
+	return known
+}
+
+// written lists the rows that a batch changes.
+func written(b *pebble.Batch) map[string]string {
+	rows := map[string]string{}
+	for reader := b.Reader(); ; {
+		_, key, value, ok, _ := reader.Next()
+		if !ok {
+			return rows
+		}
+		rows[string(key)] = string(value)
+	}
+}
+
+// checkRefs requires that every ref leads to a tree whose regular files are there.
+func checkRefs(t *testing.T, v *catalog.View) {
+	for _, repo := range must.Get(repos.ListRepos{}.Run(v)) {
+		for _, ref := range must.Get(repos.ListRefs{Repo: repo.ID}.Run(v)) {
+			root := must.Get(repos.Resolve{Repo: repo.ID, Rev: ref.Commit.String()}.Run(v)).Root
+			for _, e := range must.Get(repos.ListTree{Repo: repo.ID, Root: root, Recursive: true, Limit: 100}.Run(v)).Entries {
+				var err error
+				if e.Kind == repos.Inline {
+					_, err = repos.GetBlob{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
+				} else if e.Kind == repos.Stored {
+					_, err = files.GetFile{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
+				}
+				if err != nil || repos.CheckPath(e.Name) != nil {
+					t.Fatalf("%s of %s has %+v: %v", ref.Name, repo.Name, e, err)
+				}
+			}
+		}
+	}
+}
+
+// A command that panics stops every replica, and one that depends on more than the state parts them.
+func FuzzOperations(f *testing.F) {
+	r := catalogtest.New(f)
+	known, types, isCommand := populate(r), catalog.Operations(), catalog.Commands()
+	names := slices.Sorted(maps.Keys(types))
+	for i := range names {
+		for _, rest := range []byte{0, 1} {
+			f.Add(append([]byte{byte(i)}, bytes.Repeat([]byte{rest}, 8)...))
+		}
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		a, replicas := arguments{bytes.NewReader(script), known, r.Now}, [2]*pebble.Batch{r.DB.NewIndexedBatch(), r.DB.NewIndexedBatch()}
+		defer replicas[0].Close()
+		defer replicas[1].Close()
+		for step := byte(1); a.Len() > 0 && step < 20; step++ {
+			name := names[a.below(len(names))]
+			args := reflect.New(types[name]).Elem()
+			a.fill(args)
+			t.Logf("%s %+v", name, args)
+			request := catalog.NewRequest(args.Interface())
+			if !isCommand[name] {
+				catalog.Answer(catalog.NewView(replicas[0]), request)
+				continue
+			}
+			a.now = a.now.Add(time.Duration(a.below(8)/7) * 100 * 24 * time.Hour)
+			raw := catalog.Marshal(catalog.Entry{Request: request, ID: [16]byte{15: step}, Time: a.now})
+			if !bytes.Equal(catalog.Machine{}.Apply(replicas[0], 0, raw), catalog.Machine{}.Apply(replicas[1], 0, raw)) {
+				t.Fatal("the replicas answer differently")
+			}
+		}
+		if !maps.Equal(written(replicas[0]), written(replicas[1])) {
+			t.Fatal("the replicas differ")
+		}
+		checkRefs(t, catalog.NewView(replicas[0]))
+	})
+}

@@ -1,0 +1,25 @@
+package rpc
+
+import (
+	"strings"
+	"testing"
+)
+
+func FuzzAPassIsForOneCallerAndOneKey(f *testing.F) {
+	secret := Secret{1}
+	host, caller := secret.Reissue("host-0", 7), secret.Member("stager-0")
+	pass := func(from Identity, serial uint64) string {
+		return strings.TrimPrefix(from.pass(keyName(host.Name, serial)), passScheme)
+	}
+	good := pass(caller, 7)
+	for _, seed := range []string{good, pass(caller, 0), pass(Secret{2}.Member(caller.Name), 7)} {
+		f.Add(seed, caller.Name)
+	}
+	f.Add(good, "gateway-0")
+	f.Fuzz(func(t *testing.T, text, name string) {
+		// Base64 skips line ends.
+		if same := strings.NewReplacer("\r", "", "\n", "").Replace(text) == good && name == caller.Name; host.accepts(text, name) != same {
+			t.Fatalf("it should be %t that this is accepted", same)
+		}
+	})
+}
