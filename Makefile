@@ -14,7 +14,7 @@ ALSO_FOR = linux/arm64 darwin/arm64 darwin/amd64
 # How many clusters the tests run at once.
 CLUSTERS ?= $(shell [ $$(nproc) -lt 16 ] && echo 3 || echo 8)
 
-.PHONY: build demo up clients extra-clients test test-extra lint bench soak planted install dist clean
+.PHONY: build demo up clients extra-clients test test-extra lint bench soak planted fuzz install dist clean
 
 build:
 	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/granary ./cmd/granary
@@ -90,6 +90,12 @@ soak:
 # Shows that the fault tests can fail: each of these bugs must be caught.
 planted:
 	go test -timeout 1h -count 1 -v -parallel 4 -run Planted ./test/faults -planted $(ARGS)
+
+# Every fuzz target in turn, for a minute each. ONLY may hold a part of a target's name, and ARGS -fuzztime and -parallel.
+fuzz:
+	grep -ro '^func Fuzz[[:alnum:]]*$(ONLY)[[:alnum:]]*' --include '*_test.go' cmd internal | sed 's,/[^/]*:func , ,' | while read -r package target; do \
+		echo "$$package $$target"; go test ./$$package -run '^$$' -fuzz "^$$target\$$" -fuzztime 1m -fuzzminimizetime 20x $(ARGS) || exit; \
+	done
 
 install: build
 	install -D -m 755 bin/granary $(DESTDIR)$(PREFIX)/bin/granary

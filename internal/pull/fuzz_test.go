@@ -3,11 +3,15 @@ package pull
 import (
 	"encoding/json"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
 	"granary/internal/must"
 )
+
+// misread matches sets such as [z-a!b], which Python negates by accident once it has dropped the empty range.
+var misread = regexp.MustCompile(`(?s)\[(.-.)+!`)
 
 func FuzzGlobsAgreeWithPython(f *testing.F) {
 	python := exec.Command("python3", "-uIWignore", "-c",
@@ -21,7 +25,7 @@ func FuzzGlobsAgreeWithPython(f *testing.F) {
 	f.Fuzz(func(t *testing.T, glob, path string) {
 		// The stock client changes backslashes and a final slash before it calls fnmatch.
 		glob, path = strings.ToValidUTF8(glob, "-"), strings.ToValidUTF8(path, "b")
-		if strings.Contains(glob+path, `\`) || strings.HasSuffix(glob, "/") {
+		if strings.Contains(glob+path, `\`) || strings.HasSuffix(glob, "/") || misread.MatchString(glob) {
 			return
 		}
 		var want bool

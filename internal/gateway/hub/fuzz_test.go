@@ -40,7 +40,7 @@ func pathsOf(lines string) []string {
 }
 
 // gitsDisagree matches two stars that follow a name, which releases of git read differently.
-var gitsDisagree = regexp.MustCompile(`[^/*\s]\*\*`)
+var gitsDisagree = regexp.MustCompile(`[^/*\n]\*\*`)
 
 func FuzzGitignoreAgreesWithGit(f *testing.F) {
 	for _, text := range []string{"*.log\n!keep.log\n/a/**/[!b]\\ \n", "?\n", "[é][é]\n", "a[+-9]b\n/a[[:punct:]]b\n", "[b-a]\n", "[a-\\]]\n[]-a]\n", "[[:a]\n", "**\\/b\n", "a\x00b\n"} {
