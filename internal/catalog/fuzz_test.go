@@ -20,14 +20,16 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/must"
 )
 
 // arguments makes values from a fuzzer's bytes. Most are ids and names that the catalog has, so that requests get past their first check.
 type arguments struct {
 	*bytes.Reader
-	known map[reflect.Type][]any
-	now   time.Time
+	known  map[reflect.Type][]any
+	now    time.Time
+	lastID int64
 }
 
 func (a arguments) below(n int) int {
@@ -43,7 +45,7 @@ func (a arguments) fill(v reflect.Value) {
 	case v.Type() == reflect.TypeFor[time.Time]():
 		v.Set(reflect.ValueOf(a.now.Add(time.Duration(a.below(256)-128) * 24 * time.Hour)))
 	case v.CanInt() || v.CanUint():
-		numbers := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 29, 30, 255, -1, 1 << 31, math.MaxInt64, math.MinInt64}
+		numbers := []int64{0, 1, 1, 2, 3, int64(a.below(32)), a.lastID - 16 + int64(a.below(20)), 255, -1, 1 << 31, math.MaxInt64, math.MinInt64}
 		v.Set(reflect.ValueOf(numbers[a.below(len(numbers))]).Convert(v.Type()))
 	case v.Kind() == reflect.Bool:
 		v.SetBool(a.below(2) == 1)
@@ -79,6 +81,8 @@ func populate(r *catalogtest.Rig) map[reflect.Type][]any {
 	second := r.Commit(repo, r.Put(repo, "b", repos.Stored, "stored"))
 	r.Commit(other, r.Put(other, "a", repos.Large, "weights"))
 	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: other})
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: repo, Name: "b", From: first.String()})
+	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: repo, Name: "b"})
 	var nodes []storage.Node
 	var receipts []storage.Receipt
 	for i, name := range []string{"stager-0", "stager-1", "stager-2"} {
@@ -90,10 +94,10 @@ func populate(r *catalogtest.Rig) map[reflect.Type][]any {
 	catalogtest.Do(r, storage.RecordUpload{Ref: ref, Receipts: receipts})
 	head := catalogtest.Ask(r, repos.Resolve{Repo: repo, Rev: "main"})
 
-	values := []any{r.Admin, r.Admin, r.Admin, ann, org, catalog.UserID(0), ann.WithScope(1), repo, repo, repo, other, catalog.RepoID(0), catalog.RepoID(r.View().Meta().LastCommand),
+	values := []any{r.Admin, r.Admin, r.Admin, ann, org, catalog.UserID(0), ann.WithScope(1), repo, repo, repo, other, catalog.RepoID(0), catalog.RepoID(r.View().Meta().LastID + 1),
 		large.SHA256, catalog.SHA256(sha256.Sum256([]byte("stored"))), catalog.SHA256(sha256.Sum256(small.Content)), catalog.SHA256{},
 		repos.Model, repos.Dataset, repos.RepoType(""), storage.Host, storage.Stager, storage.Gateway, first, second, large.Oid, head.Root, repos.PageID{},
-		ref, bundle.Ref{}, accounts.HashToken("admin"), accounts.HashToken("new"), []byte(nil), []byte("* -filter"), []byte("{}"),
+		ref, bundle.Ref{}, ref.Hash, xet.Hash{2}, accounts.HashToken("admin"), accounts.HashToken("new"), []byte(nil), []byte("* -filter"), []byte("{}"),
 		"main", "", first.String(), strings.Repeat("a", 300), "\xff\x00"}
 	for name := range strings.FieldsSeq(`a a a/ a/b a/w b b/c .gitattributes README.md refs/pr/1 refs/heads/a refs/tags/a * [ admin ann org
 		admin/model admin/gone org/model ann/a stager-0 host-0 open closed merged read write`) {
@@ -141,15 +145,16 @@ func checkRefs(t *testing.T, v *catalog.View) {
 // A command that panics stops every replica, and one that depends on more than the state parts them.
 func FuzzOperations(f *testing.F) {
 	r := catalogtest.New(f)
-	known, types, isCommand := populate(r), catalog.Operations(), catalog.Commands()
-	names := slices.Sorted(maps.Keys(types))
+	known, types, commands := populate(r), catalog.Operations(), catalog.Commands()
+	delete(types, "RaiseVersion") // a replica is meant to stop at a version that it does not know
+	names, lastID := slices.Sorted(maps.Keys(types)), int64(r.View().Meta().LastID)
 	for i := range names {
 		for _, rest := range []byte{0, 1} {
 			f.Add(append([]byte{byte(i)}, bytes.Repeat([]byte{rest}, 8)...))
 		}
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		a, replicas := arguments{bytes.NewReader(script), known, r.Now}, [2]*pebble.Batch{r.DB.NewIndexedBatch(), r.DB.NewIndexedBatch()}
+		a, replicas := arguments{bytes.NewReader(script), known, r.Now, lastID}, [2]*pebble.Batch{r.DB.NewIndexedBatch(), r.DB.NewIndexedBatch()}
 		defer replicas[0].Close()
 		defer replicas[1].Close()
 		for step := byte(1); a.Len() > 0 && step < 20; step++ {
@@ -158,7 +163,7 @@ func FuzzOperations(f *testing.F) {
 			a.fill(args)
 			t.Logf("%s %+v", name, args)
 			request := catalog.NewRequest(args.Interface())
-			if !isCommand[name] {
+			if _, ok := commands[name]; !ok {
 				catalog.Answer(catalog.NewView(replicas[0]), request)
 				continue
 			}

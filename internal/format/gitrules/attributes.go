@@ -107,7 +107,7 @@ func attributeLines(text string) iter.Seq[attributeLine] {
 }
 
 func fields(text string) []string {
-	return strings.FieldsFunc(text, func(c rune) bool { return strings.ContainsRune(blanks, c) })
+	return strings.FieldsFunc(text, func(c rune) bool { return c <= ' ' && strings.ContainsRune(blanks, c) })
 }
 
 // nameOf gives the NAME of -NAME, !NAME or NAME=VALUE.
@@ -120,8 +120,9 @@ func nameOf(attribute string) string {
 }
 
 func validName(name string) bool {
-	const allowed = "-._0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
-	return name != "" && name[0] != '-' && strings.TrimLeft(name, allowed) == ""
+	return name != "" && name[0] != '-' && !strings.ContainsFunc(name, func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == '_')
+	})
 }
 
 var (
