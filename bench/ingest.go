@@ -12,14 +12,17 @@ import (
 	"golang.org/x/time/rate"
 
 	"granary/bench/checkpoint"
+	"granary/internal/dev/hubclient"
 )
 
 type ingestCmd struct {
 	Data      dataFlags     `embed:""`
 	Uploaders int           `default:"4" help:"Go clients, each pushing one new checkpoint after another."`
-	Duration  time.Duration `default:"20s" help:"No push starts after this time."`
+	Duration  time.Duration `default:"20s" help:"No new checkpoint starts after this time."`
 	Limit     size          `default:"6GB" help:"Nor after this many bytes. Hosts keep three times as much."`
-	Rate      size          `help:"Bytes of files to offer each second. Default: as many as the hub takes."`
+	Rate      size          `help:"Bytes of new checkpoints to offer each second. Default: as many as the hub takes."`
+	Changed   int           `help:"Pushes that replace 5% of the tensors, after each new checkpoint."`
+	Delete    bool          `help:"Delete an uploader's repository before each new checkpoint, so that cleanup can make room."`
 	Target    targetFlags   `embed:""`
 	Slow      slowFlags     `embed:""`
 }
@@ -73,6 +76,10 @@ func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 		out.set("backlog_growth_gb_per_s", slope(backlog[len(backlog)/2:]))
 		out.set("push_p50_s", m.median("push_s"))
 		out.set("push_p99_s", m.quantile("push_s", 0.99))
+		if c.Changed > 0 {
+			out.set("changed_push_p50_s", m.median("changed_push_s"))
+			out.set("changed_push_p99_s", m.quantile("changed_push_s", 0.99))
+		}
 		out.set("bundle_p99_s", m.quantile("bundle_s", 0.99))
 		out.set("staged_p50_s", m.median("staged_s"))
 		out.set("staged_p99_s", m.quantile("staged_s", 0.99))
@@ -107,18 +114,35 @@ func (c *ingestCmd) upload(ctx context.Context, t *target, m *meter, rng *rand.R
 		last[i].repo = fmt.Sprintf("%s-%d", t.repo(), i)
 		next := c.Data.checkpoint(rng)
 		g.Go(func() error {
-			for ; offered.Add(int64(c.Data.Size)) <= int64(c.Limit) && pace.Wait(starting) == nil; next = next.Next(checkpoint.Everything) {
-				seconds, err := timed(func() error { _, err := push(ctx, t.client(i, m), last[i].repo, next.Files); return err })
-				if err != nil {
+			for ; offered.Add(int64(c.Data.Size)) <= int64(c.Limit) && pace.Wait(starting) == nil; next = last[i].checkpoint.Next(checkpoint.Everything) {
+				if err := c.pushVersions(ctx, t.client(i, m), m, &last[i], next); err != nil {
 					return err
 				}
-				m.add("push_s", seconds)
-				last[i].checkpoint = next
 			}
 			return nil
 		})
 	}
 	return last, g.Wait()
+}
+
+// pushVersions pushes a new checkpoint and then its changed versions, and leaves the last in p.
+func (c *ingestCmd) pushVersions(ctx context.Context, client *hubclient.Client, m *meter, p *pushedTo, first *checkpoint.Checkpoint) error {
+	if c.Delete && p.checkpoint != nil {
+		if err := client.DeleteRepo(ctx, p.repo); err != nil {
+			return err
+		}
+	}
+	timedPush := func(name string, version *checkpoint.Checkpoint) error {
+		seconds, err := timed(func() error { _, err := push(ctx, client, p.repo, version.Files); return err })
+		m.add(name, seconds)
+		p.checkpoint = version
+		return err
+	}
+	err := timedPush("push_s", first)
+	for n := 0; n < c.Changed && err == nil; n++ {
+		err = timedPush("changed_push_s", p.checkpoint.Next(checkpoint.Tensors))
+	}
+	return err
 }
 
 // watchBacklog prints and returns the gigabytes in staging, all copies counted, once a second.

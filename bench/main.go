@@ -105,10 +105,14 @@ func (v versionFlags) checkpoint(out *figures) *checkpoint.Checkpoint {
 type generateCmd struct {
 	Checkpoint versionFlags `embed:""`
 	Dir        string       `arg:"" help:"The folder to write."`
+	Mount      bool         `help:"Write nothing: mount the files there with FUSE, and compute what is read, until interrupted."`
 }
 
-func (g *generateCmd) Run(out *figures) error {
+func (g *generateCmd) Run(ctx context.Context, out *figures) error {
 	c := g.Checkpoint.checkpoint(out)
 	out.set("changed_gb", gb(c.Changed))
+	if g.Mount {
+		return mount(ctx, c, g.Dir)
+	}
 	return c.Write(g.Dir, nil)
 }
