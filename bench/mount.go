@@ -14,7 +14,7 @@ import (
 func mount(ctx context.Context, c *checkpoint.Checkpoint, dir string) error {
 	root := &fs.Inode{}
 	server, err := fs.Mount(dir, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMount: true, MaxWrite: 1 << 20},
+		MountOptions: fuse.MountOptions{DirectMount: true, MaxWrite: 512 << 10},
 		OnAdd: func(ctx context.Context) {
 			for _, f := range c.Files {
 				root.AddChild(f.Name, root.NewPersistentInode(ctx, &mountedFile{file: f}, fs.StableAttr{}), false)
