@@ -25,7 +25,7 @@ const StaleCheck catalog.Code = "StaleCheck"
 
 var errStaleCheck = catalog.Refuse(StaleCheck, "the repository changed while its files were being checked: try again")
 
-// noteRefsChanged leaves it to the caller to store the repository's row.
+// noteRefsChanged makes earlier checks of the refs stale. The caller must then store the repository's row.
 func noteRefsChanged(tx *catalog.Tx, repo *Repo) {
 	if tx.Version() >= catalog.V2 {
 		repo.RefsChanged = tx.Meta().LastCommand
@@ -160,7 +160,7 @@ func (q AddedFiles) Run(v *catalog.View) (out []catalog.SHA256, _ error) {
 		return nil, err
 	}
 	for _, d := range f.diff(nil, "", q.Base, q.Root) {
-		if d.New.Kind == Stored || d.New.Kind == Large {
+		if d.New.Kind.InBundles() {
 			out = append(out, d.New.SHA256)
 		}
 	}
