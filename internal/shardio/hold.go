@@ -16,13 +16,17 @@ import (
 )
 
 const (
-	// spareStagerAfter is how long a hold waits before it asks each further stager.
+	// spareStagerAfter is the least that a hold waits before it asks each further stager.
 	spareStagerAfter = 150 * time.Millisecond
-	holdWithin       = 5 * time.Second
+	// spareStagers is enough to get past any two that are stalled.
+	spareStagers = 2
+	holdWithin   = 5 * time.Second
 )
 
 // Hold codes the shards of g at indexes, and syncs all of them on each of three stagers. See storage.HeldShard.
 // stored is the body and then the table. The caller should record the Placement even if there is an error.
+//
+// A stager is late only by comparison with the first that finished. When all are busy, spares would make them busier.
 func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held Placement, _ error) {
 	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, f.keyOf(attempt))
 	if err != nil {
@@ -46,19 +50,24 @@ func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, 
 			outcomes <- outcome{sent, err}
 		}()
 	}
+	began := time.Now()
 	for range storage.Copies {
 		ask()
 	}
-	for late := time.Tick(spareStagerAfter); running > 0; {
+	for late := (<-chan time.Time)(nil); running > 0; {
 		select {
 		case <-late:
-			ask()
+			if whole+running < storage.Copies+spareStagers {
+				ask()
+			}
 		case o := <-outcomes:
 			held.Receipts, held.Strays, running = append(held.Receipts, o.Receipts...), append(held.Strays, o.Strays...), running-1
 			if o.err != nil {
 				err = errors.Join(err, o.err)
 				ask()
-			} else if whole++; whole == storage.Copies {
+			} else if whole++; whole == 1 {
+				late = time.Tick(max(time.Since(began), spareStagerAfter))
+			} else if whole == storage.Copies {
 				cancel()
 			}
 		}
