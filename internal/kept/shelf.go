@@ -181,6 +181,20 @@ func (s *Shelf) open(gen uint64) (*os.File, error) {
 	return f, err
 }
 
+// ReadWhole fills dst with the generation's body and table, unchecked. It returns ErrMiss unless all of them are here.
+func (s *Shelf) ReadWhole(gen uint64, dst []byte) error {
+	f, err := s.open(gen)
+	if err != nil {
+		return ErrMiss
+	}
+	defer f.Close()
+	if holeAfter(f, 0) < len(dst) {
+		return ErrMiss
+	}
+	_, err = f.ReadAt(dst, 0)
+	return err
+}
+
 // held returns the pages that are here, of the generation's first n bytes.
 func (s *Shelf) held(gen uint64, n int) (pages Pages) {
 	f, err := s.open(gen)

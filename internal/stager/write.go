@@ -195,5 +195,8 @@ func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, 
 			result.Bad = append(result.Bad, at)
 		}
 	}
+	if s.shelf.ReadWhole(g.Ref.Gen, stored) == nil && bundle.CheckStored(g.Ref, stored) == nil {
+		return nil
+	}
 	return s.bundles.Stored(ctx, g.Ref, stored)
 }
