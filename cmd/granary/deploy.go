@@ -41,7 +41,9 @@ func (c *initCmd) Run() error {
 // writeKey never replaces a file: a lost key is a lost cluster.
 func writeKey(path string, key node.Key) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o600)
-	if err != nil {
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%s exists, and may be the only copy of a key in use; to write a new key, move it away first", path)
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(json.NewEncoder(f).Encode(key), f.Close())
@@ -199,6 +201,13 @@ func (k keyHolder) reconfigure(ctx context.Context, change consensus.Change, suc
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	survey(ctx, client, controls)
-	return confirm(consensus.Reconfigure(ctx, client, controls, change),
-		"Done. Follow it with 'granary control status', and bring \"controls\" up to date in every copy of the key file.")
+	return confirm(consensus.Reconfigure(ctx, client, controls, change), "%s", afterChange(change))
+}
+
+// afterChange says what the operator has left to do once a change of the control nodes is accepted.
+func afterChange(change consensus.Change) string {
+	if change.New.Name == "" && !change.Remove {
+		return fmt.Sprintf("Done. Start %s on an empty folder, unless it is running. 'granary control status' says whether the nodes still wait for anything.", change.Old)
+	}
+	return `Done. Follow it with 'granary control status', and bring "controls" up to date in every key file but the hosts'.`
 }
