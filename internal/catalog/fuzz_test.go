@@ -129,9 +129,10 @@ func checkRefs(t *testing.T, v *catalog.View) {
 			root := must.Get(repos.Resolve{Repo: repo.ID, Rev: ref.Commit.String()}.Run(v)).Root
 			for _, e := range must.Get(repos.ListTree{Repo: repo.ID, Root: root, Recursive: true, Limit: 100}.Run(v)).Entries {
 				var err error
-				if e.Kind == repos.Inline {
+				switch e.Kind {
+				case repos.Inline:
 					_, err = repos.GetBlob{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
-				} else if e.Kind == repos.Stored {
+				case repos.Stored:
 					_, err = files.GetFile{Repo: repo.ID, SHA256: e.SHA256}.Run(v)
 				}
 				if err != nil || repos.CheckPath(e.Name) != nil {
