@@ -90,7 +90,8 @@ func (c *importCmd) jobs(ctx context.Context) (jobs []*importer.Job, _ error) {
 		return nil, err
 	}
 	there := &hubcall.Client{Endpoint: strings.TrimRight(c.From.String(), "/"), HTTP: here.HTTP,
-		Token: func() string { return strings.TrimSpace(os.Getenv("GRANARY_SOURCE_TOKEN")) }}
+		Token:       func() string { return strings.TrimSpace(os.Getenv("GRANARY_SOURCE_TOKEN")) },
+		TokenAdvice: "an import reads the source's token from GRANARY_SOURCE_TOKEN, not HF_TOKEN"}
 	transfers := semaphore.NewWeighted(c.Parallel)
 	add := func(kind repos.RepoType, name, newName string) {
 		jobs = append(jobs, &importer.Job{From: there.About(string(kind), owner+"/"+name), To: here.About(string(kind), newOwner+"/"+newName),

@@ -159,6 +159,17 @@ func (f *flipped) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// A hub's refusal says to set HF_TOKEN, which an import sends only to the hub that it fills.
+func TestImportSaysWhereTheSourcesTokenGoes(t *testing.T) {
+	c := start(t)
+	for _, source := range []string{repo, "admin"} {
+		cmd := exec.CommandContext(t.Context(), c.Program(), "import", source, "--from", c.Endpoint)
+		cmd.Env = []string{"HF_ENDPOINT=" + c.Endpoint, "HF_TOKEN=" + c.Token}
+		_, err := cluster.Output(cmd)
+		refused(t, err, "GRANARY_SOURCE_TOKEN")
+	}
+}
+
 func TestImportRefusesWrongBytesAndOverwritesNothing(t *testing.T) {
 	m, ctx := newMigration(t), t.Context()
 	cp := newCheckpoint(t, 70*mib, 1)

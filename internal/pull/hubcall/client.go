@@ -44,6 +44,8 @@ type Client struct {
 	Type     string        // "model" or "dataset"
 	Repo     string        // owner/name
 	HTTP     *http.Client
+	// TokenAdvice is added to a 401, for a hub whose token does not come from where its messages say.
+	TokenAdvice string
 
 	received atomic.Int64
 }
@@ -83,7 +85,7 @@ func (c *Client) Received() int64 { return c.received.Load() }
 
 // About returns a client of the same hub for another repository.
 func (c *Client) About(repoType, repo string) *Client {
-	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP}
+	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP, TokenAdvice: c.TokenAdvice}
 }
 
 // Request is one that is safe to repeat.
@@ -117,6 +119,9 @@ func (c *Client) Send(ctx context.Context, patience time.Duration, r Request, re
 		err = c.try(ctx, r, read)
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 			return fmt.Errorf("%w: to trust a private authority, set SSL_CERT_FILE", err)
+		}
+		if Status(err) == http.StatusUnauthorized && c.TokenAdvice != "" {
+			return fmt.Errorf("%w (%s)", err, c.TokenAdvice)
 		}
 		if err == nil || !Passing(err) {
 			return err
