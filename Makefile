@@ -96,7 +96,7 @@ install: build
 
 dist: build
 	mkdir -p dist
-	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^bin/,,;s,^,$(ARCHIVE)/,' bin/granary $(wildcard README.md LICENSE docs deploy)
+	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^bin/,,;s,^,$(ARCHIVE)/,' bin/granary $(wildcard README.md CHANGELOG.md LICENSE docs deploy)
 
 clean:
 	rm -rf bin dist
