@@ -17,6 +17,17 @@ We wanted a budget of about 100 ms. The limits already promised rule that out: 2
 units, and healing a file of 65,536 bundles 1.33 million. A step of cleanup must fit whatever the released version let in, or it would
 be refused for ever. So the budget is 1.57 million, 2 to 3 s. To go lower, a commit must take its references in earlier steps.
 
+Reading a row costs one unit, writing one costs two, and every 512 bytes cost one more. A unit takes 1 to 3 µs while the catalog is in memory.
+`go test -v ./internal/catalog` prints what the largest honest commands cost now, out of 1,572,864:
+
+| Command | Units |
+|---|---|
+| Commit of one 140 GB file | under 500 once prepared, otherwise 24,000 |
+| Commit of ten, unprepared | 244,000 |
+| Pull request of 2,000 paths that name one such file | 16,000 |
+| Commit of a file of 65,536 bundles | 613,000 |
+| Pull request of 25,000 large files in 50,000 folders | 1,350,000 |
+
 ## Many commands, each within budget
 
 A budget of seconds is little use if one user can queue 30 of them.

@@ -11,6 +11,12 @@ The stock client's own tests expect things that, done as the public Hub does the
 | Squashing `refs/pr/N` | One commit with no parent | No. The base is then freed, and a merge would lose the deletions and bring back files that the target has deleted. |
 | | **One commit on top of the base** | Built. It frees the same files, and fails the test that counts one commit. |
 
+## How much of the suite passes
+
+Of the tests in `huggingface_hub` 2.9's own suite, 323 in 14 files on repositories, transfers and discussions need a hub and none of the
+public one's data. Granary passed 262. Another 42 need features that get a 501. The other 19 meet [the listed differences](../docs/hub-api.md#how-it-differs-from-the-public-hub)
+or the rules for purging, or expect an organisation to be private by default.
+
 ## Where names are checked
 
 Paths are checked by the gateway, since the rules follow the clients and a change to the catalog's would need a cluster version.

@@ -28,6 +28,9 @@ recipe claim the chunks in a manifest.
 | The server, by cutting its files into chunks, as desync does | Reads and hashes every base, and needs 12 bytes for each chunk. Kept only for files with no recipe |
 | **The server, from two recipes** | Misses a chunk that was uploaded twice |
 
+A server knows a local file's chunks from the recipe that it kept, or else asks the hub by SHA-256. It cuts a file that the hub does not know only if that is in
+the same repository's cache or the local folder, and then at most four times the bytes that it lacks.
+
 A recipe depends on one file, so read access to that file is the whole access rule. Recipes for 140 GB with scattered edits are 2.4 MB.
 
 ## Checking and resuming

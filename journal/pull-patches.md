@@ -66,4 +66,4 @@ so a patch of 0.54 may be taken. Both sample the same 16 places. The trained che
 
 ## Not built
 
-Gateways keep patches only in memory. With peers the hub is asked for each about once. A cache on disk would help fleets without peers, and would have to be emptied on a purge.
+Gateways keep patches only in memory, in a 32nd of the heap. With peers the hub is asked for each about once. A cache on disk would help fleets without peers, and would have to be emptied on a purge.

@@ -19,6 +19,13 @@ Contention probably hurt the torrent more, since it needs more CPU: with 16 serv
 Nothing in it keeps two servers from asking a seed for the same piece. With its defaults one transfer stopped after 8.5 MB; it ran once we raised its
 request memory and shortened its keep-alive. It also adds about 70 modules. We removed it. A later release was not tried, because one of its dependencies could not be fetched.
 
+## The design that was kept
+
+One gateway tracks a swarm, and gives each server 12 sources in its rack. The parts are dealt into 16 *stripes*. In each rack, one server imports
+a stripe from other racks, and one of those importers, the *feeder*, may fetch it from the hub. A server hears from its sources what they have, so it
+never calls the tracker for a part. An importer's stripes move once most of its takers avoid it, or a server has waited a second with nothing to do.
+A source that takes three times the usual time is left alone for 20 s, and one that sends wrong bytes is dropped. Peers send bf16 weights at 0.68 of their size.
+
 ## What the simulation decided
 
 Times are over one server alone, for 250 parts unless stated.

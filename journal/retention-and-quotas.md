@@ -26,12 +26,18 @@ A file that is committed again is passed over, so a busy run cannot starve its o
 A large file may have the bytes of a regular one, and git cannot clone a history that lacks a regular file. Retention reads every page for those.
 A purge must answer at once, so it goes by a mark on the large file. The mark stays until no commit has either file, and the first release set none.
 
+## Counting what a deletion frees
+
+The leader counts on a snapshot, outside the log, and only when someone asks. If that takes over 3 s, callers get the last count, and the next
+begins no sooner than ten times that long after. Of a shared bundle it counts the chunks that compaction would take, at the bundle's mean chunk size.
+
 ## What a quota limits
 
 Stored bytes are the real cost, but an owner's share of them changes when a stranger deletes a fork, and is not known at a commit.
 Logical bytes are known there, exactly. Only owners with a quota have a running total, which setting the quota counts in steps. So
 an upgrade has nothing to migrate.
 
+The commit's own step decides, so concurrent uploads cannot pass the quota. Preupload, the LFS batch and the Xet write token check it too, to spare the bytes.
 Preupload gives sizes and no hashes. Not counting a file whose path already has that size would let every next checkpoint
 be sent whole before its commit is refused. So all are counted, and an unchanged folder can be refused near the quota.
 

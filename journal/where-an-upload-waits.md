@@ -54,3 +54,14 @@ would wait about 0.6 s for its answer. With a 2 s deadline it was only a quarter
 and it never once used staging. These pushes have at most four bundles, so the client's limit hardly
 bites; larger ones were not measured. It would be worth another look if stagers' disk wear became the
 main cost, and for a bulk import, where nobody waits.
+
+## Holding a client while staging is full
+
+| Held | How | Why that way |
+|---|---|---|
+| A write token | 200, then a space every 10 s | A refused token breaks the client's process. Write tokens last a minute, so the client asks every 30 s |
+| A bundle | The body is read, then 200 and spaces | The client drops a body that is unread for 30 s |
+| A bundle, with no memory for it | The body is discarded, then 200 and spaces, and no JSON | The client sends it again, into memory kept for it |
+| An LFS part | The answer is late | The client sets no time limit |
+
+`huggingface_hub` 2.9.0 with `hf_xet` 1.8.2, and 1.32.0 with 1.7.0, finished by themselves after being held for 15 minutes in these ways (LFS with 2.9.0 only).
