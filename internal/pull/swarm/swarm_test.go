@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -182,11 +183,14 @@ func TestNoRequestGoesToAnAddressThatHasAnotherKey(t *testing.T) {
 }
 
 func TestTheHubServesAServerThatTheTrackerRefuses(t *testing.T) {
-	h := newHub(t)
-	h.pull(h.node(0), fromHub)
-	h.pull(h.node(0), fromPeers)
-	h.refuse.Store(true)
-	h.pull(h.node(0), fromHub)
+	// This clock stands still while sockets are open, so no peer is late however busy the machine is.
+	synctest.Test(t, func(t *testing.T) {
+		h := newHub(t)
+		h.pull(h.node(0), fromHub)
+		h.pull(h.node(0), fromPeers)
+		h.refuse.Store(true)
+		h.pull(h.node(0), fromHub)
+	})
 }
 
 func TestAFullDiskEndsTheFetch(t *testing.T) {
@@ -230,4 +234,18 @@ func TestOffersAreBounded(t *testing.T) {
 			t.Errorf("%q gave %v, %v", wire, batch, err)
 		}
 	}
+}
+
+func TestARedirectedAnnouncementTakesNoTokenElsewhere(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if token := r.Header.Get("Authorization"); token != "" {
+			t.Errorf("another server was sent %q", token)
+		}
+	}))
+	defer other.Close()
+	moved := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
+	defer moved.Close()
+	hub := &hubcall.Client{Endpoint: moved.URL, Token: func() string { return "secret" }, HTTP: must.Get(hubcall.NewHTTP(""))}
+	bound, _ := announcer(hub, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must.Do(bound.Call(t.Context(), time.Second, "/announce", []byte("{}"), nil))
 }
