@@ -121,6 +121,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No hourly catalog backup has succeeded for three hours, or none ever. The leader's log says why.
+      - alert: GranaryClockWrong
+        expr: abs(granary_clock_offset_seconds) > 60
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off the cluster's time. Correct it before more go wrong."
       - alert: GranaryNodeDown
         expr: up{job="granary"} == 0
         for: 15m

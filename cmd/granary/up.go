@@ -46,11 +46,13 @@ type simSet struct {
 
 	DropWrites *float64 `placeholder:"P" help:"Share of shards that a host acknowledges and does not keep."`
 	FlipMemory *float64 `placeholder:"P" help:"Share of a stager's jobs, or of a gateway's reads of shards, that get a bit flipped in memory."`
+
+	Clock *time.Duration `placeholder:"TIME" help:"How far the node's clock is ahead; --clock=-1h puts it behind."`
 }
 
 func (c *simSet) Run(ctx context.Context, s *up.Sim) error {
 	return s.Set(ctx, c.Nodes, sim.Change{Latency: c.Latency, Bandwidth: (*int64)(c.Bandwidth),
-		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt, DropWrites: c.DropWrites, FlipMemory: c.FlipMemory})
+		Stall: c.Stall, Error: c.Error, Corrupt: c.Corrupt, DropWrites: c.DropWrites, FlipMemory: c.FlipMemory, Clock: c.Clock})
 }
 
 type simReset struct{ simNodes }

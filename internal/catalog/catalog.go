@@ -28,6 +28,8 @@ type Entry struct {
 	// tells the catalog whether it would still remember the entry, had it run already.
 	After uint64
 	Time  time.Time
+	// TimeGuessed says that the control nodes have not agreed on the time since they started.
+	TimeGuessed bool `cbor:",omitzero" since:"2"`
 	// Fence is set on a change that a client asked for.
 	Fence Fence `cbor:",omitzero" since:"2"`
 	// Token, if set, is the hash of the token that the client sent. It must still be valid when the command runs.
@@ -176,7 +178,9 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	if meta.LastCommand >= e.After+remembered {
 		return Marshal(tx.Reply(nil, Refuse(Expired, "the request is too old to tell whether it already ran")))
 	}
-	meta.LastCommand++
+	if meta.LastCommand++; tx.Version() >= V2 {
+		meta.Timeline.note(e)
+	}
 	before := *meta
 	value, err := tx.run(e, run)
 	if err != nil {

@@ -33,6 +33,8 @@ type Meta struct {
 
 	// DeadBytes is the part of UniqueBytes that no file wanted after the last cleanup pass.
 	DeadBytes int64 `cbor:",omitzero" since:"2"`
+
+	Timeline Timeline `cbor:",omitzero" since:"2"`
 }
 
 var metas = NewTable[Meta](0x10)

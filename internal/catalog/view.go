@@ -62,7 +62,7 @@ func (v *View) load(k []byte) []byte {
 // Tx is the state during one command, which sees its own writes.
 type Tx struct {
 	*View
-	// Now is the leader's clock. Safety never depends on it.
+	// Now is the cluster's time, as the leader read it. Judge stamps with Age.
 	Now time.Time
 
 	bearer Bearer // of the entry's token, if it has one

@@ -1,4 +1,4 @@
-// Package clock sleeps and retries, in ways that a context can end.
+// Package clock tells the cluster's time. It also sleeps and retries, in ways that a context can end.
 package clock
 
 import (

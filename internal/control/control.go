@@ -19,6 +19,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
@@ -61,7 +62,7 @@ func Open(cfg Config) (*Node, error) {
 	n.backups = backup.NewWriter(backup.Config{Keys: cfg.BackupKeys, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
-		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Rotating: cfg.Rotating, Settings: cfg.Upkeep})
+		View: n.view, Applied: raft.Applied, Feed: feed, Backups: n.backups, Rotating: cfg.Rotating, Clocks: raft.Clocks, Settings: cfg.Upkeep})
 	return n, nil
 }
 
@@ -74,7 +75,7 @@ func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 	}
 	for _, command := range commands {
 		const neverStale = 1 << 62
-		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: time.Now().UTC()}
+		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: clock.Now().UTC()}
 		rand.Read(e.ID[:])
 		entries = append(entries, catalog.Marshal(e))
 	}
@@ -149,7 +150,8 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		if n.Raft.Era() != era { // the pieces were confirmed before another roll call
 			return reply, consensus.ErrNotLeader
 		}
-		e.Time, e.Allowance = time.Now().UTC().Truncate(time.Millisecond), allowance
+		e.TimeGuessed = n.Raft.TimeGuessed() && version >= catalog.V2 // read first, as it is cleared after the time is set
+		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {
 			err = catalog.Unmarshal(raw, &reply)

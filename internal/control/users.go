@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -101,7 +101,7 @@ func (n *Node) checkOperators(next http.Handler) http.Handler {
 		from, allowed, err := rpc.From(r.Context()), true, error(nil)
 		if from.Role != rpc.Control && (r.URL.Path == string(leaderapi.GCMethod) || r.URL.Path == string(leaderapi.FsckMethod)) {
 			err = n.withBearer(r.Context(), rpc.UserToken(r), func(_ *catalog.View, bearer accounts.Bearer) {
-				allowed = bearer.Operator && !bearer.Token.ExpiredAt(time.Now())
+				allowed = bearer.Operator && !bearer.Token.ExpiredAt(clock.Now())
 			})
 		}
 		switch {

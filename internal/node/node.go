@@ -15,12 +15,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/dev/sim"
 	"granary/internal/rpc"
 )
+
+var _ = promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_clock_offset_seconds",
+	Help: "How far this machine's clock is ahead of the cluster's time. A host does not know, and says zero."},
+	func() float64 { return clock.ReadWall().Offset().Seconds() })
 
 // Common holds the flags of every role.
 type Common struct {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"granary/internal/clock"
 )
 
 // A host's key has a serial number, from which its token and its certificate are
@@ -21,7 +23,7 @@ import (
 const keyHeader = "Granary-Key"
 
 // NextKey is the serial for a key that replaces the given one.
-func NextKey(last uint64) uint64 { return max(uint64(time.Now().UnixMilli()), last+1) }
+func NextKey(last uint64) uint64 { return max(uint64(clock.Now().UnixMilli()), last+1) }
 
 // keyName is the name from which a node's token and certificate are derived.
 func keyName(name string, serial uint64) string {
@@ -65,7 +67,7 @@ func (c *caller) follow(peer Peer, old *link, name string, serial uint64) error 
 		return errors.New("its key file has been replaced by a later one")
 	case serial == old.serial:
 		return errors.New("its key file is from another cluster, or from the other side of a rotation")
-	case serial > max(uint64(time.Now().Add(clockError).UnixMilli()), peer.Key):
+	case serial > max(uint64(clock.Now().Add(clockError).UnixMilli()), peer.Key):
 		return errors.New("its key file is dated in the future")
 	}
 	if c.links.CompareAndSwap(peer, old, c.newLink(name, serial)) {

@@ -81,7 +81,7 @@ func addToken(tx *catalog.Tx, hash TokenHash, t Token) (Token, error) {
 	}
 	live := 0
 	for _, h := range userTokens.Scan(tx.View, catalog.IDKey(t.User), nil) {
-		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) {
+		if old, _ := tokens.Get(tx.View, h[:]); old.ExpiredAt(tx.Now) && !tx.Meta().Timeline.Guessed {
 			dropToken(tx, h)
 		} else if live++; live == maxTokens {
 			return t, catalog.Refuse(catalog.Invalid, "a user can have at most %d tokens: revoke some", maxTokens)

@@ -88,7 +88,7 @@ func Survey(ctx context.Context, v *catalog.View, now time.Time, grace time.Dura
 		if !stored.Meets(wanted) || !storage.IsReferenced(v, ref.Hash) {
 			return // cleanup deletes it whole
 		}
-		drop, age := retired.Chunks.Minus(recorded), now.Sub(retired.Since)
+		drop, age := retired.Chunks.Minus(recorded), v.Age(retired.Since, now)
 		due := Due{storage.Compaction{Hash: ref.Hash, Gen: ref.Gen, Drop: drop, Retirement: retired.ID, Gap: gap},
 			ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*grace}
 		switch {

@@ -73,7 +73,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 			if *retired++; !c.Bundles {
 				releaseHeld(tx, k) // so that this same pass retires its bundles
 			}
-		case mark.Pass >= c.Pass || tx.Now.Sub(mark.Retired) < c.Grace || isSpared(mark, oldestWindow):
+		case mark.Pass >= c.Pass || tx.Age(mark.Retired, tx.Now) < c.Grace || isSpared(mark, oldestWindow):
 			continue
 		case c.Bundles:
 			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(mark.LastID, tx.Meta().LastID))

@@ -38,7 +38,7 @@ func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog
 func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
 	grace := storage.ReadBackups(v).Grace
-	return id < storage.LastGap(v).To && grace > 0 && now.Sub(opened) >= grace
+	return id < storage.LastGap(v).To && grace > 0 && max(now.Sub(opened), v.Age(opened, now)) >= grace
 }
 
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
@@ -57,12 +57,10 @@ func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 		return false
 	}
 	for k, opened := range undoWindows.Scan(tx.View, nil, nil) {
-		switch age := tx.Now.Sub(opened); {
+		switch {
 		case tx.Spent():
 			return true
-		case age < 0:
-			undoWindows.Put(tx, k, tx.Now) // a leader's clock ran ahead, which must not hold cleanup up for as long
-		case age < grace:
+		case tx.Age(opened, tx.Now) < grace:
 			return false
 		default:
 			undoWindows.Delete(tx, k)

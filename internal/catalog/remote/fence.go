@@ -89,7 +89,7 @@ func (c *Client) checkToken(ctx context.Context, token accounts.TokenHash) error
 		return nil
 	}
 	bearer, err := Read(ctx, c, accounts.Identify{Hash: token})
-	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(clock.Now()) {
 		return accounts.ErrTokenEnded
 	}
 	return err

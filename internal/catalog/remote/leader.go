@@ -37,7 +37,7 @@ const (
 // been deposed cannot commit or confirm anything.
 type leaders struct {
 	rpc       *rpc.Client
-	lastHeard atomic.Int64
+	lastHeard atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	known    []rpc.Peer // all that were ever heard of
@@ -54,10 +54,11 @@ func newLeaders(client *rpc.Client, controls []rpc.Peer) *leaders {
 		changed: make(chan struct{}), asking: map[rpc.Peer]bool{}}
 }
 
-func (l *leaders) heard() { l.lastHeard.Store(time.Now().UnixNano()) }
+func (l *leaders) heard() { l.lastHeard.Store(new(time.Now())) }
 
 func (l *leaders) heardLately() bool {
-	return time.Since(time.Unix(0, l.lastHeard.Load())).Abs() < 2*time.Second
+	at := l.lastHeard.Load()
+	return at != nil && time.Since(*at) < 2*time.Second
 }
 
 func (l *leaders) current() (rpc.Peer, <-chan struct{}) {

@@ -31,7 +31,9 @@ type Roster struct {
 	// HostsSum is a digest of the hosts, apart from their Used and Capacity. Hosts are most of a roster and seldom
 	// change, so a node that has them is not sent them again.
 	HostsSum uint64 `cbor:"Stamp"`
-	byID     map[catalog.NodeID]int
+	// Time is the cluster's, in Unix microseconds, when the leader answered. The first release sends none.
+	Time int64 `cbor:",omitzero"`
+	byID map[catalog.NodeID]int
 }
 
 // NewRoster indexes members.
@@ -61,6 +63,7 @@ var sumSeed = maphash.MakeSeed()
 // For is the answer to a heartbeat. It leaves out the hosts if the sender has them.
 func (r *Roster) For(beat Heartbeat) Roster {
 	reply := *r
+	reply.Time = clock.Now().UnixMicro()
 	if beat.HostsSum == r.HostsSum {
 		reply.Members = append(r.WithRole(storage.Stager), r.WithRole(storage.Gateway)...)
 	}
@@ -91,6 +94,8 @@ type Heartbeat struct {
 	Node     catalog.NodeID
 	HostsSum uint64                     `cbor:"Stamp"` // that of the sender's roster, or zero to be sent every host
 	Reports  map[string]cbor.RawMessage // by the name given to Report; decode with catalog.Unmarshal
+	// ClockOffset is how far the sender's own clock is ahead of the cluster's time.
+	ClockOffset time.Duration `cbor:",omitzero"`
 }
 
 // HeartbeatMethod is served by the leader.
@@ -123,13 +128,17 @@ func (c *Client) Report(name string, value func() any) { c.reports.Store(name, v
 func (c *Client) Refresh(ctx context.Context) error { return c.beat(ctx, &Roster{}) }
 
 func (c *Client) beat(ctx context.Context, have *Roster) error {
-	beat := Heartbeat{c.Self().ID, have.HostsSum, map[string]cbor.RawMessage{}}
+	beat := Heartbeat{c.Self().ID, have.HostsSum, map[string]cbor.RawMessage{}, clock.ReadWall().Offset()}
 	for name, value := range c.reports.Range {
 		beat.Reports[name.(string)] = catalog.Marshal(value.(func() any)())
 	}
+	asked := time.Now()
 	r, err := Call(ctx, c, HeartbeatMethod, beat)
 	if err != nil {
 		return err
+	}
+	if r.Time != 0 && beat.Node != 0 { // a control node never joins, and has the time from Raft
+		clock.Follow(clock.Read(time.UnixMicro(r.Time), asked))
 	}
 	if r.HostsSum != 0 && r.HostsSum == have.HostsSum {
 		r.Members = append(r.Members, have.WithRole(storage.Host)...)

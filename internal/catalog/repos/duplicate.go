@@ -224,8 +224,8 @@ func abandonCopies(tx *catalog.Tx) {
 // isHopeless reports whether a copy can no longer finish, or nobody is finishing it.
 func isHopeless(tx *catalog.Tx, job repoCopy) bool {
 	if tx.Version() < catalog.V2 {
-		return tx.Now.Sub(job.Repo.Created) > abandonAfter
+		return tx.Age(job.Repo.Created, tx.Now) > abandonAfter
 	}
 	src, exists := ByID(tx.View, job.Source)
-	return !exists || src.Purges != job.Repo.Purges || tx.Now.Sub(cmp.Or(job.Stepped, job.Repo.Created)) > abandonIdle
+	return !exists || src.Purges != job.Repo.Purges || tx.Age(cmp.Or(job.Stepped, job.Repo.Created), tx.Now) > abandonIdle
 }

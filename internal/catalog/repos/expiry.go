@@ -47,7 +47,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 		s.keepRecent(x)
 	}
 	for key, f := range largeFiles.Scan(v, catalog.IDKey(repo.ID), nil) {
-		if sum := catalog.SHA256(key[8:]); !s.kept[sum] && !x.isRecent(f.Pushed) {
+		if sum := catalog.SHA256(key[8:]); !s.kept[sum] && !x.isRecent(v, f.Pushed) {
 			if info, ok := files.Committed(v, repo.ID, sum); ok {
 				doomed = append(doomed, f.describe(v, repo.ID, info))
 			}
@@ -64,7 +64,9 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 	return doomed, nil
 }
 
-func (x Expiry) isRecent(t time.Time) bool { return x.Rule.Within > 0 && x.Now.Sub(t) < x.Rule.Within }
+func (x Expiry) isRecent(v *catalog.View, t time.Time) bool {
+	return x.Rule.Within > 0 && v.Age(t, x.Now) < x.Rule.Within
+}
 
 // survivors collects the files of the revisions that stay.
 type survivors struct {
@@ -111,10 +113,10 @@ func (s *survivors) keepRecent(x Expiry) {
 		if s.ctx.Err() != nil {
 			return
 		}
-		if x.isRecent(c.Left) {
+		if x.isRecent(s.v, c.Left) {
 			s.keep(c.Root)
 		}
-		if x.isRecent(c.Time) {
+		if x.isRecent(s.v, c.Time) {
 			parent, _ := commitByID(s.v, s.repo.ID, c.Parent)
 			s.keep(parent.Root)
 		}
@@ -131,7 +133,7 @@ func (s *survivors) keepHistory(x Expiry, branch string, c Commit) {
 			return
 		}
 		seen.add(newForest(s.v, s.repo.ID).diff(nil, "", parent.Root, c.Root))
-		if wanted == 1 && seen.count == 1 && x.Now.Sub(c.Time) < x.Settle {
+		if wanted == 1 && seen.count == 1 && s.v.Age(c.Time, x.Now) < x.Settle {
 			wanted = 2
 		}
 		if seen.count >= wanted {

@@ -172,14 +172,14 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 	if tx.Version() < catalog.V2 {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
-	for i := 0; i < len(b.Kept)-1 && tx.Now.Sub(b.Kept[i].Time) >= keepFor; {
+	for i := 0; i < len(b.Kept)-1 && tx.Age(b.Kept[i].Time, tx.Now) >= keepFor; {
 		if b.Held != 0 && b.Kept[i].Adopted {
 			i++
 		} else {
 			b.Kept = slices.Delete(b.Kept, i, i+1)
 		}
 	}
-	b.Kept = thin(b.Kept, tx.Now, keepFor)
+	b.Kept = thin(tx, b.Kept, keepFor)
 	backups.Put(tx, nil, b)
 	return b
 }
@@ -195,10 +195,10 @@ func setHeld(tx *catalog.Tx, held uint64) {
 // thin drops a backup if its neighbours are no further apart than the newer of
 // them is old, nor than a seventh of keepFor. So backups lie further apart with
 // age, and the oldest is never far from keepFor.
-func thin(kept []Backup, now time.Time, keepFor time.Duration) []Backup {
+func thin(tx *catalog.Tx, kept []Backup, keepFor time.Duration) []Backup {
 	for i := 1; i < len(kept)-recentBackups; {
 		older, newer := kept[i-1].Time, kept[i+1].Time
-		if newer.Sub(older) <= min(max(now.Sub(newer), time.Minute), keepFor/7) && !kept[i].Adopted {
+		if newer.Sub(older).Abs() <= min(max(tx.Age(newer, tx.Now), time.Minute), keepFor/7) && !kept[i].Adopted {
 			kept = slices.Delete(kept, i, i+1)
 		} else {
 			i++

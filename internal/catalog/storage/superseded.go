@@ -86,7 +86,7 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 			fallthrough
 		case kept.need(g.Ref.Gen, s.LastUse):
 			forBackups += int64(g.Ref.BodyLen)
-		case tx.Now.Sub(s.Replaced) >= grace:
+		case tx.Age(s.Replaced, tx.Now) >= grace:
 			condemned = append(condemned, dropGeneration(tx, g)...)
 			dropped++
 		}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -248,7 +250,14 @@ func (w *Writer) renew(ctx context.Context, none struct{}) (struct{}, error) {
 	w.taking.Lock()
 	defer w.taking.Unlock()
 	state, err := w.settle(ctx)
-	if err == nil && len(state.Kept) > 0 && time.Since(state.Kept[0].Time) >= w.cfg.GCGrace {
+	var old bool
+	if err == nil && len(state.Kept) > 0 {
+		err = w.cfg.View(func(r pebble.Reader) error {
+			old = catalog.NewView(r).Age(state.Kept[0].Time, clock.Now()) >= w.cfg.GCGrace
+			return nil
+		})
+	}
+	if old {
 		_, err = w.take(ctx)
 	}
 	return none, conflict(err)

@@ -118,7 +118,7 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 	if period < time.Minute {
 		return
 	}
-	first, failures := time.Now().Add(min(period, retryAfter)), 0
+	first, failures := clock.Now().Add(min(period, retryAfter)), 0
 	for {
 		state, err := remote.Read(ctx, w.cfg.Cluster, storage.GetBackups{})
 		due := first
@@ -126,8 +126,8 @@ func (w *Writer) takeOnSchedule(ctx context.Context) {
 			lastBackup.Set(float64(state.Kept[n-1].Time.Unix()))
 			due = state.Kept[n-1].Time.Add(period)
 		}
-		wait := min(time.Until(due), period)
-		if err == nil && (wait <= 0 || state.Restored || time.Until(due) > 2*period) { // the last is so if a leader's clock was ahead
+		wait := min(due.Sub(clock.Now()), period)
+		if err == nil && (wait <= 0 || state.Restored || due.Sub(clock.Now()) > 2*period) { // the last is so if the time has gone back
 			_, err = w.Take(ctx)
 			wait = 0
 		}
@@ -163,7 +163,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 		return storage.Backup{}, err
 	}
 	defer func() { w.prune(ctx, state) }()
-	x := index{Backup: storage.Backup{ID: state.Latest, Time: time.Now().UTC().Truncate(time.Second)}}
+	x := index{Backup: storage.Backup{ID: state.Latest, Time: clock.Now().UTC().Truncate(time.Second)}}
 	err = w.cfg.View(func(r pebble.Reader) error {
 		v := catalog.NewView(r)
 		if storage.ReadBackups(v).Latest != x.ID {
@@ -184,7 +184,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, storage.Shards)
 	}
 	if state, err = remote.Do(ctx, w.cfg.Cluster, storage.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
-		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", time.Since(x.Time))
+		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", clock.Now().Sub(x.Time))
 		lastBackup.Set(float64(x.Time.Unix()))
 	}
 	return x.Backup, err

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -50,7 +51,8 @@ type group struct {
 	mu       sync.Mutex
 	raft     *raft.RawNode
 	conf     config
-	contacts map[uint64]contact // by Raft id
+	contacts map[uint64]contact       // by Raft id
+	clocks   map[string]clock.Reading // the other nodes' wall clocks, by name
 	links    map[rpc.Peer]*link
 	tenure   *tenure   // while leading and caught up
 	incoming *incoming // the snapshot that Raft is being offered
@@ -69,7 +71,7 @@ type contact struct {
 
 func startGroup(n *Node, s *store, id uint64, conf config) (*group, error) {
 	g := &group{node: n, store: s, id: id, era: conf.Era, conf: conf, appends: newMailbox(), applies: newMailbox(),
-		contacts: map[uint64]contact{}, links: map[rpc.Peer]*link{}}
+		contacts: map[uint64]contact{}, clocks: map[string]clock.Reading{}, links: map[rpc.Peer]*link{}}
 	_, applied, _ := s.progress()
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{

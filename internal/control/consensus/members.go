@@ -77,6 +77,7 @@ func (g *group) tendMembers() {
 	if ten == nil {
 		return
 	}
+	g.setClock()
 	next := slices.Clone(g.conf.Seats)
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if i := next.holding(id); pr.IsLearner && i >= 0 && g.answering(id) && pr.Match >= max(ten.caughtUp, g.conf.Index) {

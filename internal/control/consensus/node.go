@@ -96,6 +96,7 @@ type Node struct {
 	leaderless   atomic.Pointer[Status]
 
 	applied, elected signal
+	timeKnown        atomic.Bool // clock.Now comes from an agreed time
 
 	digest    atomic.Pointer[digest] // the last that this node computed
 	comparing sync.Mutex             // held by the leader for one comparison

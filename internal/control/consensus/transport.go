@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	deliver rpc.Method[envelope, struct{}] = "/v1/raft/messages"
+	deliver rpc.Method[envelope, clockFace] = "/v1/raft/messages"
 
 	maxQueued = 1024 // messages in one lane; Raft resends what is dropped
 	linkIdle  = time.Minute
@@ -110,21 +110,24 @@ func (g *group) carry(ctx context.Context, peer rpc.Peer, lane *mailbox) {
 			timeout += time.Duration(len(b)) * time.Microsecond // 1 MB/s
 		}
 		call, cancel := context.WithTimeout(ctx, timeout)
-		_, err := deliver.Call(call, g.node.cfg.RPC, peer, env)
+		asked := time.Now()
+		face, err := deliver.Call(call, g.node.cfg.RPC, peer, env)
 		cancel()
-		if err != nil {
+		if err == nil {
+			g.do(func() { g.readClocks(peer, face, asked) })
+		} else {
 			lane.take(math.MaxInt) // drop what has queued up meanwhile; Raft sends what is still needed
 			g.do(func() { g.raft.ReportUnreachable(msgs[0].GetTo()) })
 		}
 	}
 }
 
-func (n *Node) receive(_ context.Context, env envelope) (none struct{}, err error) {
+func (n *Node) receive(_ context.Context, env envelope) (clockFace, error) {
 	msgs := make([]*pb.Message, len(env.Messages))
 	for i, b := range env.Messages {
 		msgs[i] = new(pb.Message)
 		if err := proto.Unmarshal(b, msgs[i]); err != nil || msgs[i].GetType() == pb.MsgSnap {
-			return none, rpc.Errorf(http.StatusBadRequest, "malformed Raft message")
+			return clockFace{}, rpc.Errorf(http.StatusBadRequest, "malformed Raft message")
 		}
 	}
 	if g := n.group.Load(); g != nil {
@@ -134,7 +137,7 @@ func (n *Node) receive(_ context.Context, env envelope) (none struct{}, err erro
 			}
 		})
 	}
-	return none, nil
+	return n.clockFace(), nil
 }
 
 // step gives Raft a message from another node, unless it must not see it.

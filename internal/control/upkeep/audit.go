@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
@@ -81,7 +82,7 @@ func (l *leader) auditor() func() error {
 		var age time.Duration
 		now, p := time.Now(), l.picture.Load()
 		if err := l.read(func(v *catalog.View) {
-			m, age = *v.Meta(), unauditedAge(v, now)
+			m, age = *v.Meta(), unauditedAge(v, clock.Now())
 			if stored, _ = storage.AuditProgress(v); m.Version >= catalog.V2 && at.Round == 0 {
 				at = cmp.Or(stored, storage.AuditPosition{Round: 1, Next: 1})
 			} else if at.Next == 0 {
@@ -147,7 +148,7 @@ func unauditedAge(v *catalog.View, now time.Time) time.Duration {
 	if since.IsZero() || v.Meta().Bundles == 0 {
 		return 0
 	}
-	return max(now.Sub(since), 0)
+	return max(v.Age(since, now), 0)
 }
 
 const (

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
@@ -29,7 +30,7 @@ func (l *leader) closeStaleAttempts() error {
 		for a := range storage.Attempts(v) {
 			owner := storage.NodeByID(v, a.Owner)
 			orphaned := a.Owner != 0 && (owner.ID == 0 || owner.Lost || owner.Starts != a.OwnerStarts)
-			if (orphaned || time.Since(a.Opened) > longestAttempt) && !storage.MustStayOpen(v, a) {
+			if (orphaned || v.Age(a.Opened, clock.Now()) > longestAttempt) && !storage.MustStayOpen(v, a) {
 				if stale = append(stale, a.ID); len(stale) == stepPieces {
 					return
 				}
@@ -67,8 +68,8 @@ func (l *leader) release(ctx context.Context) (err error) {
 // cleanIfDue goes by the catalog's record of the last whole pass, so that a
 // change of leader neither skips a pass nor puts it off.
 func (l *leader) cleanIfDue() error {
-	var last time.Time
-	if err := l.read(func(v *catalog.View) { last = files.LastCleanup(v) }); err != nil || time.Since(last) < l.GCEvery {
+	var since time.Duration // negative if the time has gone back
+	if err := l.read(func(v *catalog.View) { since = clock.Now().Sub(files.LastCleanup(v)) }); err != nil || -clock.Tolerance < since && since < l.GCEvery {
 		return err
 	}
 	report, err := l.gc(l.ctx, struct{}{})
@@ -144,7 +145,7 @@ func (l *leader) sweep(ctx context.Context, first files.Sweep, r *leaderapi.GCRe
 func (l *leader) oldBackupAtV1() (old bool) {
 	err := l.read(func(v *catalog.View) {
 		kept := storage.ReadBackups(v).Kept
-		old = v.Version() < catalog.V2 && len(kept) > 0 && time.Since(kept[0].Time) >= l.GCGrace
+		old = v.Version() < catalog.V2 && len(kept) > 0 && v.Age(kept[0].Time, clock.Now()) >= l.GCGrace
 	})
 	return old || err != nil
 }

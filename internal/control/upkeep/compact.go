@@ -33,7 +33,7 @@ type compactor struct {
 func (l *leader) surveyChunks(ctx context.Context) (plan compaction.Plan, err error) {
 	began := time.Now()
 	err = l.View(func(v *catalog.View) (err error) {
-		plan, err = compaction.Survey(ctx, v, began, l.GCGrace)
+		plan, err = compaction.Survey(ctx, v, clock.Now(), l.GCGrace)
 		return err
 	})
 	l.surveyTook.Store(int64(time.Since(began)))

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -31,6 +32,8 @@ type Config struct {
 	Backups *backup.Writer
 	// Rotating reports whether this node's key file has two secrets. It may be nil.
 	Rotating func() bool
+	// Clocks reports on the control nodes' clocks. It may be nil.
+	Clocks func() consensus.Clocks
 	Settings
 }
 

@@ -55,11 +55,13 @@ type vitals struct {
 
 	others otherBackups
 
-	bad       int64 // bad pieces found during this tenure
-	strikes   int   // bad pieces found lately
-	badAt     time.Time
-	searching bool
-	badGen    uint64 // the generation at which to start looking for more bad pieces, or 0
+	bad     int64 // bad pieces found during this tenure
+	strikes int   // bad pieces found lately
+	badAt   time.Time
+
+	clockOffset time.Duration // from its last heartbeat
+	searching   bool
+	badGen      uint64 // the generation at which to start looking for more bad pieces, or 0
 }
 
 func (n *vitals) up() bool { return n.failures < probeTries && (n.probed || !n.Lost) }

@@ -225,7 +225,7 @@ func (l *leader) heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.R
 		if n.Role == storage.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
 			n.excused = time.Now()
 		}
-		n.reports, n.load = beat.Reports, load
+		n.reports, n.load, n.clockOffset = beat.Reports, load, beat.ClockOffset
 	}
 	return l.picture.Load().roster.For(beat), nil
 }

@@ -11,13 +11,14 @@ import (
 	"granary/internal/catalog/compaction"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
 
 // expiry applies a rule now. An upload's commits may be an hour apart, or less on a hub whose grace is scaled down.
 func (l *leader) expiry(rule repos.Rule) repos.Expiry {
-	return repos.Expiry{Rule: rule, Now: time.Now(), Settle: min(time.Hour, l.GCGrace/100)}
+	return repos.Expiry{Rule: rule, Now: clock.Now(), Settle: min(time.Hour, l.GCGrace/100)}
 }
 
 // retain purges what the retention rules do not keep, and adds to the report.

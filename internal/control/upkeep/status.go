@@ -10,7 +10,9 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/backup"
+	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 )
@@ -65,7 +67,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 			Degraded: min(c.degraded(), m.Placed), Exposed: min(c.exposed, m.Staged), Lost: min(c.lost, m.Bundles)}
 		out.LogicalBytes, out.UniqueBytes, out.Staging.BacklogBytes = m.LogicalBytes, m.UniqueBytes, m.StagedBytes
 		out.LastCleanup, out.DeadBytes = files.LastCleanup(v), min(m.DeadBytes, m.UniqueBytes)
-		out.UnauditedAgeSeconds = unauditedAge(v, now).Seconds()
+		out.UnauditedAgeSeconds = unauditedAge(v, clock.Now()).Seconds()
 		if b := storage.ReadBackups(v); len(b.Kept) > 0 {
 			out.LastBackup = b.Kept[len(b.Kept)-1].Time
 		}
@@ -76,7 +78,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 			if storage.IsSuperseded(v, gen) {
 				continue
 			}
-			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, now.Sub(since).Seconds())
+			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, v.Age(since, clock.Now()).Seconds())
 			if n++; n == walkGens { // generations are in order of age, so the oldest has been seen
 				break
 			}
@@ -87,6 +89,10 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	copy(out.ShardsLeft[:], c.short[:])
 	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
+	var clocks consensus.Clocks
+	if l.Clocks != nil {
+		clocks = l.Clocks()
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -130,7 +136,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	}
 	out.Keys = l.keys(p)
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
-	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings())...)
+	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings(), l.live.clockWarnings(clocks))...)
 	return out, nil
 }
 

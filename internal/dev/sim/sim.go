@@ -1,5 +1,5 @@
 // Package sim injects faults in front of a node's routes, for clusters started
-// by `granary up`. The roles know nothing of it, apart from the calls to package flip.
+// by `granary up`. The roles know nothing of it, apart from the calls to package flip and the shift of clock.Wall.
 package sim
 
 import (
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"granary/internal/clock"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/rpc"
 )
@@ -26,11 +27,13 @@ type Faults struct {
 
 	DropWrites float64 `json:"drop_writes"` // share of shards that get a receipt and are not kept
 	FlipMemory float64 `json:"flip_memory"` // share of jobs and reads of shards that get a bit flipped in memory
+
+	Clock time.Duration `json:"clock"` // how far the machine's clock is ahead
 }
 
 // Change sets those of a node's Faults that are not nil.
 type Change struct {
-	Latency                *time.Duration
+	Latency, Clock         *time.Duration
 	Bandwidth              *int64
 	Stall, Error, Corrupt  *float64
 	DropWrites, FlipMemory *float64
@@ -132,6 +135,7 @@ func (n *Node) Set(c Change) error {
 	n.change(func(now *conditions) {
 		assign(&now.Latency, c.Latency)
 		assign(&now.Bandwidth, c.Bandwidth)
+		assign(&now.Clock, c.Clock)
 		assign(&now.Stall, c.Stall)
 		assign(&now.Error, c.Error)
 		assign(&now.Corrupt, c.Corrupt)
@@ -169,6 +173,7 @@ func (n *Node) change(edit func(*conditions)) {
 	edit(next)
 	n.current.Store(next)
 	flip.SetShare(next.FlipMemory)
+	clock.Shift(next.Clock)
 	close(old.replaced)
 }
 

@@ -10,6 +10,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
 
@@ -79,7 +80,7 @@ func (s *Server) registerSafeguards() {
 		return s.Audit(r.Context(), c, in)
 	})
 	ListUndoableRoute.handle(s, anyone, func(r *http.Request, c api.Caller, in UndoFilter) (repos.Undoables, error) {
-		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: time.Now()})
+		return remote.Read(r.Context(), s.cluster, repos.ListUndoable{User: c.ID, Type: in.Type, Repo: in.Repo, Before: in.Before, Now: clock.Now()})
 	})
 	UndoRoute.handleSlow(s, writer, s.undo)
 	ProtectRoute.handle(s, writer, s.protect)

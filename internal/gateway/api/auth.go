@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
+	"granary/internal/clock"
 	"granary/internal/gateway/signin"
 )
 
@@ -73,7 +74,7 @@ func tokenOf(r *http.Request) (token string, wellFormed bool) {
 
 // checkToken turns the answer to accounts.Identify into a refusal if the token is unknown or expired.
 func checkToken(bearer accounts.Bearer, err error) (accounts.Bearer, error) {
-	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(time.Now()) {
+	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(clock.Now()) {
 		return accounts.Bearer{}, errBadToken
 	}
 	return bearer, err
@@ -125,7 +126,7 @@ func WithSession(next http.Handler) http.Handler {
 // caller's own token, or, if that is a session's, its Vouched time.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	end := cmp.Or(c.Token.Vouched, c.Token.Expires)
-	if left := max(time.Until(end), 1); !end.IsZero() && (asked == 0 || asked > left) {
+	if left := max(end.Sub(clock.Now()), 1); !end.IsZero() && (asked == 0 || asked > left) {
 		return left
 	}
 	return asked

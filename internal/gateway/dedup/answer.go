@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -70,7 +71,7 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	}
 	// The dates change once a day, so equal answers have equal bytes, which the client indexes only
 	// once.
-	today := time.Now().Truncate(24 * time.Hour)
+	today := clock.Now().Truncate(24 * time.Hour)
 	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
 }
 

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
@@ -56,7 +57,7 @@ func (d *Finder) NoteUse(user catalog.UserID, repo catalog.RepoID) {
 	d.noting.Lock()
 	defer d.noting.Unlock()
 	// One more is kept, since the newest may be the fork itself.
-	d.uses.Add(user, latest(append(d.usesHere(user), use{repo, time.Now()}), maxSources+1))
+	d.uses.Add(user, latest(append(d.usesHere(user), use{repo, clock.Now()}), maxSources+1))
 }
 
 func (d *Finder) usesHere(user catalog.UserID) []use {

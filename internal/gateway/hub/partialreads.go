@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
 
@@ -69,10 +70,10 @@ func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 		return err
 	}
 	replaced := names.Time
-	if time.Since(replaced) >= justReplaced && time.Since(at.Time) < justReplaced {
+	if now := clock.Now(); now.Sub(replaced) >= justReplaced && now.Sub(at.Time) < justReplaced {
 		replaced, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
 	}
-	if ends := replaced.Add(justReplaced); time.Now().Before(ends) {
+	if ends := replaced.Add(justReplaced); clock.Now().Before(ends) {
 		return c.changed(fmt.Sprintf("in the process and thread that reads it, %s, or open it after %s", reopen, ends.UTC().Format("15:04:05 MST")))
 	}
 	return err
@@ -117,7 +118,7 @@ func (c *call) hasListed(e repos.TreeEntry, since uint64) bool {
 // when it was last set, and then the note.
 func (c *call) remember(prefix string, most int, name, note string) {
 	c.makeRoomFor(prefix, most, name)
-	http.SetCookie(c.w, &http.Cookie{Name: name, Value: strconv.FormatInt(time.Now().UnixMilli(), 36) + note, Path: "/"})
+	http.SetCookie(c.w, &http.Cookie{Name: name, Value: strconv.FormatInt(clock.Now().UnixMilli(), 36) + note, Path: "/"})
 }
 
 // makeRoomFor deletes the oldest cookies of a kind, so that with the named one there are at most that many.

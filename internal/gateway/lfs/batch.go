@@ -18,6 +18,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
@@ -131,7 +132,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	}
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: time.Now().Add(urlLife).Unix()}
+	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
 	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
 	if err != nil {
 		return err

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest"
 )
@@ -52,7 +52,7 @@ func (s *Server) Register(mux api.Router) {
 func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		t, ok := s.tickets.Open(r.URL.Query().Get("ticket"))
-		if !ok || time.Now().Unix() > t.Expires {
+		if !ok || clock.Now().Unix() > t.Expires {
 			return api.Errorf(http.StatusForbidden, "the upload URL is wrong or has expired")
 		}
 		if _, err := t.Pass.Check(r, s.files.Cluster); err != nil {

@@ -61,14 +61,14 @@ func New() *Board { return &Board{id: rand.Uint64() | 1} }
 func (b *Board) Record(user, repo string, r progress.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.table.put(row{User: user, Repo: repo, Heard: time.Now().UnixMilli(), Report: r}, b.id)
+	b.table.put(row{User: user, Repo: repo, Heard: clock.Now().UnixMilli(), Report: r}, b.id)
 }
 
 // Releases sums up the reports.
 func (b *Board) Releases() []Release {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.table.releases(time.Now())
+	return b.table.releases(clock.Now())
 }
 
 // Register adds the route that other gateways call.
@@ -81,7 +81,7 @@ func (b *Board) Run(ctx context.Context, cluster *remote.Client) error {
 	var l link
 	for clock.Sleep(ctx, exchangeEvery) == nil {
 		b.mu.Lock()
-		b.table.expire(time.Now())
+		b.table.expire(clock.Now())
 		b.mu.Unlock()
 		gateways := cluster.Roster().WithRole(storage.Gateway)
 		slices.SortFunc(gateways, func(a, b remote.Member) int { return strings.Compare(a.Name, b.Name) })

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"granary/internal/catalog/accounts"
+	"granary/internal/clock"
 )
 
 // Config holds a gateway's flags.
@@ -117,7 +118,7 @@ func (p *Provider) Finish(ctx context.Context, a Attempt, code string) (none Per
 		return none, err
 	}
 	raw, _ := grant.Extra("id_token").(string)
-	id, err := provider.Verifier(&oidc.Config{ClientID: p.ClientID}).Verify(ctx, raw)
+	id, err := provider.Verifier(&oidc.Config{ClientID: p.ClientID, Now: clock.Now}).Verify(ctx, raw)
 	if err != nil {
 		return none, err
 	} else if id.Nonce != a.derive("nonce") {

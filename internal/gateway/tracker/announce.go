@@ -9,9 +9,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/format/peering"
 	"granary/internal/gateway/api"
 )
@@ -48,9 +48,9 @@ func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) erro
 			return err
 		}
 		v.Swarm = sha256.Sum256(fmt.Appendf(nil, "%d %x %q", who.Repo, a.Set, a.Files))
-		ticket := peering.Ticket{Swarm: v.Swarm, Holder: a.Key, Issued: time.Now().UnixMilli()}
+		ticket := peering.Ticket{Swarm: v.Swarm, Holder: a.Key, Issued: clock.Now().UnixMilli()}
 		answer.Grant = &peering.Grant{Ticket: ticket.Sign(private), Signer: signers[0], Others: signers[1:], Hidden: hidden}
-	} else if ticket, ok := peering.OpenTicket(a.Ticket, signers...); ok && ticket.Holder == a.Key && ticket.Left(time.Now()) > 0 {
+	} else if ticket, ok := peering.OpenTicket(a.Ticket, signers...); ok && ticket.Holder == a.Key && ticket.Left(clock.Now()) > 0 {
 		v.Swarm = ticket.Swarm
 	} else {
 		return api.Errorf(http.StatusForbidden, "the ticket has expired, or is not for this key")

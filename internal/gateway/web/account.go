@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
+	"granary/internal/clock"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 )
@@ -83,7 +84,7 @@ func (p *webPage) tokens() error {
 	if err != nil {
 		return err
 	}
-	data := fields{"Tokens": list, "Now": time.Now()}
+	data := fields{"Tokens": list, "Now": clock.Now()}
 	if cookie, err := p.Request.Cookie(newTokenCookie); err == nil {
 		// The token may have been revoked since, or may belong to whoever was signed in before.
 		made, err := api.Read(p.Lookup, accounts.Identify{Hash: accounts.HashToken(cookie.Value)})

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"time"
 
 	"granary/internal/catalog/accounts"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/hub"
 )
@@ -33,7 +33,7 @@ func (p *webPage) deviceCode() (string, error) {
 func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 	list, err := api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 	i := slices.IndexFunc(list, func(t accounts.Token) bool {
-		return t.Name == accounts.DeviceTokenName(code) && !t.ExpiredAt(time.Now())
+		return t.Name == accounts.DeviceTokenName(code) && !t.ExpiredAt(clock.Now())
 	})
 	if i < 0 {
 		return accounts.Token{}, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/api"
 )
@@ -40,7 +41,7 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 		w.Header().Set("Refresh", statusRefresh)
 		if err := s.operators.AwaitLeader(r.Context(), leaderWait); err != nil {
 			p := &webPage{site: s, Lookup: api.Lookup{Request: r}, w: w}
-			p.write(http.StatusServiceUnavailable, "down", "Status", fields{"Why": err.Error(), "Now": time.Now()})
+			p.write(http.StatusServiceUnavailable, "down", "Status", fields{"Why": err.Error(), "Now": clock.Now()})
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), statusWait)
@@ -84,5 +85,5 @@ func (p *webPage) status() error {
 		class = "warn"
 	}
 	p.Tab = "status"
-	return p.show("status", "Status", fields{"S": st, "Verdict": verdict, "Class": class, "Groups": groups, "Sick": sick, "Now": time.Now()})
+	return p.show("status", "Status", fields{"S": st, "Verdict": verdict, "Class": class, "Groups": groups, "Sick": sick, "Now": clock.Now()})
 }

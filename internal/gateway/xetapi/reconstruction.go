@@ -5,13 +5,13 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
@@ -62,7 +62,7 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 			return err
 		}
 		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
-		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), time.Now()) {
+		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), clock.Now()) {
 			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
 		}
 		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
@@ -120,7 +120,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 		}
 	}
 
-	expires, releasedPath := time.Now().Add(passLifetime).Unix(), s.cluster.Version() < catalog.V2
+	expires, releasedPath := clock.Now().Add(passLifetime).Unix(), s.cluster.Version() < catalog.V2
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)

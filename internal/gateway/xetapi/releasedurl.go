@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 )
@@ -32,7 +33,7 @@ type releasedSource struct {
 const releasedPassLifetime = time.Hour
 
 func (p urlPass) forReleasedGateway() releasedPass {
-	old := releasedPass{Expires: time.Now().Add(releasedPassLifetime).Unix(), Ref: p.Ref,
+	old := releasedPass{Expires: clock.Now().Add(releasedPassLifetime).Unix(), Ref: p.Ref,
 		Of: releasedSource{Repo: p.Holder.Repo, File: p.File}}
 	for _, s := range p.Spans {
 		old.Ranges = append(old.Ranges, byteRange{From: s.From, To: s.To})

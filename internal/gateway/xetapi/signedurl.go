@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
@@ -123,7 +124,7 @@ func (s *Server) redirected(w http.ResponseWriter, r *http.Request, p urlPass, s
 // stillAllowed refuses a pass whose token, access or file is gone. It needs one confirmation,
 // which requests share, and queries the leader only after some right has been withdrawn.
 func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
-	if time.Now().Unix() > p.Expires {
+	if clock.Now().Unix() > p.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")
 	}
 	ctx, cancel := api.Hold(r)

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
 
@@ -57,7 +58,7 @@ var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer se
 func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
-		if !ok || time.Since(time.Unix(0, g.Expires)) > tokenSlack {
+		if !ok || clock.Now().Sub(time.Unix(0, g.Expires)) > tokenSlack {
 			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
 		}
 		if g.Pass.User == 0 && !s.AnonymousRead {
@@ -136,7 +137,7 @@ func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, err
 }
 
 func (t *token) sign(s *Server, g grant, life time.Duration) {
-	end := time.Now().Add(life)
+	end := clock.Now().Add(life)
 	g.Expires = end.UnixNano()
 	t.Token, t.Exp = s.tokens.Sign(g), end.Unix()
 }
