@@ -66,12 +66,13 @@ func hashOf(letter rune) xet.Hash { return xet.Hash{byte(letter)} }
 
 // world is a catalog, the disks, and what clients have been promised.
 type world struct {
-	t     *testing.T
-	batch *pebble.Batch
-	view  *catalog.View
-	now   time.Time
-	trace []any
-	luck  uint64 // is part of each entry's id, so worlds that differ in it draw different numbers
+	t        *testing.T
+	batch    *pebble.Batch
+	view     *catalog.View
+	now      time.Time
+	guessing bool // now is only a guess
+	trace    []any
+	luck     uint64 // is part of each entry's id, so worlds that differ in it draw different numbers
 
 	version catalog.Version
 	// counted holds the pieces that counted before the last command, each with the disk that the catalog then knew.
@@ -151,7 +152,7 @@ func (w *world) expect(ok bool, format string, args ...any) {
 // do applies one command as a log entry.
 func do[R any](w *world, cmd catalog.Command[R]) (R, error) {
 	step := w.view.Meta().LastCommand
-	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now}
+	e := catalog.Entry{Request: catalog.NewRequest(cmd), After: step, Time: w.now, TimeGuessed: w.guessing}
 	binary.BigEndian.PutUint64(e.ID[:], step)
 	binary.BigEndian.PutUint64(e.ID[8:], w.luck)
 	w.trace = append(w.trace, cmd)

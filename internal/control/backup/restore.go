@@ -16,6 +16,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/consensus"
 	"granary/internal/piece"
 	"granary/internal/rpc"
@@ -48,7 +49,7 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 
 	state, stop := s.rows(ctx, s.reader(hosts), x, func(part int) { r.Progress("Read part %d of %d.", part, len(x.Segments)) })
 	defer stop()
-	floor := floorFor(s.newest()[x.EarlierIDs], time.Now())
+	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
 		return r.amend(db, x.Backup, hosts, floor)
 	})
@@ -77,7 +78,7 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 
 // Apply runs a command on a catalog that no node is serving yet.
 func Apply[R any](db *pebble.DB, cmd catalog.Command[R]) (out R, _ error) {
-	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().LastCommand, Time: time.Now().UTC()}
+	entry := catalog.Entry{Request: catalog.NewRequest(cmd), After: catalog.NewView(db).Meta().LastCommand, Time: clock.Now().UTC()}
 	rand.Read(entry.ID[:])
 	b := db.NewIndexedBatch()
 	defer b.Close()

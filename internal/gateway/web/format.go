@@ -11,13 +11,14 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 )
 
 var helpers = template.FuncMap{
 	"size":    func(n int64) string { return humanize.Bytes(uint64(max(n, 0))) },
 	"count":   humanize.Comma,
-	"ago":     humanize.Time,
+	"ago":     func(t time.Time) string { return humanize.RelTime(t, clock.Now(), "ago", "from now") },
 	"exact":   func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	"seconds": func(s float64) time.Duration { return time.Duration(s) * time.Second },
 	"short":   func(id gitobj.Oid) string { return id.String()[:7] },
