@@ -135,7 +135,7 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 		if err := l.read(func(v *catalog.View) { batch, next = committedFrom(v, *next) }); err != nil {
 			return err
 		}
-		// Each bundle takes two scattered reads, so one core would need a quarter of an hour for 27 million.
+		// Each bundle takes two scattered reads, so one core would need many minutes for a large catalog.
 		p, parts := l.picture.Load(), slices.Collect(slices.Chunk(batch, walkFiles/32))
 		if err := parallel.For(ctx, len(parts), spareCores(), func(ctx context.Context, i int) error {
 			return l.readInTurn(ctx, len(parts[i]), func(v *catalog.View) {
