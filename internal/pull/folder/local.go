@@ -30,7 +30,7 @@ type local struct {
 	repo      string
 	hasCommit func(context.Context, string) (bool, error)
 	notes     map[string]note        // by the file's path
-	unsettled []placed               // what interrupted pulls may have left without a note
+	intended  []placed               // see intentPath
 	stale     map[string]fs.FileInfo // by path, as each was when it was hashed
 	inTheWay  []string               // folders where files will be, which hold only stale files
 }
@@ -91,7 +91,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	}
 	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
 	intended := map[placed]bool{}
-	for _, p := range l.unsettled {
+	for _, p := range l.intended {
 		intended[p] = true
 	}
 	for i, t := range targets {
@@ -198,7 +198,7 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (st
 	}
 	l.prune(l.recipe(""), keep)
 	l.prune(path.Dir(l.pulled(rev.Commit)), keep)
-	return l.dir, l.forgetIntent(ctx, rev)
+	return l.dir, l.settleIntent(ctx, rev, targets)
 }
 
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {

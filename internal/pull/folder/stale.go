@@ -4,6 +4,7 @@ package folder
 // revision, an old shard or index could be loaded with it. Only its hash shows that it is not the user's own.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -27,14 +28,15 @@ import (
 // placed says that a download put, or was about to put, a file at a path.
 type placed struct{ Path, ETag string }
 
-// intentPath names the list of files that may have no note, because a pull is replacing them or was killed while it did.
+// intentPath names the list of files that pulls have put here. Unlike the notes it is synced, and is written before any
+// file is replaced, so it is right after a kill or a power cut.
 func (l *local) intentPath() string {
 	return path.Join(l.work, "placing--"+strings.ReplaceAll(l.repo, "/", "--"))
 }
 
 // recordIntent lists both versions of each file that is about to be replaced.
 func (l *local) recordIntent(ctx context.Context, targets []Target) error {
-	all := slices.Clone(l.unsettled)
+	all := slices.Clone(l.intended)
 	for _, t := range targets {
 		all = append(all, placed{t.final, t.ETag()})
 		if n, noted := l.notes[t.final]; noted && !t.InPlace {
@@ -44,8 +46,8 @@ func (l *local) recordIntent(ctx context.Context, targets []Target) error {
 	return l.replace(ctx, l.intentPath(), must.Get(json.Marshal(all)))
 }
 
-// forgetIntent keeps on the list only the files of the revision that a pull left out, and that so got no note.
-func (l *local) forgetIntent(ctx context.Context, rev Revision) error {
+// settleIntent keeps on the list only the targets, and the files of the revision that this pull left out.
+func (l *local) settleIntent(ctx context.Context, rev Revision, targets []Target) error {
 	leftOut := map[string]bool{}
 	for _, e := range rev.All {
 		leftOut[e.Path] = true
@@ -53,22 +55,23 @@ func (l *local) forgetIntent(ctx context.Context, rev Revision) error {
 	for _, e := range rev.Chosen {
 		delete(leftOut, e.Path)
 	}
-	if rest := slices.DeleteFunc(l.unsettled, func(p placed) bool { return !leftOut[p.Path] }); len(rest) > 0 {
-		return l.replace(ctx, l.intentPath(), must.Get(json.Marshal(rest)))
+	all := slices.DeleteFunc(l.intended, func(p placed) bool { return !leftOut[p.Path] })
+	for _, t := range targets {
+		all = append(all, placed{t.final, t.ETag()})
 	}
-	return l.root.Remove(l.intentPath())
+	return l.replace(ctx, l.intentPath(), must.Get(json.Marshal(all)))
 }
 
-// findStale fills l.stale and l.unsettled.
+// findStale fills l.stale and l.intended.
 func (l *local) findStale(ctx context.Context, rev Revision) error {
 	text, _ := l.root.ReadFile(l.intentPath())
-	_ = json.Unmarshal(text, &l.unsettled) // without the list, files are only kept
+	_ = json.Unmarshal(text, &l.intended) // without the list, files are only kept
 
 	listed, ours := map[string]bool{}, map[string]bool{}
 	for _, e := range rev.All {
 		listed[e.Path] = true
 	}
-	suspects := slices.DeleteFunc(slices.Clone(l.unsettled), func(p placed) bool { return listed[p.Path] })
+	suspects := slices.DeleteFunc(slices.Clone(l.intended), func(p placed) bool { return listed[p.Path] })
 	for name, n := range l.notes {
 		if listed[name] {
 			continue
@@ -85,6 +88,8 @@ func (l *local) findStale(ctx context.Context, rev Revision) error {
 			suspects = append(suspects, placed{name, n.etag})
 		}
 	}
+	slices.SortFunc(suspects, func(a, b placed) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.ETag, b.ETag)) })
+	suspects = slices.Compact(suspects)
 	const atOnce = 8
 	var mu sync.Mutex
 	l.stale = map[string]fs.FileInfo{}

@@ -45,6 +45,17 @@ func TestOnlyWhatAPullPutThereIsRemoved(t *testing.T) {
 	})
 }
 
+// A power cut soon after a pull leaves its notes empty, since they are not synced.
+func TestAnOldFileGoesThoughItsNoteWasLost(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(publish(t, dir, "1", "", "old"))
+	must.Do(os.Truncate(filepath.Join(dir, notePath("old")), 0))
+	must.Do(publish(t, dir, "2", "", "new"))
+	if _, err := os.Lstat(filepath.Join(dir, "old")); !os.IsNotExist(err) {
+		t.Errorf("looking for the old file gave %v", err)
+	}
+}
+
 func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
 	dir := t.TempDir()
 	must.Do(publish(t, dir, "1", "", "old", "own"))
