@@ -22,19 +22,24 @@ import (
 	"granary/internal/shardio"
 )
 
-const tendEvery = 200 * time.Millisecond
+const (
+	tendEvery = 200 * time.Millisecond
+	// patientAfter is how many mendings must fail before one waits for the slowest hosts, in case it needs them.
+	patientAfter = 5
+)
 
 // tend looks after the backups that exist, until ctx ends. It mends them as soon as a backup is added or dropped, or
 // a host has been lost, restarted, added or set to drain. It also does so every hour, and sooner after a failure.
 func (w *Writer) tend(ctx context.Context) {
 	var seenHosts []storage.Node
 	var seenState storage.Backups
-	var wasWriting bool
+	var wasWriting, failed bool
 	var due time.Time
 	for failures := 0; clock.Sleep(ctx, tendEvery) == nil; {
 		writing := w.writing.Load()
 		state, hosts, err := w.local()
-		if slices.Equal(hosts, seenHosts) && reflect.DeepEqual(state, seenState) && writing == wasWriting && time.Now().Before(due) {
+		unchanged := slices.Equal(hosts, seenHosts) && reflect.DeepEqual(state, seenState) && writing == wasWriting
+		if unchanged && time.Now().Before(due) {
 			continue
 		}
 		seenHosts, seenState, wasWriting = hosts, state, writing
@@ -43,14 +48,22 @@ func (w *Writer) tend(ctx context.Context) {
 			_, err = w.settle(ctx)
 			w.taking.Unlock()
 		}
-		if err = errors.Join(err, w.Mend(ctx, false)); err == nil {
+		on := fanOut(onMost)
+		if unchanged && failed && failures >= patientAfter {
+			on = onEach
+		}
+		unanswered, failure := w.mend(ctx, on, false)
+		err = errors.Join(err, failure)
+		if failed = err != nil; !failed && unanswered == nil {
 			failures, due = 0, time.Now().Add(usualPeriod)
 			// Mend goes by the roster, which trails the catalog. A change that it has not seen needs another turn.
 			if report := w.Report(); report != nil && len(state.Kept) > 0 {
 				seenHosts = report.hosts
 			}
 		} else if ctx.Err() == nil {
-			slog.Warn("looking after the catalog's backups failed", "err", err)
+			if failed { // some hosts of a large fleet are always slow, which is worth another try but no warning
+				slog.Warn("looking after the catalog's backups failed", "err", errors.Join(unanswered, err))
+			}
 			failures++
 			due = time.Now().Add(clock.Doubling(time.Second, time.Minute)(failures))
 		}
@@ -108,24 +121,29 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
 // It renews the Report as it goes, also if it fails. If deep, it waits for slow hosts, reads every piece,
 // and takes a damaged one for lost.
-func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
-	w.mending.Lock()
-	defer w.mending.Unlock()
-	state, _, err := w.local()
-	if err != nil || len(state.Kept) == 0 {
-		return err
-	}
-	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
-		return err
-	}
-	all, up := w.hosts()
-	s := newSurvey(w.store, w.cfg.Keys)
+func (w *Writer) Mend(ctx context.Context, deep bool) error {
 	on := fanOut(onMost)
 	if deep {
 		on = onEach
 	}
+	return errors.Join(w.mend(ctx, on, deep))
+}
+
+// mend tells apart the hosts that did not answer from a failure of the mending itself.
+func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, failure error) {
+	w.mending.Lock()
+	defer w.mending.Unlock()
+	state, _, err := w.local()
+	if err != nil || len(state.Kept) == 0 {
+		return nil, err
+	}
+	if err := w.cfg.Cluster.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	all, up := w.hosts()
+	s := newSurvey(w.store, w.cfg.Keys)
 	if answered := s.ask(ctx, on, up); answered < len(up) {
-		failure = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
+		unanswered = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
 	maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return state.Condemned(name.Gen &^ Reserved) })
 	maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return state.Condemned(id) })
@@ -133,7 +151,7 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 	s.openIndexes(ctx)
 	w.indexes = s.indexes
 	if deep {
-		failure = errors.Join(failure, w.audit(ctx, s))
+		failure = w.audit(ctx, s)
 	}
 
 	layouts := make([]layout, len(state.Kept))
@@ -173,7 +191,7 @@ func (w *Writer) Mend(ctx context.Context, deep bool) (failure error) {
 		}
 		return err
 	})
-	return errors.Join(failure, cmp.Or(errs...))
+	return errors.Join(unanswered, cmp.Or(errs...)), failure
 }
 
 // keepsOnly reports whether these are all the backups, with no other being written or looked for.
@@ -213,11 +231,24 @@ func (w *Writer) mendSegment(ctx context.Context, s *survey, x index, segment in
 	if g, wanted = w.shortfall(s, x, segment); err != nil || len(wanted) == 0 { // the read may have found more
 		return g.Shards, err
 	}
-	placed, err := w.fleet.Place(ctx, g, segmentAttempt(segment), data, wanted)
+	placed, err := w.answering(s).Place(ctx, g, segmentAttempt(segment), data, wanted)
 	for _, r := range placed.Receipts {
 		g.Shards[r.Index] = storage.Piece{Node: r.Node}
 	}
 	return g.Shards, err
+}
+
+// answering is a fleet of the hosts that answered the survey. A placement that needed a stalled one would wait a
+// minute for it, and meanwhile see none of the hosts that came back.
+func (w *Writer) answering(s *survey) *shardio.Fleet {
+	return shardio.NewWithRoster(w.cfg.Cluster.RPC, func() *remote.Roster {
+		now := w.cfg.Cluster.Roster()
+		members := slices.Clone(now.Members)
+		for i, m := range members {
+			members[i].Up = m.Up && s.asked[m.Name]
+		}
+		return remote.NewRoster(members, now.DomainCap)
+	})
 }
 
 // shortfall returns a segment as it lies now, and the shards to write. Like a
