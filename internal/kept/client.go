@@ -56,6 +56,7 @@ type keeper struct {
 	heard   time.Time // when it last sent anything
 	failed  bool      // it is not asked until it answers a probe
 	probeAt time.Time
+	verdict chan struct{} // closed once the first probe after its latest failure has ended
 }
 
 func (k *keeper) hear() {
@@ -70,10 +71,15 @@ func (k *keeper) silence() time.Duration {
 	return time.Since(k.heard)
 }
 
-func (k *keeper) setFailed(failed bool) {
+// awaitVerdict waits for the first probe after a failure, which takes silentFor at most. A scan
+// that finds no keeper plans a whole bundle from the hosts, which is too much to pay for one late read.
+func (k *keeper) awaitVerdict() {
 	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.failed = failed
+	verdict := k.verdict
+	k.mu.Unlock()
+	if verdict != nil {
+		<-verdict
+	}
 }
 
 // watch returns a context for a read of n bytes, which ends if the keeper is silent or too slow.
@@ -98,6 +104,7 @@ func (c *Client) keeperOf(gen uint64) *keeper {
 	}
 	known, _ := c.keepers.LoadOrStore(m.Peer(), &keeper{Peer: m.Peer()})
 	k := known.(*keeper)
+	k.awaitVerdict()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.failed {
@@ -115,16 +122,25 @@ func (c *Client) probe(k *keeper) {
 	ctx, cancel := context.WithTimeout(context.Background(), silentFor)
 	defer cancel()
 	if _, err := adviseMethod.Call(ctx, c.rpc, k.Peer, nil); err == nil {
-		k.setFailed(false)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.failed = false
 	}
 }
 
 // settle passes over a keeper whose call failed through no fault of the caller's, and probes it at once.
-func (c *Client) settle(ctx context.Context, k *keeper, gen uint64, err error) {
-	if err != nil && ctx.Err() == nil {
-		k.setFailed(true)
-		c.keeperOf(gen)
+func (c *Client) settle(ctx context.Context, k *keeper, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err == nil || ctx.Err() != nil || k.failed {
+		return
 	}
+	verdict := make(chan struct{})
+	k.failed, k.verdict, k.probeAt = true, verdict, time.Now().Add(probeEvery)
+	go func() {
+		defer close(verdict)
+		c.probe(k)
+	}()
 }
 
 // Held returns the pages of ref's body that its keeper has.
@@ -136,7 +152,7 @@ func (c *Client) Held(ctx context.Context, ref bundle.Ref) Pages {
 	asking, cancel := k.watch(ctx, 0)
 	defer cancel()
 	pages, err := heldMethod.Call(asking, c.rpc, k.Peer, ref)
-	c.settle(ctx, k, ref.Gen, err)
+	c.settle(ctx, k, err)
 	return pages
 }
 
@@ -157,7 +173,7 @@ func (c *Client) Read(ctx context.Context, ref bundle.Ref, off, n int, consume f
 	case errors.Is(err, bundle.ErrCorrupt):
 		result = "corrupt"
 	default:
-		c.settle(ctx, k, ref.Gen, err)
+		c.settle(ctx, k, err)
 	}
 	return err
 }
@@ -203,7 +219,7 @@ func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, o
 		}
 		err := c.put(ctx, k, transfer{ref.Gen, off, len(part), int(ref.BodyLen), len(table)}, part, table)
 		if rpc.Status(err) != http.StatusInsufficientStorage {
-			c.settle(ctx, k, ref.Gen, err)
+			c.settle(ctx, k, err)
 		}
 		if off += len(part); err != nil {
 			return

@@ -357,3 +357,18 @@ func TestOnlyACopyWithNoHolesIsReadWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFailedReadDoesNotHideAKeeperThatAnswers(t *testing.T) {
+	r := newRig(t)
+	r.place(1)
+	working, cutting := r.handler.Load(), http.NewServeMux()
+	cutting.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) { rpc.WriteError(w, errors.New("cut")) })
+	cutting.Handle("POST /", working)
+	r.handler.Store(cutting)
+	if r.read(1, 0, uploadLen) == nil {
+		t.Fatal("a failed read gave bytes")
+	}
+	if held := r.Held(t.Context(), refOf(1)); held != pages(0, 4) {
+		t.Errorf("straight after a failed read, the keeper seems to hold %b", held)
+	}
+}
