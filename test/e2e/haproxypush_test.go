@@ -140,7 +140,7 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 		must(t, err)
 
 		for revision, change := range map[string]string{
-			"main": "POST /api/models/" + repo + "/commit/main", "other": "POST /api/models/" + repo + "/branch/other", "new": "POST /api/repos/create",
+			"main": "POST /api/models/" + repo + "/commit/main", "other": "POST /api/models/" + repo + "/branch/other",
 		} {
 			gateway.loseAnswers(change)
 			_, err = client.HF("upload", repo, card, "--revision", revision)
@@ -148,5 +148,17 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 				t.Errorf("%s: %s lost its answer and was sent %d times, with the error %v", version, change, sent, err)
 			}
 		}
+
+		must(t, os.WriteFile(card, []byte("changed"), 0o600))
+		gateway.loseAnswers(`/repos/create`)
+		_, err = client.HF("upload", repo, card, "--revision", "new")
+		if sent := gateway.loseAnswers("^$")["POST /api/repos/create"]; sent != 1 || err != nil {
+			t.Errorf("%s: a creation lost its answer and was sent %d times, with the error %v", version, sent, err)
+		}
 	}
+
+	_, err := p.stockClient(cluster.Current).Python(`import huggingface_hub as h
+again = h.get_session().post(h.constants.ENDPOINT + "/api/repos/create/again", headers=h.utils.build_hf_headers(), json={"name": "never"})
+assert again.status_code == 503 and not h.repo_exists("admin/never"), again`)
+	must(t, err)
 }

@@ -67,6 +67,7 @@ func New(cfg Config) *Server {
 		"GET /api/organizations/{account}/overview":              signedIn((*call).overview),
 		"GET /api/organizations/{account}/members":               signedIn((*call).members),
 		"POST /api/repos/create":                                 (*call).createRepo,
+		"POST /api/repos/create/again":                           (*call).createRepoAgain,
 		"DELETE /api/repos/delete":                               (*call).deleteRepo,
 		"POST /api/repos/move":                                   (*call).moveRepo,
 		"GET /api/settings/repositories":                         signedIn((*call).storage),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"net/http"
 	"strings"
 
 	"granary/internal/catalog"
@@ -129,6 +130,20 @@ func (c *call) createRepo() error {
 		err = c.commitFirst(repo, first)
 	}
 	return c.created(repo, err)
+}
+
+// createRepoAgain is where the load balancer sends a creation whose answer was lost. It creates nothing, since
+// the first copy may have, and somebody may have deleted that since.
+func (c *call) createRepoAgain() error {
+	_, t, name, err := c.named()
+	if err != nil {
+		return err
+	}
+	repo, err := c.exactly(t, name, accounts.Write)
+	if err != nil {
+		return api.Errorf(http.StatusServiceUnavailable, "a gateway was lost while it was asked to create %s: try again", name)
+	}
+	return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s exists, perhaps from this request, whose first answer was lost", repo.Name))
 }
 
 // exactly finds a repository by its current name only. A caller who deletes or moves a former name
