@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
@@ -130,5 +131,27 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	}
 	if got := Get(home, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
 		t.Error("the recorded SHA-256 is not that of the bytes")
+	}
+}
+
+func TestFilesOfAStalledHomeAreSharedOut(t *testing.T) {
+	home := New(t)
+	other, c := home.Gateway("gateway-1"), newClient(home.User("ann"))
+	home.Gateway("gateway-2")
+	must.Do(other.Cluster.Refresh(t.Context()))
+	var sums []catalog.SHA256
+	var next []xet.File
+	for seed := range byte(2) {
+		data := Noise(seed, 33*mib)
+		sums = append(sums, CommitManifest(home, c.to, c.send(home, data)).SHA256)
+		next = append(next, c.send(other, edited(data, 10+seed, mib)))
+	}
+	must.Do(home.Commit(c.to, sums...))
+
+	home.Stalled.Store(true)
+	must.Do(other.AddManifest(t.Context(), c.to, next))
+	homeOf := func(f xet.File) catalog.NodeID { return Get(other, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}).Home }
+	if homeOf(next[0]) == homeOf(next[1]) {
+		t.Errorf("both files were hashed on node %d", homeOf(next[0]))
 	}
 }

@@ -49,13 +49,18 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 	// The longest files start first, since one file cannot be shared between cores.
 	slices.SortStableFunc(unknown, func(a, b *files.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
-	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
+	return parallel.For(ctx, len(unknown), filesAtOnce*len(gateways), func(ctx context.Context, i int) (err error) {
 		d := unknown[i]
-		if home, ok := s.peer(d.Home); ok {
-			if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
-				return err
+		for _, d.Home = range []catalog.NodeID{d.Home, standIn(gateways, d.Home, i)} {
+			if d.Home == s.Cluster.Self().ID {
+				break
 			}
-			slog.Warn("hashing a file here instead", "err", err)
+			if home, ok := s.peer(d.Home); ok {
+				if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
+					return err
+				}
+				slog.Warn("hashing a file on another gateway instead", "err", err)
+			}
 		}
 		d.Home = s.Cluster.Self().ID
 		d.SHA256, err = s.sumHere(ctx, requests[i])
@@ -63,10 +68,20 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 	})
 }
 
-// assign gives each large file a home, and returns a request for every file and the number of
+// standIn picks the gateway that hashes the i-th file if its home fails. The files are dealt round, so that
+// no gateway does a second one's work alone, in this push or as their home in the next.
+func standIn(gateways []catalog.NodeID, home catalog.NodeID, i int) catalog.NodeID {
+	others := slices.DeleteFunc(slices.Clone(gateways), func(id catalog.NodeID) bool { return id == home })
+	if len(others) == 0 {
+		return home
+	}
+	return others[i%len(others)]
+}
+
+// assign gives each large file a home, and returns a request for every file and the live
 // gateways. New files stay on this gateway, where they arrived, until they would fill half of its
 // cores or cache.
-func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways int) {
+func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways []catalog.NodeID) {
 	var earlier *overlaps
 	if len(files) > 0 && files[0].Size >= largeFile {
 		earlier = s.overlaps(ctx, to)
@@ -94,7 +109,7 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 		}
 		d.Home, count, bytes = turns[turn%len(turns)], count+1, bytes+d.Size
 	}
-	return requests, len(turns)
+	return requests, turns
 }
 
 // peer finds a gateway that is up and is not this one.
