@@ -134,24 +134,40 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	}
 }
 
-func TestFilesOfAStalledHomeAreSharedOut(t *testing.T) {
-	home := New(t)
-	other, c := home.Gateway("gateway-1"), newClient(home.User("ann"))
-	home.Gateway("gateway-2")
-	must.Do(other.Cluster.Refresh(t.Context()))
-	var sums []catalog.SHA256
+// homesOfNextVersions gives n files one home, and counts by home their next versions, which arrive in one manifest at other.
+func homesOfNextVersions(home, other *Rig, n byte, meanwhile func()) map[catalog.NodeID]int {
+	must.Do(other.Cluster.Refresh(other.T.Context()))
+	c := newClient(home.User("ann"))
+	var sums, nextSums []catalog.SHA256
 	var next []xet.File
-	for seed := range byte(2) {
-		data := Noise(seed, 33*mib)
+	for i := range n {
+		data := Noise(i, 33*mib)
 		sums = append(sums, CommitManifest(home, c.to, c.send(home, data)).SHA256)
-		next = append(next, c.send(other, edited(data, 10+seed, mib)))
+		next = append(next, c.send(other, edited(data, 100+i, mib)))
+		nextSums = append(nextSums, next[i].SHA256)
 	}
 	must.Do(home.Commit(c.to, sums...))
+	meanwhile()
+	must.Do(other.AddManifest(other.T.Context(), c.to, next))
+	must.Do(other.Commit(c.to, nextSums...))
+	homes := map[catalog.NodeID]int{}
+	for _, sum := range nextSums {
+		homes[Get(other, files.GetFile{Repo: c.to.Repo, SHA256: sum}).Home]++
+	}
+	return homes
+}
 
-	home.Stalled.Store(true)
-	must.Do(other.AddManifest(t.Context(), c.to, next))
-	homeOf := func(f xet.File) catalog.NodeID { return Get(other, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}).Home }
-	if homeOf(next[0]) == homeOf(next[1]) {
-		t.Errorf("both files were hashed on node %d", homeOf(next[0]))
+func TestFilesOfAStalledHomeAreSharedOut(t *testing.T) {
+	home := New(t)
+	home.Gateway("gateway-1")
+	if homes := homesOfNextVersions(home, home.Gateway("gateway-2"), 2, func() { home.Stalled.Store(true) }); len(homes) != 2 {
+		t.Errorf("files by the node that hashed them: %v", homes)
+	}
+}
+
+func TestAHomeGivesUpFilesThatItsCacheCannotHold(t *testing.T) {
+	home := New(t)
+	if homes := homesOfNextVersions(home, home.Gateway("gateway-1"), 6, func() {}); homes[home.Cluster.Self().ID] != 3 {
+		t.Errorf("files by the node that hashed them: %v", homes)
 	}
 }

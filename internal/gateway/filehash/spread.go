@@ -109,7 +109,28 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 		}
 		d.Home, count, bytes = turns[turn%len(turns)], count+1, bytes+d.Size
 	}
+	level(files, turns, s.CacheSize/2)
 	return requests, turns
+}
+
+// level moves large files from the busiest homes to the idlest, since a push waits for the busiest. Otherwise a gateway
+// that was away for one push, or is new, would never get its part. A home keeps up to cached bytes, which cost it little.
+func level(files []*files.Located, gateways []catalog.NodeID, cached int64) {
+	load, total := map[catalog.NodeID]int64{}, int64(0)
+	for _, d := range files {
+		load[d.Home], total = load[d.Home]+d.Size, total+d.Size
+	}
+	most := max(total/int64(len(gateways)), cached)
+	for _, d := range files {
+		if d.Size < largeFile || load[d.Home] <= most {
+			continue
+		}
+		idlest := slices.MinFunc(gateways, func(a, b catalog.NodeID) int { return cmp.Compare(load[a], load[b]) })
+		if load[d.Home]-load[idlest] > d.Size*3/2 { // or the move would gain less than the home's saved states do
+			load[d.Home], load[idlest] = load[d.Home]-d.Size, load[idlest]+d.Size
+			d.Home = idlest
+		}
+	}
 }
 
 // peer finds a gateway that is up and is not this one.
