@@ -18,6 +18,7 @@ import (
 	"context"
 	"net/http"
 	"runtime"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -66,6 +67,7 @@ type Hasher struct {
 	guessMemory *memory.Budget
 	followers   followers
 	followFrom  int64
+	heard       sync.Map // when each other gateway last answered a probe, by name
 }
 
 // New returns a Hasher.

@@ -142,21 +142,33 @@ func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
 // sumThere has another gateway hash a file. That may take minutes, so it probes the gateway
 // meanwhile, and gives up on one that is paused or cut off.
 func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
-	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
+	const probeEvery = 500 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for err := error(nil); err == nil; {
-			if clock.Sleep(ctx, probeEvery) != nil {
+		for clock.Sleep(ctx, probeEvery) == nil {
+			if !s.answers(ctx, gateway) {
 				return
 			}
-			probing, stop := context.WithTimeout(ctx, probeWithin)
-			_, err = rpc.Probe.Call(probing, s.Cluster.RPC, gateway, struct{}{})
-			stop()
 		}
 	}()
 	return sumMethod.Call(ctx, s.Cluster.RPC, gateway, req)
+}
+
+// answers probes a gateway. An answer to another file's probe counts too, since checks fill
+// the gateways' links, and one probe in thousands is then late.
+func (s *Hasher) answers(ctx context.Context, gateway rpc.Peer) bool {
+	const probeWithin = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	began := time.Now()
+	if _, err := rpc.Probe.Call(ctx, s.Cluster.RPC, gateway, struct{}{}); err == nil {
+		s.heard.Store(gateway.Name, time.Now())
+		return true
+	}
+	last, ok := s.heard.Load(gateway.Name)
+	return ok && last.(time.Time).After(began)
 }
 
 // overlaps says which of the head's large files holds each chunk.
