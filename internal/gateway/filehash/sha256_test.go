@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/filehash"
@@ -130,5 +131,43 @@ func TestHashingStartsBeforeTheManifest(t *testing.T) {
 	}
 	if got := Get(home, files.GetFile{Repo: c.to.Repo, Hash: f.Hash}); sha256.Sum256(ReadRange(other, got, 0, got.Size)) != got.SHA256 {
 		t.Error("the recorded SHA-256 is not that of the bytes")
+	}
+}
+
+// homesOfNextVersions gives n files one home, and counts by home their next versions, which arrive in one manifest at other.
+func homesOfNextVersions(home, other *Rig, n byte, meanwhile func()) map[catalog.NodeID]int {
+	must.Do(other.Cluster.Refresh(other.T.Context()))
+	c := newClient(home.User("ann"))
+	var sums, nextSums []catalog.SHA256
+	var next []xet.File
+	for i := range n {
+		data := Noise(i, 33*mib)
+		sums = append(sums, CommitManifest(home, c.to, c.send(home, data)).SHA256)
+		next = append(next, c.send(other, edited(data, 100+i, mib)))
+		nextSums = append(nextSums, next[i].SHA256)
+	}
+	must.Do(home.Commit(c.to, sums...))
+	meanwhile()
+	must.Do(other.AddManifest(other.T.Context(), c.to, next))
+	must.Do(other.Commit(c.to, nextSums...))
+	homes := map[catalog.NodeID]int{}
+	for _, sum := range nextSums {
+		homes[Get(other, files.GetFile{Repo: c.to.Repo, SHA256: sum}).Home]++
+	}
+	return homes
+}
+
+func TestFilesOfAStalledHomeAreSharedOut(t *testing.T) {
+	home := New(t)
+	home.Gateway("gateway-1")
+	if homes := homesOfNextVersions(home, home.Gateway("gateway-2"), 2, func() { home.Stalled.Store(true) }); len(homes) != 2 {
+		t.Errorf("files by the node that hashed them: %v", homes)
+	}
+}
+
+func TestAHomeGivesUpFilesThatItsCacheCannotHold(t *testing.T) {
+	home := New(t)
+	if homes := homesOfNextVersions(home, home.Gateway("gateway-1"), 6, func() {}); homes[home.Cluster.Self().ID] != 3 {
+		t.Errorf("files by the node that hashed them: %v", homes)
 	}
 }
