@@ -59,7 +59,12 @@ func (n *nemesis) injectMishap() error {
 	err := n.inject(fault{name: m.name, roles: m.roles, harms: m.harms, inject: m.inject}, m.sizes)
 	place := len(rest)
 	if errors.Is(err, errSkipped) {
-		place = min(place, 1+n.rng.IntN(3))
+		// A long absence can hold the nodes that all of the next few mishaps need.
+		if n.skips++; n.skips < 1000 {
+			place = min(place, 1+n.rng.IntN(3))
+		}
+	} else {
+		n.skips = 0
 	}
 	n.deck = slices.Insert(rest, place, m)
 	return err

@@ -27,6 +27,7 @@ type nemesis struct {
 	logf    func(format string, args ...any)
 
 	deck    []mishap // in the order in which they come next
+	skips   int      // mishaps in a row that found no nodes
 	active  []active
 	away    active          // for the whole storm
 	harmed  map[string]bool // since the last repair
