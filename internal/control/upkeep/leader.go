@@ -55,12 +55,13 @@ func New(cfg Config) *Service {
 // leader is the working state of one tenure: one unbroken time as leader.
 type leader struct {
 	Config
-	ctx    context.Context
-	work   sync.WaitGroup
-	stores piece.Client
-	cores  *semaphore.Weighted // see readInTurn
-	began  time.Time
-	index  *index
+	ctx      context.Context
+	work     sync.WaitGroup
+	stores   piece.Client
+	cores    *semaphore.Weighted // see readInTurn
+	doubting *semaphore.Weighted // see doubtsAtOnce
+	began    time.Time
+	index    *index
 
 	picture    atomic.Pointer[picture]
 	refreshing sync.Mutex // held while a picture is made, so that they are published in order
@@ -89,6 +90,7 @@ type leader struct {
 func newLeader(ctx context.Context, cfg Config) *leader {
 	now, cores := time.Now(), semaphore.NewWeighted(int64(spareCores()))
 	return &leader{Config: cfg, ctx: ctx, stores: piece.Client{RPC: cfg.Cluster.RPC, Cores: cores}, cores: cores, began: now, busyAt: now,
+		doubting: semaphore.NewWeighted(doubtsAtOnce),
 		counting: make(chan struct{}, 1), cleaning: make(chan struct{}, 1), rescuing: make(chan struct{}, 1), orphans: newOrphans(),
 		planning: make(chan struct{}, 1),
 		index:    &index{built: make(chan struct{}), buckets: map[uint64]*bucket{}},

@@ -3,8 +3,7 @@ package upkeep
 import (
 	"context"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -16,7 +15,7 @@ const (
 	ampleShards = 2 * storage.ShardsNeeded
 
 	maxDoubts    = 1 << 13 // the most that one sweep holds; a later inventory finds the rest
-	doubtsAtOnce = 8
+	doubtsAtOnce = 8       // over all sweeps, since each doubt calls 30 hosts
 )
 
 // ample reports whether a bundle with these pieces can do without any other.
@@ -71,15 +70,17 @@ func (s *straySweep) finish(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	witnesses, needless := s.newWitnesses(), make([]bool, len(s.doubts))
-	var calls errgroup.Group
-	calls.SetLimit(doubtsAtOnce)
+	var calls sync.WaitGroup
 	for i, d := range s.doubts {
-		calls.Go(func() error {
-			needless[i] = asking.Err() == nil && witnesses.haveTwins(asking, d) && witnesses.haveAmple(asking, d.at.Gen)
-			return nil
+		if s.doubting.Acquire(asking, 1) != nil {
+			break
+		}
+		calls.Go(func() {
+			defer s.doubting.Release(1)
+			needless[i] = witnesses.haveTwins(asking, d) && witnesses.haveAmple(asking, d.at.Gen)
 		})
 	}
-	_ = calls.Wait() // no call returns an error
+	calls.Wait()
 	var pieces []storage.Location
 	for i, d := range s.doubts {
 		if needless[i] {

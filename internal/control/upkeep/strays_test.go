@@ -1,7 +1,10 @@
 package upkeep
 
 import (
+	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -51,6 +54,32 @@ func TestStrayOutlivesListedShardsThatAreNotThere(t *testing.T) {
 			if got := r.onDisk(g); got != want {
 				t.Fatalf("with %d displaced, %d good shards are left, want %d", displaced, got, want)
 			}
+		}
+	})
+}
+
+// Thousands of calls at once would starve Raft, and the next leader would start the same sweeps.
+func TestSweepsOfManyHostsShareOneLimitOfCalls(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, r *rig) {
+		for range doubtsAtOnce {
+			r.displace(r.seal(), storage.Shards-ampleShards)
+		}
+		var mu sync.Mutex
+		var now, most int
+		for id := range r.disks {
+			r.intercept(t, id, func(http.ResponseWriter, *http.Request) bool {
+				count := func(n int) { mu.Lock(); now += n; most = max(most, now); mu.Unlock() }
+				count(1)
+				time.Sleep(30 * time.Millisecond)
+				count(-1)
+				return false
+			})
+		}
+		found := must.Get(r.inventory(r.ctx, storage.Host, r.picture.Load().reachable(storage.Host)))
+		mu.Lock()
+		defer mu.Unlock()
+		if limit := 2 * doubtsAtOnce * storage.Shards; found.strays == 0 || most > limit { // a cancelled call still counts here
+			t.Errorf("%d strays were deleted, with up to %d calls at once", found.strays, most)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -46,7 +47,7 @@ func (w *witnesses) haveTwins(ctx context.Context, seen sighting) bool {
 	return !slices.ContainsFunc(seen.twins, func(at storage.Location) bool { return !w.have(ctx, at, seen.size) })
 }
 
-// haveAmple reports whether enough of a generation's pieces are where it lists them. It does not wait for more.
+// haveAmple reports whether enough of a generation's pieces are where it lists them. It does not wait long for more.
 func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 	var g storage.Generation
 	if w.read(func(v *catalog.View) { g, _ = storage.GenerationByID(v, gen) }) != nil {
@@ -54,6 +55,9 @@ func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Cancelling a call closes its connection, and the next would need a handshake. So the rest get a moment to end.
+	const moment = 100 * time.Millisecond
+	enough := sync.OnceFunc(func() { time.AfterFunc(moment, cancel) })
 	var mu sync.Mutex
 	var there storage.Health
 	var calls sync.WaitGroup
@@ -71,7 +75,7 @@ func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 				there.Shards++
 			}
 			if ample(there) {
-				cancel()
+				enough()
 			}
 		})
 	}
