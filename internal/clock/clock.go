@@ -14,3 +14,9 @@ func Sleep(ctx context.Context, d time.Duration) error {
 	}
 	return context.Cause(ctx)
 }
+
+// Rest is how long to pause after work that began then, so that the pause is a multiple of the work. It is bounded,
+// because a process that was frozen meanwhile would take the freeze for work, and be idle for several times as long.
+func Rest(began time.Time, multiple int, most time.Duration) time.Duration {
+	return min(time.Duration(multiple)*time.Since(began), most)
+}

@@ -83,7 +83,7 @@ func (s *Stager) watchShelf(ctx context.Context) {
 		if err := s.forgetGone(ctx); err != nil && ctx.Err() == nil {
 			slog.Debug("cannot tell which kept copies are still needed", "error", err)
 		}
-		clock.Sleep(ctx, min(max(200*time.Since(began), 2*time.Second), 2*time.Minute))
+		clock.Sleep(ctx, max(clock.Rest(began, 200, 2*time.Minute), 2*time.Second))
 	}
 }
 

@@ -130,7 +130,7 @@ func (s *Stager) watchDisk(ctx context.Context) {
 		if err := s.store.Recount(); err != nil {
 			slog.Warn("cannot count the staged copies", "error", err)
 		}
-		clock.Sleep(ctx, min(max(100*time.Since(began), 2*time.Second), time.Minute))
+		clock.Sleep(ctx, max(clock.Rest(began, 100, time.Minute), 2*time.Second))
 	}
 }
 

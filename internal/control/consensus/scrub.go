@@ -44,7 +44,7 @@ func (s *store) scrub(ctx context.Context, passed func()) {
 			}
 		}
 		passed()
-		clock.Sleep(ctx, max(10*time.Second, 100*time.Since(start)))
+		clock.Sleep(ctx, max(10*time.Second, clock.Rest(start, 100, 6*time.Hour)))
 	}
 }
 

@@ -158,6 +158,9 @@ func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *storage
 // quickCensus is how long a census may take and still be run whenever it could differ.
 const quickCensus = 200 * time.Millisecond
 
+// longestCensusRest bounds the pause after a long census, whose time may have been a freeze of this process.
+const longestCensusRest = 20 * time.Second
+
 // recount takes a census if the last one may be out of date, and refills the repair queue from it. A healthy hub
 // needs none, because a new bundle has all its shards when it is placed.
 func (l *leader) recount(ctx context.Context) (*census, error) {
@@ -181,7 +184,7 @@ func (l *leader) recount(ctx context.Context) (*census, error) {
 			l.census.Store(&current)
 			return &current, nil
 		}
-		if old.took > quickCensus && time.Since(old.began) < 2*old.took && !p.recoveredFrom(old.by) {
+		if old.took > quickCensus && time.Since(old.began) < old.took+min(old.took, longestCensusRest) && !p.recoveredFrom(old.by) {
 			return old, nil
 		}
 	}

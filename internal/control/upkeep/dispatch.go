@@ -58,7 +58,7 @@ func (l *leader) watchStaged() {
 	var renew time.Time
 	for {
 		applied, began := l.Applied(), time.Now()
-		all := began.After(renew)
+		all := !began.Before(renew)
 		if all {
 			renew = began.Add(time.Second)
 		}
@@ -88,7 +88,7 @@ func (l *leader) watchStaged() {
 		if len(tasks) > 0 {
 			l.offer(tasks...)
 		}
-		if clock.Sleep(l.ctx, 4*time.Since(began)) != nil { // so that a long backlog takes at most a fifth of a core
+		if clock.Sleep(l.ctx, clock.Rest(began, 4, 2*time.Second)) != nil { // so that a long backlog takes at most a fifth of a core
 			return
 		}
 		select {

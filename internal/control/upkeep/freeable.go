@@ -47,7 +47,7 @@ func (l *leader) freeable(ctx context.Context, _ struct{}) (none leaderapi.Freea
 			current := last.Freeable
 			current.Counted = time.Now()
 			return current, nil
-		case last.Counted.After(asked), last.took > countWait && time.Since(last.Counted) < 10*last.took:
+		case last.Counted.After(asked), last.took > countWait && time.Since(last.Counted) < min(10*last.took, 2*time.Hour):
 			return last.Freeable, nil
 		}
 		select {

@@ -258,7 +258,7 @@ func (l *liveness) look(records []storage.Node, meta catalog.Meta, now time.Time
 			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
 				silent++
-			} else if !n.Draining && n.whyWrong == "" && !l.sick(n, now) {
+			} else if !n.Draining && n.whyWrong == "" && !l.sick(n, now) && (n.health.Boot == 0 || piece.Room(n.health, true) > 0) {
 				well++
 			}
 		}

@@ -232,3 +232,15 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestSickHostIsNeededWhenAnotherIsFull(t *testing.T) {
+	w := newWatch(31, 0)
+	w.pass(1)
+	for range sickAt {
+		w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
+	}
+	w.nodes[3].health.Used = w.nodes[3].health.Capacity
+	if p := w.picture(); p.hosts != 30 {
+		t.Fatalf("%d hosts take shards", p.hosts)
+	}
+}

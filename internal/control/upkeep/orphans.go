@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/piece"
 	"granary/internal/shardio"
@@ -94,7 +95,7 @@ func paced(step func() error) func() error {
 		if began.Before(next) {
 			return nil
 		}
-		defer func() { next = time.Now().Add(4 * time.Since(began)) }()
+		defer func() { next = time.Now().Add(clock.Rest(began, 4, time.Minute)) }()
 		return step()
 	}
 }

@@ -56,7 +56,7 @@ func (l *leader) topUp(ctx context.Context, req leaderapi.TopUp) (out leaderapi.
 		if out, err = l.startTopUps(req.User.Share(), gens); err != nil || !req.Wait || len(out.Pending) == 0 || len(out.Stuck) > 0 || began.After(until) {
 			return out, err
 		}
-		if err := clock.Sleep(ctx, max(tick/10, 4*time.Since(began))); err != nil {
+		if err := clock.Sleep(ctx, max(tick/10, clock.Rest(began, 4, 2*time.Second))); err != nil {
 			return out, err
 		}
 	}
