@@ -91,6 +91,8 @@ type race struct {
 type running struct {
 	to     remote.Member // as the roster last had it
 	cancel context.CancelFunc
+	// unneeded means that it was ended because three others had reserved room first.
+	unneeded bool
 }
 
 // event says that a stager has reserved room, or else that its copy has ended.
@@ -105,7 +107,7 @@ type event struct {
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
 	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(put.Name.Gen), send: make(chan struct{}),
 		running: map[catalog.NodeID]*running{}, reserved: map[catalog.NodeID]bool{}}
-	r.events = make(chan event, 2*len(r.spares))
+	r.events = make(chan event, 4*len(r.spares)) // two for each try, and an unneeded stager can get a second
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.wait.Wait() // nothing may read the buffer after this returns
 	defer cancel()
@@ -113,6 +115,12 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 		return nil, err
 	}
 	reserved()
+	// Busy stagers all answer late, so many may have been asked. If they too got the bytes, they would be busier still.
+	for id, c := range r.running {
+		if c.unneeded = !r.reserved[id]; c.unneeded {
+			c.cancel()
+		}
+	}
 	close(r.send)
 	if err := r.finish(ctx); err != nil {
 		return r.receipts, err
@@ -219,6 +227,9 @@ func (r *race) note(e event) {
 		r.reserved[e.node] = true
 		return
 	}
+	if c := r.running[e.node]; c.unneeded && e.err != nil {
+		r.spares = append(r.spares, c.to)
+	}
 	delete(r.running, e.node)
 	delete(r.reserved, e.node)
 	if e.err == nil {
@@ -248,7 +259,7 @@ func (r *race) start(ctx context.Context) bool {
 		m = now // it may have started again since the race began
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r.running[m.ID] = &running{m, cancel}
+	r.running[m.ID] = &running{to: m, cancel: cancel}
 	r.stagers.load(m.ID, r.put.Len)
 	r.wait.Go(func() {
 		defer cancel()
