@@ -186,7 +186,7 @@ func (h *standIn) list(_ context.Context, r piece.Range) (page piece.ListPage, _
 		return h.life.Load().backups.List(r)
 	}
 	if r.After != nil {
-		r.FromGen = r.After.Gen + 1
+		r.FromGen = max(r.FromGen, r.After.Gen+1)
 	}
 	for gen := max(r.FromGen, firstGen); gen < min(r.ToGen, h.endOfLoad()) && len(page.Pieces) <= piece.MaxBatch; gen++ {
 		if p, ok := shardOn(h.number, gen); ok && h.deleted[gen-firstGen].Load()&(1<<p.Name.Index) == 0 {

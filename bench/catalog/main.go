@@ -108,7 +108,7 @@ func checkpoint(repo catalog.RepoID, version uint64, bundles []xet.Hash) (files.
 
 func hostNodes() (c storage.AddNodes) {
 	for i := range hosts {
-		c.Nodes = append(c.Nodes, storage.Node{Name: hostName(i), Role: storage.Host, URL: "http://unset", BootID: hostBoot})
+		c.Nodes = append(c.Nodes, storage.Node{Name: hostName(i), Role: storage.Host, URL: "http://", BootID: hostBoot}) // no address until a run starts
 	}
 	return c
 }
