@@ -39,6 +39,7 @@ since the saturated gateways passed each other over 670 times.
 | One gateway hashed alone for three minutes | It took all the files of one that failed | They are dealt round (`7329b50`) | Only in part: see below |
 | After that, one gateway was home to no file | Homes never moved | Files move from the busiest to the idlest (`735adf9`) | All four hashed in push 5 |
 | 17 and 38 files started again in pushes 4 and 5, and one gateway ended with 53 | One late probe, among thousands on a full link, gave a file up | Another file's probe counts too (`4b346a8`) | **Not at this size** |
+| The leader warned 34 times a minute that looking after the backups had failed | A slow host counted as a failure | It only brings another try (`307b2e0`) | No |
 | Ingest: gateways sent about seven times what they received | Every stager that was asked for room got the bytes, and under load more were asked every 100 ms | Only the first three (`362c266`) | See below |
 
 ## Release
@@ -94,4 +95,3 @@ held 280 to 610 GB. Requests failed and were retried while gateways were killed,
 - Top-ups starve uploads on stagers with few cores. It did not lengthen these pushes, but would delay other users' small ones.
 - If the manifest's gateway dies, every file is hashed again from its start. That cost push 4 five minutes.
 - The client shows "validating 0%" for the whole check.
-- While any host is slow, the leader logs that looking after the backups failed, about 34 times a minute, and lists every host each time.

@@ -189,6 +189,8 @@ repeats a commit whose answer was lost, and a push that begins while the proxy's
 
 ## What failing tests showed
 
+- **`control replace` failed when the leader changed during the call,** and **`status` counted a backup's shards on hosts that had come back empty.** Each failed one test once, on a machine
+  with a load average near 100. Sixty more runs of the second test then showed a mending that waited a minute for a stalled host.
 - **All five replicas differed.** It showed only as a line in the log of a test that had failed for another reason. The audit trail numbers entries in the order of a command's writes,
   and `NodesBooted` had always gone through a map, which until then did no harm. No storm looked for that line. Now every cluster test fails on it, and a test refuses such loops.
 - **A drain could wait an hour,** in 3 of 40 runs. The catalog set off the mending of backups, which then went by a roster that did not yet show the change. It is 0 of 150 since.
