@@ -23,7 +23,7 @@ Both came from reading the planner, and not the faults' times.
 | Detect freezes, and leave them out | It needs a watchdog for a case that a bound covers |
 | **Bound every rest** | Chosen: `clock.Rest`. Placement and top-ups rest 2 s at most. A pass longer than half a second now takes more than a fifth of a core |
 
-Seven of the nine such pauses had no bound.
+Six of the nine such pauses had no bound.
 
 ## The harness
 
