@@ -1,7 +1,8 @@
 # Years of churn
 
 With the defaults, a busy hub of 27 million bundles on 600 hosts spends 1.6 GB/s on repair and 0.76 GB/s on audits. The chance
-that it loses any bundle in a year is **estimated** at 1 in 10,000, given ten providers. All of this page is simulated, and not measured.
+that it loses any bundle in a year is **estimated** at 1 in 10,000, given ten providers. All of this page is simulated, and was recorded in `720308e`.
+[The budget](background-budget.md) was chosen by it, and [the manual](../docs/sizing.md#repair-and-durability) says how to size it.
 
     go test ./internal/control/upkeep -v -timeout 0 -run ChurnPolicies -churn-years 10
     go test ./internal/control/upkeep -v -timeout 0 -run ChurnEstimates -churn-years 5
@@ -69,14 +70,3 @@ So read them as orders of magnitude: differences of three or so between rows are
 | 2 vanish a year, of 5; batch of 14 | 13 | 1.3e-03 | 4.7e-03 | 9.8e-03 |
 | hosts last a month; lost after 15 days | 187 | 1.9e-02 | 1.9e-02 | 1.4e+01 |
 | 300 times the rot | 375 | 3.8e-02 | 3.5e-02 | 2.1e-01 |
-
-## Sizing the budget
-
-| Work | Needs | For 1.8 PB | A busy hub of 600 hosts gives at least |
-|---|---|---|---|
-| Repair at the first missing shard | 33 times the stored bundles' size, times the share of hosts that leave in the period | 1,160 MB/s | 1,440 MB/s |
-| Audits | 3.3 times that size in `--audit-every` | 760 MB/s | 960 MB/s |
-
-Repair also uses what is left, on hosts that later return. The default suits up to about 3.7 TB of bundles for each host, which is 11 TB of shards,
-at 5% a month. Beyond that, raise `--repair-bandwidth` or lengthen `--audit-every`. With too little, repair batches by itself, since the
-weakest bundles go first, and audits run late. Hosts much slower than 12.5 MB/s need a lower budget: it does not follow their speed.

@@ -1,0 +1,272 @@
+# Earlier figures
+
+These runs were not repeated on the current code, or are kept for comparison. [The manual](../docs/performance.md) has today's figures.
+Each section names the commit that was measured, or the one that *recorded* its figures. `git show 2dbdb90:docs/performance/` lists the full reports.
+
+Unless stated, everything ran on one virtual machine with 32 AMD EPYC threads and files on tmpfs, hosts were 50 ms away and capped at 12.5 MB/s,
+and a cell is the median (range) of three runs. On a *busy* machine, only bytes can be trusted. Commands are those of `go run ./bench`.
+
+## Pushes
+
+Each is on an idle machine with 100 hosts.
+
+| What | Commit | Result |
+|---|---|---|
+| p99 rough over calm, 256 MB, two runs of 200 pushes | `6bed8ba` | 0.79 (1.63 s over 2.07) and 1.05 (1.64 over 1.56). With 5% replaced, 0.89 and 1.03. The first run's calm pushes had a slow tail of unknown cause |
+| The slowest of 32, in turn with those | `7bc04b9` | 2.05 (2.05-2.25): 3.21 s over 1.56. With 5% replaced, 2.72 (2.40-2.84) |
+| The slowest of 24, with staging 49% full | `bae26f0` | 1.48 (1.41-1.99) times calm. With 5% replaced, 2.08 (1.19-2.11). 15% of the checked bytes were cold |
+| The same, 61% full | `bae26f0` | 1.48 (1.15-2.59), and 1.99 (1.46-3.70). 41% were cold, where staging's room allows 9% |
+| 4 GB in 16 files, over the yardstick | `1bd7f57` | First push 1.49, 5.99 s, at 21.2 CPU s/GB. 5% replaced 1.14, and 1.17 from an empty client cache |
+| The same, in turn with those | `4fd7c0e` | 1.62, 6.48 s, at 20.8 CPU s/GB; 1.19; 1.27 |
+| 1 GB in 2,000 files, first push and 5% replaced | `1bd7f57` | 1.32 and 1.39, against 1.49 and 2.11 for `4fd7c0e` |
+| 4 GB in one file, one run | `80514cd` | First push 1.20, 24.0 s. 5% replaced 1.06, and scattered rows 1.27 |
+| Host bytes with nothing cached, one run each | recorded in `2dbdb90` | 1.02 times the changed files for files of 64 MB, 1.08 for 16 MB and 1.13 for 8 MB |
+
+By LFS, a first push of 2 GB took 8.97 s (8.70-9.97), against 8.65 for `7bc04b9` and 6.15 for the yardstick. Fifty stock clients at once, or one 40 GB file,
+kept a gateway within 1.7 GiB of its 2. Both are recorded in `2dbdb90`.
+
+### A node is lost
+
+Seconds by which the longest of twelve pushes is later, from `outage --size 96MB`. The rows for a gateway and a machine are of `afeefac`, with TLS. The others are of `1bd7f57`, without.
+
+| | Killed | Frozen |
+|---|---|---|
+| The leader | 0.4 (0.3-0.5) | 1.0 (0.9-1.2) |
+| A stager | 0.1 (0.0-0.2) | 0.5 (0.3-0.5) |
+| A host | 0.1 (0.1-0.1) | 0.1 (0.1-0.2) |
+| A gateway | 1.3 (0.4-3.0) | **26.0** (25.6-26.2) |
+| A machine | 0.7 (0.5-2.2) | **28.5** (25.2-30.5) |
+| All control nodes and stagers, for 2 s | 2.6 (2.5-2.9) | |
+
+## Placement, beside MinIO
+
+`bench place` places 64 MB bundles at 9 a second and reads each back, with no gateway or staging. Its figures for each policy are in
+[Slow hosts](slow-hosts.md). The Granary rows here are from commit `f8b4327`, with bundles and bandwidth at a quarter
+of full size, which takes the same time. Four clusters shared the machine, and this is the best of three runs: that page has the worst.
+
+MinIO is the release of 2025-01-20, with 8+8 coding on 16 nodes behind the same 50 ms and 12.5 MB/s. One node has a twentieth of the
+bandwidth. It took 15 objects of 64 MB each way, one at a time, on a busy machine.
+
+    go run ./bench place --hosts 600 --bundle 16MB --host-bandwidth 3.125MB --duration 15s --cases 0,0.05,0.2
+    go run ./bench minio --first ADDRESS --rounds 15    # in a network namespace that has 16 addresses
+
+| | Write, p50 | Write, p99 | Read, p50 | Read, p99 |
+|---|---|---|---|---|
+| Granary, healthy | 0.56 s | 0.61 s | 0.31 s | 0.35 s |
+| Granary, 5% slow | 0.57 s | 1.16 s | 0.31 s | 0.45 s |
+| Granary, 20% slow | 0.76 s | 1.54 s | 0.32 s | 0.55 s |
+| MinIO, healthy | 0.89 s | 1.96 s | 0.79 s | 1.86 s |
+| MinIO, one node of 16 slow | 13.1 s | 14.5 s | 0.81 s | 13.0 s |
+
+MinIO stores twice the bytes and survives 8 lost nodes; Granary stores three times and survives 20.
+
+At `ad6a24d`, one machine with 600 hosts, 5% of them slow, ingested 1.93 to 1.97 TB/h for 14 s. Each GB took 8.3 to 8.5 CPU seconds on the gateways,
+9.8 to 10.4 on the stagers, 2.8 to 2.9 on the control nodes and 11.3 to 12.4 on the hosts.
+
+## `granary pull`, beside Dragonfly and desync
+
+Recorded in `efd13b9`. The hub sends generated bf16 compressed to 0.86.
+
+40 servers with one core, 4 GB and ext4 pull 2 GB in 16 files from four gateways behind HAProxy. Every server and gateway is capped at 100 MB/s each way.
+They are AMD EPYC virtual machines whose speeds differ by up to 2 x, and whose network runs through a tunnel on that same core, so a server
+that also uploads is short of CPU. *5% changed* replaces 99 MB of tensors, which alters 9 of the files.
+
+| | Last of 40 | One alone | The gateways' machines sent | A server received | Its CPU, among 40 |
+|---|---|---|---|---|---|
+| **All new** | | | | | |
+| `granary pull` | 39.5 s (38.1-47.1) | 22.3 s (20.2-22.4) | 1.98 GB | 1.35 GB | 14.6 s |
+| Dragonfly | 49.3 s (46.7-50.0) | | 12.9 GB | 2.01 GB | 6.9 s |
+| desync | | 40.7 s (37.9-46.5) | | 2.02 GB | 21.6 s, alone |
+| **5% changed** | | | | | |
+| `granary pull` | 13.5 s (13.5-19.2) | 5.0 s (4.5-6.5) | 0.22 GB | 0.075 GB | 7.9 s |
+| Dragonfly | 26.4 s (23.9-26.7) | | 6.6 GB | 1.13 GB | 4.0 s |
+| desync | 19.1 s (18.4-21.1) | 8.0 s (7.0-9.5) | 4.3 GB | 0.103 GB | 9.0 s |
+
+The last server took 1.8 and 2.7 times one alone, where the goal is 1.5. It took 0.80 and 0.51 of Dragonfly's time, where the goals are 1 and 0.2. Alone,
+`granary pull` used 8.9 and 3.9 s of CPU. It hashes all 16 files and syncs the new ones. The others were given only the changed files, and were not asked to check a SHA-256 or to sync.
+
+- **Dragonfly** was built from source just after client 1.5.1 and scheduler 2.5.1, without link-time optimisation. It had its default limits and no manager.
+  A seed peer on each gateway's machine reads from that gateway with no cap.
+  Servers ran `dfget` on four files at a time. All at once took 77.6 and 28.8 s in one run.
+- **desync**, from just after 1.0.4, ran `extract -n 8 --seed` on four files at a time, from a `chunk-server` on each gateway's machine. Its indexes, 1.2 MB, were there already.
+
+To repeat, publish with `bench push --seed 7 --size 2GB --files 16 --version N` and `granary warm`, then run `granary pull --json` on every server.
+
+**Power cuts.** 33 of these servers lost power while pulling 400 MB, into the cache or a folder. Each then showed the whole old revision, and finished when run again. Two that had
+printed their result showed the whole new one. A cut loses what the kernel had not yet written, which in these first seconds was everything on all but one.
+
+### Fleets on one machine
+
+Recorded in `efd13b9` and `f6ff725`. Sizes and links are scaled down. *Disturbed* means that a fifth of the servers are slow, killed or lying, and that a gateway is killed.
+
+| Servers | Hub's bytes over the new bytes (goal 3) | Time over one alone (goal 1.5) | Disturbed over calm (goal 1.5) |
+|---|---|---|---|
+| 200 processes; one alone takes 14.5 s | 1.02 (1.02-1.08); disturbed 1.43 (1.13-2.49) | 1.42 (1.29-**1.70**) | 1.42 (1.18-**2.29**) |
+| 2,500 in 10 processes, on 128 small parts in memory; one alone takes 28 s | 1.88 (1.42-2.02); disturbed 1.82 (1.49-2.35) | 1.42 (1.32-1.47) | 1.19 (1.11-1.19) |
+
+The worst figures for 200 are all from one run, during which the virtual machine lost a quarter of its CPU time to other tenants.
+
+```sh
+hub="--hosts 30 --gateways 4 --host-latency 0s --host-bandwidth 1GB"
+unshare -rn bin/bench fleet $hub --servers 200 --size 200MB --files 4 --link 12.5MB --disturb
+bin/bench fleet $hub --servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
+```
+
+A swarm needs about as long as 50 parts take to get going, so a change of a few hundred MB misses the goal for time.
+In one run each, 12 processes with `--rack-size 4 --walled` took 1.01 copies into each rack, and 6 with `--spread 30s` cost the hub one copy.
+
+The table counts only parts. **Each server also gets listings, recipes, headers and the tracker's answers from the hub:** 58 kB in the 5%-changed release on separate machines.
+Projected to 2,500 servers, that adds 1.5 copies of its 99 MB, and takes the total past 3. For 140 GB with a row edited in every part, generated recipes are 2.4 MB and take 25 MB
+of memory. To 2,500 servers they are 6 GB, or 0.9 copies of a 5% change.
+
+### CPU and patches
+
+Recorded in `efd13b9`, on a busy machine. For each GB of a 2 GB checkpoint on ext4, one server took 1.73 CPU seconds when all was new and 1.18 with 5% changed.
+Later runs took 2.01 and 1.35, and on tmpfs 2.42 and 1.57. It needed at most 131 MiB, where `hf download` needed over 1,000.
+Scattered rows in a format other than safetensors cost 10 times their bytes.
+
+Bytes received as a share of the size, for bf16 checkpoints trained once with AdamW at a rate of 2e-5. Plain parts take 0.84 and 0.87.
+
+| From the held version | DistilBERT | DistilGPT2 |
+|---|---|---|
+| The last two layers, 100 steps | 0.042 | 0.029 |
+| Merged LoRA, 100 steps at 2e-4 | 0.135 | 0.102 |
+| Every weight, 10 steps | 0.115 | 0.070 |
+| Every weight, 100 steps (goal 0.2) | **0.213** | 0.167 |
+| The same, from step 900 to 1,000 | 0.173 | 0.096 |
+| Every weight, 1,000 steps | 0.333 | 0.270 |
+
+## Stock pulls
+
+### Metadata
+
+Recorded in `b16a7de`, on an idle machine. These are p99s in milliseconds.
+
+| While | Then | `7bc04b9` | Command |
+|---|---|---|---|
+| One gateway's 6 cores are full | 137 (91-162) | 99 (80-120) | `release --with lookups --gateways 1 --hosts 30 --slow-share 0 --size 280MB --cache-size 172MB` |
+| Its link of 4 Gb/s is full | 4.8 (4.5-6.3) | 2,717 (2,412-2,976) | The same with `--size 64MB --pullers 200 --latecomers 100` |
+| 2,500 clients with one token ask within a second | 112 (79-117) | 74 (62-78) | `pull --no-bytes --hosts 30 --size 32MB --caches warm --slow-share 0` |
+| The same, with 190 commits a second elsewhere | 98 (93-149) | 81 (77-94) | The same with `--committers 20` |
+
+With one token there are so few lookups that `7bc04b9`, which repeats them all, is no slower.
+
+For the second row, run it under `unshare -rn` after these commands. All nodes and clients then share one queue, which is harder on the
+first release than a real network. The gain needs the queue to be the gateway's own.
+
+    ip link set lo up mtu 9000
+    tc qdisc add dev lo root handle 1: tbf rate 4gbit burst 1m limit 50m
+    tc qdisc add dev lo parent 1:1 pfifo_fast
+
+### Host bytes and one gateway
+
+| Recorded in `b16a7de`, on a busy machine | Then | `7bc04b9` |
+|---|---|---|
+| 200 cold pullers: host bytes over the stored size | 1.03 (1.02-1.04) | 1.00 |
+| The same, with a gateway killed | 1.02 (1.02-1.04) | 1.16 (1.10-1.16) |
+| A cold pull after 50 versions of scattered rows, where the floor is near 1.48 | 1.52 (1.48-1.54) | 2.19 |
+| A loop of 140 through a cache of 100: the share from hosts, at least 29% | 35% (34-40) | 34% (32-39) |
+
+On an idle machine, `7bc04b9` sent 19.6 GB/s (19.0-22.1) from 8 cores, and 6.4 (6.0-6.7) with TLS.
+
+### Through caching proxies
+
+Recorded in `c02f974`.
+
+Two tokens ran `hf download` in turn on three versions of a 1 GB checkpoint in two files, which is 864 MB as sent. Each had its own `dfdaemon` 1.5.1,
+or they shared one nginx 1.22, with [these settings](download-urls.md). One run each, on one machine. Every file was compared with its source.
+
+| MB that the hub sent to the first, and to the second | A first version | Then 5% of tensors changed | Then a row in every 4 MB |
+|---|---|---|---|
+| nginx | 864, 0.01 | 406, 0.02 | 864, 0.1 |
+| Dragonfly with a seed peer, and `disableBackToSource` | | | 864, 0.1, from empty caches |
+| Dragonfly with neither | 864, 0.01 | 406, 4.2 | 864, **519** |
+
+A path names the chunks that one reconstruction takes from a bundle, so a changed version shares only the bundles that it uses as before.
+`hf_xet` 1.7 cuts a file into several reconstructions where 1.8 did not, and cost another 162 MB after it.
+
+## A full catalog
+
+Five control processes on the records of 1.8 PB, by `bench/catalog`, with stand-ins for the hosts and no stagers.
+
+| What | Recorded in | Machine | Result |
+|---|---|---|---|
+| The commit step of 140 GB, not prepared | `d3c4440` | busy | 327 ms at the median, and 402 ms for the slowest of 15. At a tenth of the size, idle: 80 to 94 ms, and 92 to 105 |
+| The same, prepared: p99 of six runs | `0266e2e` | busy | 37, 28, 24, 24, 84 and 38 ms. While a new leader builds its index, 373 to 782 ms |
+| A restarted host is verified | `3dca8bd` | idle | 1.4 s (1.3-1.7), against 118 s with walks |
+| A lost host's repairs are planned | `3dca8bd` | idle | 1.4 s (1.0-1.6), against over 88 s with walks |
+| A new leader builds its index | `3dca8bd` | idle | 14.9 s (14.8-15.5), in 7.3 GB |
+| The leader is killed, or frozen, to the next commit | `d3c4440` | busy | 0.52 to 1.08 s; 1.07 to 1.79 s |
+| An empty node votes | `d3c4440` | busy | 136 s, for 9.2 GB |
+| Finding dead chunks | `592e053` | busy | 232 CPU seconds (216-250) |
+| Counting what deleting each repository would free; a dry run over all | `592e053` | busy | 9 and 12 minutes, with the leader at 8.5 GB |
+
+## The Hub API
+
+Recorded in `567045b`, by `hub --hosts 30` on an idle machine. There are 9,000 repositories, and the large one has 100,000 files in one folder and 10,000 commits.
+Times are the range of three runs' medians, with nothing cached.
+
+| Request | ms |
+|---|---|
+| Download a tiny file from the large repository | 8.7 to 9.4 |
+| Its info, with every sibling | 179 to 181 |
+| Its folder, with each file's last commit | 308 to 341 |
+| All its commits | 236 to 260 |
+| Search by name and tag | 109 to 121 |
+| Commit one file to a small repository; to the large folder | 8.2 to 8.4; 54 to 57 |
+| Duplicate the large repository; squash it | 6,300 to 6,600; 1,900 to 2,200 |
+
+A commit reads every entry of each folder that it changes. The first search after any commit fetches every repository's row.
+
+## Repair
+
+Recorded in `f520f5e`, by `repair --hosts 40 --size 1GB --cache-size 256MB` on a busy machine. Each kill includes 15 s until the host counts as lost.
+Bytes are over those that the lost hosts held.
+
+| Event | Held | Until whole | Read | Written |
+|---|---|---|---|---|
+| 1 host killed | 0.07 GB | 18.4 to 19.2 s | 10.0 x | 1.00 x |
+| 8 hosts killed | 0.51 to 0.53 GB | 21.8 to 22.7 s | 2.0 to 2.1 x | 1.01 to 1.06 x |
+| 1 host drained | 0.07 to 0.08 GB | 6.8 to 7.4 s | 1.00 x | 1.00 x |
+
+## Space
+
+Recorded in `f93b300`, by `space --size 256MB --files 4 --hosts 40 --seed 1`, one run each. Fifty versions are pushed and the last is kept.
+
+| | 5% of tensors replaced | Scattered rows |
+|---|---|---|
+| Stored over live, before | 3.38 | 9.60 |
+| The bundles, once those of good yield are compacted | 1.013 | 1.000 |
+| The hosts at their fullest, with old and new generations | 3.49 | 10.39 |
+| **The hosts at the end** (goal: 1.3) | **1.005** | **1.012** |
+| Read from hosts for each byte freed on them | 0.89 | 0.51 |
+| Written to hosts for each byte freed on them | 0.48 | 0.09 |
+| The same two for bundles that were compacted only because they were overdue | 19 and 14, to free 2.8 MB | there were none |
+| Hosts' bytes for a cold pull, over the live bytes: before and after | 1.18, 1.06 | 3.09, 1.26 |
+
+### Small files
+
+A 5 kB file that is pushed alone takes 30 files and 120 KiB on the hosts. The files of one push share bundles, so that cost is for each push.
+
+| On 1.8 PB, by arithmetic | Bundles | Rounding on the hosts | Of their 5.4 PB | Files on each of 600 hosts |
+|---|---|---|---|---|
+| The full bundles | 27 million | 1.7 TB | 0.03% | 1.35 million |
+| 100 runs that each push a small file every 10 minutes, for a year | 5.3 million more | 0.65 TB | 0.012% | 0.26 million more |
+| 9,000 repositories with 100 small pushes each | 0.9 million more | 0.11 TB | 0.002% | 0.05 million more |
+
+## On separate machines, before the first release
+
+Each was measured once, on small EPYC virtual machines whose network runs through a tunnel on their own cores: 5 control nodes, 32 stagers,
+64 one-core gateways, 600 hosts of which 5% were slow, and 32 clients.
+
+| What | Commit | Result |
+|---|---|---|
+| First push of 140 GB, one file from each Go client | `b61ee4f` | 331 s for the median client, and over 400 s for the slowest |
+| The same with 7.1 GB changed, from empty client caches | `b61ee4f` | 23 s and 44 s. 6.2 GB was sent |
+| Its cold pull | `2ceec48` | 87 s and 112 s. The hosts sent 1.07 times the stored size |
+| Ingest | `2ceec48` | 2.1 TB/h for 70 s and 4.0 TB/h for 45 s, with a flat backlog |
+| The same with 16 gateways; with 8 stagers | `d6e5fd6` | 0.6 TB/h; 1.3 TB/h |
+| 2,500 cold pullers of 140 MB, behind HAProxy | `84e31eb` | 35.7 s, 9.8 GB/s, and host bytes of 1.11. That is 98% of linear from 4 gateways. Metadata p99 was 0.6 to 3.2 s |
+| The same with a gateway killed | `84e31eb` | 37.5 s, and host bytes of 1.30 |
+| 160 hosts, two control nodes and two stagers destroyed, among partitions and power cuts | `d6e5fd6` | No violation in the 459 of 3,311 commits that remained. Every bundle was whole 9 minutes after the second loss of hosts |
+| Power cuts, on a smaller cluster | `20182e4`, `94fe4a6` | No violation in the 645 of 2,540 commits that remained, and no bad piece |
