@@ -46,15 +46,14 @@ func (v visibility) private(otherwise bool) (bool, error) {
 	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
 }
 
-// newPrivate is private for a repository that is to have the given name. Older clients send `private: false`
+// newPrivate decides whether a new repository of this name is private. Older clients send `private: false`
 // when their user has said nothing, so only the field visibility overrides an owner's default.
 func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, error) {
 	private, err := v.private(otherwise)
 	if private || err != nil || v.Visibility != "" {
 		return private, err
 	}
-	ownerName, _, _ := strings.Cut(name, "/")
-	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: ownerName})
+	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: repos.OwnerName(name)})
 	if catalog.CodeOf(err) == catalog.NotFound {
 		return true, nil // the command refuses, unless the owner has just been added
 	}
@@ -117,7 +116,7 @@ func (c *call) createRepo() error {
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
-		return c.created(repo, &catalog.Error{Code: catalog.Exists, Message: "the repository " + repo.Name + " already exists"})
+		return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name))
 	}
 	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
 	if c.Cluster.Version() >= catalog.V2 {
