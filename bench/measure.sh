@@ -29,7 +29,7 @@ for name; do
 	loop) bench pull --pullers 1 --at-once 8 --gateways 1 --hosts 40 --size 810MB --cache-size 500MB --passes 4 ;;
 	serve) bench serve --hosts 30 --for 2s ;;
 	space-tensors | space-rows) bench space --size 256MB --files 4 --hosts 40 --change "${name#space-}" ;;
-	compacting-push | compacting-pull) bench space --size 1GB --files 4 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
+	compacting-push | compacting-pull) bench space --size 1GB --files 4 --versions 20 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
 	repair) bench repair --hosts 40 --size 1GB --cache-size 256MB --lose 8 ;;
 	hub) bench hub --hosts 30 ;;
 	*)
