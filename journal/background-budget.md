@@ -1,7 +1,7 @@
 # The budget for repair and audits
 
 One lost host a day needs 1,160 MB/s of repair at 1.8 PB, and a 90-day audit was thought to need 700. A busy hub gave them 450 together.
-[The simulation's page](../docs/performance/churn.md) has the method and every row.
+[The simulation's page](years-of-churn.md) has the method and every row.
 
 Reading the code showed two more faults. Repair had first call on the budget, so while any repair waited no audit, spot check or
 recheck ran at all. And an audit read 30 shards and then the bundle again, so it really needed 930 MB/s.

@@ -16,5 +16,5 @@ everything. That one rule covers accounts, new tables, the steps before version 
 Creating, renaming or deleting a repository, deleting a ref, and any change to an account or token still count as a change to everything.
 They are rare beside commits.
 
-A test counts the queries: none after a commit elsewhere. [A release with one token](../docs/performance/pull.md#while-others-commit) is no faster for it.
+A test counts the queries: none after a commit elsewhere. [A release with one token](earlier-figures.md#metadata) is no faster for it.
 What is saved grows with the number of distinct tokens and repositories in use, and that was not timed.

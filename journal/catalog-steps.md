@@ -3,7 +3,7 @@
 The catalog has to order uploads, placement, repair and cleanup for 27 million bundles, with every
 step bounded and no safety resting on a clock. These choices were made on paper before any of it
 ran, so the sizes below are arithmetic. The measured ones are in
-[the catalog's figures](../docs/performance/catalog.md).
+[the catalog's figures](earlier-figures.md#a-full-catalog).
 
 ## One kind of piece
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A bundle stayed whole while any chunk lived. After 50 versions of which the last was kept, the hosts held 3.4 to 9.6 times the live
-bytes, and a purged file's bytes stayed for as long as any neighbour. [Space](../docs/performance/space.md) has the figures, and the
+bytes, and a purged file's bytes stayed for as long as any neighbour. [Space](earlier-figures.md#space) has the figures, and the
 comment of `internal/catalog/compaction` the argument for safety. The options below were weighed by reasoning, and only the chosen ones were built.
 
 ## Who knows which chunks live
@@ -31,7 +31,7 @@ Reading only the live chunks would save a third of a byte or so for each byte fr
 
 ## Small bundles
 
-Coding small bundles together would save [0.01% of the hosts' space a year](../docs/performance/space.md#small-files), even if every training run pushed a
+Coding small bundles together would save [0.01% of the hosts' space a year](earlier-figures.md#small-files), even if every training run pushed a
 small file every 10 minutes. Their rows matter more: they would add a fifth to the catalog's 9 GB and to each host's listing, unless old commits are
 squashed. Coding them together would remove only the files, at the price of a second kind of generation for repair and cleanup. Nothing was built for it.
 

@@ -29,7 +29,7 @@ gives them up, and retires its bundles too.
 ## Measured
 
 `bench/catalog run --events steady --steady 20s` on 900,000 bundles, three runs in turn, with and without preparing. **The machine's load average
-was about 100,** so the times only indicate. [The manual](../docs/performance/catalog.md#prepared-commits) has 27 million bundles.
+was about 100,** so the times only indicate. [The manual](../docs/sizing.md#a-full-catalog) has 27 million bundles.
 
 | 140 GB, ms | Unprepared | Prepared |
 |---|---|---|

@@ -65,7 +65,7 @@ No push was refused, staging drained within 1 s, and every download was right.
 ## After the work
 
 `4cbe104` has [kept copies](previous-versions.md), [top-ups](top-up.md) and [the larger repair budget](background-budget.md). Its benchmark drove both
-binaries, in turn, on an idle 32-core EPYC. [The manual](../docs/performance/rough.md) has the medians. These are the single runs, in order, with seconds as rough / calm.
+binaries, in turn, on an idle 32-core EPYC. [Later runs](earlier-figures.md#pushes) were longer. These are the single runs, in order, with seconds as rough / calm.
 
     bench --binary BINARY --parts calm,rough --size 256MB --pushes 32 --pullers 0
 

@@ -46,7 +46,7 @@ With the timed clients on cores of their own, the gateway's turns were enough: t
 a core. On a full link they were real, as answers queued behind downloads. Sockets now have `SO_PRIORITY` 2 from the first bulk
 write to the client's next request. Resetting it when the response ends would promote the megabytes still in the socket. DSCP marks would
 reach switches too, but some networks police or starve marked traffic, so none is set. The figures are in
-[the manual](../docs/performance/pull.md#metadata).
+[the earlier figures](earlier-figures.md#metadata).
 
 ## The kernel's memory
 

@@ -1,7 +1,7 @@
 # What separate machines showed
 
 On one machine the network is free, and a dead process refuses connections at once. On 193 small
-machines neither holds. [The figures](../docs/performance/scale.md) are in the manual; this is what
+machines neither holds. [The figures](earlier-figures.md#on-separate-machines-before-the-first-release) have their own page; this is what
 went wrong on the way to them.
 
 ## Spare copies fed the overload

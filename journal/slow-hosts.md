@@ -1,6 +1,6 @@
 # Beating the tail
 
-Current figures are in [docs/performance/hosts.md](../docs/performance/hosts.md). The rival policies are in commit
+[The earlier figures](earlier-figures.md#placement-beside-minio) compare the result with MinIO. The rival policies are in commit
 `f8b4327` as `bench place --policies`, and `d0a6310` removed them.
 
 ## The problem

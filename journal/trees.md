@@ -4,7 +4,7 @@ A commit is one step of the catalog, and every other step waits behind it. It ha
 in one folder and 10,000 commits behind it, produce git's own ids, and keep exact reference counts for cleanup.
 
 All times here are from a 32-core machine that other builds and tests kept overloaded, so compare them only with each
-other. Quiet figures are in [the Hub's performance](../docs/performance/hub.md).
+other. Quiet figures are in [the earlier figures](earlier-figures.md#the-hub-api).
 
 ## Pages
 

@@ -81,7 +81,7 @@ func longRuns(t *testing.T, cases []namedScenario, row func(scenario, outcome) s
 	}
 }
 
-// TestChurnPolicies prints the table in docs/performance/churn.md.
+// TestChurnPolicies prints the table in journal/years-of-churn.md.
 func TestChurnPolicies(t *testing.T) {
 	lostAfter := func(d time.Duration) func(*scenario) { return func(s *scenario) { s.HostLostAfter = d } }
 	batch := func(n int) func(*scenario) { return func(s *scenario) { s.batch = n } }
