@@ -49,13 +49,18 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 	// The longest files start first, since one file cannot be shared between cores.
 	slices.SortStableFunc(unknown, func(a, b *files.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
-	return parallel.For(ctx, len(unknown), filesAtOnce*gateways, func(ctx context.Context, i int) (err error) {
+	return parallel.For(ctx, len(unknown), filesAtOnce*len(gateways), func(ctx context.Context, i int) (err error) {
 		d := unknown[i]
-		if home, ok := s.peer(d.Home); ok {
-			if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
-				return err
+		for _, d.Home = range []catalog.NodeID{d.Home, standIn(gateways, d.Home, i)} {
+			if d.Home == s.Cluster.Self().ID {
+				break
 			}
-			slog.Warn("hashing a file here instead", "err", err)
+			if home, ok := s.peer(d.Home); ok {
+				if d.SHA256, err = s.sumThere(ctx, home, requests[i]); err == nil || ctx.Err() != nil {
+					return err
+				}
+				slog.Warn("hashing a file on another gateway instead", "err", err)
+			}
 		}
 		d.Home = s.Cluster.Self().ID
 		d.SHA256, err = s.sumHere(ctx, requests[i])
@@ -63,10 +68,20 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 	})
 }
 
-// assign gives each large file a home, and returns a request for every file and the number of
+// standIn picks the gateway that hashes the i-th file if its home fails. The files are dealt round, so that
+// no gateway does a second one's work alone, in this push or as their home in the next.
+func standIn(gateways []catalog.NodeID, home catalog.NodeID, i int) catalog.NodeID {
+	others := slices.DeleteFunc(slices.Clone(gateways), func(id catalog.NodeID) bool { return id == home })
+	if len(others) == 0 {
+		return home
+	}
+	return others[i%len(others)]
+}
+
+// assign gives each large file a home, and returns a request for every file and the live
 // gateways. New files stay on this gateway, where they arrived, until they would fill half of its
 // cores or cache.
-func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways int) {
+func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways []catalog.NodeID) {
 	var earlier *overlaps
 	if len(files) > 0 && files[0].Size >= largeFile {
 		earlier = s.overlaps(ctx, to)
@@ -94,7 +109,28 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 		}
 		d.Home, count, bytes = turns[turn%len(turns)], count+1, bytes+d.Size
 	}
-	return requests, len(turns)
+	level(files, turns, s.CacheSize/2)
+	return requests, turns
+}
+
+// level moves large files from the busiest homes to the idlest, since a push waits for the busiest. Otherwise a gateway
+// that was away for one push, or is new, would never get its part. A home keeps up to cached bytes, which cost it little.
+func level(files []*files.Located, gateways []catalog.NodeID, cached int64) {
+	load, total := map[catalog.NodeID]int64{}, int64(0)
+	for _, d := range files {
+		load[d.Home], total = load[d.Home]+d.Size, total+d.Size
+	}
+	most := max(total/int64(len(gateways)), cached)
+	for _, d := range files {
+		if d.Size < largeFile || load[d.Home] <= most {
+			continue
+		}
+		idlest := slices.MinFunc(gateways, func(a, b catalog.NodeID) int { return cmp.Compare(load[a], load[b]) })
+		if load[d.Home]-load[idlest] > d.Size*3/2 { // or the move would gain less than the home's saved states do
+			load[d.Home], load[idlest] = load[d.Home]-d.Size, load[idlest]+d.Size
+			d.Home = idlest
+		}
+	}
 }
 
 // peer finds a gateway that is up and is not this one.
@@ -106,21 +142,33 @@ func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
 // sumThere has another gateway hash a file. That may take minutes, so it probes the gateway
 // meanwhile, and gives up on one that is paused or cut off.
 func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest) (catalog.SHA256, error) {
-	const probeEvery, probeWithin = 500 * time.Millisecond, 2 * time.Second
+	const probeEvery = 500 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for err := error(nil); err == nil; {
-			if clock.Sleep(ctx, probeEvery) != nil {
+		for clock.Sleep(ctx, probeEvery) == nil {
+			if !s.answers(ctx, gateway) {
 				return
 			}
-			probing, stop := context.WithTimeout(ctx, probeWithin)
-			_, err = rpc.Probe.Call(probing, s.Cluster.RPC, gateway, struct{}{})
-			stop()
 		}
 	}()
 	return sumMethod.Call(ctx, s.Cluster.RPC, gateway, req)
+}
+
+// answers probes a gateway. An answer to another file's probe counts too, since checks fill
+// the gateways' links, and one probe in thousands is then late.
+func (s *Hasher) answers(ctx context.Context, gateway rpc.Peer) bool {
+	const probeWithin = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	began := time.Now()
+	if _, err := rpc.Probe.Call(ctx, s.Cluster.RPC, gateway, struct{}{}); err == nil {
+		s.heard.Store(gateway.Name, time.Now())
+		return true
+	}
+	last, ok := s.heard.Load(gateway.Name)
+	return ok && last.(time.Time).After(began)
 }
 
 // overlaps says which of the head's large files holds each chunk.
