@@ -58,7 +58,7 @@ Everyone who shares a path asks for the same whole ranges. A piece from a new en
 new place, which Dragonfly refuses unless it is the old one. Any other piece gets a 410, and the next run has new paths.
 
 With a row changed in every 4 MB, a second Dragonfly daemon still took 519 of 864 MB from the hub, under the same paths. It skips its peers for a range of up to 4 MiB.
-`prefetch` left that at 513 MB, and `disableBackToSource` with a seed peer [ended it](../docs/performance/pull.md#through-caching-proxies).
+`prefetch` left that at 513 MB, and `disableBackToSource` with a seed peer [ended it](earlier-figures.md#through-caching-proxies).
 
 ## Keeping the check cheap
 

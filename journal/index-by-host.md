@@ -36,7 +36,7 @@ groups. Sending a late shard to a spare is what keeps pushes fast, and it takes 
 Keeping the advantage would mean moving 5% of all shards a second time. Groups would also change the stored format, and
 every released bundle would be an exception. The index changes nothing that is stored.
 
-[Measured](../docs/performance/catalog.md#hosts-that-come-and-go): 1.4 s to verify a host, and 1.4 s to plan a lost one's repair.
+[Measured](earlier-figures.md#a-full-catalog): 1.4 s to verify a host, and 1.4 s to plan a lost one's repair.
 The price is 15 s before a new leader can do either, and a peak of 7.3 GB where it was 3.8. Pushes, pulls and placement go on meanwhile.
 As a rule of thumb, the default 8 GiB serves those 27 million bundles, and each further million needs about 200 MB.
 

@@ -16,7 +16,7 @@ And either way, `hf` failed if the lost request was one that it does not repeat.
 | **Sends it no new requests after those, and closes its pushes after two checks of 10 s** | The same slow gateway keeps its push, and takes a new one. A frozen one costs half a minute |
 
 Seconds by which the longest push is later, with TLS. Median and range of three runs in turn, of
-[the manual's command](../docs/performance/push.md#a-node-is-lost-or-comes-back) on its machine:
+[the benchmark of outages](earlier-figures.md#a-node-is-lost) on an idle machine:
 
 | | Two handshakes, `6d31a14` | Two checks of 10 s, `afeefac` |
 |---|---|---|
