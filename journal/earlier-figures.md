@@ -174,7 +174,7 @@ On an idle machine, `7bc04b9` sent 19.6 GB/s (19.0-22.1) from 8 cores, and 6.4 (
 Recorded in `c02f974`.
 
 Two tokens ran `hf download` in turn on three versions of a 1 GB checkpoint in two files, which is 864 MB as sent. Each had its own `dfdaemon` 1.5.1,
-or they shared one nginx 1.22, with [these settings](download-urls.md). One run each, on one machine. Every file was compared with its source.
+or they shared one nginx 1.22, with [these settings](../docs/xet-api.md#caching-proxies). One run each, on one machine. Every file was compared with its source.
 
 | MB that the hub sent to the first, and to the second | A first version | Then 5% of tensors changed | Then a row in every 4 MB |
 |---|---|---|---|
