@@ -21,7 +21,7 @@ for name; do
 			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
 		;;
 	server) go test ./test/e2e -run none -bench PullCost -benchtime 1x ;;
-	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # needs GRANARY_CHECKPOINTS: see finetune/finetune.py
+	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # GRANARY_CHECKPOINTS names a folder that finetune/finetune.py filled
 	download) bench ship --parts single --size 1GB --repeats 1 ;;
 	crowd) bench release --with kill --gateways 4 --hosts 40 --size 280MB --cache-size 172MB --pullers 200 --spread 6s ;;
 	lookups) bench release --with lookups --gateways 1 --hosts 30 --slow-share 0 --size 280MB --cache-size 172MB ;;

@@ -168,6 +168,7 @@ first release than a real network. The gain needs the queue to be the gateway's 
 | A loop of 140 through a cache of 100: the share from hosts, at least 29% | 35% (34-40) | 34% (32-39) |
 
 On an idle machine, `7bc04b9` sent 19.6 GB/s (19.0-22.1) from 8 cores, and 6.4 (6.0-6.7) with TLS.
+At or shortly before that commit, a cold pull of 1 GB took 3.56 s with slow hosts and 3.12 s without.
 
 ### Through caching proxies
 
