@@ -21,7 +21,7 @@ for name; do
 			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
 		;;
 	server) go test ./test/e2e -run none -bench PullCost -benchtime 1x ;;
-	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # needs GRANARY_CHECKPOINTS: see finetune/finetune.py
+	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # GRANARY_CHECKPOINTS names a folder that finetune/finetune.py filled
 	download) bench ship --parts single --size 1GB --repeats 1 ;;
 	crowd) bench release --with kill --gateways 4 --hosts 40 --size 280MB --cache-size 172MB --pullers 200 --spread 6s ;;
 	lookups) bench release --with lookups --gateways 1 --hosts 30 --slow-share 0 --size 280MB --cache-size 172MB ;;
@@ -29,7 +29,7 @@ for name; do
 	loop) bench pull --pullers 1 --at-once 8 --gateways 1 --hosts 40 --size 810MB --cache-size 500MB --passes 4 ;;
 	serve) bench serve --hosts 30 --for 2s ;;
 	space-tensors | space-rows) bench space --size 256MB --files 4 --hosts 40 --change "${name#space-}" ;;
-	compacting-push | compacting-pull) bench space --size 1GB --files 4 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
+	compacting-push | compacting-pull) bench space --size 1GB --files 4 --versions 20 --hosts 40 --grace 5s --meanwhile "${name#compacting-}" ;;
 	repair) bench repair --hosts 40 --size 1GB --cache-size 256MB --lose 8 ;;
 	hub) bench hub --hosts 30 ;;
 	*)
