@@ -37,6 +37,8 @@ func (p *pieceProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if object, status := p.load(r); status != http.StatusPartialContent {
 		w.WriteHeader(status)
 	} else {
+		// Without a type, ServeContent would read the first piece, which another request may be writing.
+		w.Header().Set("Content-Type", "application/octet-stream")
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(object))
 	}
 }
