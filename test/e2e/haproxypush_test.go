@@ -159,6 +159,6 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 
 	_, err := p.stockClient(cluster.Current).Python(`import huggingface_hub as h
 again = h.get_session().post(h.constants.ENDPOINT + "/api/repos/create/again", headers=h.utils.build_hf_headers(), json={"name": "never"})
-assert again.status_code == 503 and not h.repo_exists("admin/never"), again`)
+assert again.status_code == 404 and not h.repo_exists("admin/never"), again`)
 	must(t, err)
 }

@@ -140,8 +140,10 @@ func (c *call) createRepoAgain() error {
 		return err
 	}
 	repo, err := c.exactly(t, name, accounts.Write)
-	if err != nil {
-		return api.Errorf(http.StatusServiceUnavailable, "a gateway was lost while it was asked to create %s: try again", name)
+	if catalog.CodeOf(err) == repos.RepoNotFound {
+		return api.Errorf(http.StatusNotFound, "%s was not found after a gateway was lost while it was asked to create it: try again", name)
+	} else if err != nil {
+		return err
 	}
 	return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s exists, perhaps from this request, whose first answer was lost", repo.Name))
 }
