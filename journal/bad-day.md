@@ -73,6 +73,12 @@ each stray is checked on 30 hosts, and cancelling the last calls closes their co
 The aimed scenes for 1 to 4 set one clock wrong at a time, on default flags. They first ran on one machine, on a build whose `time.Now` was shifted.
 On `6c8467d`, with real clocks, every scene passed: both undos, the three backups, the retained commit and the tokens survived, the forked reader was refused 8 times of 8, and all 36 clients pushed and pulled.
 
+## Changed tests
+
+Every change to an existing test or to the fault harness from `9540311` to `73836b0` was read, and none hides a failure. A storm plays as many mishaps as before, and draws differently only after 1,000 skips in a row;
+one that `-only` narrows to drawn faults and the hosts' mishaps can still spin. Three tests ask less in one place, each for a stated reason: a push through the proxy need no longer outlive a lost answer to a new
+branch (it must now fail, with one request sent), an inventory lists a bucket with a piece of the wrong size twice, and the manual may name `useradd`'s `--system`.
+
 ## Not checked
 
 - A missing sync of a *folder*, or a torn block: on these machines any `fsync` saves every create and rename. So stamps, which are empty files, and the order of renames were not put to the test.
