@@ -36,23 +36,24 @@ On a build that did not sync pieces, one cut lost 42 of 188 bundles, and saved c
 | 101 | `e5c1e0d` | 1,388 | 2,880 | 9,708 | 1,754 (239) | 160 (6) | 122 (0) | 8 | 843 of 843 |
 | 202 | `66c7ca1` | 1,022 | 1,971 | 6,854 | 978 (75) | 182 (13) | 155 (112) | 11 | 661 of 661 |
 | 303 | `6c8467d` | 1,142 | 2,154 | 6,461 | 1,235 (198) | 186 (13) | 146 (90) | 11 | 724 of 724 |
+| 405 | `73836b0` | 1,283 | 2,605 | 7,911 | 1,157 (184) | 182 (10) | 172 (102) | 11 | 826 of 826 |
 
-Each day had 187 cuts of a machine. Compactions are from `granary_jobs_total`. The first day emptied so many hosts that repair left compaction no room until the faults ended.
-The read-back takes every commit of the repositories that keep history, and the tags and heads of the others. All six `fsck --deep` runs found nothing, and the replicas agreed.
+Each day had 187 cuts of a machine, but the fourth had 180, since one pulling server's machine did not start. Compactions are from `granary_jobs_total`. The first day emptied so many hosts that repair left compaction no room until the faults ended.
+The read-back takes every commit of the repositories that keep history, and the tags and heads of the others. All eight `fsck --deep` runs found nothing, and the replicas agreed.
 
-| Promise | Day 1 | Day 2 | Day 3 |
-|---|---|---|---|
-| 1. A saved file survives. No node that kept its disk was ever short of a piece | Held | Held | Held |
-| 2. A download is exactly one commit's bytes | Held, but for the scene of finding 3 | Held | Held |
-| 3. No revision is older than one that was saved or seen before | Held | Held | Held |
-| 4. No upload is half visible | Held | Held | Held |
-| 5. Cleanup and compaction spare what is referenced | Held | Held | Held |
-| Undo, retention and tokens last as long as stated; cleanup goes on | **Broken** (1, 2, 4) | Held | Held |
-| A revoked token is refused on every gateway; rotated keys survive a cut | Held | Held | Held |
-| A pull's cache or folder is one whole commit, also after a cut | **Broken for folders** (5) | **The same** | Held |
-| The hub recovers by itself | Held, slowly (7) | The same | The same |
+| Promise | Day 1 | Day 2 | Day 3 | Day 4 |
+|---|---|---|---|---|
+| 1. A saved file survives. No node that kept its disk was ever short of a piece | Held | Held | Held | Held |
+| 2. A download is exactly one commit's bytes | Held, but for the scene of finding 3 | Held | Held | Held |
+| 3. No revision is older than one that was saved or seen before | Held | Held | Held | Held |
+| 4. No upload is half visible | Held | Held | Held | Held |
+| 5. Cleanup and compaction spare what is referenced | Held | Held | Held | Held |
+| Undo, retention and tokens last as long as stated; cleanup goes on | **Broken** (1, 2, 4) | Held | Held | Held |
+| A revoked token is refused on every gateway; rotated keys survive a cut | Held | Held | Held | Held |
+| A pull's cache or folder is one whole commit, also after a cut | **Broken for folders** (5) | **The same** | Held | Held |
+| The hub recovers by itself | Held, slowly (7) | The same | The same | Held |
 
-Until the version rose, wrong clocks still failed 49 transfers and stopped cleanup once on day 3. That is a stated limit: old nodes go by their own clocks.
+Until the version rose, wrong clocks still failed 49 transfers and stopped cleanup once on day 3, and 9 and once on day 4. That is a stated limit: old nodes go by their own clocks.
 
 ## Findings
 
@@ -63,12 +64,15 @@ Until the version rose, wrong clocks still failed 49 transfers and stopped clean
 | 3 | With a gateway 20 minutes ahead, or a leader as far behind, a forked `HfFileSystem` reader got two commits as one file | 4 of 4 | The same |
 | 4 | One gateway that was hours off failed transfers through all, with 401 or 410, and stayed ready | About 60 transfers on day 1 | The same |
 | 5 | After a power cut, `granary pull --local-dir` left an old shard beside the new ones for good, and exited 0. Its notes were not synced | 5 of 28 cuts on day 1, and again on day 2 | A synced list is kept |
-| 6 | Requests through the proxy hung if their gateway lost power and was soon back | 25 on day 1 and 16 on day 2 had no answer after 75 s | The proxy sends keep-alive probes. On day 3 two took over 50 s, both during finding 7 |
-| 7 | When hosts returned with shards that repair had replaced, the stray sweep swamped the leader, which lost the lead, and the next did the same | Every day; 14 elections in 62 s on day 3 | Open at `6c8467d` |
+| 6 | Requests through the proxy hung if their gateway lost power and was soon back | 25 on day 1 and 16 on day 2 had no answer after 75 s | The proxy sends keep-alive probes. On day 3 two took over 50 s, both during finding 7, and on day 4 none |
+| 7 | When hosts returned with shards that repair had replaced, the stray sweep swamped the leader, which lost the lead, and the next did the same | Days 1 to 3; 14 elections in 62 s on day 3 | All sweeps share one limit of calls. It did not recur on day 4 |
 
 The first guess for 7 was that the machines had stalled, but probes of their CPU, disk and network showed nothing. Goroutine dumps of the leaders, which had one core,
-showed about 1,300 calls and 1,000 dials or TLS handshakes at once, 96% of the calls from `witnesses.haveAmple`. Every node's sweep has its own limit,
-each stray is checked on 30 hosts, and cancelling the last calls closes their connections.
+showed about 1,300 calls and 1,000 dials or TLS handshakes at once, 96% of the calls from `witnesses.haveAmple`. Every node's sweep had its own limit,
+each stray is checked on 30 hosts, and cancelling the last calls closed their connections.
+
+Day 4 had 12 elections in all, each with a cause: the founding, 8 cuts of all machines, a cut of the leader's, and 2 partitions among the control nodes. The trigger was there: 12 hosts were
+declared lost and came back, and the next leader swept and kept its place until the next cut. The two dumps of a slow leader (0.8 s) showed about 200 calls from the sweeps at most. That is one day, with another seed.
 
 The aimed scenes for 1 to 4 set one clock wrong at a time, on default flags. They first ran on one machine, on a build whose `time.Now` was shifted.
 On `6c8467d`, with real clocks, every scene passed: both undos, the three backups, the retained commit and the tokens survived, the forked reader was refused 8 times of 8, and all 36 clients pushed and pulled.
