@@ -207,3 +207,8 @@ On machines of 8 cores, one cluster to each:
 | `4cbe104` | `make planted` | | All 18 caught |
 | `4cbe104` | Soak 6000, heavy | 142 | **A stager's folder was 2.5% over its cap**, just as four stagers were moved to disks of their own. The harness's copy filled the holes of their kept copies |
 | The same, with a copy that keeps holes | Soak 6000 | 450 | Passed. The fullest stager held 127 of 128 MiB |
+| `02e17df` | Soak 9000, 9002 and 9003; 9004 with restores | 450 each; 400 | Passed. One repair took [224 s](resting-after-work.md), and one 111 s for a reason not found |
+| `02e17df` | Soak 9001 | | **The harness spun**, and was stopped. See the same page |
+| `02e17df` | `make planted` | | All 25 caught |
+| `73836b0` | Soak 9000 to 9003; 9004 with restores | 450 each; 400 | Passed. Each cluster's slowest repair took 58 to 89 s, where two on `02e17df` had none over 34 s. These were other machines, and we did not look further |
+| `73836b0` | `make planted` | | **Failed, with 24 of 25.** The commit in two steps was reported as wrong bytes, and the run ended before it had also been seen as half a commit, which the test requires. It was not run again |
