@@ -29,8 +29,10 @@ type Version int
 const (
 	// V1 is the first release. It is also the version of any node that does not state one.
 	V1 Version = 1
-	// V2 is described in docs/formats.md.
+	// V2 is the second release. docs/formats.md says what each version adds.
 	V2 Version = 2
+	// V3 is the release in the making.
+	V3 Version = 3
 
 	// Latest is the highest version that this release supports.
 	Latest Version = rpc.Supported

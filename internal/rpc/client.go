@@ -29,7 +29,7 @@ import (
 const MaxMessage = 256 << 20
 
 // Supported is the highest cluster version that this release supports. Every call states it.
-const Supported = 2
+const Supported = 3
 
 const (
 	callerHeader  = "Granary-Caller"

@@ -21,7 +21,7 @@ func TestScopesAndDisablingWaitForTheLastGateway(t *testing.T) {
 		}
 	}
 	in.restart(old)
-	in.eventually("the version rises", func() bool { return in.version() == 2 })
+	in.eventually("the version rises", func() bool { return in.version() == latest })
 	_, err := alice.HF("auth", "whoami")
 	must(t, err)
 	in.granary("token", "create", "alice", "--scope", "alice")

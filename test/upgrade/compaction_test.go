@@ -34,7 +34,7 @@ func TestCompactsAroundAReleasedTermList(t *testing.T) {
 	in.Crash()
 	in.install(cluster.Binary)
 	must(t, in.Restart())
-	in.eventually("the version rises", func() bool { return in.version() == 2 })
+	in.eventually("the version rises", func() bool { return in.version() == latest })
 	var freed int64
 	in.eventually("the bundle is compacted", func() bool {
 		var r leaderapi.GCReport

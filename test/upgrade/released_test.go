@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/test/cluster"
 )
 
@@ -21,6 +22,8 @@ const releasedCommit = "7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa"
 var tour string
 
 var must = cluster.Must
+
+const latest = int(catalog.Latest)
 
 // released builds the released binary from the checkout's history, once.
 var released = sync.OnceValues(func() (string, error) {

@@ -151,7 +151,7 @@ func upgradeInOrder(t *testing.T, roles []string) {
 			dwell()
 		}
 	}
-	in.eventually("the version to rise", func() bool { return in.version() == 2 })
+	in.eventually("the version to rise", func() bool { return in.version() == latest })
 	dwell()
 	for _, tr := range tourists {
 		tr.stop.Close()

@@ -24,7 +24,7 @@ h.permanently_delete_lfs_files("admin/model", [first], rewrite_history=False)`)
 	in.Crash()
 	in.install(cluster.Binary)
 	must(t, in.Restart())
-	in.eventually("the version rises", func() bool { return in.version() == 2 })
+	in.eventually("the version rises", func() bool { return in.version() == latest })
 	expect := func(files int64) {
 		t.Helper()
 		var s admin.Space

@@ -205,7 +205,7 @@ func TestSpellingsThatWereStoredAreOneDomain(t *testing.T) {
 		must.Do(r.respellDomains())
 		must.Do(r.refresh())
 		must.Get(r.recount(r.ctx))
-		st, want := must.Get(r.describe()), map[catalog.Version]int{catalog.V1: 4, catalog.V2: 1}[r.Cluster.Version()]
+		st, want := must.Get(r.describe()), map[catalog.Version]int{catalog.V1: 4, catalog.V2: 1, catalog.V3: 1}[r.Cluster.Version()]
 		if !slices.Equal(st.VitalDomains, []string{"provider-a"}) || len(r.picture.Load().targets) != want {
 			t.Fatalf("the vital domains are %q, of %v", st.VitalDomains, r.picture.Load().targets)
 		}
