@@ -149,6 +149,7 @@ func forgetName(tx *catalog.Tx, repo Repo, name string) {
 	if id, _ := repoNames.Get(tx.View, repoNameKey(repo.Type, name)); id == repo.ID {
 		repoNames.Delete(tx, repoNameKey(repo.Type, name))
 		noteReassigned(tx, repoNameKey(repo.Type, name))
+		noteFreed(tx, repo, name)
 	}
 }
 
@@ -232,7 +233,11 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 // move gives the repository a name that the user may take.
 func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, error) {
 	former, owner := append(repo.Former, repo.Name), repo.Owner
+	noteFreed(tx, repo, repo.Name)
 	if err := nameRepo(tx.View, user, &repo, to); err != nil {
+		return repo, err
+	}
+	if err := refusePrivateName(tx.View, repo, "choose another name, or make it private for the move"); err != nil {
 		return repo, err
 	}
 	if repo.Owner != owner {

@@ -28,39 +28,6 @@ func repoType(s string) (repos.RepoType, error) {
 	return "", api.Invalid("unknown repository type %.20q", s)
 }
 
-// visibility is how a request says public or private. Which field it uses depends on the client's
-// version.
-type visibility struct {
-	Visibility string
-	Private    *bool
-}
-
-// private reports whether the request asks for a private repository, or returns otherwise if it
-// does not say. If its two fields disagree, private wins.
-func (v visibility) private(otherwise bool) (bool, error) {
-	switch {
-	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
-		return false, api.Invalid("visibility must be public or private, not %.20q", v.Visibility)
-	case v.Visibility == "" && v.Private == nil:
-		return otherwise, nil
-	}
-	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
-}
-
-// newPrivate decides whether a new repository of this name is private. Older clients send `private: false`
-// when their user has said nothing, so only the field visibility overrides an owner's default.
-func (c *call) newPrivate(v visibility, name string, otherwise bool) (bool, error) {
-	private, err := v.private(otherwise)
-	if private || err != nil || v.Visibility != "" {
-		return private, err
-	}
-	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: repos.OwnerName(name)})
-	if catalog.CodeOf(err) == catalog.NotFound {
-		return true, nil // the command refuses, unless the owner has just been added
-	}
-	return owner.PrivateByDefault, err
-}
-
 type repoRequest struct {
 	Name, Organization, Type string
 	ResourceGroupID, Region  string
@@ -106,8 +73,7 @@ func (c *call) createRepo() error {
 	case req.Template != "":
 		return notImplemented("templates: duplicate a repository instead")
 	}
-	private, err := c.newPrivate(req.visibility, name, false)
-	if err != nil {
+	if _, err := req.private(false); err != nil {
 		return err
 	}
 	first, err := firstCommit(t, req.Files, req.License)
@@ -117,7 +83,11 @@ func (c *call) createRepo() error {
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
-		return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name))
+		return c.created(repo, req.refusePublic(repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name)))
+	}
+	private, err := c.newPrivate(req.visibility, t, name, false)
+	if err != nil {
+		return err
 	}
 	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
 	if c.Cluster.Version() >= catalog.V2 {
@@ -125,7 +95,7 @@ func (c *call) createRepo() error {
 	}
 	repo, err := api.Do(c.Lookup, create)
 	if err != nil {
-		repo = repos.Repo{Type: t, Name: name}
+		repo, err = repos.Repo{Type: t, Name: name}, c.explainRefusal(req.visibility, t, name, err)
 	} else if first != nil {
 		err = c.commitFirst(repo, first)
 	}
@@ -135,7 +105,7 @@ func (c *call) createRepo() error {
 // createRepoAgain is where the load balancer sends a creation whose answer was lost. It creates nothing, since
 // the first copy may have, and somebody may have deleted that since.
 func (c *call) createRepoAgain() error {
-	_, t, name, err := c.named()
+	req, t, name, err := c.named()
 	if err != nil {
 		return err
 	}
@@ -143,9 +113,10 @@ func (c *call) createRepoAgain() error {
 	if catalog.CodeOf(err) == repos.RepoNotFound {
 		return api.Errorf(http.StatusNotFound, "%s was not found after a gateway was lost while it was asked to create it: try again", name)
 	} else if err != nil {
-		return err
+		return c.explainRefusal(req.visibility, t, name, err)
 	}
-	return c.created(repo, catalog.Refuse(catalog.Exists, "the repository %s exists, perhaps from this request, whose first answer was lost", repo.Name))
+	exists := catalog.Refuse(catalog.Exists, "the repository %s exists, perhaps from this request, whose first answer was lost", repo.Name)
+	return c.created(repo, req.refusePublic(repo, exists))
 }
 
 // exactly finds a repository by its current name only. A caller who deletes or moves a former name

@@ -1,0 +1,85 @@
+package hub
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+)
+
+// visibility is how a request says public or private. Which field it uses depends on the client's
+// version.
+type visibility struct {
+	Visibility string
+	Private    *bool
+}
+
+// private reports whether the request asks for a private repository, or returns otherwise if it
+// does not say. If its two fields disagree, private wins.
+func (v visibility) private(otherwise bool) (bool, error) {
+	switch {
+	case v.Visibility != "" && v.Visibility != "public" && v.Visibility != "private":
+		return false, api.Invalid("visibility must be public or private, not %.20q", v.Visibility)
+	case v.Visibility == "" && v.Private == nil:
+		return otherwise, nil
+	}
+	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
+}
+
+// newPrivate decides whether a new repository of this name is private. Unless the request says, it is private if its
+// owner's default or its name is. Older clients send `private: false` when their user has said nothing, so only
+// the field visibility asks for a public one.
+func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise bool) (bool, error) {
+	private, err := v.private(otherwise)
+	if private || err != nil || v.Visibility != "" {
+		return private, err
+	}
+	owner, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: repos.OwnerName(name)})
+	if catalog.CodeOf(err) == catalog.NotFound {
+		return true, nil // the command refuses, unless the owner has just been added
+	}
+	if owner.PrivateByDefault || err != nil {
+		return true, err
+	}
+	private, err = api.Read(c.Lookup, repos.IsPrivateName{Type: t, Name: name})
+	if catalog.CodeOf(err) == catalog.Upgrading { // until version 3, only a name that still leads somewhere can be judged
+		repo, _, err := c.leadsTo(t, name)
+		return repo.Private, err
+	}
+	return private, err
+}
+
+// leadsTo finds the repository that has or had the name at this moment, whether or not the caller may see it.
+func (c *call) leadsTo(t repos.RepoType, name string) (_ repos.Repo, found bool, _ error) {
+	repo, err := api.Read(c.Lookup, repos.GetRepo{Type: t, Name: name})
+	if catalog.CodeOf(err) == repos.RepoNotFound {
+		return repo, false, nil
+	}
+	return repo, err == nil, err
+}
+
+// explainRefusal turns a refused creation into a 400 if the request asked for a private repository and the name leads
+// to a public one. The stock client takes a 403 or a 409 to mean that the repository is there, and uploads to it.
+func (c *call) explainRefusal(v visibility, t repos.RepoType, name string, refusal error) error {
+	asked, _ := v.private(false)
+	if code := catalog.CodeOf(refusal); !asked || code != catalog.Exists && code != catalog.Forbidden {
+		return refusal
+	}
+	repo, found, err := c.leadsTo(t, name)
+	if err != nil {
+		return err
+	}
+	if !found || repos.Require(c.caller.Identity, repo, accounts.Read) != nil {
+		return refusal
+	}
+	return v.refusePublic(repo, refusal)
+}
+
+// refusePublic is explainRefusal for a repository that the caller has found already.
+func (v visibility) refusePublic(repo repos.Repo, refusal error) error {
+	if asked, _ := v.private(false); asked && !repo.Private {
+		return api.Invalid("you asked for a private repository, but %s exists and this repository is public: "+
+			"make it private first, choose another name, or do not ask for a private one", repo.Name)
+	}
+	return refusal
+}
