@@ -43,7 +43,7 @@ func (c HandOver) Apply(tx *catalog.Tx) (Repo, error) {
 		return Repo{}, ErrNoRepo
 	}
 	_, name, _ := strings.Cut(repo.Name, "/")
-	if other, err := (GetRepo{repo.Type, to.Name + "/" + name}).Run(tx.View); err == nil && other.ID != repo.ID {
+	if other, err := (GetRepo{repo.Type, to.Name + "/" + name}).Run(tx.View); err == nil && other.ID != repo.ID || wouldPublish(tx.View, repo, to.Name+"/"+name) {
 		name = from.Name + "-" + name
 	}
 	keepSafeguards(tx, repo)

@@ -201,6 +201,9 @@ func (u *undoer) undelete() (done bool, _ error) {
 	} else if err = cmp.Or(err, checkQuota(tx.View, u.repo.Owner, u.repo.Bytes)); err != nil {
 		return false, err
 	}
+	if err := refusePrivateName(tx.View, u.repo, "give another name with --as"); err != nil {
+		return false, err
+	}
 	// Once nothing is unheld, fileRefs has all the files.
 	if emptying.Delete(tx, k); reclaim(tx, u.Repo).More {
 		return false, nil
@@ -218,7 +221,7 @@ func (u *undoer) undelete() (done bool, _ error) {
 	}
 	u.repo.Bytes = u.Bytes
 	u.repo.Former = slices.DeleteFunc(u.repo.Former, func(name string) bool {
-		return strings.EqualFold(name, u.repo.Name) || repoNames.Has(tx.View, repoNameKey(u.repo.Type, name))
+		return strings.EqualFold(name, u.repo.Name) || repoNames.Has(tx.View, repoNameKey(u.repo.Type, name)) || wouldPublish(tx.View, u.repo, name)
 	})
 	for _, name := range u.repo.Former {
 		repoNames.Put(tx, repoNameKey(u.repo.Type, name), u.Repo)

@@ -17,7 +17,7 @@ func (c *call) duplicate(req duplicateRequest) error {
 	if req.ResourceGroupID != "" {
 		return notImplemented("resource groups")
 	}
-	private, err := c.newPrivate(req.visibility, req.Repository, c.repo.Private)
+	private, err := c.newPrivate(req.visibility, c.kind, req.Repository, c.repo.Private)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (c *call) duplicate(req duplicateRequest) error {
 			api.Abandon(c.Lookup, repos.AbandonDuplicate{User: c.caller.ID, Repo: id})
 		}
 	}
-	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, err)
+	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, c.explainRefusal(req.visibility, c.kind, req.Repository, err))
 }
 
 // finishCopy runs a copy's steps, and stages again the files that they find weak.
