@@ -25,7 +25,7 @@ func init() {
 	}{})
 	addCommand(operating, "org", "Add organisations and manage their members.", &struct {
 		Add          orgAdd          `cmd:"" help:"Add an organisation, with you as its first admin."`
-		AddMember    orgAddMember    `cmd:"" help:"Add a member, or change their role."`
+		AddMember    orgAddMember    `cmd:"" help:"Add a member, or with --role change their role."`
 		RemoveMember orgRemoveMember `cmd:"" help:"Remove a member."`
 		AddGroup     orgAddGroup     `cmd:"" help:"Give a role to the people in one of the provider's groups, as they sign in."`
 		RemoveGroup  orgRemoveGroup  `cmd:"" help:"Take a group's role away, at once."`
@@ -154,12 +154,30 @@ func (c *orgRemoveMember) Run(ctx context.Context) error {
 
 type orgAddMember struct {
 	orgRemoveMember
-	Role string `default:"write" enum:"read,write,admin" help:"read, write or admin."`
+	Role *string `enum:"read,write,admin" help:"read, write or admin (default: write). Only with this flag is a member's role changed."`
 }
 
 func (c *orgAddMember) Run(ctx context.Context) error {
-	_, err := admin.SetMemberRoute.Call(ctx, c.Client, admin.Membership{Org: c.Org, User: c.User, Role: c.Role})
-	return confirm(err, "%s has the role %s in %s.", c.User, c.Role, c.Org)
+	m := admin.Membership{Org: c.Org, User: c.User, Role: "write", Was: "none"}
+	if c.Role != nil {
+		m.Role, m.Was = *c.Role, c.presentRole(ctx)
+	}
+	_, err := admin.SetMemberRoute.Call(ctx, c.Client, m)
+	if m.Was != "none" && m.Was != m.Role {
+		return confirm(err, "%s has the role %s in %s, in place of %s.", c.User, m.Role, c.Org, m.Was)
+	}
+	return confirm(err, "%s has the role %s in %s.", c.User, m.Role, c.Org)
+}
+
+// presentRole gives "none" if the members cannot be listed. The change is then refused, and says why.
+func (c *orgAddMember) presentRole(ctx context.Context) string {
+	members, _ := admin.ListMembersRoute.Call(ctx, c.Client, c.Org)
+	for _, m := range members {
+		if strings.EqualFold(m.User, c.User) {
+			return m.Role
+		}
+	}
+	return "none"
 }
 
 type orgMembers struct {

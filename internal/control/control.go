@@ -36,6 +36,7 @@ type Config struct {
 	// BackupKeys and Rotating follow the key file.
 	BackupKeys backup.Keys
 	Rotating   func() bool
+	Provider   Provider
 }
 
 // Node is one control node.
@@ -45,6 +46,7 @@ type Node struct {
 	backups  *backup.Writer
 	client   *remote.Client
 	turns    *turns
+	provider Provider
 	controls []rpc.Peer // as configured
 	callers  sync.Map   // name to lastCall
 }
@@ -58,7 +60,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	client := remote.New(cfg.Raft.RPC, cfg.Raft.Peers)
-	n := &Node{Raft: raft, client: client, turns: newTurns(), controls: cfg.Raft.Peers}
+	n := &Node{Raft: raft, client: client, turns: newTurns(), provider: cfg.Provider, controls: cfg.Raft.Peers}
 	n.backups = backup.NewWriter(backup.Config{Keys: cfg.BackupKeys, Cluster: client, View: raft.View,
 		GCGrace: cmp.Or(cfg.Upkeep.GCGrace, upkeep.DefaultGCGrace)})
 	n.upkeep = upkeep.New(upkeep.Config{Name: cfg.Raft.Self, Cluster: client,
@@ -105,6 +107,7 @@ func (n *Node) Run(ctx context.Context) error {
 	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.noteControls); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.lapseGroupRoles); return nil })
 	return g.Wait()
 }
 
@@ -141,6 +144,11 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
 		return *cmp.Or(refusal, &reply), err
 	}
+	checked, err := n.checkSignIn(ctx, version, e.Request)
+	if err != nil {
+		return n.refuse(err)
+	}
+	e.Request = checked
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
 	era := n.Raft.Era()
 	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
@@ -158,12 +166,23 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		}
 		return reply, err
 	}
-	var err error
 	if version < catalog.V2 {
 		reply, err = try(ctx, 0)
 	} else {
 		reply, err = n.turns.command(ctx, e, try)
 	}
+	return reply, elsewhere(err)
+}
+
+// refuse answers with the error as the catalog's own refusal if it is one, and otherwise has the caller try again.
+func (n *Node) refuse(refusal error) (reply catalog.Reply, _ error) {
+	if catalog.CodeOf(refusal) == "" {
+		return reply, elsewhere(refusal)
+	}
+	err := n.view(func(v *catalog.View) error {
+		reply = v.Reply(nil, refusal)
+		return nil
+	})
 	return reply, elsewhere(err)
 }
 

@@ -34,7 +34,7 @@ func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.R
 				return
 			}
 			refusal = accounts.ErrTokenEnded
-		case bearer.ID == 0, named && actor != bearer.ID, slices.Contains(forOperators, e.Op) && !bearer.Operator:
+		case bearer.ID == 0, bearer.Token.ReadOnly, named && actor != bearer.ID, slices.Contains(forOperators, e.Op) && !bearer.Operator:
 			refusal = catalog.Refuse(catalog.Forbidden, "%v", from.Forbid("ask for %s without the token of a user who may", e.Op))
 		default:
 			return
@@ -49,7 +49,7 @@ func forUser(from rpc.Party, r catalog.Request) bool {
 	switch c := r.Decoded().(type) {
 	case storage.AddNodes:
 		return slices.ContainsFunc(c.Nodes, func(n storage.Node) bool { return n.Name != from.Name })
-	case accounts.SignIn: // a gateway's own key may sign in to an account that is linked already, but not link one
+	case accounts.SignIn: // the provider's proof opens an account that is linked already: see checkSignIn
 		return c.LinkTo != 0
 	}
 	return slices.Contains(forUsers, r.Op) || slices.Contains(forOperators, r.Op)

@@ -20,6 +20,7 @@ import (
 	"granary/internal/control/consensus"
 	"granary/internal/control/upkeep"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/signin"
 	"granary/internal/rpc"
 )
 
@@ -43,6 +44,8 @@ type Control struct {
 	StagerLostAfter time.Duration `placeholder:"TIME" help:"The same for stagers and gateways (default: 15s)."`
 	AuditEvery      time.Duration `placeholder:"TIME" help:"Time in which every shard is read once (default: 2160h)."`
 	RepairBandwidth Size          `placeholder:"SIZE" help:"Bytes a second for repair and audits (default: 6MB for each host)."`
+
+	OIDC signin.Trust `embed:"" prefix:"oidc-"`
 }
 
 // Run serves until ctx ends.
@@ -64,11 +67,16 @@ func (f *Control) build(keys *Keyring) (service, error) {
 	if !slices.ContainsFunc(controls, func(p rpc.Peer) bool { return p.Name == f.Name }) {
 		return service{}, fmt.Errorf("%s is not among the control nodes %s: give --controls a list that has it", f.Name, controls)
 	}
+	provider, err := f.provider()
+	if err != nil {
+		return service{}, err
+	}
 	marker := filepath.Join(f.Dir, BootstrapFile)
 	_, noMarker := os.Stat(marker)
 	n, err := control.Open(control.Config{
 		BackupKeys: func() []backup.Key { return keys.Key().Backups() },
 		Rotating:   func() bool { return keys.Key().Rotating() },
+		Provider:   provider,
 		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
 			RPC: &keys.Client, CacheSize: int64(f.Memory) / 4},
 		Upkeep: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
@@ -92,6 +100,14 @@ func (f *Control) build(keys *Keyring) (service, error) {
 		return nil
 	}
 	return service{routes: f.simulated(n.Routes(), nil), work: work, ready: ready}, nil
+}
+
+func (f *Control) provider() (control.Provider, error) {
+	p, err := NewProvider(signin.Config{Trust: f.OIDC})
+	if p == nil {
+		return control.Provider{}, err
+	}
+	return control.Provider{Check: p.Check, RoleLife: p.TokenLife}, err
 }
 
 // AdminToken returns a new token of Admin, and makes that account in a new cluster.

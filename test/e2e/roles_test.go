@@ -163,6 +163,13 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 			"check":               errOf(remote.CallLong(ctx, gateway, leaderapi.FsckMethod, leaderapi.FsckRequest{})),
 		})
 	}
+	readOnly := remote.WithToken(asClient, accounts.HashToken(granary(t, c, "token", "create", "admin", "--read-only")))
+	forbidden(map[string]error{
+		"make a token with a read-only one": errOf(remote.Do(readOnly, gateway, accounts.CreateToken{By: admin.ID, User: "admin", Hash: accounts.HashToken("mine")})),
+	})
+	granary(t, c, "org", "add", "lab")
+	granary(t, c, "org", "add-group", "lab", "*")
+	refused(t, errOf(remote.Do(ctx, gateway, accounts.SignIn{Login: accounts.Login{Issuer: "a", Subject: "b"}, Name: "eve"})), "--oidc-issuer")
 	refused(t, errOf(remote.Do(remote.WithToken(asClient, accounts.HashToken("made up")), gateway, storage.RemoveNode{Name: host.Name})), "revoked")
 
 	refused(t, put(stager, host, shard), "has other bytes")

@@ -164,6 +164,8 @@ type SetMember struct {
 	By        catalog.UserID
 	Org, User string
 	Access    Access
+	// Was, if set, is the role that the sender believes User to have: NoAccess for someone who is being added.
+	Was *Access `cbor:",omitzero" since:"3"`
 }
 
 // Apply implements Command.
@@ -186,11 +188,32 @@ func (c SetMember) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	case c.Access > Admin:
 		return none, catalog.Refuse(catalog.Invalid, "unknown role")
 	}
+	if err := c.checkPresentRole(tx.View, org, user); err != nil {
+		return none, err
+	}
 	setRole(tx, org.ID, user.ID, c.Access)
 	if k := memberKey(org.ID, user.ID); tx.Version() >= catalog.V2 && groupMembers.Has(tx.View, k) {
 		groupMembers.Delete(tx, k)
 	}
 	return none, checkMemberships(tx.View, user.ID)
+}
+
+// checkPresentRole refuses a change that would do something other than its sender means, or may. A removal is never refused.
+func (c SetMember) checkPresentRole(v *catalog.View, org, user Account) error {
+	if v.Version() < catalog.V3 || c.Access == NoAccess {
+		return nil
+	}
+	k := memberKey(org.ID, user.ID)
+	role, _ := members.Get(v, k)
+	switch {
+	case c.By == user.ID && !user.Operator && groupMembers.Has(v, k): // a role that is set by hand never lapses
+		return catalog.Refuse(catalog.Forbidden, "your role in %s comes from your groups, so only another admin may set it by hand", org.Name)
+	case c.Was == nil || *c.Was == role || c.Access == role:
+		return nil
+	case role == NoAccess:
+		return catalog.Refuse(catalog.Exists, "%s is no longer a member of %s, so nothing was changed", user.Name, org.Name)
+	}
+	return catalog.Refuse(catalog.Exists, "%s has the role %s in %s, so nothing was changed", user.Name, role, org.Name)
 }
 
 func checkMemberships(v *catalog.View, user catalog.UserID) error {

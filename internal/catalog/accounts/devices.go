@@ -88,7 +88,11 @@ func (c ApproveDevice) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if a, ok := approvals.Get(tx.View, code); ok && a.User != c.User {
 		return none, catalog.Refuse(catalog.Exists, "someone else has answered this code")
 	}
-	approvals.Put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), c.Lifetime})
+	lifetime, err := allowedLifetime(tx, c.Lifetime)
+	if err != nil && !c.Deny {
+		return none, err
+	}
+	approvals.Put(tx, code, approval{c.User, c.ReadOnly, c.Deny, tx.Now.Add(DeviceWindow), lifetime})
 	return none, nil
 }
 
@@ -149,14 +153,19 @@ func (q DeviceAnswered) Run(v *catalog.View) (bool, error) {
 	return approvals.Has(v, catalog.Key(q.Code)), nil
 }
 
-// ClaimDevice exchanges an approval for a token, once. The caller has derived Code from the device's secret.
+// ClaimDevice exchanges an approval for a token, once.
 type ClaimDevice struct {
 	Code string
 	Hash TokenHash
+	// Secret is the device's, from which Code follows. The code alone must open nothing, since it is shown on screens and in URLs.
+	Secret string `cbor:",omitzero" since:"3"`
 }
 
 // Apply reports whether Hash is now a token.
 func (c ClaimDevice) Apply(tx *catalog.Tx) (bool, error) {
+	if tx.Version() >= catalog.V3 && (c.Secret == "" || UserCode(c.Secret) != c.Code) {
+		return false, catalog.Refuse(catalog.Forbidden, "only the device that began a login may collect its token")
+	}
 	a, ok := approvals.Get(tx.View, catalog.Key(c.Code))
 	approvals.Delete(tx, catalog.Key(c.Code))
 	if !ok || a.Denied || tx.Now.After(a.Expires) {

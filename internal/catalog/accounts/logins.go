@@ -55,10 +55,31 @@ type SignIn struct {
 	Hash   TokenHash
 	// The session lasts for Lifetime, and the tokens that it makes until TokenLife from now.
 	Lifetime, TokenLife time.Duration
+
+	// A gateway sends Proof. The leader takes it out, and fills in Checked, Login, Groups, Name and the lifetimes.
+	Proof   Proof        `cbor:",omitzero" since:"3"`
+	Checked CheckedProof `cbor:",omitzero" since:"3"`
 }
 
 // Apply implements Command.
 func (c SignIn) Apply(tx *catalog.Tx) (Token, error) {
+	if tx.Version() < catalog.V3 {
+		return c.startSession(tx)
+	}
+	if sender := sendersToken(tx); c.LinkTo != 0 && (sender.ReadOnly || !sender.Expires.IsZero()) {
+		return Token{}, catalog.Refuse(catalog.Forbidden, "a link lasts, so it takes a token that can write and never expires")
+	}
+	if err := c.Checked.spend(tx); err != nil {
+		return Token{}, err
+	}
+	session, err := c.startSession(tx)
+	if err == nil {
+		noteSignIn(tx, session.User)
+	}
+	return session, err
+}
+
+func (c SignIn) startSession(tx *catalog.Tx) (Token, error) {
 	groups := groupsWithRoles(tx.View, c.Groups)
 	id, known := loginUsers.Get(tx.View, c.Login.key())
 	var err error

@@ -12,7 +12,8 @@ import (
 
 func signIn(issuer, subject, name string, groups ...string) accounts.SignIn {
 	return accounts.SignIn{Login: accounts.Login{Issuer: issuer, Subject: subject}, Name: name, Groups: groups,
-		Hash: accounts.HashToken(rand.Text()), Lifetime: time.Hour, TokenLife: 2 * time.Hour}
+		Hash: accounts.HashToken(rand.Text()), Lifetime: time.Hour, TokenLife: 2 * time.Hour,
+		Checked: accounts.CheckedProof{Digest: accounts.HashToken(rand.Text()), Issued: time.Unix(1_800_000_000, 0)}}
 }
 
 func TestOnlyIssuerAndSubjectLeadToAnAccount(t *testing.T) {

@@ -55,6 +55,9 @@ func init() {
 	tokens.GrantsAccess(nil)
 	catalog.RegisterTokenCheck(func(tx *catalog.Tx, hash [32]byte) (catalog.Bearer, error) {
 		t, ok := tokens.Get(tx.View, hash[:])
+		if tx.Version() >= catalog.V3 {
+			t = t.withinSessionLife()
+		}
 		if !ok || t.ExpiredAt(tx.Now) {
 			return catalog.Bearer{}, ErrTokenEnded
 		}
@@ -142,8 +145,13 @@ func (c CreateToken) WithScope(tx *catalog.Tx, scopeFor func(user catalog.UserID
 	t := Token{User: owner.ID, Name: c.Name, ReadOnly: c.ReadOnly}
 	if c.Lifetime < 0 {
 		return t, catalog.Refuse(catalog.Invalid, "a token's lifetime cannot be negative")
-	} else if c.Lifetime > 0 {
-		t.Expires = tx.Now.Add(c.Lifetime)
+	}
+	lifetime, err := allowedLifetime(tx, c.Lifetime)
+	if err != nil {
+		return t, err
+	}
+	if lifetime > 0 {
+		t.Expires = tx.Now.Add(lifetime)
 	}
 	if scopeFor != nil {
 		scope, err := scopeFor(owner.ID)
@@ -218,7 +226,7 @@ func (q Identify) Run(v *catalog.View) (Bearer, error) {
 	if !ok {
 		return Bearer{}, catalog.Refuse(catalog.NotFound, "unknown token")
 	}
-	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t}, nil
+	return Bearer{IdentityOf(v, cmp.Or(t.ScopedID, t.User)), t.withinSessionLife()}, nil
 }
 
 // RevokeSecrets ends tokens on behalf of anyone who holds them, such as the finder of a leak.

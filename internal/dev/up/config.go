@@ -107,9 +107,8 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 		if len(s.TrustedProxy) > 0 {
 			flags["trusted-proxy"] = s.TrustedProxy
 		}
-		if o := s.OIDC; o.Issuer != "" {
-			maps.Copy(flags, map[string]any{"oidc-issuer": o.Issuer, "oidc-client-id": o.ClientID,
-				"oidc-scopes": strings.Join(o.Scopes, ","), "oidc-groups-claim": o.GroupsClaim, "oidc-token-life": o.TokenLife.String()})
+		if s.OIDC.Issuer != "" {
+			flags["oidc-scopes"] = strings.Join(s.OIDC.Scopes, ",")
 		}
 		if s.OIDC.SecretFile != "" {
 			flags["oidc-secret-file"] = s.OIDC.SecretFile
@@ -117,6 +116,10 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 	case "host":
 		flags["sim-latency"] = s.HostLatency.String()
 		flags["sim-bandwidth"] = size(s.HostBandwidth)
+	}
+	if o := s.OIDC; o.Issuer != "" && (m.Role == "control" || m.Role == "gateway") {
+		maps.Copy(flags, map[string]any{"oidc-issuer": o.Issuer, "oidc-client-id": o.ClientID,
+			"oidc-groups-claim": o.GroupsClaim, "oidc-token-life": o.TokenLife.String()})
 	}
 	if m.Role != "control" {
 		flags["key"] = s.nodeKey(m)

@@ -58,6 +58,8 @@ type Membership struct {
 	Org  string `json:"org"`
 	User string `json:"user"`
 	Role string `json:"role"`
+	// Was, in a request, is the role that the user has as far as the caller knows. If they have another, nothing changes.
+	Was string `json:"was,omitempty"`
 }
 
 var roles = map[string]accounts.Access{"none": accounts.NoAccess, "read": accounts.Read, "write": accounts.Write, "admin": accounts.Admin}
@@ -88,8 +90,8 @@ func (s *Server) registerAccounts() {
 	HandOverRoute.handleSlow(s, operator, s.handOver)
 	SetMemberRoute.handle(s, writer, s.SetMember)
 	ListMembersRoute.handle(s, anyone, s.ListMembers)
-	CreateTokenRoute.handle(s, writer, s.CreateToken)
-	CreateScopedTokenRoute.handle(s, writer, s.CreateToken)
+	CreateTokenRoute.handle(s, tokenMaker, s.CreateToken)
+	CreateScopedTokenRoute.handle(s, tokenMaker, s.CreateToken)
 	ListTokensRoute.handle(s, anyone, s.ListTokens)
 	RevokeTokenRoute.handle(s, writer, func(r *http.Request, c api.Caller, in Token) (struct{}, error) {
 		return remote.Do(r.Context(), s.cluster, accounts.RevokeToken{By: c.ID, User: in.User, ID: in.ID})
@@ -167,7 +169,15 @@ func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct
 	if err != nil {
 		return struct{}{}, err
 	}
-	return api.Do(s.lookup(r), accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role})
+	cmd := accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role}
+	if in.Was != "" && s.cluster.Version() >= catalog.V3 {
+		was, err := parseRole(in.Was)
+		if err != nil {
+			return struct{}{}, err
+		}
+		cmd.Was = &was
+	}
+	return api.Do(s.lookup(r), cmd)
 }
 
 // ListMembers lists an organisation's members to one of them, or to an operator.
@@ -178,7 +188,7 @@ func (s *Server) ListMembers(r *http.Request, c api.Caller, name string) ([]Memb
 	}
 	out := []Membership{}
 	for _, m := range org.Members {
-		out = append(out, Membership{org.Name, m.Name, m.Access.String()})
+		out = append(out, Membership{Org: org.Name, User: m.Name, Role: m.Access.String()})
 	}
 	return out, nil
 }

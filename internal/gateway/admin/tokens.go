@@ -36,6 +36,14 @@ func describeToken(user string, t accounts.Token) Token {
 	return Token{ID: t.ID, User: user, Name: t.Name, ReadOnly: t.ReadOnly, Created: t.Created, Expires: t.Expires}
 }
 
+// tokenMaker refuses a browser's session, which makes a token only after the provider has confirmed the person again.
+func tokenMaker(c api.Caller) error {
+	if c.Token.IsSession() {
+		return api.Errorf(http.StatusForbidden, "a browser's session makes tokens only at /settings/tokens")
+	}
+	return c.MayChange()
+}
+
 // CreateToken answers CreateTokenRoute. The caller has passed Caller.MayChange.
 func (s *Server) CreateToken(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 	secret := api.NewToken()

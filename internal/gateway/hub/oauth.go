@@ -32,13 +32,18 @@ func (s *Server) finishDeviceLogin(w http.ResponseWriter, r *http.Request) error
 	if r.PostFormValue("grant_type") != "urn:ietf:params:oauth:grant-type:device_code" {
 		return api.Invalid("unsupported_grant_type")
 	}
-	c, code, token := s.newCall(w, r), accounts.UserCode(r.PostFormValue("device_code")), api.NewToken()
+	secret := r.PostFormValue("device_code")
+	c, code, token := s.newCall(w, r), accounts.UserCode(secret), api.NewToken()
 	if answered, err := api.Fresh(c.Lookup, accounts.DeviceAnswered{Code: code}); err != nil {
 		return err
 	} else if !answered {
 		return api.Invalid("authorization_pending")
 	}
-	if granted, err := api.Do(c.Lookup, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token)}); err != nil {
+	claim := accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(token)}
+	if c.Cluster.Version() >= catalog.V3 {
+		claim.Secret = secret
+	}
+	if granted, err := api.Do(c.Lookup, claim); err != nil {
 		return err
 	} else if !granted {
 		return api.Invalid("access_denied")

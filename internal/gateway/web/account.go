@@ -99,6 +99,13 @@ func (p *webPage) tokens() error {
 }
 
 func (p *webPage) createToken() error {
+	if p.Caller.Token.IsSession() {
+		return p.confirmAtProvider(tokensPage)
+	}
+	return p.makeToken()
+}
+
+func (p *webPage) makeToken() error {
 	days, err := strconv.ParseUint(p.Request.PostFormValue("days"), 10, 12)
 	if err != nil {
 		return api.Invalid("The lifetime must be a number of days, or 0 for no end.")

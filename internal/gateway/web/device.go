@@ -42,6 +42,13 @@ func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 }
 
 func (p *webPage) answerDevice() error {
+	if p.Caller.Token.IsSession() && p.Request.PostFormValue("answer") == "approve" {
+		return p.confirmAtProvider(hub.DevicePage)
+	}
+	return p.recordAnswer()
+}
+
+func (p *webPage) recordAnswer() error {
 	code, err := p.deviceCode()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -42,9 +43,11 @@ func (p *webPage) showMembers(status int, data fields) error {
 	return nil
 }
 
-// setMember sets a role, so sending its form twice does no more than sending it once.
+// setMember sets a role, so sending its form twice does no more than sending it once. The form says which role its
+// page showed, and one that does not is adding a member.
 func (p *webPage) setMember() error {
 	m := admin.Membership{Org: p.Request.PathValue("account"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
+	m.Was = cmp.Or(p.Request.PostFormValue("was"), accounts.NoAccess.String())
 	if _, err := p.operators.SetMember(p.Request, p.Caller, m); err != nil {
 		return p.refuse(err, p.showMembers, fields{"User": m.User})
 	}

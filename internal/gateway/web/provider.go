@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/gateway/api"
@@ -17,8 +17,8 @@ const (
 	callbackPage = "/login/callback"
 	// attemptCookie holds a sign-in's secret and its form's fields, while the browser is at the provider.
 	attemptCookie = "granary_sign_in"
-	// sessionLife is how soon a person in a browser must sign in at the provider again.
-	sessionLife = 24 * time.Hour
+	// maxAttempt keeps that cookie within the 4,096 bytes that browsers store.
+	maxAttempt = 4000
 )
 
 // Provider is the host of the OpenID Connect provider, or "" if there is none.
@@ -37,28 +37,44 @@ func (p *webPage) MayLink() bool {
 	return p.Provider() != "" && c.Kind == accounts.Person && !c.ID.Scoped() && !c.Token.ReadOnly && c.Token.Expires.IsZero()
 }
 
-// attempt describes the sign-in that a form asks for. One that links an account is bound to the
-// browser's token, so a cookie that someone else has planted cannot link it to their login.
+// attempt describes the sign-in that a form asks for. One that links an account or makes a token is bound to
+// the browser's token, so a cookie that someone else has planted can do neither.
 func (p *webPage) attempt(form url.Values) (signin.Attempt, error) {
 	a := signin.Attempt{Secret: form.Get("secret"), Callback: p.Endpoint() + callbackPage}
 	switch {
 	case p.Provider() == "":
 		return a, api.Errorf(http.StatusNotFound, "This hub has no provider to sign in with.")
-	case form.Get("link") == "":
-	case !p.MayLink():
+	case form.Get("link") != "" && !p.MayLink():
 		return a, api.Errorf(http.StatusForbidden, "To link your account, sign in with a token that can write, has no scope and never expires.")
-	default:
+	case form.Get("link") != "" || form.Has("posted"):
 		a.Bound = p.Request.Header.Get("Authorization")
 	}
 	return a, nil
 }
 
-// beginSignIn answers with a page that moves on by itself, since the policy lets no form be redirected to another site.
 func (p *webPage) beginSignIn() error {
-	form := url.Values{"secret": {signin.NewSecret()}, "next": {p.Request.PostFormValue("next")}, "link": {p.Request.PostFormValue("link")}}
+	return p.leaveForProvider(url.Values{"next": {p.Request.PostFormValue("next")}, "link": {p.Request.PostFormValue("link")}})
+}
+
+// confirmAtProvider puts off a form that makes a token until the person has signed in again. The provider may have
+// dropped them since their session began, and the token would outlast that session by months.
+func (p *webPage) confirmAtProvider(page string) error {
+	form := url.Values{"next": {page}, "posted": {page}}
+	for _, field := range []string{"name", "scope", "access", "days", "user_code", "answer"} {
+		form.Set(field, p.Request.PostFormValue(field))
+	}
+	return p.leaveForProvider(form)
+}
+
+// leaveForProvider answers with a page that moves on by itself, since the policy lets no form be redirected to another site.
+func (p *webPage) leaveForProvider(form url.Values) error {
+	form.Set("secret", signin.NewSecret())
 	attempt, err := p.attempt(form)
 	if err != nil {
 		return err
+	}
+	if len(form.Encode()) > maxAttempt {
+		return api.Invalid("This form is too long for a browser to carry to the provider. Make a token with a long scope with `granary token create`.")
 	}
 	to, err := p.auth.Provider.Begin(p.Request.Context(), attempt)
 	if err != nil {
@@ -85,22 +101,63 @@ func (p *webPage) finishSignIn() error {
 	if p.setCookie(attemptCookie, "", callbackPage, 0); reply.Has("error") {
 		return p.refuseLogin(form.Get("next"), "The provider did not sign you in: "+cmp.Or(reply.Get("error_description"), reply.Get("error")))
 	}
-	person, err := p.auth.Provider.Finish(p.Request.Context(), attempt, reply.Get("code"))
+	proof, err := p.auth.Provider.Finish(p.Request.Context(), attempt, reply.Get("code"))
 	if err != nil {
 		return p.providerFailed(err)
 	}
+	session, err := p.startSession(proof, form.Get("link") != "")
+	if err != nil {
+		return err
+	}
+	if form.Has("posted") {
+		return p.finishForm(session, form)
+	}
+	return p.enter(session, form.Get("next"))
+}
+
+// startSession returns the token of a new session. With link, it also links the caller's account.
+func (p *webPage) startSession(proof accounts.Proof, link bool) (string, error) {
 	token := api.NewToken()
-	cmd := accounts.SignIn{Login: person.Login, Groups: person.Groups, Name: person.Name, Hash: accounts.HashToken(token),
-		Lifetime: sessionLife, TokenLife: p.auth.Provider.TokenLife}
-	if attempt.Bound != "" {
+	cmd := accounts.SignIn{Proof: proof, Hash: accounts.HashToken(token), TokenLife: p.auth.Provider.TokenLife}
+	if link {
 		cmd.LinkTo = p.Caller.ID
 	} else { // it does not rest on whatever token the browser had before
 		p.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
 	}
-	if _, err := api.Do(p.Lookup, cmd); err != nil {
+	if p.Cluster.Version() < catalog.V3 { // the leader may not know proofs yet, so the gateway does its part
+		checked, err := p.auth.Provider.Check(p.Request.Context(), cmd)
+		if catalog.CodeOf(err) != "" {
+			return "", err
+		} else if err != nil {
+			return "", p.providerFailed(err)
+		}
+		cmd = checked
+		cmd.Checked = accounts.CheckedProof{}
+	}
+	_, err := api.Do(p.Lookup, cmd)
+	return token, err
+}
+
+// finishForm carries out the form that confirmAtProvider put off, under the new session, which replaces the old one.
+func (p *webPage) finishForm(session string, form url.Values) error {
+	r, caller, err := p.auth.AuthenticateToken(p.Request, session)
+	if err != nil {
 		return err
 	}
-	return p.enter(token, form.Get("next"))
+	old := p.Caller
+	if caller.ID != old.ID {
+		return p.refuseLogin(form.Get("next"), "Your session has ended, or the provider signed in somebody else, so no token was made.")
+	}
+	r.Form, r.PostForm = form, form
+	p.Request, p.Caller = r, caller
+	p.setSession(session)
+	if _, err := api.Do(p.Lookup, accounts.RevokeToken{By: old.ID, User: old.Name, ID: old.Token.ID}); err != nil {
+		return err
+	}
+	if form.Get("posted") == tokensPage {
+		return p.makeToken()
+	}
+	return p.recordAnswer()
 }
 
 // providerFailed keeps the provider's own words for the log.

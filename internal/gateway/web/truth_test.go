@@ -57,24 +57,25 @@ func TestTheDevicePageReportsWhatHappened(t *testing.T) {
 	answer := func(status int, code, answer string) *httptest.ResponseRecorder {
 		return b.visit(status, "ann", "/login/device", "user_code="+code+"&answer="+answer)
 	}
-	collect := func(code string) bool {
-		return ingesttest.Do(b.Rig, accounts.ClaimDevice{Code: code, Hash: accounts.HashToken(code)})
+	collect := func(secret string) bool {
+		return ingesttest.Do(b.Rig, accounts.ClaimDevice{Code: accounts.UserCode(secret), Hash: accounts.HashToken(secret), Secret: secret})
 	}
+	laptop := accounts.UserCode("laptop")
 	answer(400, "short", "approve")
-	approved := answer(303, "aaaabbbbcccc", "approve")
+	approved := answer(303, strings.ToLower(strings.ReplaceAll(laptop, "-", "")), "approve")
 	b.says(b.follow("ann", approved), "No device has collected")
-	collect("AAAA-BBBB-CCCC")
+	collect("laptop")
 	b.says(b.follow("ann", approved), "Approved")
 	for _, again := range []string{"approve", "deny"} {
-		b.says(answer(409, "AAAA-BBBB-CCCC", again), "still signed in")
+		b.says(answer(409, laptop, again), "still signed in")
 	}
-	if collect("AAAA-BBBB-CCCC") {
+	if collect("laptop") {
 		t.Error("a used code gave a second token")
 	}
 
-	refused := answer(303, "DDDD-EEEE-FFFF", "deny")
+	refused := answer(303, accounts.UserCode("phone"), "deny")
 	b.says(b.follow("ann", refused), "No device has collected")
-	collect("DDDD-EEEE-FFFF")
+	collect("phone")
 	b.says(b.follow("ann", refused), "No device is signed in")
 }
 

@@ -1,0 +1,107 @@
+package signin
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/clock"
+)
+
+// Check verifies the proof in a sign-in, and returns the command to propose. Who the person is comes from the
+// provider alone. The sender can shorten the lifetimes, but not lengthen them. A *catalog.Error is for the person to read.
+func (p *Provider) Check(ctx context.Context, asked accounts.SignIn) (none accounts.SignIn, _ error) {
+	id, err := p.verify(ctx, asked.Proof.IDToken)
+	if err != nil {
+		return none, err
+	}
+	if asked.Proof.GroupsClaim != p.GroupsClaim { // reading the wrong claim would take the person's roles away
+		return none, catalog.Refuse(catalog.Forbidden, "The gateways and the control nodes differ in --oidc-groups-claim. An operator must give them the same.")
+	}
+	claims, err := p.claims(ctx, id, asked.Proof.AccessToken)
+	if err != nil {
+		return none, err
+	}
+	if party, named := claims["azp"]; named && party != p.ClientID {
+		return none, errors.New("the ID token was issued to another client")
+	}
+	if p.leavesGroupsOut(claims) {
+		return none, catalog.Refuse(catalog.Forbidden, "The provider did not list your groups, which happens when you are in too many groups. "+
+			"Your roles are unchanged. Its administrator can have it send only the groups that are assigned to this hub.")
+	}
+	life := min(asked.TokenLife, p.TokenLife)
+	return accounts.SignIn{
+		Login: accounts.Login{Issuer: p.Issuer, Subject: id.Subject}, Name: nameIn(claims), Groups: texts(claims[p.GroupsClaim]),
+		LinkTo: asked.LinkTo, Hash: asked.Hash, Lifetime: accounts.SessionLife, TokenLife: life,
+		Checked: accounts.CheckedProof{Digest: sha256.Sum256(fmt.Appendf(nil, "%+q%+q", id.Subject, id.Nonce)), Issued: id.IssuedAt.UTC()},
+	}, nil
+}
+
+// verify checks an ID token's signature, issuer, audience and expiry.
+func (p *Provider) verify(ctx context.Context, raw string) (*oidc.IDToken, error) {
+	provider, err := p.discover(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return provider.Verifier(&oidc.Config{ClientID: p.ClientID, Now: clock.Now}).Verify(oidc.ClientContext(ctx, httpClient), raw)
+}
+
+// claims joins those of the ID token to those behind the UserInfo endpoint, since a provider may put a claim in either.
+func (p *Provider) claims(ctx context.Context, id *oidc.IDToken, accessToken string) (map[string]any, error) {
+	provider, err := p.discover(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claims := map[string]any{} // each decoding adds to it
+	if provider.UserInfoEndpoint() != "" {
+		info, err := provider.UserInfo(oidc.ClientContext(ctx, httpClient), oauth2.StaticTokenSource(&oauth2.Token{AccessToken: accessToken}))
+		if err != nil {
+			return nil, err
+		}
+		if info.Subject != id.Subject {
+			return nil, errors.New("the UserInfo is about another subject")
+		}
+		if err := info.Claims(&claims); err != nil {
+			return nil, err
+		}
+	}
+	return claims, id.Claims(&claims)
+}
+
+// leavesGroupsOut reports whether the provider says that the person has groups, but does not list them. Entra does so
+// above 200 groups. A claim that is simply absent means no groups, because many providers never send an empty list.
+func (p *Provider) leavesGroupsOut(claims map[string]any) bool {
+	elsewhere, _ := claims["_claim_names"].(map[string]any)
+	return claims[p.GroupsClaim] == nil && (elsewhere[p.GroupsClaim] != nil || p.GroupsClaim == "groups" && claims["hasgroups"] == true)
+}
+
+var notInNames = regexp.MustCompile(`[^\w.]+`)
+
+func nameIn(claims map[string]any) string {
+	preferred, _ := claims["preferred_username"].(string)
+	email, _ := claims["email"].(string)
+	name, _, _ := strings.Cut(cmp.Or(preferred, email), "@")
+	return strings.Trim(notInNames.ReplaceAllString(name, "-"), "-.")
+}
+
+// texts reads a claim that is a string or a list of them.
+func texts(claim any) (out []string) {
+	switch claim := claim.(type) {
+	case string:
+		return []string{claim}
+	case []any:
+		for _, item := range claim {
+			out = append(out, texts(item)...)
+		}
+	}
+	return out
+}

@@ -1,0 +1,52 @@
+package signin
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"granary/internal/catalog/accounts"
+	"granary/internal/gateway/signin/signintest"
+	"granary/internal/must"
+)
+
+func TestOnlyAValidAnswerOfTheProviderPasses(t *testing.T) {
+	provider, stranger := signintest.New(t), signintest.New(t)
+	p := must.Get(New(Config{Trust: Trust{Issuer: provider.Issuer, ClientID: signintest.ClientID, GroupsClaim: "groups", TokenLife: time.Hour}}))
+	with := func(name string, value any) string {
+		return provider.Sign(signintest.Claims{"sub": "ann", name: value})
+	}
+	check := func(idToken, accessToken, claim string) (accounts.SignIn, error) {
+		return p.Check(t.Context(), accounts.SignIn{Proof: accounts.Proof{IDToken: idToken, AccessToken: accessToken, GroupsClaim: claim}, TokenLife: 2 * time.Hour})
+	}
+	plain, listed := with("email", "ann@lab.example"), with("groups", []string{"staff"})
+	elsewhere := provider.Sign(provider.GroupsElsewhere("ann"))
+	for what, proof := range map[string][3]string{
+		"no ID token":                {"", plain, "groups"},
+		"another key's signature":    {stranger.Sign(signintest.Claims{"sub": "ann", "iss": provider.Issuer}), plain, "groups"},
+		"another issuer":             {with("iss", stranger.Issuer), plain, "groups"},
+		"another audience":           {with("aud", "wiki"), plain, "groups"},
+		"another client":             {with("azp", "wiki"), plain, "groups"},
+		"an expired ID token":        {with("exp", time.Now().Add(-time.Minute).Unix()), plain, "groups"},
+		"no UserInfo":                {plain, "", "groups"},
+		"another person's UserInfo":  {plain, with("sub", "bob"), "groups"},
+		"another claim for groups":   {plain, plain, "roles"},
+		"groups that are elsewhere":  {elsewhere, plain, "groups"},
+		"groups that are only noted": {with("hasgroups", true), plain, "groups"},
+	} {
+		if got, err := check(proof[0], proof[1], proof[2]); err == nil {
+			t.Errorf("%s gave %+v", what, got)
+		}
+	}
+
+	got := must.Get(check(plain, plain, "groups"))
+	if got.Name != "ann" || got.Groups != nil || got.TokenLife != time.Hour || got.Proof != (accounts.Proof{}) {
+		t.Errorf("a person with no groups gave %+v", got)
+	}
+	if got := must.Get(check(elsewhere, listed, "groups")); !slices.Equal(got.Groups, []string{"staff"}) {
+		t.Errorf("groups that only the UserInfo lists gave %v", got.Groups)
+	}
+	if first, second := must.Get(check(with("nonce", "1"), plain, "groups")), must.Get(check(with("nonce", "1"), plain, "groups")); first.Checked.Digest != second.Checked.Digest {
+		t.Error("an answer with a second signature counts as a new one")
+	}
+}
