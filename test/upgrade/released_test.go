@@ -1,68 +1,44 @@
-// Package upgrade checks that this release opens, and takes over from, the last released one.
+// Package upgrade checks that this release opens, and takes over from, the released ones.
 package upgrade
 
 import (
 	_ "embed"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
-	"granary/internal/catalog"
 	"granary/test/cluster"
 )
-
-// releasedCommit wrote version 1 of every format.
-const releasedCommit = "7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa"
 
 //go:embed testdata/tour.py
 var tour string
 
 var must = cluster.Must
 
-const latest = int(catalog.Latest)
-
-// released builds the released binary from the checkout's history, once.
-var released = sync.OnceValues(func() (string, error) {
-	root, err := cluster.Root()
-	if err != nil {
-		return "", err
-	}
-	source, err := os.MkdirTemp("", "granary-released-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(source)
-	binary := filepath.Join(root, "bin", "test", "granary-"+releasedCommit)
-	build := exec.Command("sh", "-ec", `git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary`, "sh", root, releasedCommit, binary)
-	build.Dir = source
-	if out, err := build.CombinedOutput(); err != nil {
-		return "", errors.New("building the released commit, which needs the git history: " + string(out))
-	}
-	return binary, nil
-})
-
 // installation is a cluster whose nodes start from one path, at which the test installs either release.
 type installation struct {
 	*cluster.Cluster
 	t    *testing.T
 	path string
+	from release
 }
 
-func startReleased(t *testing.T, args ...string) installation {
+// startReleased starts a cluster of the first release.
+func startReleased(t *testing.T, args ...string) installation { return start(t, firstRelease, args...) }
+
+func start(t *testing.T, from release, args ...string) installation {
 	t.Parallel()
-	in := installation{t: t, path: filepath.Join(t.TempDir(), "granary")}
-	in.install(released)
+	in := installation{t: t, path: filepath.Join(t.TempDir(), "granary"), from: from}
+	in.install(from.binary)
 	in.Cluster = cluster.New(t, cluster.Options{Binary: in.path, Args: args})
 	return in
 }
 
 // install replaces the file as a package manager does. Running nodes keep their release.
-func (in installation) install(release func() (string, error)) {
-	source, err := release()
+func (in installation) install(binary func() (string, error)) {
+	source, err := binary()
 	must(in.t, err)
 	out, err := exec.Command("install", source, in.path+".new").CombinedOutput()
 	if err != nil {
@@ -113,8 +89,8 @@ func (in installation) expectSound() {
 }
 
 // leaveData fills a released cluster: placed and staged bundles, users, tokens and a backup of it all.
-func leaveData(t *testing.T) (in installation, record, reader, revoked string) {
-	in, record = startReleased(t), filepath.Join(t.TempDir(), "record")
+func leaveData(t *testing.T, from release) (in installation, record, reader, revoked string) {
+	in, record = start(t, from), filepath.Join(t.TempDir(), "record")
 	in.granary("user", "add", "ada")
 	writer := in.granary("token", "create", "ada")
 	reader = in.granary("token", "create", "ada", "--read-only")
@@ -148,8 +124,10 @@ func (in installation) expectTokens(reader, revoked string) {
 	}
 }
 
-func TestOpensAReleasedCluster(t *testing.T) {
-	in, record, reader, revoked := leaveData(t)
+func TestOpensAReleasedCluster(t *testing.T) { forEachRelease(t, openCluster) }
+
+func openCluster(t *testing.T, from release) {
+	in, record, reader, revoked := leaveData(t, from)
 	in.Crash()
 	in.install(cluster.Binary)
 	must(t, in.Restart())
@@ -159,8 +137,10 @@ func TestOpensAReleasedCluster(t *testing.T) {
 	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
 }
 
-func TestRestoresAReleasedBackup(t *testing.T) {
-	in, record, reader, revoked := leaveData(t)
+func TestRestoresAReleasedBackup(t *testing.T) { forEachRelease(t, restoreBackup) }
+
+func restoreBackup(t *testing.T, from release) {
+	in, record, reader, revoked := leaveData(t, from)
 	must(t, in.Wipe(in.Names("control")...))
 	must(t, in.Kill(in.Names("")...))
 	must(t, in.Heal())

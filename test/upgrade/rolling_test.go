@@ -56,10 +56,14 @@ type tourist struct {
 }
 
 func (in installation) startTourist(endpoint string, env ...string) *tourist {
+	verb := "make"
+	if in.from.version == 1 {
+		verb = "make-during-upgrade" // a purge may be refused until version 2
+	}
 	client := in.Client(cluster.Current)
 	client.Endpoint, client.Env = endpoint, append(env, "HF_HUB_DISABLE_PROGRESS_BARS=1")
 	tr := &tourist{record: filepath.Join(in.t.TempDir(), "record"), ended: make(chan struct{})}
-	cmd := client.Command(in.t.Context(), "python", "-c", tour, "make-during-upgrade", tr.record)
+	cmd := client.Command(in.t.Context(), "python", "-c", tour, verb, tr.record)
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
 	var err error
@@ -109,17 +113,20 @@ func (in installation) restart(nodes ...cluster.Node) {
 func (in installation) version() int {
 	var status struct{ Version int }
 	must(in.t, in.JSON(&status, "status", "--json"))
-	return max(status.Version, 1) // a released gateway does not say
+	return max(status.Version, 1) // a gateway of the first release does not say
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
-		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, roles) })
-	}
+	forEachRelease(t, func(t *testing.T, from release) {
+		t.Parallel()
+		for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
+			t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, from, roles) })
+		}
+	})
 }
 
-func upgradeInOrder(t *testing.T, roles []string) {
-	in := startReleased(t, "--gc-grace=30s")
+func upgradeInOrder(t *testing.T, from release, roles []string) {
+	in := start(t, from, "--gc-grace=30s")
 	front := &balancer{gateways: in.Nodes("gateway"), inUse: make([]sync.RWMutex, len(in.Gateways()))}
 	server := httptest.NewServer(front)
 	t.Cleanup(server.Close)
@@ -128,6 +135,9 @@ func upgradeInOrder(t *testing.T, roles []string) {
 	dwell := func() {
 		before := tourists[0].rounds()
 		in.granary("gc")
+		if from.version >= 2 {
+			in.leaveLab().undoAndCheck()
+		}
 		in.eventually("a whole round", func() bool { return tourists[0].rounds() >= before+2 })
 	}
 	dwell()
@@ -143,7 +153,7 @@ func upgradeInOrder(t *testing.T, roles []string) {
 			continue
 		}
 		for _, n := range in.Nodes(role) {
-			if version := in.version(); version != 1 {
+			if version := in.version(); version != from.version {
 				t.Fatalf("the version is %d while %d nodes are still to be upgraded", version, left)
 			}
 			front.without(n.Name, func() { in.restart(n) })
@@ -167,8 +177,8 @@ func upgradeInOrder(t *testing.T, roles []string) {
 
 // expectNoWayBack starts a node of each role from the released binary again.
 func (in installation) expectNoWayBack() {
-	in.install(released)
-	for name, why := range map[string]string{"control-0": "another format", "stager-0": "install a newer one", "gateway-1": "install a newer one"} {
+	in.install(in.from.binary)
+	for name, why := range map[string]string{"control-0": in.from.tooNew, "stager-0": "install a newer one", "gateway-1": "install a newer one"} {
 		must(in.t, in.Kill(name))
 		_ = in.Revive(name) // it may listen for a moment first
 		in.eventually(name+" to be refused", func() bool {

@@ -1,0 +1,59 @@
+package upgrade
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/test/cluster"
+)
+
+// latest is the version that an upgraded cluster reaches.
+const latest = int(catalog.Latest)
+
+// release is a commit whose data every later one must open.
+type release struct {
+	name    string
+	version int
+	binary  func() (string, error)
+	// tooNew is what its control node logs when it refuses the catalog of a later release.
+	tooNew string
+}
+
+var (
+	firstRelease  = release{"first release", 1, buildOnce("7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa"), "another format"}
+	secondRelease = release{"second release", 2, buildOnce("258acbebc9d6df34d69b243a2a76b79658920baf"), "written by a newer release"}
+)
+
+func forEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range []release{firstRelease, secondRelease} {
+		t.Run(r.name, func(t *testing.T) { test(t, r) })
+	}
+}
+
+// buildOnce returns a function that builds the commit from the checkout's history, and returns the binary's path.
+func buildOnce(commit string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		root, err := cluster.Root()
+		if err != nil {
+			return "", err
+		}
+		source, err := os.MkdirTemp("", "granary-released-")
+		if err != nil {
+			return "", err
+		}
+		defer os.RemoveAll(source)
+		binary := filepath.Join(root, "bin", "test", "granary-"+commit)
+		build := exec.Command("sh", "-ec", `git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary`, "sh", root, commit, binary)
+		build.Dir = source
+		if out, err := build.CombinedOutput(); err != nil {
+			return "", errors.New("building a released commit, which needs the git history: " + string(out))
+		}
+		return binary, nil
+	})
+}
