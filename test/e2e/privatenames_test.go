@@ -20,6 +20,7 @@ def upload(repo, *flags):
 class Model(ModelHubMixin):
     def _save_pretrained(self, save_directory):
         (save_directory / "weights.txt").write_text("secret")
+        (save_directory / "README.md").write_text("A card, since making one would need Jinja2.")
 
 for name in ["renamed", "moved", "deleted", "pushed"]:
     create_repo(f"admin/{name}-{tag}", private=True)

@@ -141,6 +141,21 @@ def an_answer_works_once_in_its_own_browser(browser: Browser) -> None:
     assert role("dora") == "none"
 
 
+def each_token_needs_the_provider(browser: Browser) -> None:
+    page = prove(begin(browser), "s-7", preferred_username="erin", groups=["research"])
+    page.get_by_label("Name").fill("laptop")
+    press(page, "Create")
+    see(page, "Here is your new token")
+
+    # The provider no longer knows her browser, and she cannot sign in there.
+    page.context.clear_cookies(domain="localhost")
+    page.get_by_label("Name").fill("second")
+    press(page, "Create")
+    page.get_by_role("link", name="Cancel").click()
+    see(page, "The provider did not sign you in")
+    assert [t["name"] for t in json.loads(granary("token list erin --json"))] == ["browser", "laptop"]
+
+
 def link_accounts(browser: Browser) -> None:
     granary("user add bob")
     for limit in ["--read-only", "--expires 1h"]:
@@ -179,6 +194,7 @@ with sync_playwright() as playwright:
     join_and_leave(chromium)
     nobody_else_gets_in(chromium)
     an_answer_works_once_in_its_own_browser(chromium)
+    each_token_needs_the_provider(chromium)
     link_accounts(chromium)
     trail = {f"{entry['user']} {entry['action']}" for entry in json.loads(granary("audit --json"))}
     wanted = {"admin group.set", "admin user.link", "admin user.unlink", "bob user.link"}
