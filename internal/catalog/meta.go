@@ -1,5 +1,7 @@
 package catalog
 
+import "github.com/fxamacker/cbor/v2"
+
 // Meta is the catalog's one row of counters. If a cached query reads one, its changes must call NamesChanged.
 type Meta struct {
 	Versions
@@ -35,6 +37,10 @@ type Meta struct {
 	DeadBytes int64 `cbor:",omitzero" since:"2"`
 
 	Timeline Timeline `cbor:",omitzero" since:"2"`
+
+	// These say how far the listing of commit ids from before version 3 has come. The stage is zero once it is done.
+	OldIDStage int             `cbor:",omitzero" since:"3"`
+	OldIDsFrom cbor.ByteString `cbor:",omitzero" since:"3"`
 }
 
 var metas = NewTable[Meta](0x10)

@@ -28,12 +28,15 @@ type Rig struct {
 	Wrote int // bytes, by the last command
 }
 
-func New(t testing.TB) *Rig {
+func New(t testing.TB) *Rig { return NewAt(t, catalog.Latest) }
+
+// NewAt is New for a cluster of the given version.
+func NewAt(t testing.TB, version catalog.Version) *Rig {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), CacheSize: 64 << 20, Logger: quietPebble{pebble.DefaultLogger}})
 	must.Do(err)
 	t.Cleanup(func() { db.Close() })
 	r := &Rig{T: t, DB: db, Now: time.Unix(1_800_000_000, 0)}
-	Do(r, catalog.RaiseVersion{To: catalog.Latest})
+	Do(r, catalog.RaiseVersion{To: version})
 	Do(r, accounts.Found{Token: accounts.HashToken("admin")})
 	r.Admin = Ask(r, accounts.GetAccount{Name: "admin"}).ID
 	return r

@@ -41,6 +41,11 @@ func (c Commit) GitObject() []byte {
 	return gitobj.Commit(c.Tree, c.Parent, c.Author, c.Time, c.Summary, c.Description)
 }
 
+// sameFiles starts a commit that has this one's files, and no parent.
+func (c Commit) sameFiles(summary string) Commit {
+	return Commit{Tree: c.Tree, Root: c.Root, Size: c.Size, Count: c.Count, Card: c.Card, Covered: c.Covered, Summary: summary}
+}
+
 // Card is the metadata at the top of a revision's README.md.
 type Card struct {
 	Data              catalog.SHA256 `cbor:",omitzero"` // names the blob that holds all the metadata as JSON
@@ -75,9 +80,8 @@ func commitByID(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (Commit, bo
 
 // MakeCommit applies Changes, in order, to a branch or an open pull request.
 //
-// Clients resend a commit whose answer they missed. It is recognised, and gets
-// its first result, only if that result is still the head or if it names its
-// Parent: without one, pushing A, B and A again is three commits.
+// Clients resend a commit whose answer they missed. It is recognised, and gets its first result, if that result is
+// still the head, if it names its Parent, or by its Sender. Otherwise pushing A, B and A again is three commits.
 type MakeCommit struct {
 	User                 catalog.UserID
 	Repo                 catalog.RepoID
@@ -91,12 +95,16 @@ type MakeCommit struct {
 	// AddRules has .gitattributes name the large files. StoredAttributes is the text of the head's, if that is in bundles.
 	AddRules         bool   `cbor:",omitzero" since:"2"`
 	StoredAttributes []byte `cbor:",omitzero" since:"2"`
+	// Sender is set if the client may send the commit again by itself. See receipts.go.
+	Sender *Sender `cbor:",omitzero" since:"3"`
 }
 
 // Committed is the result of a commit.
 type Committed struct {
 	ID   gitobj.Oid
 	Pull int // the new pull request's number
+	// Repeated says that the request's Sender had made this commit before.
+	Repeated bool `cbor:",omitzero" since:"3"`
 }
 
 // Apply implements Command.
@@ -108,6 +116,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 	head, _ := commitByID(tx.View, repo.ID, ref.Commit)
 	if err := checkMessage(c.Summary, c.Description); err != nil {
 		return out, err
+	}
+	if c.Sender != nil {
+		if earlier, err := c.findRepeated(tx, ref.Name, head); err != nil || earlier != (gitobj.Oid{}) {
+			return Committed{ID: earlier, Repeated: true}, err
+		}
 	}
 	next := Commit{Summary: c.Summary, Description: c.Description, Request: c.digest(repo)}
 	if !c.NewPull && head.Request == next.Request {
@@ -146,16 +159,20 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		cover = &covering{head: head, stored: c.StoredAttributes}
 	}
 	next, err = commitChanges(tx, &repo, c.User, ref.Name, head, next, c.Changes, c.CardData, cover)
-	if out.ID = next.ID; err == nil && next.ID != head.ID {
-		err = notePullCommit(tx, repo.ID, ref.Name, next)
+	out.ID = next.ID
+	if err != nil || next.ID == head.ID {
+		return out, err
 	}
-	return out, err
+	if c.Sender != nil {
+		c.keepReceipt(tx, ref.Name, next.ID)
+	}
+	return out, notePullCommit(tx, repo.ID, ref.Name, next)
 }
 
 // digest identifies the request, so that it is recognised if it is sent again. The digest changes
 // with each purge, after which the same request has work to do again.
 func (c MakeCommit) digest(repo Repo) catalog.SHA256 {
-	c.StoredAttributes = nil // it depends on the head
+	c.StoredAttributes, c.Sender = nil, nil // they depend on the head, and on what the client has done since
 	return sha256.Sum256(catalog.IDKey(uint64(repo.Purges)).Bytes(catalog.Marshal(c)))
 }
 
@@ -178,7 +195,7 @@ func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, 
 	if err != nil {
 		return next, err
 	}
-	if err := checkQuota(tx.View, repo.Owner, tx.Meta().LogicalBytes-before); err != nil {
+	if err := admitCommitted(tx, *repo, user, ref, tx.Meta().LogicalBytes-before); err != nil {
 		return next, err
 	}
 	if repo.Bytes += tx.Meta().LogicalBytes - before; root.Page == head.Root {
@@ -215,7 +232,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	}
 	// Every commit gets an id of its own, even one that git would call the same as
 	// another: to git a large file is no different from the text of its pointer.
-	for c.ID = c.gitID(); isTaken(tx.View, repo.ID, c.ID); {
+	for c.ID = c.gitID(); isTaken(tx.View, repo.ID, c.ID) || wouldRedefine(tx.View, repo.ID, c); {
 		c.Time = c.Time.Add(time.Second)
 		c.ID = c.gitID()
 	}
@@ -224,6 +241,7 @@ func addCommit(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, c Co
 	}
 	commits.Put(tx, catalog.IDKey(repo.ID).Bytes(c.ID[:]), c)
 	commitSeqs.Put(tx, catalog.IDKey(repo.ID).U64(c.Seq), c.ID)
+	rememberOwn(tx, repo.ID, c)
 	setRef(tx, repo.ID, Ref{Name: ref, Commit: c.ID})
 	noteMoved(tx, repo, ref, c)
 	putRepo(tx, *repo)
@@ -258,8 +276,6 @@ func (c Squash) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		}
 	}
 	head, _ := commitByID(tx.View, repo.ID, ref.Commit)
-	next := addCommit(tx, &repo, c.User, ref.Name, Commit{
-		Tree: head.Tree, Root: head.Root, Size: head.Size, Count: head.Count, Card: head.Card, Summary: c.Summary, Covered: head.Covered,
-	})
+	next := addCommit(tx, &repo, c.User, ref.Name, head.sameFiles(c.Summary))
 	return next.ID, cmp.Or(checkMessage(c.Summary, ""), settleRefs(tx, c.User, c.Repo, "squash"))
 }

@@ -65,6 +65,8 @@ const (
 	maxComment     = 32 << 10
 	maxThreadText  = 4 << 20 // of one discussion's comments, which are read together
 	maxDiscussions = 100_000 // in one repository
+	// pullsUpTo leaves the last refs to writers, since any reader can open a pull request.
+	pullsUpTo = maxRefs - 5000
 	// DiscussionPage is how many ListDiscussions returns.
 	DiscussionPage = 100
 )
@@ -163,6 +165,9 @@ func openDiscussion(tx *catalog.Tx, repo *Repo, user catalog.UserID, title, text
 	err := checkTitle(title)
 	if d.Num > maxDiscussions {
 		err = catalog.Refuse(catalog.Invalid, "a repository can have at most %d discussions", maxDiscussions)
+	}
+	if target != "" && repo.Refs >= pullsUpTo && tx.Version() >= catalog.V3 {
+		err = catalog.Refuse(catalog.Invalid, "a repository with %d branches, tags and pull requests takes no more pull requests", pullsUpTo)
 	}
 	if err == nil && target != "" {
 		d.Target, d.Base = target, base
@@ -267,15 +272,31 @@ func (c Discuss) Apply(tx *catalog.Tx) (e Event, _ error) {
 	case d.Status == Merged || d.Status == status:
 		err = catalog.Refuse(catalog.Invalid, "discussion %d is already %s", d.Num, d.Status)
 	default:
-		if d.Status = status; status == Open && d.Target != "" && tx.Version() >= catalog.V2 {
-			noteRefsChanged(tx, &repo)
-			putRepo(tx, repo)
+		d.Status = status
+		if d.Target != "" {
+			err = settlePull(tx, repo, c.User, d)
 		}
 	}
 	if err != nil {
 		return e, err
 	}
 	return addEvent(tx, c.Repo, &d, e)
+}
+
+// settlePull does what follows from closing or reopening a pull request.
+func settlePull(tx *catalog.Tx, repo Repo, user catalog.UserID, d Discussion) error {
+	switch {
+	case tx.Version() < catalog.V3:
+	case d.Status == Closed:
+		closeProposal(tx, repo, user, d)
+	case !refs.Has(tx.View, refKey(repo.ID, PullRef(d.Num))):
+		return catalog.Refuse(catalog.Invalid, "pull request %d gave up its files when it was closed: open a new one, or ask an admin for `granary undo`", d.Num)
+	}
+	if d.Status == Open && tx.Version() >= catalog.V2 {
+		noteRefsChanged(tx, &repo)
+		putRepo(tx, repo)
+	}
+	return nil
 }
 
 // EditComment replaces a comment of the user's own, or erases one that the user may manage.

@@ -72,6 +72,7 @@ func (c BeginDuplicate) Apply(tx *catalog.Tx) (catalog.RepoID, error) {
 		for _, ref := range refs.Scan(tx.View, refKey(src.ID, prefix), nil) {
 			repo.Refs++
 			refs.Put(tx, refKey(repo.ID, ref.Name), ref)
+			copyImported(tx, src.ID, repo, ref)
 			hold(tx, repo.ID, commitObjectOf(ref.Commit))
 			uncopied.Put(tx, catalog.IDKey(repo.ID).Bytes(commitObjectOf(ref.Commit)), struct{}{})
 		}
@@ -156,6 +157,7 @@ func copyObject(tx *catalog.Tx, job repoCopy, o object) (held []object, _ error)
 		c, found = commits.Get(tx.View, from)
 		commits.Put(tx, to, c)
 		commitSeqs.Put(tx, catalog.IDKey(repo).U64(c.Seq), c.ID)
+		rememberOwn(tx, repo, c)
 		held = c.held()
 	case pageObject:
 		var p treePage

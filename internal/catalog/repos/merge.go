@@ -191,8 +191,12 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	} else if len(conflicts) > 0 {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Exists, "cannot merge: the branch has also changed %.1000s", strings.Join(conflicts, ", "))
 	}
+	if err := acceptProposal(tx, repo, d); err != nil {
+		return gitobj.Oid{}, err
+	}
 	head, _ := commitByID(tx.View, c.Repo, ref.Commit)
-	next := Commit{Summary: fmt.Sprintf("%s (#%d)", d.Title, d.Num), Description: "Proposed by " + d.Author + ".", Card: head.Card}
+	summary, description := fmt.Sprintf("%s (#%d)", d.Title, d.Num), "Proposed by "+d.Author+"."
+	next := Commit{Summary: summary, Description: description, Card: head.Card}
 	var cover *covering
 	if c.AddRules {
 		cover = &covering{head: head}
@@ -200,6 +204,12 @@ func (c Merge) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 	diffs = newForest(tx.View, c.Repo).keepTargetsRules(diffs, head)
 	if next, err = commitProposed(tx, &repo, c.User, ref.Name, head, next, d.Num, diffs, cover); err != nil {
 		return gitobj.Oid{}, err
+	}
+	if next.ID == head.ID && tx.Version() >= catalog.V3 {
+		// A merge that changes nothing gets a commit all the same, or it would be named by somebody else's.
+		next = head.sameFiles(summary)
+		next.Description, next.Parent, next.FirstSeq, next.Depth = description, head.ID, head.FirstSeq, head.Depth
+		next = addCommit(tx, &repo, c.User, ref.Name, next)
 	}
 	d.Status, d.Merge = Merged, next.ID
 	if c.Comment != "" {

@@ -13,6 +13,8 @@ type Quota struct {
 	Owner string
 	Limit int64 // zero for none
 	Used  int64
+	// Proposed is the part of Used that outsiders have brought in pull requests. See proposals.go.
+	Proposed int64 `cbor:",omitzero" since:"3"`
 	// Uncounted is the first repository that Used does not cover yet, or zero once it covers all.
 	Uncounted catalog.RepoID
 }
@@ -33,7 +35,7 @@ func init() {
 // Admit refuses unless there is room for more bytes. It does not say how many are used,
 // since anyone who can open a pull request may get the refusal.
 func (q Quota) Admit(more int64) error {
-	if q.Limit == 0 || more <= max(q.Limit-q.Used, 0) {
+	if q.Limit == 0 || more <= max(q.Limit-max(q.Used-q.Proposed, 0), 0) {
 		return nil
 	}
 	return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more: free some by purging old files, squashing history or "+
@@ -53,14 +55,18 @@ func updateQuotaUse(tx *catalog.Tx, id catalog.RepoID, now Repo) {
 	if old.Owner == now.Owner && old.Bytes == now.Bytes {
 		return
 	}
-	add := func(owner catalog.UserID, bytes int64) {
-		if q, ok := quotas.Get(tx.View, catalog.IDKey(owner)); ok && (q.Uncounted == 0 || id < q.Uncounted) {
-			q.Used += bytes
-			quotas.Put(tx, catalog.IDKey(owner), q)
-		}
+	proposed := proposedIn(tx.View, id)
+	addToQuota(tx, old.Owner, id, -old.Bytes, -proposed)
+	addToQuota(tx, now.Owner, id, now.Bytes, proposed)
+}
+
+// addToQuota counts a change in one repository, unless SetQuota has yet to count that repository.
+func addToQuota(tx *catalog.Tx, owner catalog.UserID, repo catalog.RepoID, used, proposed int64) {
+	if q, ok := quotas.Get(tx.View, catalog.IDKey(owner)); ok && (q.Uncounted == 0 || repo < q.Uncounted) {
+		q.Used += used
+		q.Proposed += proposed
+		quotas.Put(tx, catalog.IDKey(owner), q)
 	}
-	add(old.Owner, -old.Bytes)
-	add(now.Owner, now.Bytes)
 }
 
 // SetQuota is an operator's command, and one bounded step. A Limit of zero removes the quota.
@@ -96,6 +102,7 @@ func (c SetQuota) Apply(tx *catalog.Tx) (Quota, error) {
 			}
 			if repo.Owner == owner.ID {
 				q.Used += repo.Bytes
+				q.Proposed += proposedIn(tx.View, repo.ID)
 			}
 		}
 	}

@@ -69,14 +69,6 @@ func findRef(v *catalog.View, repo catalog.RepoID, rev string) (Ref, bool) {
 	return Ref{}, false
 }
 
-// ImportedTag names the tag that makes a repository answer for a commit id of another hub's.
-func ImportedTag(id string) string { return "imported/" + id }
-
-// IsCommitID reports whether a revision is a whole commit id, as the stock client recognises one.
-func IsCommitID(rev string) bool {
-	return len(rev) == 40 && strings.Trim(rev, "0123456789abcdef") == ""
-}
-
 var hexPattern = regexp.MustCompile(`^[0-9a-fA-F]{5,40}$`)
 
 // gitsShortID is how many digits git shows. A shorter name, such as a step's number, starts some commit's id too often to refuse it.
@@ -110,6 +102,9 @@ func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ 
 	}
 	if found.Seq == 0 {
 		return found, noRevision(rev)
+	}
+	if id, redefined := otherMeaning(v, repo, rev, found); redefined {
+		return found, catalog.Refuse(RevisionNotFound, "%s once meant the commit %s, whose files are not those of %s", rev, id, found.ID)
 	}
 	return found, nil
 }
@@ -165,7 +160,7 @@ func addRef(tx *catalog.Tx, repo *Repo, ref Ref) error {
 		return catalog.Refuse(catalog.Invalid, "a repository can have at most %d branches, tags and pull requests", maxRefs)
 	}
 	setRef(tx, repo.ID, ref)
-	return nil
+	return admitName(tx, *repo, ref)
 }
 
 func dropRef(tx *catalog.Tx, repo *Repo, ref Ref) {
@@ -221,6 +216,8 @@ type SetBranch struct {
 	Repo             catalog.RepoID
 	Name, From       string
 	Empty, Overwrite bool
+	// Expected, if set, is the id of the commit at which the branch must be.
+	Expected string `cbor:",omitzero" since:"3"`
 }
 
 // Apply returns the branch's head.
@@ -232,6 +229,9 @@ func (c SetBranch) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	if c.Empty && c.From != "" {
 		return gitobj.Oid{}, catalog.Refuse(catalog.Invalid, "an empty branch cannot have a starting point")
+	}
+	if err := c.checkExpected(tx.View); err != nil {
+		return gitobj.Oid{}, err
 	}
 	ref := BranchPrefix + c.Name
 	if !c.Overwrite || !refs.Has(tx.View, refKey(c.Repo, ref)) {
@@ -257,6 +257,19 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	repo.RefsChanged = tx.Meta().LastCommand
 	putRepo(tx, repo)
 	return head.ID, nil
+}
+
+func (c SetBranch) checkExpected(v *catalog.View) error {
+	if c.Expected == "" {
+		return nil
+	}
+	if _, err := openRepo(v, c.User, c.Repo, accounts.Write); err != nil {
+		return err
+	}
+	if ref, ok := refs.Get(v, refKey(c.Repo, BranchPrefix+c.Name)); !ok || ref.Commit.String() != c.Expected {
+		return catalog.Refuse(StaleParent, "the branch %.255s is not at %.40s", c.Name, c.Expected)
+	}
+	return nil
 }
 
 // DeleteRef removes a branch or a tag. Commits that only it held go at the next cleanup pass.

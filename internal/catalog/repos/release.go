@@ -21,6 +21,9 @@ type Release struct{}
 
 // Apply reports whether there is more to do.
 func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
+	if learnOldIDs(tx) {
+		return true, nil
+	}
 	if abandonCopies(tx); releaseUndone(tx) {
 		return true, nil
 	}
@@ -55,10 +58,14 @@ func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 		unheld.Delete(tx, k)
 		files.Purge(tx, repo, catalog.SHA256(k[9:]))
 	}
-	for _, t := range []catalog.Table[cbor.RawMessage]{
+	tables := []catalog.Table[cbor.RawMessage]{
 		refs.Raw(), commits.Raw(), commitSeqs.Raw(), pages.Raw(), blobs.Raw(), objectRefs.Raw(), unheld.Raw(),
 		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(), removals.Raw(), rules.Raw(), protectionRows.Raw(),
-	} {
+	}
+	if tx.Version() >= catalog.V3 {
+		tables = append(tables, repoIDs.Raw(), receipts.Raw(), proposals.Raw())
+	}
+	for _, t := range tables {
 		for k := range t.Scan(tx.View, catalog.IDKey(repo), nil) {
 			if tx.Spent() {
 				return true
@@ -104,6 +111,9 @@ func reclaim(tx *catalog.Tx, id catalog.RepoID) (out Reclaimed) {
 		repo.Bytes -= out.Bytes
 		updateQuotaUse(tx, id, repo)
 		repoRows.Put(tx, catalog.IDKey(id), repo)
+	}
+	if !out.More {
+		settleClosed(tx, id)
 	}
 	return out
 }

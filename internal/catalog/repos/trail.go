@@ -85,19 +85,32 @@ func (c SetPrivate) Audit(tx *catalog.Tx, _ struct{}) {
 	}
 }
 
-// Audit implements catalog.Audited.
+// auditCopy tells a private repository's admins where it has been copied to.
+func auditCopy(tx *catalog.Tx, user catalog.UserID, job repoCopy) {
+	if src, _ := ByID(tx.View, job.Source); src.Private {
+		record(tx, user, job.Source, "repo.copy", "to %s, which is %s", job.Repo.Name, visibility(job.Repo.Private))
+	}
+}
+
+// Audit implements catalog.Audited. From version 3 on, a copy is recorded only by the step that finishes it.
 func (c BeginDuplicate) Audit(tx *catalog.Tx, id catalog.RepoID) {
-	job, _ := repoCopies.Get(tx.View, catalog.IDKey(id))
-	if src, _ := ByID(tx.View, c.Source); src.Private {
-		record(tx, c.User, c.Source, "repo.copy", "to %s, which is %s", job.Repo.Name, visibility(c.Private))
+	if tx.Version() < catalog.V3 {
+		job, _ := repoCopies.Get(tx.View, catalog.IDKey(id))
+		auditCopy(tx, c.User, job)
 	}
 }
 
 // Audit implements catalog.Audited.
 func (c ContinueDuplicate) Audit(tx *catalog.Tx, out Duplicated) {
-	if out.Done {
-		tx.Record(out.Repo.Act(c.User, "repo.create", visibility(out.Repo.Private)+", as a copy"))
+	if !out.Done {
+		return
 	}
+	if tx.Version() >= catalog.V3 {
+		for _, job := range repoCopies.Written(tx) {
+			auditCopy(tx, c.User, *job.Old)
+		}
+	}
+	tx.Record(out.Repo.Act(c.User, "repo.create", visibility(out.Repo.Private)+", as a copy"))
 }
 
 // splitRef gives "branch", "tag" or "pull", and the name that users know.
@@ -141,7 +154,14 @@ func auditCommit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, note 
 }
 
 // Audit implements catalog.Audited.
-func (c MakeCommit) Audit(tx *catalog.Tx, _ Committed) {
+func (c MakeCommit) Audit(tx *catalog.Tx, out Committed) {
+	if out.Pull != 0 && tx.Version() >= catalog.V3 {
+		// A new pull request that changes nothing is at somebody else's commit.
+		if d, _ := discussionByNum(tx.View, c.Repo, out.Pull); d.Base == out.ID {
+			OpenDiscussion{User: c.User, Repo: c.Repo}.Audit(tx, d)
+			return
+		}
+	}
 	deleted := 0
 	for _, change := range c.Changes {
 		if change.Kind == NoEntry {

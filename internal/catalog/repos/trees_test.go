@@ -371,8 +371,8 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			defer it.Close()
 			const reassignments, changes = 0x78, 0x9a // their rows belong to no repository, and their number is bounded
 			for it.First(); it.Valid(); it.Next() {
-				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb {
-					continue // the audit trail outlives repositories
+				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb || table == 0xd5 {
+					continue // the audit trail outlives repositories, and so does what a commit id means
 				}
 				if it.Key()[0] != reassignments && it.Key()[0] != changes {
 					t.Fatalf("rows are left in table %#x", it.Key()[0])

@@ -1,0 +1,230 @@
+package repos_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+)
+
+var foreignID = strings.Repeat("ab", 20)
+
+// pinned is a repository whose revisions each have one file.
+type pinned struct {
+	*catalogtest.Rig
+	id catalog.RepoID
+}
+
+func (p pinned) write(content string) string {
+	p.Now = p.Now.Add(time.Second)
+	return p.Commit(p.id, p.Put(p.id, "w", repos.Large, content)).String()
+}
+
+// claim is the command that makes an id answer with main's files.
+func (p pinned) claim(id string) repos.CreateRef {
+	repo, _ := repos.ByID(p.View(), p.id)
+	return repos.CreateRef{User: p.Admin, Repo: p.id, Tag: true, Name: repos.ImportedTag(id), Purges: repo.Purges}
+}
+
+func (p pinned) unclaim(id string) {
+	catalogtest.Do(p.Rig, repos.DeleteRef{User: p.Admin, Repo: p.id, Tag: true, Name: repos.ImportedTag(id)})
+}
+
+func (p pinned) squash() {
+	catalogtest.Do(p.Rig, repos.Squash{User: p.Admin, Repo: p.id, Summary: "squash"})
+	releaseAll(p.Rig)
+}
+
+// forget ends every chance of an undo.
+func (p pinned) forget() {
+	sweep(p.Rig, 0)
+	releaseAll(p.Rig)
+}
+
+func (p pinned) duplicate(user catalog.UserID, name string) pinned {
+	id := catalogtest.Do(p.Rig, repos.BeginDuplicate{User: user, Source: p.id, Name: name})
+	for !catalogtest.Do(p.Rig, repos.ContinueDuplicate{User: user, Repo: id}).Done {
+		continue
+	}
+	return pinned{p.Rig, id}
+}
+
+// gives checks the file that a revision has. An empty content means that there must be no such revision.
+func (p pinned) gives(rev, content string) {
+	p.T.Helper()
+	found, err := repos.GetPaths{Repo: p.id, Rev: rev, Paths: []string{"w"}}.Run(p.View())
+	if content == "" {
+		if catalog.CodeOf(err) != repos.RevisionNotFound {
+			p.T.Errorf("%s gives %v, %v, want no revision", rev, found, err)
+		}
+	} else if err != nil || found[0].Entry.Size != int64(len(content)) {
+		p.T.Errorf("%s gives %v, %v, want %q", rev, found, err, content)
+	}
+}
+
+func newPinned(r *catalogtest.Rig, name string) pinned { return pinned{r, r.NewRepo(name)} }
+
+func TestASquashedIDCannotBeGivenOtherFiles(t *testing.T) {
+	r := catalogtest.New(t)
+	p := newPinned(r, "admin/m")
+	old := p.write("1")
+	p.write("22")
+	p.squash()
+	p.forget()
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(old))
+	catalogtest.Refuses(r, catalog.Invalid, p.duplicate(r.Admin, "admin/copy").claim(old))
+	p.gives(old, "")
+
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: p.id, Tag: true, Name: "other"})
+	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: p.id, Tag: true, Name: "other"})
+	undo := undoing(r)
+	undo.As = repos.ImportedTag(old)
+	catalogtest.Refuses(r, catalog.Invalid, undo)
+
+	for i, name := range []string{old[:7], strings.ToUpper(old[:12]), old[:39]} {
+		catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: p.id, Tag: i%2 == 0, Name: name})
+		p.gives(name, "")
+	}
+
+	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: p.id})
+	p.forget()
+	p = newPinned(r, "admin/m")
+	p.write("22")
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(old))
+	p.write("1")
+	catalogtest.Do(r, p.claim(old))
+	p.gives(old, "1")
+}
+
+func TestAnImportedIDKeepsItsFirstMeaning(t *testing.T) {
+	r := catalogtest.New(t)
+	ann := r.NewUser("ann")
+	p := newPinned(r, "admin/m")
+	p.write("1")
+	catalogtest.Do(r, p.claim(foreignID))
+	p.write("22")
+	p.squash()
+	p.gives(foreignID, "1")
+
+	copied := p.duplicate(ann, "ann/copy")
+	copied.gives(foreignID, "1")
+	catalogtest.Do(r, repos.DeleteRef{User: ann, Repo: copied.id, Tag: true, Name: repos.ImportedTag(foreignID)})
+	again := copied.claim(foreignID)
+	again.User = ann
+	catalogtest.Refuses(r, catalog.Invalid, again)
+
+	p.unclaim(foreignID)
+	p.gives(foreignID, "")
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(foreignID))
+	finish(r, undoing(r))
+	p.gives(foreignID, "1")
+	p.unclaim(foreignID)
+	p.forget()
+	catalogtest.Refuses(r, catalog.Invalid, repos.CreateRef{User: r.Admin, Repo: p.id, Name: foreignID[:5]})
+
+	// To git, the text of a file's pointer is the same as the file.
+	file := r.Put(p.id, "w", repos.Large, "1")
+	r.Commit(p.id, r.Put(p.id, "w", repos.Inline, string(gitobj.Pointer(file.SHA256, file.Size))))
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(foreignID))
+
+	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: p.id})
+	p = newPinned(r, "admin/m")
+	catalogtest.Refuses(r, catalog.Invalid, p.claim(foreignID))
+	p.write("1")
+	catalogtest.Do(r, p.claim(foreignID))
+	p.gives(foreignID, "1")
+}
+
+func TestAStrangersClaimDoesNotStopAnImport(t *testing.T) {
+	r := catalogtest.New(t)
+	ann := r.NewUser("ann")
+	hers := catalogtest.Do(r, repos.CreateRepo{User: ann, Type: repos.Model, Name: "ann/m"}).ID
+	catalogtest.Do(r, repos.CreateRef{User: ann, Repo: hers, Tag: true, Name: repos.ImportedTag(foreignID)})
+	p := newPinned(r, "admin/m")
+	p.write("1")
+	catalogtest.Do(r, p.claim(foreignID))
+	p.gives(foreignID, "1")
+}
+
+func TestANewCommitDoesNotTakeAnIDThatWasClaimedFirst(t *testing.T) {
+	rehearsal := newPinned(catalogtest.New(t), "admin/m")
+	rehearsal.write("1")
+	foreseen := rehearsal.write("22")
+
+	p := newPinned(catalogtest.New(t), "admin/m")
+	p.write("1")
+	catalogtest.Do(p.Rig, p.claim(foreseen))
+	p.gives(p.write("22"), "22")
+	p.gives(foreseen, "1")
+}
+
+func TestIDsFromVersion2KeepTheirFirstMeaning(t *testing.T) {
+	r := catalogtest.NewAt(t, catalog.V2)
+	p := newPinned(r, "admin/m")
+	honest, replaced, deleted := foreignID, strings.Repeat("cd", 20), strings.Repeat("ef", 20)
+	forgotten, unclaimed := p.write("1"), p.write("22")
+	p.write("333")
+	p.squash()
+	p.forget()
+	undoable := p.write("4444")
+	p.write("55555")
+	p.squash()
+	for _, id := range []string{honest, replaced, deleted} {
+		catalogtest.Do(r, p.claim(id))
+	}
+	live := p.write("666666")
+	p.unclaim(replaced)
+	p.unclaim(deleted)
+	for _, id := range []string{forgotten, undoable, replaced} {
+		catalogtest.Do(r, p.claim(id))
+		p.gives(id, "666666")
+	}
+	busy := newPinned(r, "admin/busy")
+	for i := range 1500 { // more than one step can list
+		r.Commit(busy.id, r.Put(busy.id, "f", repos.Inline, fmt.Sprint(i)))
+	}
+
+	catalogtest.Do(r, catalog.RaiseVersion{To: catalog.V3})
+	if !catalogtest.Do(r, repos.Release{}) {
+		t.Fatal("one step listed every id")
+	}
+	catalogtest.Refuses(r, catalog.Upgrading, p.claim(unclaimed))
+	p.gives(honest, "55555")
+	releaseAll(r)
+
+	p.gives(honest, "55555")
+	p.gives(live, "666666")
+	copied := p.duplicate(r.NewUser("ann"), "ann/copy")
+	for _, id := range []string{forgotten, undoable, replaced} {
+		p.gives(id, "")
+		copied.gives(id, "")
+	}
+	p.unclaim(honest)
+	p.write("7777777")
+	p.squash()
+	for _, id := range []string{unclaimed, deleted, honest, live} {
+		catalogtest.Refuses(r, catalog.Invalid, p.claim(id))
+	}
+	p.write("55555")
+	catalogtest.Do(r, p.claim(honest))
+}
+
+func TestABranchIsMovedOnlyFromWhereItIsExpected(t *testing.T) {
+	r := catalogtest.New(t)
+	p := newPinned(r, "admin/m")
+	target, seen := p.write("1"), p.write("22")
+	move := repos.SetBranch{User: r.Admin, Repo: p.id, Name: "main", From: target, Overwrite: true, Expected: seen}
+	landed := p.write("333")
+	catalogtest.Refuses(r, repos.StaleParent, move)
+	p.gives("main", "333")
+	move.Expected = landed
+	catalogtest.Do(r, move)
+	p.gives("main", "1")
+	move.Name = "absent"
+	catalogtest.Refuses(r, repos.StaleParent, move)
+}

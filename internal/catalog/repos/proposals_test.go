@@ -1,0 +1,203 @@
+package repos_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/must"
+)
+
+// openLab is a public repository of an organisation whose quota is 100 bytes, and an outsider.
+type openLab struct {
+	*catalogtest.Rig
+	lab, eve catalog.UserID
+	repo     catalog.RepoID
+}
+
+func newOpenLab(r *catalogtest.Rig) openLab {
+	lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 100})
+	return openLab{r, lab, r.NewUser("eve"), r.NewRepo("lab/m")}
+}
+
+// upload is the commit of a new file of that size.
+func (l openLab) upload(user catalog.UserID, rev string, size int64) repos.MakeCommit {
+	info := files.FileInfo{Size: size}
+	copy(info.SHA256[:], fmt.Sprint("file ", l.Sent))
+	info.Hash = [32]byte(info.SHA256)
+	catalogtest.Do(l.Rig, files.RecordFiles{Repo: l.repo, User: user, Files: []files.File{{FileInfo: info}}})
+	change := repos.Change{Path: fmt.Sprint("w", l.Sent), Kind: repos.Large, SHA256: info.SHA256, Size: size}
+	return repos.MakeCommit{User: user, Repo: l.repo, Rev: rev, NewPull: rev == "", Summary: "s", Changes: []repos.Change{change}}
+}
+
+func (l openLab) status(num int, status repos.DiscussionStatus) repos.Discuss {
+	return repos.Discuss{User: l.eve, Repo: l.repo, Num: num, Type: repos.StatusChanged, Value: string(status)}
+}
+
+func (l openLab) wantProposed(used, proposed int64) {
+	l.T.Helper()
+	wantUsed(l.Rig, l.lab, used)
+	if q := catalogtest.Ask(l.Rig, repos.GetQuota{Owner: l.lab}); q.Proposed != proposed {
+		l.T.Fatalf("the quota is %+v, want %d proposed", q, proposed)
+	}
+}
+
+func TestAnOutsiderCannotBlockTheOwnerAndClosingFreesTheBytes(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	pull := catalogtest.Do(r, l.upload(l.eve, "", 100)).Pull
+	catalogtest.Refuses(r, repos.OverQuota, l.upload(l.eve, "", 1))
+	catalogtest.Do(r, l.upload(r.Admin, "main", 60))
+	catalogtest.Refuses(r, repos.OverQuota, l.upload(r.Admin, "main", 41))
+	catalogtest.Refuses(r, repos.OverQuota, repos.Merge{User: r.Admin, Repo: l.repo, Num: pull})
+	l.wantProposed(160, 100)
+
+	catalogtest.Do(r, l.status(pull, repos.Closed))
+	l.wantProposed(60, 0)
+	catalogtest.Refuses(r, catalog.Invalid, l.status(pull, repos.Open))
+	repos.Recount(t, r.View(), l.repo)
+
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 200})
+	finish(r, undoing(r))
+	catalogtest.Do(r, l.status(pull, repos.Open))
+	catalogtest.Do(r, repos.Merge{User: r.Admin, Repo: l.repo, Num: pull})
+	pull = catalogtest.Do(r, l.upload(l.eve, "", 30)).Pull
+	catalogtest.Do(r, repos.Merge{User: r.Admin, Repo: l.repo, Num: pull})
+	l.wantProposed(190, 0)
+}
+
+func TestProposedBytesFollowTheirRepository(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	pull := catalogtest.Do(r, l.upload(l.eve, "", 70)).Pull
+	catalogtest.Do(r, repos.MoveRepo{User: r.Admin, Repo: l.repo, To: "admin/m"})
+	l.wantProposed(0, 0)
+	catalogtest.Do(r, repos.MoveRepo{User: r.Admin, Repo: l.repo, To: "lab/m"})
+	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: l.repo})
+	l.wantProposed(0, 0)
+	finish(r, undoing(r))
+	l.wantProposed(70, 70)
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab"})
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 100})
+	l.wantProposed(70, 70)
+
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: repos.PullRef(pull)})
+	catalogtest.Do(r, l.status(pull, repos.Closed))
+	l.wantProposed(70, 0)
+}
+
+func TestAClosedPullRequestDoesNotBlockTheOwnerWhileItIsReleased(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "lab", Limit: 2000})
+	commit := l.upload(l.eve, "", 1)
+	for range 1999 {
+		commit.Changes = append(commit.Changes, l.upload(l.eve, "", 1).Changes...)
+	}
+	catalogtest.Do(r, l.status(catalogtest.Do(r, commit).Pull, repos.Closed))
+	if repo, _ := repos.ByID(r.View(), l.repo); repo.Bytes == 0 {
+		t.Fatal("one step released everything")
+	}
+	catalogtest.Do(r, l.upload(r.Admin, "main", 2000))
+	releaseAll(r)
+	l.wantProposed(2000, 0)
+}
+
+func TestAnOutsidersPullRequestsKeepToTheirOwnQuota(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "eve", Limit: 50})
+	pull := catalogtest.Do(r, l.upload(l.eve, "", 30)).Pull
+	unlimited := l
+	unlimited.repo = r.NewRepo("admin/m")
+	catalogtest.Refuses(r, repos.OverQuota, unlimited.upload(l.eve, "", 30))
+	catalogtest.Do(r, l.status(pull, repos.Closed))
+	catalogtest.Do(r, unlimited.upload(l.eve, "", 30))
+}
+
+func TestClosingGivesUpOnlyAnOutsidersFiles(t *testing.T) {
+	r := catalogtest.NewAt(t, catalog.V2)
+	l := newOpenLab(r)
+	hidden := l.upload(l.eve, "", 60)
+	old := catalogtest.Do(r, hidden).Pull
+	catalogtest.Do(r, repos.MakeCommit{User: l.eve, Repo: l.repo, Rev: repos.PullRef(old), Summary: "s", Changes: []repos.Change{{Path: hidden.Changes[0].Path}}})
+	catalogtest.Do(r, catalog.RaiseVersion{To: catalog.V3})
+	catalogtest.Do(r, l.status(old, repos.Closed))
+	l.wantProposed(0, 0)
+
+	typo := repos.MakeCommit{User: l.eve, Repo: l.repo, NewPull: true, Summary: "s", Changes: []repos.Change{r.Put(l.repo, "f", repos.Inline, "text")}}
+	for _, commit := range []repos.MakeCommit{typo, l.upload(r.Admin, "", 10)} {
+		made := catalogtest.Do(r, commit)
+		for _, status := range []repos.DiscussionStatus{repos.Closed, repos.Open} {
+			change := l.status(made.Pull, status)
+			change.User = commit.User
+			catalogtest.Do(r, change)
+		}
+		if catalogtest.Ask(r, repos.Resolve{Repo: l.repo, Rev: repos.PullRef(made.Pull)}).ID != made.ID {
+			t.Errorf("pull request %d lost its commit", made.Pull)
+		}
+	}
+}
+
+func TestPullRequestsLeaveRoomForBranches(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	// Opening so many would take seconds, so the repository's row is given their count.
+	const repoTable = 0x48
+	repo, _ := repos.ByID(r.View(), l.repo)
+	repo.Refs = 44_999
+	must.Do(r.DB.Set(catalog.Key{repoTable}.U64(uint64(l.repo)), catalog.Marshal(repo), nil))
+	open := repos.OpenDiscussion{User: l.eve, Repo: l.repo, Title: "t", Pull: true}
+	catalogtest.Do(r, open)
+	catalogtest.Refuses(r, catalog.Invalid, open)
+	catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: l.repo, Name: "release"})
+}
+
+func TestAMergeThatChangesNothingHasItsOwnCommit(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	change := r.Put(l.repo, "f", repos.Inline, "text")
+	empty := catalogtest.Do(r, repos.OpenDiscussion{User: l.eve, Repo: l.repo, Title: "s", Pull: true}).Num
+	overtaken := catalogtest.Do(r, repos.MakeCommit{User: l.eve, Repo: l.repo, NewPull: true, Summary: "s", Changes: []repos.Change{change}}).Pull
+	r.Commit(l.repo, change)
+	for _, num := range []int{empty, overtaken} {
+		before := catalogtest.Ask(r, repos.Resolve{Repo: l.repo})
+		id := catalogtest.Do(r, repos.Merge{User: r.Admin, Repo: l.repo, Num: num})
+		head := catalogtest.Ask(r, repos.Resolve{Repo: l.repo})
+		if head.ID != id || head.Parent != before.ID || head.Tree != before.Tree || head.Depth != before.Depth+1 || head.Summary != fmt.Sprintf("s (#%d)", num) {
+			t.Errorf("merging %d gives %s, and leaves %+v", num, id, head)
+		}
+	}
+	repos.Recount(t, r.View(), l.repo)
+}
+
+func TestTheTrailHasOnlyWhatHappened(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	secret := catalogtest.Do(r, repos.CreateRepo{User: r.Admin, Type: repos.Model, Name: "admin/secret", Private: true}).ID
+	r.Commit(secret, r.Put(secret, "w", repos.Large, strings.Repeat("w", 101)))
+	refused := catalogtest.Do(r, repos.BeginDuplicate{User: r.Admin, Source: secret, Name: "lab/copy"})
+	catalogtest.Refuses(r, repos.OverQuota, repos.ContinueDuplicate{User: r.Admin, Repo: refused})
+	pinned{r, secret}.duplicate(r.Admin, "admin/copy")
+	catalogtest.Do(r, repos.MakeCommit{User: l.eve, Repo: l.repo, NewPull: true, Summary: "nothing"})
+
+	for name, want := range map[string][]string{
+		"admin/secret": {"repo.copy to admin/copy, which is public", "commit", "repo.create"},
+		"lab/m":        {"discussion.open #1", "repo.create"},
+	} {
+		var got []string
+		for _, e := range catalogtest.Ask(r, repos.ReadTrail{User: r.Admin, Type: repos.Model, Repo: name}).Entries {
+			got = append(got, e.Action+" "+e.Detail)
+		}
+		if !slices.EqualFunc(got, want, strings.HasPrefix) {
+			t.Errorf("the trail of %s is %q, want %q", name, got, want)
+		}
+	}
+}
