@@ -31,6 +31,7 @@ func (c *call) commit() error {
 	if body.cmd.AddRules {
 		body.cmd.StoredAttributes = c.storedAttributes(head)
 	}
+	body.cmd.Sender = c.senderOf(body.cmd)
 	large := body.worthPreparing()
 	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
 		return err
@@ -42,6 +43,7 @@ func (c *call) commit() error {
 		return err
 	}
 	ingest.Index(c.Cluster, c.repo.ID, large)
+	c.noteHeard(body.cmd, made)
 	page := c.pageOf(c.repo)
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {

@@ -55,12 +55,15 @@ func (c *call) refs() error {
 type createBranchRequest struct {
 	StartingPoint          string
 	EmptyBranch, Overwrite bool
+	// ExpectedCommit is Granary's own. It has the request refused unless the branch is at that commit.
+	ExpectedCommit string
 }
 
 func (c *call) createBranch(req createBranchRequest) error {
-	if req.EmptyBranch || req.Overwrite {
+	if req.EmptyBranch || req.Overwrite || req.ExpectedCommit != "" {
 		return finish(c, repos.SetBranch{
 			User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint, Empty: req.EmptyBranch, Overwrite: req.Overwrite,
+			Expected: req.ExpectedCommit,
 		})
 	}
 	return finish(c, repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Name: c.rev(), From: req.StartingPoint})

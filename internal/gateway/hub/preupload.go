@@ -134,6 +134,7 @@ func (c *call) preupload(req preuploadRequest) error {
 		return err
 	}
 	c.Hasher.Expect(c.target(), large)
+	c.noteUpload(paths)
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
