@@ -62,9 +62,12 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 	for _, source := range want.commits {
 		if have.tags[repos.ImportedTag(source)] == "" {
 			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
-			if err := j.copyCommit(ctx, source, have); err != nil {
-				return out, fmt.Errorf("commit %.7s: %w", source, err)
-			}
+			err = j.copyCommit(ctx, source, have)
+		} else {
+			err = j.checkImported(ctx, source)
+		}
+		if err != nil {
+			return out, fmt.Errorf("commit %.7s: %w", source, err)
 		}
 		out.Commits[source] = have.tags[repos.ImportedTag(source)]
 	}
@@ -107,12 +110,26 @@ func (j *Job) create(ctx context.Context, private bool) error {
 	return err
 }
 
+// checkImported makes sure that a source's id, whose tag exists already, gives the source's files. Any writer can make such a tag.
+func (j *Job) checkImported(ctx context.Context, source string) error {
+	wanted, err := j.From.List(ctx, source)
+	if err != nil {
+		return err
+	}
+	present, err := j.To.List(ctx, source)
+	if hubcall.Status(err) == http.StatusNotFound || err == nil && len(differences(present, wanted)) > 0 {
+		return fmt.Errorf("the tag %s has other files than the source: delete it, and import again", repos.ImportedTag(source))
+	}
+	return err
+}
+
 // copyCommit makes the work branch list what a commit of the source does, and tags it.
 func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 	if have.branches[workBranch] == "" {
-		if err := j.setBranch(ctx, workBranch, have.branches["main"], have); err != nil {
+		if err := j.setBranch(ctx, workBranch, "", have.branches["main"]); err != nil {
 			return err
 		}
+		have.branches[workBranch] = have.branches["main"]
 	}
 	wanted, err := j.From.List(ctx, source)
 	if err != nil {

@@ -52,22 +52,35 @@ func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 	return nil
 }
 
-func (j *Job) setBranch(ctx context.Context, name, commit string, have refs) error {
-	have.branches[name] = commit
-	return change(ctx, j.To, http.MethodPost, "/branch/"+url.PathEscape(name), map[string]any{"startingPoint": commit, "overwrite": true})
+// setBranch puts a branch at a commit, if it is still at expected. If that is empty, the branch must not exist.
+func (j *Job) setBranch(ctx context.Context, name, expected, commit string) error {
+	request := object{"startingPoint": commit, "overwrite": expected != "", "expectedCommit": expected}
+	err := change(ctx, j.To, http.MethodPost, "/branch/"+url.PathEscape(name), request)
+	if status := hubcall.Status(err); status != http.StatusConflict && status != http.StatusPreconditionFailed {
+		return err
+	}
+	head, err := j.To.Commit(ctx, repos.BranchPrefix+name)
+	if err != nil || head == commit { // an earlier try may have moved it
+		return err
+	}
+	return leftAlone(name, commit)
+}
+
+func leftAlone(branch, commit string) error {
+	return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", branch, commit)
 }
 
 // moveBranch moves only a branch that has never had files, or is where an import put it.
 func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) error {
 	head, err := j.To.Commit(ctx, repos.BranchPrefix+name) // the copying may have taken hours
 	if hubcall.Status(err) == http.StatusNotFound {
-		return j.setBranch(ctx, name, commit, have)
+		return j.setBranch(ctx, name, "", commit)
 	} else if err != nil || head == commit {
 		return err
 	}
 	for tag, imported := range have.tags {
 		if imported == head && strings.HasPrefix(tag, repos.ImportedTag("")) {
-			return j.setBranch(ctx, name, commit, have)
+			return j.setBranch(ctx, name, head, commit)
 		}
 	}
 	files, err := j.To.List(ctx, head)
@@ -79,7 +92,7 @@ func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) er
 		return err
 	}
 	if len(history) > 1 || slices.ContainsFunc(files, func(e hubcall.Entry) bool { return e.Path != ".gitattributes" }) {
-		return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", name, commit)
+		return leftAlone(name, commit)
 	}
-	return j.setBranch(ctx, name, commit, have)
+	return j.setBranch(ctx, name, head, commit)
 }
