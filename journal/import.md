@@ -19,5 +19,27 @@ The price is that a changed file crosses to the hub whole. It has to come whole 
 | A table of aliases | Not built. It would need rules of its own for squashes, purges, retention, duplicates and removal. |
 | **A tag `imported/ID`, which a lookup falls back to** | Built. Tags have all those rules, and it doubles as the record of what is done. |
 
+The tag alone let any writer give an id other files: after a squash, or by deleting the tag and making it again. Both exited 0 in the stock client.
+
+| Option | Verdict |
+|---|---|
+| Have the importer prove the id, with the commit's git object | Not built. The Hub's API does not give it, and no tag that is already stored has one. |
+| Forbid deleting the tag | Not built. Its files could never be freed, and a squashed id would still be free to claim. |
+| Remember ids in the repository alone | Not enough. A duplicate, or a new repository of the same name, starts with no memory. |
+| Remember every id for the whole hub | Not built. A stranger could claim a public model's id, and stop everyone's import of it. |
+| **Remember the hub's own ids for the hub, and imported ones for the repository and its owner** | Built. It costs two rows for each commit, and one of them stays for ever. |
+
+An id stands for git's tree id and the files' size. The catalog's own page ids would not do, since they differ when the same files are imported again.
+The same rows stop a branch named after the start of a squashed id. A name of five or six digits alone is still taken for a step's number.
+
+What version 2 left is listed in steps after the upgrade: commits, those that an undo can bring back, the audit trail, and then the tags. The trail is the only
+record of a squash that is past its grace. An id that is in none of these cannot be told from another hub's, and its first tag is believed.
+For that reason a later run compares each existing tag with the source, where it used to take the tag as proof.
+
 Finding the commit is not enough. Offline, the stock client looks for a 40-digit revision under that very name in its cache, where it
 files a download under the id that the hub gave. So the hub answers with the id that it was asked for.
+
+## Moving a branch
+
+The importer looked at a branch and then overwrote it, which dropped a commit that landed in between. The request now names the commit that was looked at,
+and the catalog's step compares it. A branch that was absent is created without `overwrite`, for the same reason.
