@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/dev/sim/flip"
 	"granary/internal/format/erasure"
@@ -33,14 +34,32 @@ func (f *Fleet) Gather(ctx context.Context, g storage.Generation, index int, sto
 // Copy verifies one shard and places it on another host, which takes a tenth of the reading
 // that rebuilding it does. An error that matches Damaged is about the shard that was read.
 func (f *Fleet) Copy(ctx context.Context, g storage.Generation, attempt uint64, index int) (Placement, error) {
+	write, err := f.reseal(ctx, g, attempt, index)
+	if err != nil {
+		return Placement{}, err
+	}
+	return f.place(ctx, g, attempt, []int{index}, write)
+}
+
+// CopyToStager is Copy for a shard that a stager is to hold.
+func (f *Fleet) CopyToStager(ctx context.Context, g storage.Generation, attempt uint64, index int, to remote.Member) (Placement, error) {
+	write, err := f.reseal(ctx, g, attempt, index)
+	if err != nil {
+		return Placement{}, err
+	}
+	return f.sendToStager(ctx, to, g, attempt, write, []int{index})
+}
+
+// reseal reads and verifies one shard, and returns a function that writes it as the given attempt's.
+func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64, index int) (func(io.Writer, int) error, error) {
 	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
 	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
 		return coder.CopyShard(shard, r, shardOf(shardName(g, index)), f.keyOf(attempt))
 	}); err != nil {
-		return Placement{}, err
+		return nil, err
 	}
 	flip.Draw(flip.Sealed).At(flip.Sealed, shard.Bytes())
-	return f.place(ctx, g, attempt, []int{index}, func(w io.Writer, _ int) error {
+	return func(w io.Writer, _ int) error {
 		if _, err := w.Write(shard.Bytes()); err != nil {
 			return err
 		}
@@ -48,7 +67,7 @@ func (f *Fleet) Copy(ctx context.Context, g storage.Generation, attempt uint64, 
 			return erasure.ErrMemory
 		}
 		return nil
-	})
+	}, nil
 }
 
 // fetch passes one whole shard to read.

@@ -46,7 +46,7 @@ func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, 
 		to := untried[0]
 		untried, running = untried[1:], running+1
 		go func() {
-			sent, err := f.sendToStager(ctx, to, g, attempt, encoder, indexes)
+			sent, err := f.sendToStager(ctx, to, g, attempt, encoder.WriteShard, indexes)
 			outcomes <- outcome{sent, err}
 		}()
 	}
@@ -85,11 +85,11 @@ func (f *Fleet) holdingStagers() []remote.Member {
 	return stagers
 }
 
-func (f *Fleet) sendToStager(ctx context.Context, to remote.Member, g storage.Generation, attempt uint64, encoder *erasure.Encoder, indexes []int) (sent Placement, _ error) {
+func (f *Fleet) sendToStager(ctx context.Context, to remote.Member, g storage.Generation, attempt uint64, write func(io.Writer, int) error, indexes []int) (sent Placement, _ error) {
 	for _, index := range indexes {
 		at := storage.Location{Node: to.ID, Gen: g.Ref.Gen, Attempt: attempt, Index: uint8(index)}
 		receipt, err := f.client.Put(ctx, to.Peer(), piece.Put{Name: piece.NameAt(at), Len: erasure.ShardLen(g.Ref), Repair: true},
-			func(w io.Writer) error { return encoder.WriteShard(w, index) }, func(int64) {})
+			func(w io.Writer) error { return write(w, index) }, func(int64) {})
 		if err == nil && receipt.Boot != to.BootID {
 			err = fmt.Errorf("%s: %w", to.Name, errOtherBoot)
 		}
