@@ -96,9 +96,26 @@ func TestHeldShardsReachHostsAfterAPowerCut(t *testing.T) {
 	pull(t, c, repo, next)
 }
 
-func TestAShardOnOneStagerAddsNoMargin(t *testing.T) {
+func TestAShardOnOneStagerAddsNoMarginUntilItIsCopiedAgain(t *testing.T) {
 	c := start(t)
-	_, b := heldPush(t, c)
+	next, b := heldPush(t, c)
+	others := slices.DeleteFunc(c.Names("stager"), func(name string) bool { return name == b.Held[2] })
+	must(t, c.Kill(others...))
 	must(t, c.Wipe(b.Held[:2]...))
 	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.ShardsLeft[29] > 0 })
+
+	// The hosts are still too slow to take the shard, so only stagers can restore the margin.
+	must(t, c.Revive(slices.DeleteFunc(others, func(name string) bool { return slices.Contains(b.Held[:2], name) })...))
+	awaitStatus(t, c, func(s leaderapi.Status) bool { return s.ShardsLeft[29] == 0 })
+	bundles := whereabouts(t, c, next)
+	now := bundles[slices.IndexFunc(bundles, func(other leaderapi.BundleInfo) bool { return other.Hash == b.Hash })]
+	if len(now.Hosts) != 29 || now.Reach.SafelyHeld != 1 {
+		t.Fatalf("the shard was not copied to other stagers: %+v", now)
+	}
+
+	// A new copy is the tenth shard.
+	must(t, c.Wipe(append(b.Hosts[:20], b.Held[2])...))
+	must(t, c.Sim("reset", "host"))
+	must(t, c.Sim("drop-caches"))
+	pull(t, c, repo, next)
 }

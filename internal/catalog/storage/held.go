@@ -23,6 +23,16 @@ func (g *Generation) Holds(at Location) bool {
 	return slices.ContainsFunc(g.Held, func(h HeldShard) bool { return g.locate(h.Piece, h.Index) == at })
 }
 
+// Holders lists the stagers that hold one of g's shards, as a piece that passes the test.
+func (g *Generation) Holders(index uint8, test func(Piece) bool) (stagers []catalog.NodeID) {
+	for _, h := range g.Held {
+		if h.Index == index && test(h.Piece) {
+			stagers = append(stagers, h.Piece.Node)
+		}
+	}
+	return stagers
+}
+
 // WithHeld returns g as a reader should see it: each held shard that passes the test takes its host's place.
 func (g Generation) WithHeld(usable func(HeldShard) bool) Generation {
 	g.Shards = slices.Clone(g.Shards)

@@ -47,7 +47,7 @@ type Job struct {
 	Generation storage.Generation
 	Write      []uint8            // shards to code and place
 	Hold       bool               // put the shards in Write on three stagers, and on hosts only if that fails
-	Move       []uint8            // shards to copy to other hosts, from a stager if one holds them
+	Move       []uint8            // shards to copy, from a stager if one holds them: to other hosts, or in a Copy job to this stager
 	Check      []storage.Location // pieces to read in full
 	Rebuild    bool               // also put the bundle together, and compare the shards in Check with it
 	Spot       bool               // read only the last block of each, and report only the Bad

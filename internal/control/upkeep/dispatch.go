@@ -88,7 +88,9 @@ func (l *leader) watchStaged() {
 		if len(tasks) > 0 {
 			l.offer(tasks...)
 		}
-		if clock.Sleep(l.ctx, clock.Rest(began, 4, 2*time.Second)) != nil { // so that a long backlog takes at most a fifth of a core
+		// Resting leaves most of a core to other work. The rest is bounded, since a look may have been long only
+		// because this process was frozen, and new bundles wait meanwhile.
+		if clock.Sleep(l.ctx, clock.Rest(began, 4, 2*time.Second)) != nil {
 			return
 		}
 		select {
@@ -174,7 +176,7 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 			for _, at := range job.Check {
 				t.lives[at.Node] = storage.NodeByID(v, at.Node).Starts
 			}
-			if t.failures%2 == 1 { // copying from a draining host may be what failed, so every other try rebuilds
+			if t.failures%2 == 1 && t.Kind != leaderapi.Copy { // copying from a draining host may be what failed, so every other try rebuilds
 				job.Write, job.Move = append(job.Write, job.Move...), nil
 			}
 			job.Ticket, job.Rebuild, job.Spot = t.Ticket, t.depth == rebuilt || t.Kind == leaderapi.Recheck, t.depth == lastBlock

@@ -38,9 +38,9 @@ func (p *picture) plan(g *storage.Generation, kind leaderapi.Kind) (job leaderap
 	switch {
 	case g.Ref.Gen == 0:
 	case kind == leaderapi.Copy:
-		ok = len(g.Copies) > 0 && !held.Durable() && near.Readable() && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool {
-			return !slices.Contains(p.holders(g), id)
-		})
+		job.Move = p.thinlyHeld(g)
+		needed := len(job.Move) > 0 || len(g.Copies) > 0 && !held.Durable() && near.Readable()
+		ok = needed && slices.ContainsFunc(p.stagers, func(id catalog.NodeID) bool { return !slices.Contains(p.holders(job), id) })
 	case kind == leaderapi.Place && staged && health(g, p.proves).Shards == storage.Shards:
 		// No shard needs writing. But the job's report frees the staged copies, once every shard is within reach.
 		ok = near.Shards == storage.Shards || len(g.Copies) == 0
@@ -63,17 +63,6 @@ func (p *picture) plan(g *storage.Generation, kind leaderapi.Kind) (job leaderap
 		job.Rebuild, ok = true, len(job.Check) > 0
 	}
 	return job, ok
-}
-
-// moveHeld has a job copy the shards that stagers hold, which is a tenth of the reading that coding them again is.
-func (p *picture) moveHeld(job *leaderapi.Job) {
-	job.Write = slices.DeleteFunc(job.Write, func(i uint8) bool {
-		held := slices.ContainsFunc(job.Generation.Held, func(h storage.HeldShard) bool { return h.Index == i && p.reaches(h.Piece) })
-		if held {
-			job.Move = append(job.Move, i)
-		}
-		return held
-	})
 }
 
 // crowded lists shards beyond their domain's cap. They come about because the
@@ -145,9 +134,12 @@ func (p *picture) suits(stager catalog.NodeID, kind leaderapi.Kind) bool {
 	return n.ID != 0 && !n.Lost && (kind != leaderapi.Copy || n.target)
 }
 
-// holders lists the stagers that hold a copy of g.
-func (p *picture) holders(g *storage.Generation) (ids []catalog.NodeID) {
-	for _, piece := range g.Copies {
+// holders lists the stagers that hold a copy of the job's bundle, or all the held shards that it is to copy.
+func (p *picture) holders(job leaderapi.Job) (ids []catalog.NodeID) {
+	if job.Kind == leaderapi.Copy && len(job.Move) > 0 {
+		return p.holdersOfAll(&job.Generation, job.Move)
+	}
+	for _, piece := range job.Generation.Copies {
 		if p.holds(piece) {
 			ids = append(ids, piece.Node)
 		}
@@ -158,7 +150,7 @@ func (p *picture) holders(g *storage.Generation) (ids []catalog.NodeID) {
 // task turns a job into an entry for the queue.
 func (p *picture) task(job leaderapi.Job) *task {
 	g := &job.Generation
-	t := &task{Ticket: job.Ticket, holders: p.holders(g)}
+	t := &task{Ticket: job.Ticket, holders: p.holders(job)}
 	shard := g.Ref.Len() / storage.ShardsNeeded
 	t.traffic = shard * int64(len(job.Write)+2*len(job.Move)+len(job.Check))
 	if len(job.Write)+len(job.Move) > 0 || job.Rebuild || job.Kind == leaderapi.Copy || len(g.Copies) > 0 {
@@ -171,8 +163,12 @@ func (p *picture) task(job leaderapi.Job) *task {
 	// The rank is how many more losses the bundle can take.
 	switch near := health(g, p.reaches); job.Kind {
 	case leaderapi.Copy, leaderapi.Place:
-		if t.rank = near.Copies - 1; len(g.Copies) == 0 {
-			t.rank = storage.Copies - 1 // its missing shards are held, so it is as safe as a bundle that has all its copies
+		t.rank = near.Copies - 1
+		if len(g.Copies) == 0 {
+			// While its missing shards are safely held, a bundle is as safe as one that has all its copies. It moves
+			// up by one place for each shard that a commit would find lacking.
+			lacking := storage.Shards - near.Shards - near.SafelyHeld
+			t.rank = storage.Copies - 1 - lacking
 		}
 	case leaderapi.Repair:
 		t.rank = near.Shards - storage.ShardsNeeded

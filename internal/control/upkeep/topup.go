@@ -31,16 +31,14 @@ const (
 // Unlike a repair, it waits for no inventory.
 func (p *picture) planTopUp(g *storage.Generation) (job leaderapi.Job, ok bool) {
 	job = leaderapi.Job{Ticket: leaderapi.Ticket{Kind: leaderapi.Repair, Gen: g.Ref.Gen}, Generation: *g}
-	near := 0
 	for i, piece := range g.Shards {
-		if n := p.node(piece.Node); !n.Counts(piece) {
+		if !p.counts(piece) {
 			job.Write = append(job.Write, uint8(i))
-		} else if n.up {
-			near++
 		}
 	}
+	near := health(g, func(piece storage.Piece) bool { return p.counts(piece) && p.node(piece.Node).up })
 	job.Hold = len(job.Write) <= maxHeld && len(p.stagers) >= storage.Copies
-	return job, len(job.Write) > 0 && !health(g, p.counts).Durable() && len(g.Copies) == 0 && !p.cutOff && near >= storage.ShardsNeeded && p.room(g) >= len(job.Write)
+	return job, len(job.Write) > 0 && !health(g, p.counts).Durable() && len(g.Copies) == 0 && !p.cutOff && near.Readable() && p.room(g) >= len(job.Write)
 }
 
 // topUp serves leaderapi.TopUpMethod.
