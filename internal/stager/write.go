@@ -88,6 +88,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 
 // write stores the job's pieces under the attempt's name.
 func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
+	if job.Kind == leaderapi.Copy && len(job.Move) > 0 {
+		return s.copyHeld(ctx, g, attempt, job.Move, result)
+	}
 	if job.Kind != leaderapi.Copy && len(job.Write) == 0 {
 		return s.move(ctx, g, attempt, job.Move, result)
 	}
