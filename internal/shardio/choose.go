@@ -41,7 +41,7 @@ func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes 
 	now, ours := time.Now(), f.share(roster)
 	for _, m := range roster.Members {
 		slot, holder := slots[m.ID]
-		if m.Role != storage.Host || !m.Up || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
+		if m.Role != storage.Host || !m.Up || m.Avoided || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
 			piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}

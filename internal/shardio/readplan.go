@@ -50,7 +50,7 @@ func (r *reading) rankShards() {
 		}
 		shard.cost = (r.gets.expect(shard.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
 		shard.queued = r.gets.queued(shard.host.Name, size, now)
-		if !shard.host.Up || r.gen.Shards[i].Missing {
+		if !shard.host.Up || shard.host.Avoided || r.gen.Shards[i].Missing {
 			shard.cost += suspect
 		}
 		if i < erasure.Data {
