@@ -53,7 +53,9 @@ type Status struct {
 	Backups []BackupHealth `json:"backups,omitempty"`
 	// VitalDomains are the failure domains whose loss alone would lose placed bundles.
 	VitalDomains []string `json:"vital_domains,omitempty"`
-	Keys         Keys     `json:"keys"`
+	// SickHolders counts the sick hosts whose shards are among those that ShardsLeft counts.
+	SickHolders int  `json:"sick_holders,omitzero"`
+	Keys        Keys `json:"keys"`
 	// Warnings say, in sentences, what holds placement or repair back.
 	Warnings []string     `json:"warnings"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -130,7 +132,7 @@ const (
 	Up        NodeState = "up"
 	Unknown   NodeState = "unknown"   // it has yet to answer this leader, or its answer is late
 	Verifying NodeState = "verifying" // it restarted, and its inventory is not done
-	Sick      NodeState = "sick"      // it answers, but has lately returned bad pieces
+	Sick      NodeState = "sick"      // it answers, but has lost or damaged a shard and is not trusted again yet
 	Down      NodeState = "down"      // it is silent, but its pieces still count
 	Lost      NodeState = "lost"      // it was silent for too long, and its pieces are being replaced
 	// WrongFolder means that its folder has no stamp and does not match the catalog. Nothing in it counts or is changed.

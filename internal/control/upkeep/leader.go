@@ -160,6 +160,7 @@ func (k *Service) Lead(ctx context.Context) {
 	l.every(time.Second, "auditing sick hosts", l.auditSuspects)
 	l.every(time.Second, "publishing metrics", l.publishMetrics)
 	l.work.Go(l.watchStaged)
+	l.work.Go(func() { newExaminer(l).run(ctx) })
 	l.work.Wait()
 	clearMetrics()
 }
