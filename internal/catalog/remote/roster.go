@@ -21,6 +21,8 @@ type Member struct {
 	storage.Node
 	Up             bool
 	Used, Capacity int64
+	// Avoided means that a sick host is to get no new shards, and is read last. It is still asked what it holds.
+	Avoided bool `cbor:",omitzero"`
 }
 
 // Roster lists the stagers, gateways and hosts. It guides choices and may be

@@ -58,7 +58,7 @@ func Attempts(v *catalog.View) iter.Seq[Attempt] {
 // IsCondemned reports whether a piece may be deleted. A yes holds for ever, so it
 // is safe even from an old view.
 func IsCondemned(v *catalog.View, at Location) bool {
-	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) {
+	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) || NodeByID(v, at.Node).Trial.Uses(at) {
 		return false
 	}
 	g, _ := GenerationByID(v, at.Gen)
@@ -172,7 +172,7 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		n := NodeByID(v, r.Node)
 		p := Piece{Node: n.ID, Attempt: o.Attempt, NodeStarts: n.Starts}
 		switch {
-		case r.BootID == 0 || n.BootID != r.BootID || n.Lost:
+		case r.BootID == 0 || n.BootID != r.BootID || n.Lost || !n.Trial.admits(o.Attempt):
 		case n.Role == Stager && r.Index == CopyIndex:
 			g.Copies = append(slices.DeleteFunc(g.Copies, func(q Piece) bool { return q.Node == n.ID }), p)
 		case n.Role == Stager && r.Index < Shards && g.Placed && len(g.Shards) == Shards && v.Version() >= catalog.V2:

@@ -52,7 +52,7 @@ func updateDomainCap(tx *catalog.Tx) {
 	const tightest, wanted = 8, Shards + 6
 	sizes, usable := map[string]int{}, 0
 	for _, n := range nodes.Scan(tx.View, nil, nil) {
-		if n.Role == Host && !n.Lost && !n.Draining {
+		if n.Role == Host && !n.Lost && !n.Draining && !n.Trial.Bars() {
 			usable++
 			if n.Domain != "" {
 				sizes[n.Domain]++

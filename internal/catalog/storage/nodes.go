@@ -46,6 +46,8 @@ type Node struct {
 	Unexplained uint64 `cbor:",omitzero" since:"2"`
 	// Key is the serial of the earliest key that a host may have.
 	Key uint64 `cbor:",omitzero" since:"2"`
+	// Trial is a host's latest trial, or zero if it has never lost a shard.
+	Trial Trial `cbor:",omitzero" since:"3"`
 }
 
 // Peer is where to call the node.

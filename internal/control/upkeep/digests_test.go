@@ -43,7 +43,7 @@ func TestAShardRecordedDuringAListingIsNotMarked(t *testing.T) {
 	size := must.Get(r.disks[4].List(piece.Range{ToGen: math.MaxUint64})).Pieces[0].Size
 	must.Do(r.disks[4].Delete(piece.NameAt(lost)))
 	repair := sync.OnceFunc(func() {
-		must.Get(r.markMissing(r.ctx, []storage.Location{lost}))
+		must.Do(r.recordMissing(r.ctx, []storage.Location{lost}))
 		again := lost
 		again.Attempt = must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenAttempts{Gens: []uint64{lost.Gen}}))[0].Attempt
 		r.put(again, size)

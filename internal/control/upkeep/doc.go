@@ -23,5 +23,5 @@
 //
 // Safety therefore rests on none of this package's state, and a deposed leader that wakes with old
 // plans can waste work but cannot lose data. A new leader starts from the catalog and from probes.
-// All that it inherits is how long hosts have been silent.
+// All that it inherits is how long hosts have been silent, and the trials of those that have lost shards.
 package upkeep

@@ -29,8 +29,9 @@ func atEachVersion(t *testing.T, test func(*testing.T, *rig)) {
 	}
 }
 
-// seal places a bundle of real shards, and returns its generation.
+// seal places a bundle of real shards, and returns its generation. Hosts that have lost earlier ones take part.
 func (r *rig) seal() storage.Generation {
+	r.advanceTrials(storage.TrialOver)
 	data := []byte(strings.Repeat(rand.Text(), 100))
 	return r.sealOn(r.picture.Load().roster, bundle.Ref{Hash: xet.ChunkHash(data), BodyLen: uint32(len(data))}, data)
 }

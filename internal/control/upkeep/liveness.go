@@ -18,7 +18,6 @@ const (
 	probeTries   = 3                // failures in a row that make a node down
 	hostPatience = 10 * time.Second // how long a probe waits for a host, which may take seconds and not be down
 	hubPatience  = 2 * time.Second
-	sickAt       = 3 // bad pieces that make a host sick
 )
 
 // vitals is what this leader has seen of one node.
@@ -251,46 +250,65 @@ func (l *liveness) overdue(n *vitals, now time.Time) bool {
 // look judges every node, and returns the picture.
 func (l *liveness) look(records []storage.Node, meta catalog.Meta, now time.Time) *picture {
 	l.sync(records, now)
-	hosts, silent, well, settled := 0, 0, 0, true
+	hosts, silent, settled := 0, 0, true
 	for _, n := range l.nodes {
 		if n.Role == storage.Host && !n.Lost && n.BootID != 0 {
 			hosts++
 			settled = settled && n.probed && (n.failures == 0 || n.health.Boot != 0 || !n.up())
 			if !n.up() {
 				silent++
-			} else if !n.Draining && n.whyWrong == "" && !l.sick(n, now) && (n.health.Boot == 0 || piece.Room(n.health, true) > 0) {
-				well++
 			}
 		}
 	}
-	l.cutOff, l.settled = 3*silent > 2*hosts, l.settled || settled
-	if l.version = meta.Version; l.cutOff {
+	l.cutOff, l.settled, l.version = 3*silent > 2*hosts, l.settled || settled, meta.Version
+	if l.cutOff {
 		l.cutOffAt = now
+		for _, n := range l.nodes {
+			if n.Role == storage.Host {
+				n.excused = now
+			}
+		}
 	}
 
-	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
-	for _, r := range records {
-		n := l.nodes[r.ID]
-		if l.cutOff && n.Role == storage.Host {
-			n.excused = now
-		}
-		st := standing{Node: r, up: n.up(), diskNow: n.health.Disk, sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
-		st.awaited, st.wrongFolder, st.site = l.awaited(n, now), n.whyWrong != "", n.site
-		m := remote.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
-		if n.health.Boot == 0 {
-			m.Capacity = 1 << 40 // not known yet, which must not read as full
-		}
-		// While the hub is cut off, stagers may still reach hosts that the leader cannot. A sick host is used only if too
-		// few are well.
-		m.Up = !r.Lost && !st.wrongFolder && r.BootID != 0 && (st.up || l.cutOff && r.Role == storage.Host) && !(st.sick && well >= storage.Shards)
-		st.target = m.Up && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
-		p.add(st, m)
+	// Sick hosts are used only if the others cannot take a whole bundle, and then only those whose trial allows it.
+	p := l.draw(records, meta, now, func(n standing) bool { return n.sick })
+	if p.room(&storage.Generation{}) < storage.Shards {
+		p = l.draw(records, meta, now, func(n standing) bool { return n.Trial.Bars() })
 	}
 	p.largestShare = p.mostInOneDomain()
 	p.roster = remote.Summed(p.members, p.domainCap)
 	return p
 }
 
+// draw makes a picture in which the nodes that are avoided take no pieces.
+func (l *liveness) draw(records []storage.Node, meta catalog.Meta, now time.Time, avoided func(standing) bool) *picture {
+	p := &picture{nodes: make([]standing, meta.LastNode+1), domainCap: meta.DomainCap, cutOff: l.cutOff, bundles: meta.Bundles, targets: map[string]int{}}
+	for _, r := range records {
+		n := l.nodes[r.ID]
+		st := standing{Node: r, up: n.up(), diskNow: n.health.Disk, sick: l.sick(n, now), gone: r.Lost || l.overdue(n, now)}
+		st.awaited, st.wrongFolder, st.site = l.awaited(n, now), n.whyWrong != "", n.site
+		m := remote.Member{Node: r, Used: n.health.Used, Capacity: n.health.Capacity}
+		if n.health.Boot == 0 {
+			m.Capacity = 1 << 40 // not known yet, which must not read as full
+		}
+		// While the hub is cut off, stagers may still reach hosts that the leader cannot.
+		m.Up = !r.Lost && !st.wrongFolder && r.BootID != 0 && (st.up || l.cutOff && r.Role == storage.Host)
+		if l.version >= catalog.V3 {
+			m.Avoided = avoided(st)
+		} else if avoided(st) {
+			m.Up = false // stagers of earlier releases do not know Avoided
+		}
+		st.target = m.Up && !m.Avoided && !r.Draining && piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, true) > 0
+		p.add(st, m)
+	}
+	return p
+}
+
+// sick reports whether a host is on trial. Before V3 the catalog has no trials, so this leader goes by the losses
+// that it has seen itself.
 func (l *liveness) sick(n *vitals, now time.Time) bool {
-	return n.Role == storage.Host && n.strikes >= sickAt && now.Sub(n.badAt) < 2*l.delay(n)
+	if l.version < catalog.V3 {
+		return n.Role == storage.Host && now.Sub(n.badAt) < 2*l.delay(n)
+	}
+	return n.Trial.Running()
 }

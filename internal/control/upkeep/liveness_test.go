@@ -221,9 +221,7 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 	for hosts, want := range map[int]int{40: 39, 30: 30} {
 		w := newWatch(hosts, 0)
 		w.pass(1)
-		for range sickAt {
-			w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
-		}
+		w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
 		if p := w.picture(); p.hosts != want || p.node(2).state() != leaderapi.Sick {
 			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.hosts, hosts, p.node(2).state())
 		}
@@ -236,9 +234,7 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 func TestSickHostIsNeededWhenAnotherIsFull(t *testing.T) {
 	w := newWatch(31, 0)
 	w.pass(1)
-	for range sickAt {
-		w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
-	}
+	w.strike(storage.Location{Node: 2, Gen: 1}, w.now)
 	w.nodes[3].health.Used = w.nodes[3].health.Capacity
 	if p := w.picture(); p.hosts != 30 {
 		t.Fatalf("%d hosts take shards", p.hosts)

@@ -17,7 +17,9 @@ import (
 // start of the job.
 func (l *leader) recordFindings(ctx context.Context, r leaderapi.Result, lives map[catalog.NodeID]uint32) error {
 	l.queue.writes.add(r.Written, time.Now())
-	l.distrust(r.Unkept)
+	if err := l.blame(ctx, r.Unkept); err != nil {
+		return err
+	}
 	if err := l.recordVerdicts(ctx, r); err != nil {
 		return err
 	}
@@ -31,20 +33,8 @@ func (l *leader) recordFindings(ctx context.Context, r leaderapi.Result, lives m
 			}
 		}
 	}
-	bad, err := l.matching(bad, notMissing)
-	if err != nil {
-		return err
-	}
 	if _, err := l.markMissing(ctx, bad); err != nil {
 		return err
-	}
-	for _, at := range bad {
-		l.mu.Lock()
-		run := l.live.strike(at, time.Now())
-		l.mu.Unlock()
-		if run&(run-1) == 0 { // log only at each power of two
-			slog.Warn("piece is absent or corrupt", "on", l.picture.Load().node(at.Node).Name, "piece", piece.NameAt(at).String(), "lately", run)
-		}
 	}
 	found, err := l.matching(r.Good, func(p storage.Piece) bool { return p.Missing && !p.Wrong })
 	if err == nil && len(found) > 0 {
@@ -71,7 +61,7 @@ func (l *leader) recordVerdicts(ctx context.Context, r leaderapi.Result) error {
 	if l.Cluster.Version() < catalog.V2 {
 		return nil // a repair now would seal the right bytes with the key and nonces of the wrong ones
 	}
-	if _, err := l.markMissing(ctx, wrong); err != nil {
+	if _, err := l.mark(ctx, wrong, l.recordMissing); err != nil {
 		return err
 	}
 	defer l.marks.Add(1)
@@ -94,17 +84,35 @@ func (l *leader) matching(pieces []storage.Location, test func(storage.Piece) bo
 	return kept, err
 }
 
-// distrust makes a host sick at once if it acknowledged a shard and did not keep it. Stagers avoid such a host
-// from then on, so it might never return the three bad pieces that it usually takes.
-func (l *leader) distrust(unkept []storage.Location) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, at := range unkept {
-		if run := l.live.strike(at, time.Now()); run > 0 && run <= sickAt {
-			l.live.nodes[at.Node].strikes = sickAt
-			slog.Warn("host acknowledged a shard and did not keep it", "on", l.live.nodes[at.Node].Name, "piece", piece.NameAt(at).String())
+// blame counts pieces against the nodes that have lost or damaged them, and puts those that are hosts on trial.
+// It comes before the pieces are marked, so that neither their repair nor the next leader trusts those hosts.
+func (l *leader) blame(ctx context.Context, lost []storage.Location) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	var lapses []storage.Location
+	if err := l.read(func(v *catalog.View) {
+		if v.Version() >= catalog.V3 {
+			lapses = slices.DeleteFunc(slices.Clone(lost), func(at storage.Location) bool { return !storage.IsLapse(v, at) })
+		}
+	}); err != nil {
+		return err
+	}
+	for _, at := range lost {
+		l.mu.Lock()
+		run := l.live.strike(at, time.Now())
+		l.mu.Unlock()
+		if run&(run-1) == 0 { // log only at each power of two
+			slog.Warn("piece is absent or corrupt", "on", l.picture.Load().node(at.Node).Name, "piece", piece.NameAt(at).String(), "lately", run)
 		}
 	}
+	if len(lapses) == 0 {
+		return nil
+	}
+	if _, err := remote.Do(ctx, l.Cluster, storage.OpenTrials{Lost: lapses, ForgiveEvery: trialTerms{l.HostLostAfter}.forgiveEvery()}); err != nil {
+		return err
+	}
+	return l.refresh()
 }
 
 func notMissing(p storage.Piece) bool { return !p.Missing }
@@ -137,9 +145,9 @@ func (l *leader) welcomeBack(ctx context.Context, n storage.Node, pieces []stora
 	return nil
 }
 
-// markMissing stops counting those of the pieces that are still listed, and says how many that is.
+// markMissing stops counting those of the pieces that are still listed, blames their nodes, and says how many that is.
 func (l *leader) markMissing(ctx context.Context, pieces []storage.Location) (marked int, err error) {
-	return l.mark(ctx, pieces, func(batch []storage.Location) catalog.Command[struct{}] { return storage.MarkPieces{Missing: batch} })
+	return l.mark(ctx, pieces, l.blame, l.recordMissing)
 }
 
 // markAbsent is markMissing for pieces that a later listing may bring back.
@@ -147,14 +155,28 @@ func (l *leader) markAbsent(ctx context.Context, pieces []storage.Location) (mar
 	if m, err := l.meta(); err != nil || m.Version < catalog.V2 {
 		return l.markMissing(ctx, pieces)
 	}
-	return l.mark(ctx, pieces, func(batch []storage.Location) catalog.Command[struct{}] { return storage.RecordListing{Absent: batch} })
+	return l.mark(ctx, pieces, l.blame, l.recordAbsent)
 }
 
-func (l *leader) mark(ctx context.Context, pieces []storage.Location, command func([]storage.Location) catalog.Command[struct{}]) (marked int, err error) {
+func (l *leader) recordMissing(ctx context.Context, pieces []storage.Location) error {
+	_, err := remote.Do(ctx, l.Cluster, storage.MarkPieces{Missing: pieces})
+	return err
+}
+
+func (l *leader) recordAbsent(ctx context.Context, pieces []storage.Location) error {
+	_, err := remote.Do(ctx, l.Cluster, storage.RecordListing{Absent: pieces})
+	return err
+}
+
+// mark takes the steps for each batch of those pieces that are listed and not yet missing.
+func (l *leader) mark(ctx context.Context, pieces []storage.Location, steps ...func(context.Context, []storage.Location) error) (marked int, err error) {
 	for batch := range slices.Chunk(pieces, stepPieces) {
-		if batch, err = l.matching(batch, notMissing); err == nil && len(batch) > 0 {
-			_, err = remote.Do(ctx, l.Cluster, command(batch))
-			l.marks.Add(1)
+		batch, err = l.matching(batch, notMissing)
+		for _, step := range steps {
+			if err == nil && len(batch) > 0 {
+				err = step(ctx, batch)
+				l.marks.Add(1)
+			}
 		}
 		if err != nil {
 			return marked, err

@@ -37,6 +37,11 @@ func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
 				}
 			}
 			must.Get(r.fsck(r.ctx, leaderapi.FsckRequest{}))
+			// From V3 the hosts that lost the shards must pass a check before the rescue may use them.
+			if r.picture.Load().hosts < storage.Shards {
+				r.advanceTrials(storage.TrialOver)
+				must.Get(r.fsck(r.ctx, leaderapi.FsckRequest{}))
+			}
 			if got := r.counting(g.Ref.Gen); got >= storage.ShardsNeeded != c.rescued {
 				t.Fatalf("%+v: %d shards count", c, got)
 			} else if !c.rescued {

@@ -88,6 +88,7 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	}
 	copy(out.ShardsLeft[:], c.short[:])
 	out.ShardsLeft[storage.Shards] += out.Bundles.Placed - out.Bundles.Degraded
+	out.SickHolders = sickHolders(p, l.index)
 	out.CensusAgeSeconds = now.Sub(c.began).Seconds()
 	var clocks consensus.Clocks
 	if l.Clocks != nil {
@@ -138,6 +139,20 @@ func (l *leader) describe() (leaderapi.Status, error) {
 	out.VitalDomains = slices.Sorted(maps.Keys(c.vital))
 	out.Warnings = append(out.Warnings, slices.Concat(warnings(p, c), leaderapi.BackupWarnings(out.Backups), l.live.otherCatalogWarnings(), l.live.folderWarnings(), out.Keys.Warnings(), l.live.clockWarnings(clocks))...)
 	return out, nil
+}
+
+// sickHolders counts the sick hosts that have a shard which is not known to be missing.
+func sickHolders(p *picture, x *index) (hosts int) {
+	firsts := x.firsts()
+	for _, n := range p.nodes {
+		if n.state() == leaderapi.Sick && slices.ContainsFunc(firsts, func(first uint64) bool {
+			_, shards := x.digest(n.ID, first)
+			return shards > 0
+		}) {
+			hosts++
+		}
+	}
+	return hosts
 }
 
 func warnings(p *picture, c *census) (all []string) {

@@ -162,8 +162,13 @@ func (st Status) Safety() (safe bool, why string) {
 		why = fmt.Sprintf("Safe, with less margin: the weakest bundle can lose %d more hosts.", fewest-storage.ShardsNeeded)
 	case st.Bundles.Staged > 0:
 		why = "Safe: every bundle is on 30 hosts, or in staging on its way there."
+	case st.SickHolders > 0:
+		why = "Safe: every bundle is on 30 hosts."
 	default:
 		why = "Safe: every bundle is on 30 hosts, and can lose any 20."
+	}
+	if st.SickHolders > 0 {
+		why += fmt.Sprintf(" But that counts %d sick hosts, which have lost shards and may lose more.", st.SickHolders)
 	}
 	if len(st.VitalDomains) > 0 {
 		why += fmt.Sprintf(" But losing one failure domain (%s) would lose bundles.", strings.Join(st.VitalDomains, " or "))
@@ -189,7 +194,7 @@ func (st Status) Note(n leaderapi.NodeStatus) string {
 		add("its folder does not match the catalog, and is left alone")
 	}
 	if n.State == leaderapi.Sick {
-		add("sick: it loses or damages shards, and gets none while 30 other hosts can take them")
+		add("sick: it has lost or damaged shards, and must keep test pieces for a while to be trusted again")
 	}
 	if n.BadPieces > 0 {
 		add("%d bad pieces", n.BadPieces)

@@ -21,6 +21,7 @@ func TestSafetyTellsTheWorstFirst(t *testing.T) {
 		says   string
 	}{
 		{func() { st.ShardsLeft[30] = 5 }, true, "can lose any 20"},
+		{func() { st.SickHolders = 2 }, true, "on 30 hosts. But that counts 2 sick hosts"},
 		{func() { st.Bundles.Staged = 1 }, true, "in staging"},
 		{func() { st.Controls[1].State = consensus.StateCatchingUp }, true, "1 of 2 control nodes"},
 		{func() { st.Bundles.Degraded, st.ShardsLeft[27] = 1, 1 }, true, "can lose 17 more"},
