@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -12,13 +13,13 @@ const (
 	wantCopies = 3
 	wantShards = 30
 	copyIndex  = 0xff
-	anyIndex   = 0xfe // stands for a shard that a host may have acknowledged and dropped
 )
 
 // piece is a shard's or staged copy's file on one node. Its path starts at the node's folder.
 type piece struct {
 	node, path string
 	gen        uint64
+	attempt    uint64
 	index      uint8
 }
 
@@ -30,9 +31,10 @@ func piecesIn(dir, node string) (pieces []piece) {
 		for _, e := range entries {
 			if name := e.Name(); len(name) == 36 {
 				gen, err1 := strconv.ParseUint(name[:16], 16, 64)
-				index, err2 := strconv.ParseUint(name[34:], 16, 8)
-				if err1 == nil && err2 == nil {
-					pieces = append(pieces, piece{node, folder[len(dir):] + "/" + name, gen, uint8(index)})
+				attempt, err2 := strconv.ParseUint(name[17:33], 16, 64)
+				index, err3 := strconv.ParseUint(name[34:], 16, 8)
+				if errors.Join(err1, err2, err3) == nil {
+					pieces = append(pieces, piece{node, folder[len(dir):] + "/" + name, gen, attempt, uint8(index)})
 				}
 			}
 		}
@@ -82,10 +84,6 @@ func (c census) countWithout(gen uint64, ignored map[uint8]bool) (copies, shards
 		case p.index == copyIndex:
 			stagers[p.node] = true
 		case p.onStager():
-		case p.index == anyIndex:
-			for index := range uint8(wantShards) {
-				holders[index] = append(holders[index], p.node)
-			}
 		default:
 			holders[p.index] = append(holders[p.index], p.node)
 		}

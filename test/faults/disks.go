@@ -25,17 +25,16 @@ type disks struct {
 	moving    sync.RWMutex        // held while a fault moves a folder, so that no listing misses it
 	elsewhere map[string][]string // the folders of nodes that have been swapped or cloned
 
-	mu       sync.Mutex
-	excused  census
-	lying    map[string]bool
-	dropping map[string]bool
-	spoiled  map[piece][32]byte // with the digest of the right bytes
+	mu      sync.Mutex
+	excused census
+	lying   map[string]bool
+	spoiled map[piece][32]byte // with the digest of the right bytes
 }
 
 func newDisks(c *cluster.Cluster) *disks {
 	return &disks{cluster: c, nodes: append(c.Names("stager"), c.Names("host")...),
 		excused: census{}, elsewhere: map[string][]string{},
-		lying: map[string]bool{}, dropping: map[string]bool{}, spoiled: map[piece][32]byte{}}
+		lying: map[string]bool{}, spoiled: map[piece][32]byte{}}
 }
 
 // folders is where a node's pieces lie now. Only the nemesis, which moves them, may ask without holding moving.
@@ -62,21 +61,10 @@ func (d *disks) move(fault func() error) error {
 	return fault()
 }
 
-// setDropping excuses one shard of every generation that exists while a host drops writes.
-func (d *disks) setDropping(hosts []string, dropping bool) {
-	d.list(false, census{})
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, host := range hosts {
-		if delete(d.dropping, host); dropping {
-			d.dropping[host] = true
-		}
-	}
-}
-
 // excuse is called before a node's pieces are destroyed.
-func (d *disks) excuse(node string) {
-	pieces := d.piecesOn(node)
+func (d *disks) excuse(node string) { d.excusePieces(d.piecesOn(node)...) }
+
+func (d *disks) excusePieces(pieces ...piece) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.excused.add(pieces...)
@@ -142,11 +130,6 @@ func (d *disks) list(excuses bool, into census) census {
 		}
 		into.add(p)
 	}
-	for host := range d.dropping {
-		for gen := range into {
-			d.excused.add(piece{node: host, gen: gen, index: anyIndex})
-		}
-	}
 	for _, pieces := range d.excused {
 		if excuses {
 			into.add(slices.Collect(maps.Keys(pieces))...)
@@ -201,10 +184,16 @@ func (d *disks) space() (sum int64) {
 	return sum
 }
 
-// leftovers lists the files of stagers and hosts that hold any bytes.
-func (d *disks) leftovers() (paths []string) {
+// leftovers lists the files of stagers and hosts that hold any bytes, but for the test pieces of hosts on trial.
+func (d *disks) leftovers(trials map[string]uint64) (paths []string) {
 	for _, node := range d.nodes {
-		for path, size := range filesIn(d.cluster.NodeDir(node)) {
+		files := filesIn(d.cluster.NodeDir(node))
+		for _, p := range d.piecesOn(node) {
+			if p.gen == trials[node] {
+				delete(files, d.cluster.NodeDir(node)+p.path)
+			}
+		}
+		for path, size := range files {
 			if size > 0 {
 				paths = append(paths, path)
 			}

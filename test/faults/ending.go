@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	controls "granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/test/cluster"
 )
 
@@ -60,11 +62,15 @@ func (r *run) deleteAll(ctx context.Context) error {
 			return nil
 		})
 	}
-	r.await(ctx, "the disks are empty", func(context.Context) error {
+	r.await(ctx, "the disks are empty", func(ctx context.Context) error {
 		if _, err := r.cluster.Granary("gc"); err != nil {
 			return err
 		}
-		if left := r.nemesis.disks.leftovers(); len(left) > 0 {
+		trials, err := r.runningTrials(ctx)
+		if err != nil {
+			return err
+		}
+		if left := r.nemesis.disks.leftovers(trials); len(left) > 0 {
 			return fmt.Errorf("%d files are left, such as %v", len(left), left[:min(len(left), 3)])
 		}
 		return nil
@@ -74,4 +80,16 @@ func (r *run) deleteAll(ctx context.Context) error {
 	})
 	r.logf("nothing is left")
 	return nil
+}
+
+// runningTrials gives, for each host that is on trial, the generation in the names of its test pieces.
+func (r *run) runningTrials(ctx context.Context) (map[string]uint64, error) {
+	nodes, err := controls.Read(ctx, r.watcher.catalog, storage.ListNodes{})
+	trials := map[string]uint64{}
+	for _, n := range nodes {
+		if n.Trial.Running() {
+			trials[n.Name] = n.Trial.ID
+		}
+	}
+	return trials, err
 }

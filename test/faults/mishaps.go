@@ -25,7 +25,7 @@ const fillDisk = "fill the disk"
 var allMishaps = []mishap{
 	{"flip memory", "stager", []int{1, 2, 5}, false, (*nemesis).flipMemory},
 	{"flip memory", "gateway", []int{1, 3}, false, (*nemesis).flipMemory},
-	{"drop writes", "host", []int{1, 8, 20}, true, (*nemesis).dropWrites},
+	{"drop writes", "host", []int{1, 8, 20}, true, (*nemesis).dropSoonerOrLater},
 	{"flap", "host", []int{1, 3, 11}, false, (*nemesis).flap},
 	{"swap folders", "host", []int{2, 20, 40, 40}, false, (*nemesis).swapFolders},
 	{"swap folders", "stager", []int{2, 4, 4}, false, (*nemesis).swapFullStagers},
@@ -79,13 +79,21 @@ func (n *nemesis) flipMemory(nodes []string) (func() error, error) {
 	return n.set(nodes, "--flip-memory=0.5")
 }
 
+// dropWrites excuses nothing. Each shard is gone before its receipt leaves, so the hub can always know.
 func (n *nemesis) dropWrites(hosts []string) (func() error, error) {
-	n.disks.setDropping(hosts, true)
-	reset, err := n.set(hosts, "--drop-writes=1")
-	return func() error {
-		defer n.disks.setDropping(hosts, false)
-		return reset()
-	}, err
+	return n.set(hosts, "--drop-writes=1")
+}
+
+// dropSoonerOrLater has some hosts drop writes at once, and the others just after they have been read back.
+func (n *nemesis) dropSoonerOrLater(hosts []string) (undo func() error, err error) {
+	sooner, later := hosts[:len(hosts)/2], hosts[len(hosts)/2:]
+	losing := n.loseShards(later)
+	defer time.Sleep(toTakeEffect)
+	if len(sooner) == 0 {
+		return losing.stop, nil
+	}
+	reset, err := n.dropWrites(sooner)
+	return func() error { return errors.Join(reset(), losing.stop()) }, err
 }
 
 // flap has hosts restart again and again, and mostly die before the hub has their inventory.

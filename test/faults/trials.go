@@ -23,7 +23,8 @@ type trial struct {
 var allTrials = [][]trial{
 	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}, {"leave no spare", (*run).leaveNoSpare},
 		{"seal with bad memory", (*run).sealWithBadMemory}},
-	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping}},
+	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping},
+		{"keep losing shards", (*run).keepLosingShards}},
 }
 
 // deposeLeader freezes the leader, alone with one gateway, until the others have made a commit.
@@ -133,7 +134,7 @@ func (r *run) loseQuorum(context.Context) error {
 
 // keepDroppingWrites also requires that the status stops calling each of those hosts up.
 func (r *run) keepDroppingWrites(ctx context.Context) error {
-	hosts := r.fewHosts()
+	hosts := r.fewTrustedHosts(ctx)
 	undo, err := r.nemesis.dropWrites(hosts)
 	if err != nil {
 		return err
@@ -150,6 +151,24 @@ func (r *run) keepDroppingWrites(ctx context.Context) error {
 	return undo()
 }
 
+// keepLosingShards lets the hub find out hosts that lose shards after taking them. Their losses are then no longer
+// excused, although they restart and another control node leads.
+func (r *run) keepLosingShards(ctx context.Context) error {
+	hosts := r.fewTrustedHosts(ctx)
+	losing := r.nemesis.loseShards(hosts)
+	r.await(ctx, "the hub has been shown the hosts that lose shards", func(ctx context.Context) error {
+		r.awaitService(ctx)
+		return r.showLosses(ctx, losing)
+	})
+	if leader := r.nemesis.leader(); leader != "" {
+		hosts = append(hosts, leader)
+	}
+	err := errors.Join(r.cluster.Kill(hosts...), r.cluster.Revive(hosts...))
+	r.await(ctx, "the hub has every node back", r.nodesAreBack)
+	r.workAround(ctx)
+	return errors.Join(err, losing.stop())
+}
+
 func (r *run) keepFlapping(ctx context.Context) error {
 	undo, err := r.nemesis.flap(r.fewHosts())
 	if err != nil {
@@ -160,8 +179,28 @@ func (r *run) keepFlapping(ctx context.Context) error {
 	return undo()
 }
 
-// fewHosts draws so few that the others are enough for every shard.
-func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:6] }
+// few is so few hosts that the others are enough for every shard.
+const few = 6
+
+func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:few] }
+
+// fewTrustedHosts is fewHosts, but prefers those that earlier faults have not made sick.
+func (r *run) fewTrustedHosts(ctx context.Context) []string {
+	var states map[string]leaderapi.NodeState
+	r.await(ctx, "the hub lists its nodes", func(context.Context) (err error) {
+		states, err = r.nodeStates()
+		return err
+	})
+	var up, others []string
+	for _, host := range r.nemesis.shuffled("host") {
+		if states[host] == leaderapi.Up {
+			up = append(up, host)
+		} else {
+			others = append(others, host)
+		}
+	}
+	return append(up, others...)[:few]
+}
 
 // workAround waits, while a fault lasts, until pushes have worked and every file saved by then has 30 shards.
 func (r *run) workAround(ctx context.Context) {
