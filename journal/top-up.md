@@ -65,6 +65,21 @@ staging again is the last resort.
 Shards go straight to hosts before cluster version 2, if more than 10 are missing, or if three stagers do not take them. The gateway stages
 the bundle again if no host can take a shard, if the top-up fails twice, or if none of the push's top-ups has finished for 10 s.
 
+## When a holder dies
+
+At first nothing replaced a holder, on the view that a held shard reaches a host within seconds. But a shard stays held
+exactly when hosts are slow or full. Commits and `status` then counted the bundle as short, and repair saw nothing to do.
+
+| Option | Verdict |
+|---|---|
+| Run the top-up again | Old stagers could do it, but it reads ten shards from the hosts that are the trouble. |
+| Copy the shard from another holder, as a job of the kind that replaces staged copies | Chosen. It reads one shard, and needs no host. A stager of the second release does nothing with the job, and another gets it. |
+
+With every host capped at 1 kB/s and two holders wiped, the second release still had the shard on one stager after five minutes.
+
+A held bundle waits among the placements, whose ranks run from 0 to 2. Ranking it by its shards to spare, up to 20, would
+put it behind every upload. So it starts level with a bundle that has three copies, and gains a place for each shard that it lacks.
+
 ## Renames and copies
 
 The stock client states a size for an upload and none for a copy, and that is the only difference in its commit. So a change

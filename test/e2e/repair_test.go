@@ -95,11 +95,12 @@ func sound(t *testing.T, c *cluster.Cluster) {
 // tight requires that, after a cleanup pass, the hosts hold 30 shards of each bundle and little else.
 func tight(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
+	onTrial := int64(len(nodesIn(fullStatus(t, c), leaderapi.Sick))) // each has 30 test pieces of one block
 	granary(t, c, "gc")
 	sum, _, err := c.Stats()
 	must(t, err)
 	st := fullStatus(t, c)
-	if most := 3*st.UniqueBytes*1005/1000 + st.Bundles.Total*30*4096; sum.StoredBytes < 3*st.UniqueBytes || sum.StoredBytes > most {
+	if most := 3*st.UniqueBytes*1005/1000 + (st.Bundles.Total+onTrial)*30*4096; sum.StoredBytes < 3*st.UniqueBytes || sum.StoredBytes > most {
 		t.Fatalf("the hosts hold %d bytes for %d", sum.StoredBytes, st.UniqueBytes)
 	}
 }

@@ -61,11 +61,13 @@ func IsLapse(v *catalog.View, lost Location) bool {
 	switch {
 	case n.Role != Host:
 		return false
+	case n.Trial.Uses(lost):
+		return true
 	case lost.Attempt <= LastGap(v).To && !IsSearched(v, n.ID):
 		return false // a lost command may have told the host to delete it
 	}
 	// One mishap is often found piece by piece, and the running trial answers for all of it.
-	return n.Trial.admits(lost.Attempt) || n.Trial.Uses(lost)
+	return n.Trial.admits(lost.Attempt)
 }
 
 // OpenTrials puts hosts on trial for shards or test pieces that they have lost.

@@ -110,6 +110,16 @@ func TestAHostIsNotBlamedForWhatLostCommandsMayHaveDeleted(t *testing.T) {
 	}
 }
 
+// A restored catalog can have a trial whose pieces were deleted when it ended.
+func TestATrialWhosePiecesWentInAGapBeginsAgain(t *testing.T) {
+	r := newRig(t, 30, 1)
+	r.loseUnseen(r.place(inOrder)[0])
+	r.advanceTrials(storage.PiecesGiven)
+	must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
+	first := r.host().Trial.ID
+	r.examine(t, time.Millisecond, func(trial storage.Trial) bool { return trial.ID != first })
+}
+
 func TestTheCatalogTakesNoShardFromAHostUntilItsFirstCheck(t *testing.T) {
 	r := newRig(t, 30, 1)
 	shard := r.place(inOrder)[0]
