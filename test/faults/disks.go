@@ -185,7 +185,7 @@ func (d *disks) space() (sum int64) {
 }
 
 // leftovers lists the files of stagers and hosts that hold any bytes, but for the test pieces of hosts on trial.
-func (d *disks) leftovers(trials map[string]uint64) (paths []string) {
+func (d *disks) leftovers(trials trialIDs) (paths []string) {
 	for _, node := range d.nodes {
 		files := filesIn(d.cluster.NodeDir(node))
 		for _, p := range d.piecesOn(node) {

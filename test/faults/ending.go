@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	controls "granary/internal/catalog/remote"
-	"granary/internal/catalog/storage"
 	"granary/test/cluster"
 )
 
@@ -80,16 +78,4 @@ func (r *run) deleteAll(ctx context.Context) error {
 	})
 	r.logf("nothing is left")
 	return nil
-}
-
-// runningTrials gives, for each host that is on trial, the generation in the names of its test pieces.
-func (r *run) runningTrials(ctx context.Context) (map[string]uint64, error) {
-	nodes, err := controls.Read(ctx, r.watcher.catalog, storage.ListNodes{})
-	trials := map[string]uint64{}
-	for _, n := range nodes {
-		if n.Trial.Running() {
-			trials[n.Name] = n.Trial.ID
-		}
-	}
-	return trials, err
 }

@@ -78,8 +78,9 @@ func (l *losing) judge(p piece, written time.Time) {
 }
 
 // showLosses has the hub take an inventory of every host. A host counts as shown if the catalog listed a shard that
-// it had lost, and that bundle still exists afterwards. It fails while a host that has not been shown is still `up`.
-func (r *run) showLosses(ctx context.Context, l *losing) error {
+// it had lost, and that bundle still exists afterwards. It does too if the hub was first, and has put it on trial anew.
+// showLosses fails until some host has been shown, and all that are still `up`.
+func (r *run) showLosses(ctx context.Context, l *losing, before trialIDs) error {
 	l.mu.Lock()
 	lost := slices.Clone(l.lost)
 	l.mu.Unlock()
@@ -103,14 +104,24 @@ func (r *run) showLosses(ctx context.Context, l *losing) error {
 	if err != nil {
 		return err
 	}
+	known, err := r.newlyOnTrial(ctx, l.hosts, before)
+	if err != nil {
+		return err
+	}
+	for _, p := range listed {
+		known = append(known, p.node)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, p := range listed {
-		if _, shown := l.shownAt[p.node]; !shown {
-			l.shownAt[p.node] = time.Now()
+	for _, host := range known {
+		if _, shown := l.shownAt[host]; !shown {
+			l.shownAt[host] = time.Now()
 		}
 	}
 	r.logf("the hub has been shown %d of the hosts that lose shards", len(l.shownAt))
+	if len(l.shownAt) == 0 {
+		return errors.New("none has lost a shard yet")
+	}
 	for _, host := range l.hosts {
 		if _, shown := l.shownAt[host]; !shown && states[host] == leaderapi.Up {
 			return fmt.Errorf("%s has lost nothing yet", host)

@@ -132,20 +132,27 @@ func (r *run) loseQuorum(context.Context) error {
 	return errors.Join(err, r.cluster.Revive(controls...))
 }
 
-// keepDroppingWrites also requires that the status stops calling each of those hosts up.
+// keepDroppingWrites also requires that the status stops calling each of those hosts up. They may all be sick
+// already, so the hub must put one of them on trial anew too.
 func (r *run) keepDroppingWrites(ctx context.Context) error {
-	hosts := r.fewTrustedHosts(ctx)
+	hosts, before := r.fewTrustedHosts(ctx)
 	undo, err := r.nemesis.dropWrites(hosts)
 	if err != nil {
 		return err
 	}
-	r.await(ctx, "the hub has found out the hosts that drop writes", func(context.Context) error {
+	r.await(ctx, "the hub has found out the hosts that drop writes", func(ctx context.Context) error {
 		nodes, err := r.nodeStates()
-		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return err == nil && nodes[host] != leaderapi.Up })
-		if len(hosts) > 0 {
-			return fmt.Errorf("%v are up", hosts)
+		if err != nil {
+			return err
 		}
-		return nil
+		if up := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return nodes[host] != leaderapi.Up }); len(up) > 0 {
+			return fmt.Errorf("%v are up", up)
+		}
+		tried, err := r.newlyOnTrial(ctx, hosts, before)
+		if err == nil && len(tried) == 0 {
+			return errors.New("none is on a new trial")
+		}
+		return err
 	})
 	r.workAround(ctx)
 	return undo()
@@ -154,14 +161,13 @@ func (r *run) keepDroppingWrites(ctx context.Context) error {
 // keepLosingShards lets the hub find out hosts that lose shards after taking them. Their losses are then no longer
 // excused, although they restart and another control node leads.
 func (r *run) keepLosingShards(ctx context.Context) error {
-	hosts := r.fewTrustedHosts(ctx)
+	hosts, before := r.fewTrustedHosts(ctx)
 	losing := r.nemesis.loseShards(hosts)
 	r.await(ctx, "the hub has been shown the hosts that lose shards", func(ctx context.Context) error {
-		r.awaitService(ctx)
-		return r.showLosses(ctx, losing)
+		return r.showLosses(ctx, losing, before)
 	})
 	if leader := r.nemesis.leader(); leader != "" {
-		hosts = append(hosts, leader)
+		hosts = append(slices.Clone(hosts), leader)
 	}
 	err := errors.Join(r.cluster.Kill(hosts...), r.cluster.Revive(hosts...))
 	r.await(ctx, "the hub has every node back", r.nodesAreBack)
@@ -183,24 +189,6 @@ func (r *run) keepFlapping(ctx context.Context) error {
 const few = 6
 
 func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:few] }
-
-// fewTrustedHosts is fewHosts, but prefers those that earlier faults have not made sick.
-func (r *run) fewTrustedHosts(ctx context.Context) []string {
-	var states map[string]leaderapi.NodeState
-	r.await(ctx, "the hub lists its nodes", func(context.Context) (err error) {
-		states, err = r.nodeStates()
-		return err
-	})
-	var up, others []string
-	for _, host := range r.nemesis.shuffled("host") {
-		if states[host] == leaderapi.Up {
-			up = append(up, host)
-		} else {
-			others = append(others, host)
-		}
-	}
-	return append(up, others...)[:few]
-}
 
 // workAround waits, while a fault lasts, until pushes have worked and every file saved by then has 30 shards.
 func (r *run) workAround(ctx context.Context) {
