@@ -41,7 +41,10 @@ Losses from before a trial do not lengthen it, since one dead disk is found a pi
 A host that dropped writes excused one shard of every generation, so eight of them hid the loss of eight shards anywhere. It now excuses
 nothing, because the read-back always shows it. A host that deletes shards after 250 ms excuses exactly those files. In its trial the
 harness runs an inventory, ends the excuses of each host that this must have shown, and restarts those hosts and the leader. The
-second release failed that 2 s later, with 26 shards and no copy.
+second release failed that 2 s later in both of two runs, with no copy and 26 or 29 shards.
+
+My first version of that trial ended once no such host was `up`. After four storms every host was sick already, so it showed
+nothing. It now waits until at least one has been shown.
 
 ## Not covered
 
