@@ -23,7 +23,8 @@ type trial struct {
 var allTrials = [][]trial{
 	{{"depose the leader", (*run).deposeLeader}, {"spoil a cache", (*run).spoilCache}, {"leave no spare", (*run).leaveNoSpare},
 		{"seal with bad memory", (*run).sealWithBadMemory}},
-	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping}},
+	{{"lose the quorum", (*run).loseQuorum}, {"keep dropping writes", (*run).keepDroppingWrites}, {"keep flapping", (*run).keepFlapping},
+		{"keep losing shards", (*run).keepLosingShards}},
 }
 
 // deposeLeader freezes the leader, alone with one gateway, until the others have made a commit.
@@ -131,23 +132,47 @@ func (r *run) loseQuorum(context.Context) error {
 	return errors.Join(err, r.cluster.Revive(controls...))
 }
 
-// keepDroppingWrites also requires that the status stops calling each of those hosts up.
+// keepDroppingWrites also requires that the status stops calling each of those hosts up. They may all be sick
+// already, so the hub must put one of them on trial anew too.
 func (r *run) keepDroppingWrites(ctx context.Context) error {
-	hosts := r.fewHosts()
+	hosts, before := r.fewTrustedHosts(ctx)
 	undo, err := r.nemesis.dropWrites(hosts)
 	if err != nil {
 		return err
 	}
-	r.await(ctx, "the hub has found out the hosts that drop writes", func(context.Context) error {
+	r.await(ctx, "the hub has found out the hosts that drop writes", func(ctx context.Context) error {
 		nodes, err := r.nodeStates()
-		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return err == nil && nodes[host] != leaderapi.Up })
-		if len(hosts) > 0 {
-			return fmt.Errorf("%v are up", hosts)
+		if err != nil {
+			return err
 		}
-		return nil
+		if up := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return nodes[host] != leaderapi.Up }); len(up) > 0 {
+			return fmt.Errorf("%v are up", up)
+		}
+		tried, err := r.newlyOnTrial(ctx, hosts, before)
+		if err == nil && len(tried) == 0 {
+			return errors.New("none is on a new trial")
+		}
+		return err
 	})
 	r.workAround(ctx)
 	return undo()
+}
+
+// keepLosingShards lets the hub find out hosts that lose shards after taking them. Their losses are then no longer
+// excused, although they restart and another control node leads.
+func (r *run) keepLosingShards(ctx context.Context) error {
+	hosts, before := r.fewTrustedHosts(ctx)
+	losing := r.nemesis.loseShards(hosts)
+	r.await(ctx, "the hub has been shown the hosts that lose shards", func(ctx context.Context) error {
+		return r.showLosses(ctx, losing, before)
+	})
+	if leader := r.nemesis.leader(); leader != "" {
+		hosts = append(slices.Clone(hosts), leader)
+	}
+	err := errors.Join(r.cluster.Kill(hosts...), r.cluster.Revive(hosts...))
+	r.await(ctx, "the hub has every node back", r.nodesAreBack)
+	r.workAround(ctx)
+	return errors.Join(err, losing.stop())
 }
 
 func (r *run) keepFlapping(ctx context.Context) error {
@@ -160,8 +185,10 @@ func (r *run) keepFlapping(ctx context.Context) error {
 	return undo()
 }
 
-// fewHosts draws so few that the others are enough for every shard.
-func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:6] }
+// few is so few hosts that the others are enough for every shard.
+const few = 6
+
+func (r *run) fewHosts() []string { return r.nemesis.shuffled("host")[:few] }
 
 // workAround waits, while a fault lasts, until pushes have worked and every file saved by then has 30 shards.
 func (r *run) workAround(ctx context.Context) {
