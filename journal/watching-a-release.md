@@ -18,4 +18,14 @@ A report cannot be checked, so rows are kept by user. Whoever invents servers sp
 Whole commits are dropped, because half of one would show counts that look true and are not.
 
 A follower that is dead when a release begins never reports on it, yet it is the straggler that matters most. So idle followers report once a minute,
-and one whose latest commit is not its revision's latest is shown as not begun. After an hour of silence it is forgotten.
+and one whose latest commit is not its revision's latest is shown as not begun.
+
+## Stopped followers and rollbacks
+
+At first a follower's last report said that it no longer followed, so that the next release would not wait for it. That was wrong: its model's server
+goes on with the old weights, and the release read "2 of 2 finished". It now says that it has stopped, and is named as not begun. Gateways read the earlier
+program's last report in the same way. A follower's last report is kept for a day and not an hour, because an outage overnight should still show. The price is that a
+server which was retired, or restarted with other flags, is named for that day. A command to forget one would need state that outlives the gateways.
+
+After a rollback, each server's old "finished" for the same commit was counted again, beside its "not begun". In a revision's current commit only a server's
+latest pull now counts.

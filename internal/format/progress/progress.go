@@ -41,6 +41,7 @@ type Report struct {
 	Rack     string `json:"rack,omitempty"`
 	Revision string `json:"revision"`
 	Follows  bool   `json:"follows,omitempty"` // it will pull again when the revision moves
+	Stopped  bool   `json:"stopped,omitempty"` // it follows, but has been told to exit
 	Commit   string `json:"commit"`
 
 	Try    uint64 `json:"try"`    // is drawn for each pull

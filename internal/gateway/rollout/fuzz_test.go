@@ -37,7 +37,7 @@ func FuzzNoReportSpoilsTheStatus(f *testing.F) {
 				t.Fatalf("the summary is %+v", r)
 			}
 		}
-		if tb.expire(now.Add(keepFor + time.Second)); tb.rows != 0 || len(tb.accounts) != 0 {
+		if tb.expire(now.Add(keepFollowerFor + time.Second)); tb.rows != 0 || len(tb.accounts) != 0 {
 			t.Fatalf("%d rows outlive their time", tb.rows)
 		}
 	})

@@ -58,11 +58,64 @@ func TestASummaryCountsServersAndNamesStragglers(t *testing.T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %q\nwant %q", got, want)
 	}
-	if tb.expire(start.Add(keepFor + 100*time.Second)); tb.rows != 6 {
-		t.Errorf("%d rows are left of the second release", tb.rows)
+	tb.expire(start.Add(keepFor + 100*time.Second))
+	if tb.rows != 7 {
+		t.Errorf("%d rows are left of the second release and the sleeping follower", tb.rows)
 	}
-	if tb.expire(start.Add(2 * keepFor)); tb.rows != 0 || len(tb.accounts) != 0 {
+	tb.expire(start.Add(2 * keepFor))
+	if shown := tb.releases(start.Add(2 * keepFor)); tb.rows != 2 || len(shown) != 0 {
+		t.Errorf("%d rows are left of two followers, and %d releases are shown", tb.rows, len(shown))
+	}
+	tb.expire(start.Add(keepFollowerFor + keepFor))
+	if tb.rows != 0 || len(tb.accounts) != 0 {
 		t.Errorf("%d rows never expire", tb.rows)
+	}
+}
+
+// newest returns the counts and the stragglers of the release that was begun last.
+func newest(tb *table, second int) string {
+	now := start.Add(time.Duration(second) * time.Second)
+	tb.expire(now)
+	release := tb.releases(now)[0]
+	text := release.Counts()
+	for _, s := range release.Stragglers {
+		text += "; " + s.Name + " " + s.Note()
+	}
+	return text
+}
+
+func TestAStoppedFollowerIsAStragglerHoursLater(t *testing.T) {
+	var tb table
+	stopped := following(said("new", 0, 20, progress.Finished, 100))
+	stopped.Report.Stopped = true
+	for _, r := range []row{stopped,
+		following(said("old", 0, 5, progress.Finished, 100)), said("old", 0, 10, progress.Finished, 100), // as the last release stops
+		following(said("awake", 100, 10010, progress.Finished, 100)),
+	} {
+		tb.put(r, 1)
+	}
+	const want = "1 of 1 finished, 2 more not begun; new has not begun; was stopped 2h46m40s ago, on commit 0000000; " +
+		"old has not begun; was stopped 2h46m50s ago, on commit 0000000"
+	if got := newest(&tb, 10020); got != want {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAfterARollbackEachServerCountsOnce(t *testing.T) {
+	var tb table
+	for c := range 2 {
+		for _, server := range []string{"a", "b", "c"} {
+			tb.put(following(said(server, c, 100*c+5, progress.Finished, 100)), 1)
+		}
+	}
+	for i, server := range []string{"a", "b", "c"} {
+		back := following(said(server, 0, 205, progress.Finished, 100))
+		back.Report.Try, back.Report.Millis = 7, 5000
+		tb.put(back, 1)
+		want := []string{"1 of 1 finished, 2 more not begun;", "2 of 2 finished, 1 more not begun; c has", "3 of 3 finished;"}[i]
+		if got := newest(&tb, 210) + ";"; !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }
 

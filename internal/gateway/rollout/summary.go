@@ -23,7 +23,7 @@ const (
 // The states that the hub concludes.
 const (
 	Silent progress.State = "silent" // it was pulling, and has stopped reporting
-	Behind progress.State = "behind" // it follows the revision, and has not begun on its latest commit
+	Behind progress.State = "behind" // it follows the revision, or did until it was stopped, and has not begun on its latest commit
 )
 
 // Release is one user's pulls of one commit. Every server that has begun is finished, failed, silent or pulling.
@@ -51,6 +51,7 @@ type Straggler struct {
 	Name          string         `json:"name"`
 	Rack          string         `json:"rack"`
 	State         progress.State `json:"state"`
+	Stopped       bool           `json:"stopped,omitempty"` // it is a follower that was told to exit
 	Error         string         `json:"error,omitempty"`
 	Commit        string         `json:"commit"` // that it last reported on
 	DoneBytes     int64          `json:"done_bytes"`
@@ -88,32 +89,52 @@ func (a *account) summary(now int64) []*Release {
 			m[inRepo{r.Repo, name}] = r
 		}
 	}
-	sums := map[releaseKey]*Release{}
-	for key, rel := range a.releases {
+	for _, rel := range a.releases {
 		for _, r := range rel.servers {
-			if sums[key] == nil {
-				sums[key] = &Release{Repo: key.repo, Commit: key.commit, User: r.User, Started: time.UnixMilli(r.began())}
-			}
-			sums[key].count(r, now)
 			keepLast(ofServer, r.Report.Server, r)
 			keepLast(ofRevision, r.Report.Revision, r)
 		}
 	}
-	for _, r := range ofServer {
-		sum, state := sums[releaseKey{r.Repo, r.Report.Commit}], r.state(now)
-		if current := ofRevision[inRepo{r.Repo, r.Report.Revision}].Report.Commit; r.Report.Follows && current != sum.Commit {
-			sum, state = sums[releaseKey{r.Repo, current}], Behind
-			sum.Behind++
+	sums := map[releaseKey]*Release{}
+	sumOf := func(r *row) *Release {
+		key := releaseKey{r.Repo, r.Report.Commit}
+		if sums[key] == nil {
+			sums[key] = &Release{Repo: key.repo, Commit: key.commit, User: r.User, Started: time.UnixMilli(r.began())}
 		}
-		if p := r.Report; state != progress.Finished {
-			sum.Stragglers = append(sum.Stragglers, Straggler{p.Name, p.Rack, state, p.Error, p.Commit, p.Done, p.Total,
-				float64(p.Millis) / 1000, float64(max(now-r.Heard, 0)) / 1000})
+		return sums[key]
+	}
+	for _, rel := range a.releases {
+		for _, r := range rel.servers {
+			current := ofRevision[inRepo{r.Repo, r.Report.Revision}]
+			isCurrent, isLast := current.Report.Commit == r.Report.Commit, ofServer[inRepo{r.Repo, r.Report.Server}] == r
+			// After a rollback, a server that has moved on since it pulled this commit does not have it.
+			if isLast || !isCurrent {
+				sumOf(r).count(r, now)
+			}
+			switch {
+			case !isLast:
+			case r.Report.Follows && !isCurrent:
+				sumOf(current).Behind++
+				sumOf(current).name(r, Behind, now)
+			case r.state(now) != progress.Finished:
+				sumOf(r).name(r, r.state(now), now)
+			}
 		}
 	}
-	for _, sum := range sums {
+	for key, sum := range sums {
 		sum.Stragglers = worst(sum.Stragglers)
+		if now-a.releases[key].heard > keepFor.Milliseconds() { // it has only the last reports of followers that are gone
+			delete(sums, key)
+		}
 	}
 	return slices.Collect(maps.Values(sums))
+}
+
+// name adds a straggler.
+func (s *Release) name(r *row, state progress.State, now int64) {
+	p := r.Report
+	s.Stragglers = append(s.Stragglers, Straggler{p.Name, p.Rack, state, p.Stopped, p.Error, p.Commit, p.Done, p.Total,
+		float64(p.Millis) / 1000, float64(max(now-r.Heard, 0)) / 1000})
 }
 
 func (r *row) state(now int64) progress.State {
@@ -182,6 +203,9 @@ func (s Straggler) Note() string {
 	case Silent:
 		return fmt.Sprintf("silent for %v, at %d%%", silence, percent)
 	case Behind:
+		if s.Stopped {
+			return fmt.Sprintf("has not begun; was stopped %v ago, on commit %.7s", silence, s.Commit)
+		}
 		return fmt.Sprintf("has not begun; last heard %v ago, on commit %.7s", silence, s.Commit)
 	}
 	return fmt.Sprintf("at %d%% after %v", percent, time.Duration(s.Seconds)*time.Second)

@@ -17,6 +17,8 @@ const (
 	// rowsInExchange bounds a message between gateways.
 	rowsInExchange = 2000
 	keepFor        = time.Hour
+	// keepFollowerFor is for a follower's last report. One that has stopped or died still serves its old model.
+	keepFollowerFor = 24 * time.Hour
 )
 
 // row is a server's latest report about one commit.
@@ -83,6 +85,9 @@ func (t *table) put(r row, from uint64) {
 		t.rows++
 	} else if !r.replaces(old) {
 		return
+	} else if old.Report.Follows && !r.Report.Follows && old.Report.Try == r.Report.Try {
+		// Earlier releases of `granary pull` say in this way that they have stopped.
+		r.Report.Follows, r.Report.Stopped = true, true
 	}
 	t.changes++
 	r.change, r.from = t.changes, from
@@ -116,11 +121,11 @@ func (t *table) drop(a *account, key releaseKey) {
 }
 
 func (t *table) expire(now time.Time) {
-	oldest := now.Add(-keepFor).UnixMilli()
+	oldest, oldestFollower := now.Add(-keepFor).UnixMilli(), now.Add(-keepFollowerFor).UnixMilli()
 	for user, a := range t.accounts {
 		for key, rel := range a.releases {
 			for server, r := range rel.servers {
-				if r.Heard < oldest {
+				if r.Heard < oldestFollower || r.Heard < oldest && !a.isFollowersLast(r) {
 					delete(rel.servers, server)
 					a.rows--
 					t.rows--
@@ -134,6 +139,19 @@ func (t *table) expire(now time.Time) {
 			delete(t.accounts, user)
 		}
 	}
+}
+
+// isFollowersLast reports whether a row is a follower's, and is the last that was heard from it.
+func (a *account) isFollowersLast(r *row) bool {
+	if !r.Report.Follows {
+		return false
+	}
+	for key, rel := range a.releases {
+		if other := rel.servers[r.Report.Server]; key.repo == r.Repo && other != nil && other.Heard > r.Heard {
+			return false
+		}
+	}
+	return true
 }
 
 // since returns the first rows that changed after a change, and the last change that they cover.
