@@ -31,6 +31,12 @@ func PunchHole(fd int, off, n int64) error {
 	return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, n)
 }
 
+// Allocate takes room on the disk for the first n bytes of a file.
+func Allocate(fd int, n int64) error { return unix.Fallocate(fd, 0, 0, n) }
+
+// ShareBlocks makes one file a copy of another that takes no room, if the file system can.
+func ShareBlocks(to, from int) error { return unix.IoctlFileClone(to, from) }
+
 // StartWriting has the disk begin to write a range of a file. It makes nothing durable.
 func StartWriting(fd int, off, n int64) error {
 	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)

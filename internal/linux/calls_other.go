@@ -10,5 +10,7 @@ const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, Popul
 func TotalMemory() int64                   { panic(Require()) }
 func MemoryFile(string) (int, error)       { return -1, Require() }
 func PunchHole(int, int64, int64) error    { return Require() }
+func Allocate(int, int64) error            { return Require() }
+func ShareBlocks(int, int) error           { return Require() }
 func StartWriting(int, int64, int64) error { return Require() }
 func Dependent() *syscall.SysProcAttr      { panic(Require()) }

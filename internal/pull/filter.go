@@ -1,20 +1,32 @@
 package pull
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
+	"granary/internal/pull/folder"
 	"granary/internal/pull/hubcall"
 )
 
-// choose returns the entries that match one of include, if that has any, and none of exclude.
-func choose(all []hubcall.Entry, include, exclude []string) []hubcall.Entry {
+// newFilter takes the paths that match one of include, if that has any, and none of exclude.
+func newFilter(include, exclude []string) folder.Filter {
+	if len(include)+len(exclude) == 0 {
+		return folder.Filter{}
+	}
 	included, excluded := matcher(include), matcher(exclude)
-	return slices.DeleteFunc(slices.Clone(all), func(e hubcall.Entry) bool {
-		return len(include) > 0 && !included(e.Path) || excluded(e.Path)
-	})
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q", slices.Sorted(slices.Values(include)), slices.Sorted(slices.Values(exclude))))
+	return folder.Filter{
+		Name:     fmt.Sprintf("%x", name[:8]),
+		Excludes: func(path string) bool { return len(include) > 0 && !included(path) || excluded(path) },
+	}
+}
+
+// choose returns the entries that the filter takes.
+func choose(all []hubcall.Entry, filter folder.Filter) []hubcall.Entry {
+	return slices.DeleteFunc(slices.Clone(all), func(e hubcall.Entry) bool { return !filter.Takes(e.Path) })
 }
 
 // globToken is a wildcard, a set of characters, or one other character.

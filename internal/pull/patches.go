@@ -11,8 +11,8 @@ import (
 )
 
 // withPatches makes a fetcher try patches first.
-func (j *job) withPatches(set *assemble.Set, next parts.Fetcher) parts.Fetcher {
-	return &patching.Fetcher{Hub: j.Hub, Plain: set, Next: next, Shared: j.Fetcher != nil, Bases: j.bases, Readable: j.readable, Say: j.Say}
+func (j *job) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) parts.Fetcher {
+	return &patching.Fetcher{Hub: j.Hub, Plain: set, Next: next, Shared: j.Fetcher != nil, Spare: spare, Bases: j.bases, Readable: j.readable, Say: j.Say}
 }
 
 // readable returns those of the local files that the hub has, and lets this caller read.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"path/filepath"
 	"regexp"
 	"sync/atomic"
@@ -39,7 +38,8 @@ type Puller struct {
 	// Watch, if set, is called when work on files begins. What it returns is called when that ends.
 	Watch func(*Progress) (stop func())
 
-	reporter *reporter // nil unless Report was called
+	reporter  *reporter         // nil unless Report was called
+	published *folder.Published // by the last pull that succeeded
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -77,7 +77,8 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 	}
 	const tries = 3
 	for range tries {
-		if out, err = p.attempt(ctx, before); !hubcall.StoredAnew(err) {
+		out, err = p.attempt(ctx, before)
+		if !hubcall.StoredAnew(err) && !folder.Disturbed(err) {
 			break
 		}
 	}
@@ -97,18 +98,10 @@ func (p *Puller) commit(ctx context.Context) (string, error) {
 	return commit, nil
 }
 
-func (p *Puller) hasCommit(ctx context.Context, commit string) (bool, error) {
-	_, err := p.Hub.Commit(ctx, commit)
-	if hubcall.Status(err) == http.StatusNotFound {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 func (p *Puller) destination() (folder.Folder, error) {
 	if p.LocalDir != "" {
 		dir, err := filepath.Abs(p.LocalDir)
-		return folder.Local(dir, p.Hub.Type+"/"+p.Hub.Repo, p.hasCommit), err
+		return folder.Local(dir, p.Hub.Type+"/"+p.Hub.Repo, p.Hub.InHistory), err
 	}
 	dir, err := filepath.Abs(p.CacheDir)
 	return folder.InCache(dir, p.Hub.Type, p.Hub.Repo), err
@@ -130,7 +123,7 @@ type job struct {
 
 // attempt tries the pull once. before is how many bytes the hub had sent when the first attempt began.
 func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err error) {
-	j := &job{Puller: p, rev: folder.Revision{Name: p.Revision}, recipes: map[string]recipe.Recipe{}}
+	j := &job{Puller: p, rev: folder.Revision{Name: p.Revision, Filter: newFilter(p.Include, p.Exclude)}, recipes: map[string]recipe.Recipe{}}
 	if j.folder, err = p.destination(); err != nil {
 		return out, err
 	}
@@ -146,29 +139,36 @@ func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err err
 		return out, err
 	}
 	p.reporter.begin(j.rev.Commit, &j.progress, before)
-	dir, err := j.run(ctx)
+	published, err := j.run(ctx)
+	out = Result{Commit: j.rev.Commit, Bytes: Bytes{Peers: j.peers, Local: j.local.Load()}}
 	if assemble.DiskFull(err) {
-		j.folder.Discard()
-		err = fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
+		j.folder.RanOut(j.rev, j.targets)
+		return out, fmt.Errorf("the disk is too full for this revision, so what was fetched of it has been removed: %w", err)
+	} else if err != nil {
+		return out, err
 	}
-	return Result{j.rev.Commit, dir, Bytes{Peers: j.peers, Local: j.local.Load()}}, err
+	p.published.Release()
+	p.published, out.Path = published, published.Dir
+	return out, nil
 }
 
-func (j *job) run(ctx context.Context) (dir string, err error) {
+func (j *job) run(ctx context.Context) (_ *folder.Published, err error) {
 	if j.rev.All, err = j.Hub.Files(ctx, j.rev.Commit); err != nil {
-		return "", err
+		return nil, err
 	}
-	if j.rev.Chosen = choose(j.rev.All, j.Include, j.Exclude); len(j.rev.Chosen) == 0 && len(j.rev.All) > 0 {
-		return "", errors.New("--include and --exclude leave none of the revision's files")
+	j.rev.Chosen = choose(j.rev.All, j.rev.Filter)
+	if len(j.rev.Chosen) == 0 && len(j.rev.All) > 0 {
+		return nil, errors.New("--include and --exclude leave none of the revision's files")
 	}
 	if j.targets, err = j.folder.Plan(ctx, j.rev); err != nil {
-		return "", err
+		return nil, err
 	}
-	if err := j.makeFiles(ctx); err != nil {
-		return "", err
-	}
+	err = j.makeFiles(ctx)
 	for i, f := range j.files {
 		j.targets[i].InPlace = f.InPlace.Load()
+	}
+	if err != nil {
+		return nil, err
 	}
 	j.keepRecipes()
 	return j.folder.Publish(ctx, j.rev, j.targets)
@@ -192,13 +192,21 @@ func (j *job) makeFiles(ctx context.Context) error {
 			inParts, first[t.SHA256] = append(inParts, i), f
 		}
 	}
+	set, err := j.planParts(ctx, inParts)
+	if err != nil {
+		return err
+	}
+	spare, err := j.folder.CheckRoom(j.rev, j.targets, set.Offered())
+	if err != nil {
+		return err
+	}
 	if err := j.makeWhole(ctx, tiny, func(ctx context.Context, e hubcall.Entry) (io.ReadCloser, error) {
 		content, err := j.Hub.Tiny(ctx, j.rev.Commit, e)
 		return io.NopCloser(bytes.NewReader(content)), err
 	}); err != nil {
 		return err
 	}
-	if err := j.makeFromParts(ctx, inParts); err != nil {
+	if err := j.fill(ctx, set, spare); err != nil {
 		return err
 	}
 	return j.makeWhole(ctx, twins, func(_ context.Context, e hubcall.Entry) (io.ReadCloser, error) { return first[e.SHA256].Open() })
@@ -217,30 +225,33 @@ func (j *job) makeWhole(ctx context.Context, indexes []int, source func(context.
 	})
 }
 
-func (j *job) makeFromParts(ctx context.Context, indexes []int) error {
+// planParts works out what must be fetched of the files that have recipes, and what can be copied.
+func (j *job) planParts(ctx context.Context, indexes []int) (*assemble.Set, error) {
 	files, sums := make([]*assemble.File, len(indexes)), make([]folder.Base, len(indexes))
 	for n, i := range indexes {
 		files[n], sums[n] = j.files[i], folder.Base{ETag: j.files[i].SHA256, Size: j.files[i].Size}
 	}
 	recipes, err := j.askHub(ctx, recipe.Request{}, sums)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for n, i := range indexes {
 		j.recipes[j.targets[i].ETag()] = recipes[n]
 	}
 	set, err := assemble.New(ctx, j.Hub, files, recipes, &j.progress.Done)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := j.offerBases(ctx, set); err != nil {
-		return err
-	}
+	return set, j.offerBases(ctx, set)
+}
+
+// fill fetches and copies the set's parts. spare is the room on the disk that the files leave.
+func (j *job) fill(ctx context.Context, set *assemble.Set, spare int64) error {
 	var fetcher parts.Fetcher = parts.HubOnly{}
 	if j.Fetcher != nil {
 		fetcher = j.Fetcher(j.rev.Commit)
 	}
-	received, err := set.Fill(ctx, j.withPatches(set, fetcher))
+	received, err := set.Fill(ctx, j.withPatches(set, fetcher, spare))
 	j.peers = received.Peers
 	j.local.Add(set.Local())
 	return err

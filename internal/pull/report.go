@@ -89,6 +89,15 @@ func (r *reporter) end(bytes Bytes, err error) {
 	})
 }
 
+// damaged takes back a "finished" whose files cannot be mended at once.
+func (r *reporter) damaged(damage error) {
+	if r != nil && r.current().State == progress.Finished {
+		r.update(func() {
+			r.report.State, r.report.Error = progress.Failed, progress.Clip(damage.Error(), progress.MaxError)
+		})
+	}
+}
+
 // finishedAlready takes the place of a pull that has nothing to do.
 func (r *reporter) finishedAlready(commit string) {
 	r.begin(commit, &Progress{}, 0)
@@ -125,9 +134,9 @@ func (r *reporter) run(ctx context.Context) {
 			}
 		}
 	}
-	// The last report also says that this server has stopped following, so the next release does not wait for it.
+	// A follower's last report says that it has stopped, so that the status can say why it lacks the next release.
 	if last := r.current(); last.Follows || last.State != told.State || last.Try != told.Try {
-		last.Follows = false
+		last.Stopped = last.Follows
 		r.send(context.Background(), last)
 	}
 }

@@ -106,7 +106,11 @@ func TestAPullBuildsOnFilesThatTheHubDoesNotHave(t *testing.T) {
 	pulled.pull(old, anyAmount, repo)
 	_, err := downloaded.HF("download", repo)
 	must(t, err)
-	old.write(t, copied)
+	copies := contents{} // under other names, since a pull replaces no file that was copied in
+	for name, data := range old {
+		copies["old-"+name] = data
+	}
+	copies.write(t, copied)
 	files.publish(t, c, repo)
 	_, err = pulled.Python(`import sys, huggingface_hub as h
 api, repo = h.HfApi(), sys.argv[1]
@@ -115,7 +119,7 @@ api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f
 	must(t, err)
 	pulled.pull(files, change(files, old), repo)
 	downloaded.pull(files, change(files, old), repo)
-	newPuller(t, c, cluster.Current).pull(files, change(files, old), repo, "--local-dir", copied)
+	newPuller(t, c, cluster.Current).pull(files.with(copies), change(files, old), repo, "--local-dir", copied)
 }
 
 func TestAPullBuildsOnAVersionWhoseBundlesAreGone(t *testing.T) {
@@ -146,9 +150,15 @@ func TestAlteredLocalFilesCostOnlyAFetch(t *testing.T) {
 	}
 	files := old.with(contents{"grows.bin": slices.Concat(old["grows.bin"], noise(4, mib))})
 	files.publish(t, c, repo)
-	for i, p := range pullers {
-		p.pull(files, 3*recipe.MaxPartLen+2*mib, args[i]...)
-	}
+	const most = 3*recipe.MaxPartLen + 2*mib
+	pullers[0].pull(files, most, args[0]...)
+
+	// In a local folder, a file that has been written since its pull may be the user's work. Moved aside, it is still copied from.
+	_, err := pullers[1].try(args[1]...)
+	refused(t, err, "cut.bin")
+	dir := args[1][2]
+	must(t, os.Rename(filepath.Join(dir, "cut.bin"), filepath.Join(dir, "aside.bin")))
+	pullers[1].pull(files.with(contents{"aside.bin": old["cut.bin"][:9*mib]}), most, args[1]...)
 }
 
 func TestALocalFolderIsUpdatedUnderItsReaders(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
@@ -78,7 +79,8 @@ func (f *File) verify(ctx context.Context, await func() (end int64, _ error)) (b
 	if info, err := src.Stat(); err != nil || info.Size() != f.Size || hex.EncodeToString(sum.Sum(nil)) != f.SHA256 {
 		return false, f.unlessInPlace(err)
 	}
-	if err := syncFile(src); err != nil {
+	// A file system that can never be written, such as SquashFS, may refuse to sync.
+	if err := syncFile(src); err != nil && !errors.Is(err, syscall.EINVAL) {
 		// Only one sync reports a failed write. A later one would succeed without the bytes, which can still be read.
 		// So they must be written again, and a file that is in place counts as wrong.
 		if f.InPlace.Load() {
@@ -222,7 +224,9 @@ func (f *file) mend(ctx context.Context) error {
 	if f.InPlace.Load() {
 		if old, err := os.Open(f.Final); err == nil {
 			err = f.stageFrom(old)
-			if old.Close(); DiskFull(err) {
+			old.Close()
+			if DiskFull(err) {
+				f.InPlace.Store(false) // so that the next pull knows to find room for it
 				return err
 			}
 		}

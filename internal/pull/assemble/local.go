@@ -60,6 +60,17 @@ func (s *Set) Lacking() (n int64) {
 	return n
 }
 
+// Offered is how many bytes will be copied from local files, given the offers so far. It must be called before Fill.
+func (s *Set) Offered() (n int64) {
+	s.planCopies()
+	for _, p := range s.parts {
+		if !p.have.Load() {
+			n += int64(p.span.Runs.Len() - p.lacks.Len())
+		}
+	}
+	return n
+}
+
 // OfferUnknown lets the set copy from local files that have no recipe, by cutting them into chunks
 // and asking the hub for the marks of those that it lacks. It must be called after every Offer.
 func (s *Set) OfferUnknown(ctx context.Context, paths []string) error {

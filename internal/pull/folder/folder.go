@@ -8,6 +8,7 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,9 +22,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"granary/internal/clock"
 	"granary/internal/must"
 	"granary/internal/parallel"
 	"granary/internal/pull/hubcall"
@@ -34,15 +32,17 @@ type Folder interface {
 	// Lock waits until no other pull is using the folder, and calls waiting if there is one.
 	Lock(ctx context.Context, waiting func()) error
 	// Plan refuses a revision that cannot be written here. Otherwise it returns a target for each
-	// file that has to exist. It changes nothing that the stock client can see.
+	// file that has to exist. It changes nothing that a loader can see.
 	Plan(ctx context.Context, rev Revision) ([]Target, error)
 	// Bases lists the files here that may share bytes with the revision.
 	Bases(rev Revision) []Base
-	// Publish makes the revision visible, and returns its folder. Each target is staged and synced, or
-	// else is in place already.
-	Publish(ctx context.Context, rev Revision, targets []Target) (dir string, _ error)
-	// Discard frees the space that staged files take.
-	Discard()
+	// CheckRoom fails if the disk cannot take the targets, and otherwise says how much it has to spare.
+	// copied is how many of their bytes will come from files that are on this machine.
+	CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error)
+	// RanOut frees the space that staged files take, after the disk has filled in spite of CheckRoom.
+	RanOut(rev Revision, targets []Target)
+	// Publish makes the revision visible. Each target is staged and synced, or else is in place already.
+	Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error)
 	// KeepRecipe stores a file's recipe, for when the file is a base.
 	KeepRecipe(etag string, recipe []byte)
 	Close()
@@ -52,7 +52,17 @@ type Folder interface {
 type Revision struct {
 	Name, Commit string          // as asked for, and what that named
 	All, Chosen  []hubcall.Entry // the commit's files, and those of them that are wanted
+	Filter       Filter          // that chose them
 }
+
+// Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
+type Filter struct {
+	Name     string // is the same for the same patterns, and empty for none
+	Excludes func(path string) bool
+}
+
+// Takes reports whether the pull manages a path.
+func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Excludes(path) }
 
 // Target is one file to end up with.
 type Target struct {
@@ -82,6 +92,8 @@ type area struct {
 	work string // within it
 	root *os.Root
 	lock *os.File
+	// readOnly is why nothing can be written here, if that is so. A pull can then only check what is there.
+	readOnly error
 }
 
 func (a *area) outside(name string) string  { return filepath.Join(a.dir, name) }
@@ -89,42 +101,11 @@ func (a *area) incoming(name string) string { return path.Join(a.work, "incoming
 func (a *area) scratch(name string) string  { return path.Join(a.work, "scratch", name) }
 func (a *area) recipe(etag string) string   { return path.Join(a.work, "recipes", etag) }
 
-func (a *area) Lock(ctx context.Context, waiting func()) (err error) {
-	if err := os.MkdirAll(a.dir, 0o777); err != nil {
-		return err
-	}
-	if a.root, err = os.OpenRoot(a.dir); err != nil {
-		return err
-	}
-	if err := cmp.Or(a.root.MkdirAll(a.incoming(""), 0o777), a.root.MkdirAll(a.recipe(""), 0o777)); err != nil {
-		return err
-	}
-	if a.lock, err = a.root.OpenFile(path.Join(a.work, "lock"), os.O_RDWR|os.O_CREATE, 0o666); err != nil {
-		return err
-	}
-	for try := range clock.Tries(ctx, clock.Forever, clock.Steady(100*time.Millisecond)) {
-		if err := unix.Flock(int(a.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
-			return cmp.Or(os.NewSyscallError("flock", err), a.emptyScratch())
-		}
-		if try == 0 {
-			waiting()
-		}
-	}
-	return context.Cause(ctx)
+// discard frees the space that staged files take, and forgets that they did not fit.
+func (a *area) discard() {
+	a.prune(a.incoming(""), nil)
+	_ = a.root.Remove(a.ranOutNote())
 }
-
-func (a *area) emptyScratch() error {
-	return cmp.Or(a.root.RemoveAll(a.scratch("")), a.root.MkdirAll(a.scratch(""), 0o777))
-}
-
-func (a *area) Close() {
-	a.lock.Close()
-	if a.root != nil {
-		a.root.Close()
-	}
-}
-
-func (a *area) Discard() { a.prune(a.incoming(""), nil) }
 
 // prune removes what dir holds, except the names in keep. What it cannot remove only takes space.
 func (a *area) prune(dir string, keep map[string]bool) {
@@ -167,7 +148,7 @@ func (a *area) moveIn(ctx context.Context, targets []Target) error {
 		}
 		moved = append(moved, t.final) // a pull that was killed may have moved it, and not synced
 	}
-	a.Discard()
+	a.discard()
 	return a.syncAbove(ctx, moved...)
 }
 
@@ -215,14 +196,16 @@ func (a *area) prepare(name string, content []byte) (string, error) {
 
 // replace writes a small file so that a power cut leaves either the old one or the new.
 func (a *area) replace(ctx context.Context, name string, content []byte) error {
-	ready, err := a.prepare("replacement", content)
-	if err == nil {
-		err = a.rename(ready, name)
+	if old, err := a.root.ReadFile(name); err != nil || !bytes.Equal(old, content) {
+		ready, err := a.prepare("replacement", content)
+		if err != nil {
+			return err
+		}
+		if err := a.rename(ready, name); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return a.syncAbove(ctx, name)
+	return a.syncAbove(ctx, name) // a pull that was killed may have written it, and not synced
 }
 
 // treeJSON is the listing by which the stock client tells a whole snapshot from a part of one.

@@ -42,17 +42,7 @@ func commitOf(commit string, files map[string]string) Revision {
 
 func pullInto(t *testing.T, dir string, version int, files map[string]string) {
 	rev := commitOf(fmt.Sprint(version), files)
-	f := Local(dir, "a/b", nil)
-	defer f.Close()
-	must.Do(f.Lock(t.Context(), nil))
-	targets := must.Get(f.Plan(t.Context(), rev))
-	for i, target := range targets {
-		there, _ := os.ReadFile(target.Final)
-		if targets[i].InPlace = target.InPlace && string(there) == files[target.Path]; !targets[i].InPlace {
-			must.Do(os.WriteFile(target.Staged, []byte(files[target.Path]), 0o600))
-		}
-	}
-	must.Get(f.Publish(t.Context(), rev, targets))
+	must.Get(pullWith(t, Local(dir, "a/b", numberedHistory), rev, files, nil))
 }
 
 // readable returns every file that a program can open in dir, and counts the links there.
@@ -136,7 +126,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(os.Symlink("real", filepath.Join(dir, "in/link")))
 	want := map[string]string{"in/real": "real", "in/link": "real", "edited": "mine"}
 
-	l, names := Local(dir, "a/b", nil).(*local), []string{"in/link", "edited"}
+	l, names := Local(dir, "a/b", numberedHistory).(*local), []string{"in/link", "edited"}
 	must.Do(l.Lock(t.Context(), nil))
 	must.Do(l.linkSides(t.Context(), nil, names))
 	must.Do(l.root.Remove("in/link"))
@@ -145,7 +135,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(os.Remove(filepath.Join(dir, "edited")))
 	must.Do(os.WriteFile(filepath.Join(dir, "edited"), []byte("mine"), 0o600))
 
-	next := Local(dir, "a/b", nil)
+	next := Local(dir, "a/b", numberedHistory)
 	defer next.Close()
 	must.Do(next.Lock(t.Context(), nil))
 	if files, links := readable(dir); !maps.Equal(files, want) || links != 1 {

@@ -28,24 +28,28 @@ const (
 type local struct {
 	area
 	repo      string
-	hasCommit func(context.Context, string) (bool, error)
-	notes     map[string]note        // by the file's path
-	intended  []placed               // see intentPath
-	stale     map[string]fs.FileInfo // by path, as each was when it was hashed
-	inTheWay  []string               // folders where files will be, which hold only stale files
+	inHistory History
+	notes     map[string]note      // by the file's path
+	placed    []placed             // see listPath
+	known     map[string]knownFile // by path
+	stale     map[string]bool      // the older files whose paths the revision lacks
+	inTheWay  []string             // folders where files will be, which hold only stale files
 }
+
+// History returns those of the candidates that are the commit or one of its ancestors.
+type History func(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error)
 
 // note is what a download recorded about a file. It is only a hint, since the file may have changed.
 type note struct{ commit, etag string }
 
-// Local returns the local folder dir. hasCommit says whether a commit is one of repo's.
-func Local(dir, repo string, hasCommit func(ctx context.Context, commit string) (bool, error)) Folder {
-	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, hasCommit: hasCommit}
+// Local returns the local folder dir, for a pull of repo.
+func Local(dir, repo string, inHistory History) Folder {
+	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, inHistory: inHistory}
 }
 
 // Lock also finishes or undoes a switch that was interrupted.
 func (l *local) Lock(ctx context.Context, waiting func()) error {
-	if err := l.area.Lock(ctx, waiting); err != nil {
+	if err := l.area.Lock(ctx, waiting); err != nil || l.readOnly != nil {
 		return err
 	}
 	return l.settle(ctx)
@@ -83,37 +87,31 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 		return nil, err
 	}
 	l.readNotes()
-	if err := l.findStale(ctx, rev); err != nil {
+	if err := l.identify(ctx, rev); err != nil {
 		return nil, err
 	}
-	if err := l.checkRoom(pathsOf(rev.Chosen)); err != nil {
+	if err := cmp.Or(l.checkWay(pathsOf(rev.Chosen)), l.checkStrangers(rev)); err != nil {
 		return nil, err
+	}
+	for name := range l.stale {
+		if err := l.mayChange(name); err != nil {
+			return nil, err
+		}
 	}
 	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
-	intended := map[placed]bool{}
-	for _, p := range l.intended {
-		intended[p] = true
-	}
 	for i, t := range targets {
-		info, err := l.root.Lstat(t.final)
-		known := l.notes[t.final].etag == t.ETag() || intended[placed{t.final, t.ETag()}]
-		targets[i].InPlace = err == nil && info.Mode().IsRegular() && info.Size() == t.Size && known
+		targets[i].InPlace = l.known[t.final].etag == t.ETag()
 	}
-	return targets, nil
+	return targets, l.mayStage(targets)
 }
 
-// pulled is the name of a file that says that the commit was pulled here from this repository. The
-// hub forgets commits that are squashed away.
-func (l *local) pulled(commit string) string {
-	return path.Join(l.work, "commits", strings.ReplaceAll(l.repo, "/", "--")+"--"+commit)
-}
-
-// checkRoom refuses files that could not be renamed into place, before any is.
-func (l *local) checkRoom(names []string) error {
+// checkWay refuses files that could not be renamed into place, before any is.
+func (l *local) checkWay(names []string) error {
 	gone := map[string]bool{} // stale files where folders will be
 	for _, dir := range foldersOf(names) {
 		info, err := l.root.Lstat(dir)
-		if gone[dir] = gone[path.Dir(dir)] || l.stale[dir] != nil; gone[dir] || errors.Is(err, fs.ErrNotExist) {
+		gone[dir] = gone[path.Dir(dir)] || l.stale[dir]
+		if gone[dir] || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err != nil || !info.IsDir() {
@@ -128,7 +126,7 @@ func (l *local) checkRoom(names []string) error {
 			if err := fs.WalkDir(l.root.FS(), name, func(at string, d fs.DirEntry, err error) error {
 				if err == nil && d.IsDir() {
 					l.inTheWay = append(l.inTheWay, at)
-				} else if err == nil && l.stale[at] == nil {
+				} else if err == nil && !l.stale[at] {
 					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.outside(at))
 				}
 				return err
@@ -163,25 +161,40 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 	return bases
 }
 
-// Publish first writes everything that takes space, so that a full disk cannot stop it half way.
+func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
+	err := l.mayStage(targets)
+	if l.readOnly == nil {
+		err = l.replaceFiles(ctx, rev, targets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return observe(l.dir, rev.Chosen)
+}
+
+// replaceFiles first writes everything that takes space, so that a full disk cannot stop it half way.
 // A file has no note while it is replaced, so the stock client never takes it for another version.
-func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (string, error) {
+func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
 	if err := l.prepareRecords(ctx, rev, targets); err != nil {
-		return "", err
+		return err
+	}
+	// The fetch may have taken hours, so what was found before it is checked again at the last moment.
+	if err := cmp.Or(l.checkUnchanged(), l.checkStrangers(rev)); err != nil {
+		return err
 	}
 	for _, t := range targets {
 		if _, noted := l.notes[t.final]; noted && !t.InPlace {
 			if err := l.root.Remove(notePath(t.final)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return "", err
+				return err
 			}
 		}
 	}
-	gone, err := l.makeRoom(targets)
+	gone, err := l.clearWay(targets)
 	if err == nil {
 		err = l.switchTo(ctx, targets, gone)
 	}
 	if err != nil {
-		return "", err
+		return err
 	}
 	for name := range l.stale {
 		_ = l.root.Remove(notePath(name)) // a note without its file is disregarded
@@ -194,11 +207,10 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (st
 		l.notes[t.final] = note{rev.Commit, t.ETag()}
 	}
 	for _, n := range l.notes {
-		keep[l.recipe(n.etag)], keep[l.pulled(n.commit)] = true, true
+		keep[l.recipe(n.etag)] = true
 	}
 	l.prune(l.recipe(""), keep)
-	l.prune(path.Dir(l.pulled(rev.Commit)), keep)
-	return l.dir, l.settleIntent(ctx, rev, targets)
+	return nil
 }
 
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
@@ -208,6 +220,6 @@ func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Targ
 			return err
 		}
 	}
-	return cmp.Or(l.recordIntent(ctx, targets), l.replace(ctx, l.pulled(rev.Commit), nil), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
+	return cmp.Or(l.record(ctx, rev, targets), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
 		l.replace(ctx, bookkeeping+"/trees/"+rev.Commit+".json", treeJSON(rev.All)))
 }

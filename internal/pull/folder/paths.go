@@ -36,6 +36,14 @@ func pathsOf(entries []hubcall.Entry) []string {
 	return names
 }
 
+func byPath(entries []hubcall.Entry) map[string]hubcall.Entry {
+	found := make(map[string]hubcall.Entry, len(entries))
+	for _, e := range entries {
+		found[e.Path] = e
+	}
+	return found
+}
+
 // checkPaths refuses a revision with an unsafe path, or with two that this file system cannot hold
 // side by side.
 func (a *area) checkPaths(rev Revision) error {
@@ -50,7 +58,7 @@ func (a *area) checkPaths(rev Revision) error {
 		alike[fold(name)] = append(alike[fold(name)], name)
 	}
 	for _, group := range alike {
-		if len(group) > 1 {
+		if len(group) > 1 && a.readOnly == nil {
 			if err := a.tryTogether(group); err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -128,7 +129,7 @@ func (l *local) settle(ctx context.Context) error {
 		return err
 	}
 	if current == newSide {
-		l.Discard() // a staged name must not lead to a file that is in use
+		l.discard() // a staged name must not lead to a file that is in use
 	}
 	if err := l.syncAbove(ctx, l.side(currentSide, ""), l.incoming("any")); err != nil {
 		return err
@@ -176,4 +177,40 @@ func (l *local) switching() (names []string, _ error) {
 		}
 	}
 	return names, nil
+}
+
+// clearWay removes the stale files and the folders that stand where a target needs the other kind, and returns the
+// remaining stale files.
+func (l *local) clearWay(targets []Target) (others []string, _ error) {
+	finals, needed := map[string]bool{}, map[string]bool{}
+	for _, t := range targets {
+		finals[t.final] = true
+	}
+	for _, dir := range foldersOf(slices.Collect(maps.Keys(finals))) {
+		needed[dir] = true
+	}
+	var blocking []string
+	for name := range l.stale {
+		if needed[name] || slices.ContainsFunc(foldersOf([]string{name}), func(dir string) bool { return finals[dir] }) {
+			blocking = append(blocking, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	return others, l.remove(blocking, l.inTheWay...)
+}
+
+// remove removes files, and then those of their folders and of dirs that are empty.
+func (l *local) remove(names []string, dirs ...string) error {
+	for _, name := range names {
+		if err := l.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, dir := range slices.Backward(slices.Sorted(slices.Values(append(foldersOf(names), dirs...)))) {
+		if info, err := l.root.Lstat(dir); err == nil && info.IsDir() {
+			_ = l.root.Remove(dir) // it goes only if it is empty
+		}
+	}
+	return nil
 }

@@ -96,6 +96,28 @@ func (c *Client) Commit(ctx context.Context, revision string) (string, error) {
 	return info.SHA, nil
 }
 
+// InHistory returns those of the candidates that are the commit or one of its ancestors.
+func (c *Client) InHistory(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error) {
+	found := map[string]bool{}
+	for len(found) < len(candidates) {
+		var page []struct{ ID string }
+		if err := c.Call(ctx, Long, c.HubPath("/commits/"+commit), nil, Decode(&page)); err != nil {
+			return nil, err
+		}
+		for _, ancestor := range page {
+			if candidates[ancestor.ID] {
+				found[ancestor.ID] = true
+			}
+		}
+		// Each page starts at the last commit of the one before, so the first commit ends up alone on one.
+		if len(page) < 2 || !IsHex(page[len(page)-1].ID, 40) {
+			break
+		}
+		commit = page[len(page)-1].ID
+	}
+	return found, nil
+}
+
 // Pages hands each page of a listing to take.
 func (c *Client) Pages(ctx context.Context, path string, query url.Values, take func(body []byte) error) error {
 	for {

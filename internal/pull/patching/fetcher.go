@@ -45,6 +45,8 @@ type Fetcher struct {
 	Plain  *assemble.Set
 	Next   parts.Fetcher
 	Shared bool // Next passes on what it fetches
+	// Spare is how much of the disk the patches that are kept for peers may take.
+	Spare int64
 	// Bases lists the local files, the likeliest first.
 	Bases func() []folder.Base
 	// Readable returns those of the files that the hub lets this caller read.

@@ -132,14 +132,16 @@ func (s *set) apply(b *block, wire []byte) error {
 	return nil
 }
 
-// keep ignores a failure, after which peers get the patch elsewhere.
+// keep ignores a failure or a lack of room, after which peers get the patch elsewhere.
 func (s *set) keep(b *block, wire []byte) {
-	if spool, err := s.spool(); err == nil {
-		n := int64(len(wire))
-		at := s.spooled.Add(n) - n
-		if _, err := spool.WriteAt(wire, at); err == nil {
-			b.kept.Store(&section{at, n})
-		}
+	n := int64(len(wire))
+	at := s.spooled.Add(n) - n
+	spool, err := s.spool()
+	if err != nil || at+n > s.Spare {
+		return
+	}
+	if _, err := spool.WriteAt(wire, at); err == nil {
+		b.kept.Store(&section{at, n})
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"granary/internal/pull/hubcall"
 )
 
-// publish puts a commit in dir whose files hold their own names. It does not stage the one named by unstaged.
+// publish puts a commit in dir whose files hold their own names. The one named by unstaged vanishes once the switch begins.
 func publish(t *testing.T, dir, commit, unstaged string, names ...string) error {
 	files := map[string]string{}
 	for _, name := range names {
@@ -23,13 +23,19 @@ func publish(t *testing.T, dir, commit, unstaged string, names ...string) error 
 }
 
 func publishRevision(t *testing.T, dir string, rev Revision, unstaged string) error {
-	f := Local(dir, "a/b", nil)
+	f := Local(dir, "a/b", numberedHistory)
 	defer f.Close()
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	for _, target := range targets {
-		if target.Path != unstaged {
-			must.Do(os.WriteFile(target.Staged, []byte(target.Path), 0o600))
+		must.Do(os.WriteFile(target.Staged, []byte(target.Path), 0o600))
+		if target.Path == unstaged {
+			link := linkFile
+			defer func() { linkFile = link }()
+			linkFile = func(root *os.Root, from, to string) error {
+				must.Do(os.RemoveAll(target.Staged))
+				return link(root, from, to)
+			}
 		}
 	}
 	_, err := f.Publish(t.Context(), rev, targets)
