@@ -1,5 +1,6 @@
 # Keeps a tag of one model in /var/lib/granary-pull on every node. See docs/pull.md.
 # First: kubectl create secret generic granary-pull --from-literal=token=hf_...
+# Only root and group 7411 can open that folder, so give your model's pods supplementalGroups: [7411].
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -12,8 +13,18 @@ spec:
       labels: {app: granary-pull}
     spec:
       automountServiceAccountToken: false
-      # This pulls once, so that a pod is ready only when its node has the model.
+      securityContext: {runAsUser: 0, runAsGroup: 7411}
       initContainers:
+        # The kubelet makes the folder readable by every user of the node.
+        - name: private
+          image: busybox:1.37
+          command: [sh, -c, chgrp 7411 /models && chmod 750 /models]
+          volumeMounts: [{name: models, mountPath: /models}]
+          securityContext: &security
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+        # This pulls once, so that a pod is ready only when its node has the model.
         - name: first
           image: &image registry.example.com/granary:latest # any image with the binary and CA certificates
           command: [/usr/local/bin/granary, pull, admin/model, --revision=prod, --json, "--name=$(NODE)"]
@@ -25,10 +36,7 @@ spec:
           volumeMounts: &mounts
             - {name: models, mountPath: /models}
             - {name: secret, mountPath: /secret, readOnly: true}
-          securityContext: &security
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+          securityContext: *security
           resources: &resources
             requests: {cpu: 100m, memory: 512Mi}
       containers:

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,8 +27,12 @@ type service struct{ args, env []string }
 
 // start runs it with the machine's paths and the example's hub exchanged for the test's.
 func (s service) start(t *testing.T, c *cluster.Cluster, root string) peer {
-	here := strings.NewReplacer("/usr/local/bin/granary", c.Program(), "https://hub.example.com", c.Endpoint, "=/", "="+root+"/")
-	cmd := exec.CommandContext(t.Context(), here.Replace(s.args[0]), s.args[1:]...)
+	here := strings.NewReplacer("/usr/local/bin/granary", c.Program(), "https://hub.example.com", c.Endpoint, "=/", "="+root+"/",
+		" /models", " "+root+"/models", "7411", strconv.Itoa(os.Getgid()))
+	cmd := exec.CommandContext(t.Context(), here.Replace(s.args[0]))
+	for _, arg := range s.args[1:] {
+		cmd.Args = append(cmd.Args, here.Replace(arg))
+	}
 	for _, setting := range s.env {
 		cmd.Env = append(cmd.Env, here.Replace(setting))
 	}
@@ -39,12 +44,31 @@ func (s service) start(t *testing.T, c *cluster.Cluster, root string) peer {
 	return peer{t, cmd, bufio.NewReader(out)}
 }
 
-func unitService(t *testing.T, settings ...string) (s service) {
-	unit, err := os.ReadFile("../../deploy/granary-pull@.service")
+// unitField returns the words of a setting in one of the systemd units.
+func unitField(t *testing.T, unit, name string) []string {
+	text, err := os.ReadFile("../../deploy/" + unit + "@.service")
 	must(t, err)
-	field := func(name string) []string {
-		return strings.Fields(string(regexp.MustCompile(`(?m)^` + name + `=(.*)`).FindSubmatch(unit)[1]))
+	match := regexp.MustCompile(`(?m)^` + name + `=(.*)`).FindSubmatch(text)
+	if match == nil {
+		t.Fatalf("%s does not set %s", unit, name)
 	}
+	return strings.Fields(string(match[1]))
+}
+
+func TestThePullUnitSharesNoAccountWithTheHub(t *testing.T) {
+	hub := unitField(t, "granary", "User")[0] // and so its group, which opens /etc/granary
+	for _, name := range []string{"User", "Group"} {
+		if unitField(t, "granary-pull", name)[0] == hub {
+			t.Errorf("the pull unit's %s is the hub's", name)
+		}
+	}
+	if mode := unitField(t, "granary-pull", "StateDirectoryMode")[0]; mode != "0750" {
+		t.Errorf("the models' folder has the mode %s", mode)
+	}
+}
+
+func unitService(t *testing.T, settings ...string) (s service) {
+	field := func(name string) []string { return unitField(t, "granary-pull", name) }
 	s.env = append(field("Environment"), settings...)
 	values := map[string]string{}
 	for _, setting := range s.env {
@@ -57,7 +81,7 @@ func unitService(t *testing.T, settings ...string) (s service) {
 	return s
 }
 
-// podServices returns the init container's and then the main one's. The pod's node is called node-7.
+// podServices returns the init containers' and then the main one's. The pod's node is called node-7.
 func podServices(t *testing.T) (all []service) {
 	type container struct {
 		Command []string
@@ -101,10 +125,17 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 	root, token, pod := t.TempDir(), granary(t, c, "token", "create", c.User, "--read-only"), podServices(t)
 	contents{"secret/token": []byte(token)}.write(t, root)
 
-	initial := pod[0].start(t, c, root)
+	must(t, os.Mkdir(filepath.Join(root, "models"), 0o755)) // as the kubelet does
+	for _, step := range pod[:len(pod)-2] {
+		must(t, step.start(t, c, root).cmd.Wait())
+	}
+	if info, err := os.Stat(filepath.Join(root, "models")); err != nil || info.Mode().Perm() != 0o750 {
+		t.Errorf("before the pod's first pull, its folder is %v (%v)", info.Mode(), err)
+	}
+	initial := pod[len(pod)-2].start(t, c, root)
 	initial.has(first)
 	must(t, initial.cmd.Wait())
-	followers := map[string]peer{"models": pod[1].start(t, c, root),
+	followers := map[string]peer{"models": pod[len(pod)-1].start(t, c, root),
 		"var/lib/granary-pull": unitService(t, "HF_ENDPOINT="+c.Endpoint, "HF_TOKEN="+token, "REPO="+repo, "REVISION=prod").start(t, c, root)}
 	for _, f := range followers {
 		f.has(first)
@@ -123,4 +154,13 @@ func TestTheDeployedCommandLinesRollOutATag(t *testing.T) {
 		must(t, f.cmd.Wait())
 	}
 	awaitRelease(t, c, filepath.Base(snapshot), "2 of 2 finished")
+
+	// Both followers have been stopped, and their servers still have the second release.
+	release(first)
+	third := newPuller(t, c, cluster.Current).pull(first, anyAmount, repo, "--revision=prod", "--no-peers")
+	for _, s := range awaitRelease(t, c, third.Commit, "1 of 1 finished, 2 more not begun").Stragglers {
+		if !strings.Contains(s.Note(), "was stopped") || s.Commit != filepath.Base(snapshot) {
+			t.Errorf("a stopped follower is shown as %+v", s)
+		}
+	}
 }
