@@ -58,8 +58,7 @@ func (f *fleet) run(ctx context.Context) {
 	all.Go(func() { f.mover.run(ctx) })
 	all.Go(func() { f.lie(ctx, f.mover.newUser(fleetStream+1)) })
 	for i := range servers {
-		s := &server{fleet: f, user: f.mover.newUser(fleetStream + 2 + uint64(i)), name: fmt.Sprint("server-", i), client: f.cluster.Client(cluster.Current), took: time.Second}
-		s.client.Binary, s.client.Endpoint, s.client.Token = f.cluster.Program(), s.Endpoints[i%len(s.Endpoints)], s.token(organisation+"/")
+		s := f.newServer(i)
 		s.flags = []string{"--json", "--listen=127.0.0.1:0", "--name", s.name, "--rack", fmt.Sprint(i / 3)}
 		if i%2 == 1 {
 			s.localDir = filepath.Join(s.client.Home, "model")
@@ -67,7 +66,14 @@ func (f *fleet) run(ctx context.Context) {
 		}
 		all.Go(func() { s.run(ctx) })
 	}
+	all.Go(func() { (&housekept{server: f.newServer(servers)}).run(ctx) })
 	all.Wait()
+}
+
+func (f *fleet) newServer(i int) *server {
+	s := &server{fleet: f, user: f.mover.newUser(fleetStream + 2 + uint64(i)), name: fmt.Sprint("server-", i), client: f.cluster.Client(cluster.Current), took: time.Second}
+	s.client.Binary, s.client.Endpoint, s.client.Token = f.cluster.Program(), s.Endpoints[i%len(s.Endpoints)], s.token(organisation+"/")
+	return s
 }
 
 func (f *fleet) count(what string) {
@@ -84,10 +90,10 @@ func (f *fleet) summary() map[string]int {
 	return counts
 }
 
-// worked returns nil once every way of fetching has been used, and a lie has been told.
+// worked returns nil once every way of fetching has been used, a lie has been told, and every chore has run beside a pull.
 func (f *fleet) worked(context.Context) error {
 	counts := f.summary()
-	for _, what := range []string{"into a cache", "into a folder", "from peers", "patched", "lies"} {
+	for _, what := range []string{"into a cache", "into a folder", "from peers", "patched", "lies", "beside prune", "beside rm", "beside download", "beside verify"} {
 		if counts[what] == 0 {
 			return fmt.Errorf("nothing counts as %q in %v", what, counts)
 		}
@@ -139,7 +145,12 @@ func (s *server) run(ctx context.Context) {
 	defer s.processes.Wait()
 	var repos []string
 	for repo := range s.fleet.mover.repos(ctx) {
-		// The last repository's files stay, so that they are patched from.
+		// A pull does not replace another repository's files, so the operator clears the folder.
+		if s.localDir != "" {
+			_ = os.RemoveAll(s.localDir) // if this fails, so do the pulls
+			s.filled, s.has = false, ""
+		}
+		// In a cache the last repository's files stay, so that they are patched from.
 		if repos = append(repos, repo); len(repos) > 2 {
 			_ = os.RemoveAll(s.cache(repos[len(repos)-3])) // only to save space
 		}
@@ -192,10 +203,7 @@ func (s *server) pull(ctx context.Context, e *Event) error {
 	if json.Unmarshal(line, &result) != nil {
 		<-ended
 		s.checkFolder()
-		if cmd.ProcessState.ExitCode() > 0 && !strings.Contains(stderr.String(), "gave up on the hub") {
-			return &hubclient.Error{Status: http.StatusGone, Message: "it failed for good: " + stderr.String()}
-		}
-		return fmt.Errorf("%v: %s", cmd.ProcessState, &stderr)
+		return pullFailure(cmd.ProcessState, stderr.String())
 	}
 	if result.Commit != s.has {
 		s.took = min(time.Since(began), longestFreeze)
@@ -210,6 +218,14 @@ func (s *server) pull(ctx context.Context, e *Event) error {
 		return fmt.Errorf("%w: the pull succeeded, but %w", hubclient.ErrWrongBytes, err)
 	}
 	return nil
+}
+
+// pullFailure tells a pull that gave up for good from one that was killed or could not reach the hub.
+func pullFailure(state *os.ProcessState, stderr string) error {
+	if state.ExitCode() > 0 && !strings.Contains(stderr, "gave up on the hub") {
+		return &hubclient.Error{Status: http.StatusGone, Message: "it failed for good: " + stderr}
+	}
+	return fmt.Errorf("%v: %s", state, stderr)
 }
 
 // harm may kill or freeze the process, at some moment within the given time.
