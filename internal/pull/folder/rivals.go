@@ -46,10 +46,15 @@ func isIndex(name string) bool { return path.Ext(name) == ".json" && isWeights(f
 // guardedFamilies returns those of the chosen files, and those of all the revision's weights. Old weights under a
 // new config.json are the wrong model, even if the filter left them out.
 func guardedFamilies(rev Revision) map[string]bool {
-	guarded := map[string]bool{}
+	guarded, listed := map[string]bool{}, byPath(rev.All)
 	for _, e := range rev.All {
-		if family := familyOf(e.Path); isWeights(family) || rev.Filter.Takes(e.Path) {
+		family, dir := familyOf(e.Path), path.Dir(e.Path)
+		if isWeights(family) || rev.Filter.Takes(e.Path) {
 			guarded[family] = true
+		}
+		// Beside a config.json, a loader tries the usual name first, whatever the revision calls its weights.
+		if _, ok := listed[path.Join(dir, "config.json")]; ok && isWeights(family) {
+			guarded[familyOf(path.Join(dir, "model.safetensors"))] = true
 		}
 	}
 	return guarded

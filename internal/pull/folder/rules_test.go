@@ -149,6 +149,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a download before a squash":    {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
 		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
 		"weights in another format":     {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
+		"weights under a new name":      {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
 		"a dataset's old shard":         {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
 		"an edit during the fetch":      {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
 		"a new file during the fetch":   {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
