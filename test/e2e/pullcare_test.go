@@ -164,9 +164,7 @@ func TestAPullNeedsRoomOnlyForWhatItLacks(t *testing.T) {
 	if !inOwnMounts(t) {
 		return
 	}
-	c, disk := cluster.New(t, cluster.Options{}), t.TempDir()
-	must(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=24m"))
-	defer func() { must(t, syscall.Unmount(disk, syscall.MNT_DETACH)) }()
+	c, disk := cluster.New(t, cluster.Options{}), smallDisk(t)
 	remount := func(flags uintptr, size string) {
 		must(t, syscall.Mount("tmpfs", disk, "tmpfs", syscall.MS_REMOUNT|flags, "size="+size))
 	}

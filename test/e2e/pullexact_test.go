@@ -258,13 +258,19 @@ func TestARefusedPullHarmsNothing(t *testing.T) {
 	contents{}.areIn(t, elsewhere)
 }
 
+// smallDisk mounts a disk of 24 MiB, in a test that has its own mounts.
+func smallDisk(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=24m"))
+	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	return dir
+}
+
 func TestAPullOntoAFullDiskHarmsNothing(t *testing.T) {
 	if !inOwnMounts(t) {
 		return
 	}
-	c, disk := cluster.New(t, cluster.Options{}), t.TempDir()
-	must(t, syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=24m"))
-	defer func() { must(t, syscall.Unmount(disk, syscall.MNT_DETACH)) }()
+	c, disk := cluster.New(t, cluster.Options{}), smallDisk(t)
 	p := newPuller(t, c, cluster.Current)
 	p.Home = disk
 	old := contents{"a.bin": noise(1, 8*mib)}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"granary/internal/dev/hubclient"
 	"granary/internal/pull"
 )
@@ -95,6 +97,9 @@ func (h *housekept) interrupt(pull, chore *exec.Cmd, repo string) (refs []string
 	case <-time.After(time.Duration(h.rng.Float64() * float64(h.took))):
 		stopped := time.Now()
 		running := pull.Process.Signal(syscall.SIGSTOP) == nil
+		// The signal takes effect later, and the refs must be read after that. This returns at once if the pull has ended.
+		for errors.Is(unix.Waitid(unix.P_PID, pull.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+		}
 		refs = h.refs(repo)
 		choreRan = running && chore.Run() == nil
 		_ = pull.Process.Signal(syscall.SIGCONT) // it may have ended
