@@ -15,8 +15,9 @@ that it needed. It left a file that it did not know, so a copied `model.safetens
 | **What a pull with this filter or none put there, or a download from an ancestor, and unwritten since** | Built |
 
 "Unwritten" cannot go by size, since weights that were trained and saved in place have the same size. Hashing every old file would double the reading of each update.
-So the list of placed files holds each one's size and time, and only a file that differs from those is hashed. Rot keeps both and is repaired. A truncated or
-overwritten file used to be repaired too, and now stops the pull, because nothing tells it from the user's work.
+So the list of placed files holds each one's size and time, and only a file that differs from those is hashed. Rot keeps both and is repaired. Nothing tells a truncated or
+overwritten file from the user's work. At first it stopped the pull, but the released manual promises that a second pull repairs a folder, and one stray
+write would keep a server off every later release. So at a path that is ours, and only there, the pull replaces such a file and keeps a link to its bytes.
 
 To find old weights that a loader would prefer, refusing every unknown file would be simplest, but folders hold logs and adapters. Names are put in families
 instead: one name in any weights format or sharding. A loader that reads every `*.safetensors` can still meet a file of an unrelated name.

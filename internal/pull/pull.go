@@ -147,6 +147,9 @@ func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err err
 	} else if err != nil {
 		return out, err
 	}
+	if published.SetAside != "" {
+		p.Say(fmt.Sprintf("Some files had been changed here. They have been replaced, and what they held is in %q.", published.SetAside))
+	}
 	p.published.Release()
 	p.published, out.Path = published, published.Dir
 	return out, nil

@@ -150,15 +150,18 @@ func TestAlteredLocalFilesCostOnlyAFetch(t *testing.T) {
 	}
 	files := old.with(contents{"grows.bin": slices.Concat(old["grows.bin"], noise(4, mib))})
 	files.publish(t, c, repo)
-	const most = 3*recipe.MaxPartLen + 2*mib
-	pullers[0].pull(files, most, args[0]...)
+	for i, p := range pullers {
+		p.pull(files, 3*recipe.MaxPartLen+2*mib, args[i]...)
+	}
 
-	// In a local folder, a file that has been written since its pull may be the user's work. Moved aside, it is still copied from.
-	_, err := pullers[1].try(args[1]...)
-	refused(t, err, "cut.bin")
-	dir := args[1][2]
-	must(t, os.Rename(filepath.Join(dir, "cut.bin"), filepath.Join(dir, "aside.bin")))
-	pullers[1].pull(files.with(contents{"aside.bin": old["cut.bin"][:9*mib]}), most, args[1]...)
+	// In a local folder, a file that has been written since its pull may be the user's work.
+	kept, _ := filepath.Glob(filepath.Join(args[1][2], ".cache/huggingface/granary/altered/*/cut.bin"))
+	if len(kept) != 1 {
+		t.Fatalf("the pull set aside %v", kept)
+	}
+	if got, err := os.ReadFile(kept[0]); err != nil || !slices.Equal(got, old["cut.bin"][:9*mib]) {
+		t.Errorf("%s has other bytes (%v)", kept[0], err)
+	}
 }
 
 func TestALocalFolderIsUpdatedUnderItsReaders(t *testing.T) {

@@ -34,6 +34,7 @@ type local struct {
 	known     map[string]knownFile // by path
 	stale     map[string]bool      // the older files whose paths the revision lacks
 	inTheWay  []string             // folders where files will be, which hold only stale files
+	setAside  string               // see Published.SetAside
 }
 
 // History returns those of the candidates that are the commit or one of its ancestors.
@@ -169,7 +170,11 @@ func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	if err != nil {
 		return nil, err
 	}
-	return observe(l.dir, rev.Chosen)
+	published, err := observe(l.dir, rev.Chosen)
+	if err == nil {
+		published.SetAside = l.setAside
+	}
+	return published, err
 }
 
 // replaceFiles first writes everything that takes space, so that a full disk cannot stop it half way.
@@ -180,6 +185,9 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 	}
 	// The fetch may have taken hours, so what was found before it is checked again at the last moment.
 	if err := cmp.Or(l.checkUnchanged(), l.checkStrangers(rev)); err != nil {
+		return err
+	}
+	if err := l.keepAltered(ctx); err != nil {
 		return err
 	}
 	for _, t := range targets {

@@ -8,6 +8,7 @@ package folder
 //   - A download's note says that the file came from a commit in the revision's history.
 //
 // Either way the file must not have been written since, for new weights saved over the old have the same name and size.
+// If it has been, and the revision has that path, the pull repairs the path and keeps the bytes: see altered.go.
 // Every other file is a stranger. If one is in the way, the pull fails and names it.
 
 import (
@@ -37,11 +38,13 @@ type placed struct {
 	Stamp      stamp
 }
 
-// knownFile is a file that is the revision's own version, or an earlier one.
+// knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
 type knownFile struct {
-	etag  string
+	etag  string // empty if it has been written
 	stamp stamp
 }
+
+func (k knownFile) isAltered() bool { return k.etag == "" }
 
 // listPath names the list of files that pulls have put here. Unlike the notes it is synced, and is written before any
 // file is replaced, so it is right after a kill or a power cut.
@@ -82,18 +85,19 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 	})
 	l.known, l.stale = map[string]knownFile{}, map[string]bool{}
 	for i, name := range names {
-		if found[i].etag == "" {
+		_, wanted := listed[name]
+		if found[i] == (knownFile{}) || found[i].isAltered() && !wanted {
 			continue
 		}
 		l.known[name] = found[i]
-		if _, ok := listed[name]; !ok {
+		if !wanted {
 			l.stale[name] = true
 		}
 	}
 	return err
 }
 
-// identifyFile returns no ETag for a stranger, or if there is no file. want is the revision's file of that name, if any.
+// identifyFile returns the zero value for a stranger, or if there is no file. want is the revision's file of that name, if any.
 func (l *local) identifyFile(name string, want hubcall.Entry, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
 	now, isFile := l.stampAt(name)
 	if !isFile {
@@ -119,20 +123,28 @@ func (l *local) identifyFile(name string, want hubcall.Entry, filter Filter, rec
 	if !filter.Takes(name) {
 		return knownFile{}, nil
 	}
+	var otherwise knownFile
 	for _, p := range records {
-		if (p.Filter == "" || p.Filter == filter.Name) && holds(p.ETag) {
+		if p.Filter != "" && p.Filter != filter.Name {
+			continue
+		}
+		if holds(p.ETag) {
 			return knownFile{p.ETag, now}, nil
 		}
+		otherwise = knownFile{stamp: now}
 	}
 	n, noted := l.notes[name]
 	if !noted {
-		return knownFile{}, nil
+		return otherwise, nil
 	}
 	inHistory, err := ancestors()
-	if err != nil || !inHistory[n.commit] || !holds(n.etag) {
-		return knownFile{}, err
+	switch {
+	case err != nil || !inHistory[n.commit]:
+		return otherwise, err
+	case holds(n.etag):
+		return knownFile{n.etag, now}, nil
 	}
-	return knownFile{n.etag, now}, nil
+	return knownFile{stamp: now}, nil
 }
 
 // stampAt returns the stamp of a regular file. A link is not one, and replacing it destroys no bytes.
@@ -168,7 +180,7 @@ func (a *area) etagOf(name string, digits int) string {
 
 // checkStrangers refuses a folder in which the pull would replace a stranger, or a loader might prefer one.
 func (l *local) checkStrangers(rev Revision) error {
-	isKnown := func(name string) bool { return l.known[name].etag != "" }
+	isKnown := func(name string) bool { return l.known[name] != (knownFile{}) }
 	var strangers []string
 	for _, e := range rev.Chosen {
 		if _, isFile := l.stampAt(e.Path); isFile && !isKnown(e.Path) {
@@ -192,7 +204,7 @@ func (l *local) checkUnchanged() error {
 func (l *local) record(ctx context.Context, rev Revision, targets []Target) error {
 	next := map[placed]bool{}
 	for name, k := range l.known {
-		if rev.Filter.Takes(name) {
+		if rev.Filter.Takes(name) && !k.isAltered() {
 			next[placed{name, k.etag, rev.Filter.Name, k.stamp}] = true
 		}
 	}
@@ -215,7 +227,7 @@ func (l *local) record(ctx context.Context, rev Revision, targets []Target) erro
 	}
 	for _, p := range l.placed {
 		k, known := l.known[p.Path]
-		superseded := known && rev.Filter.Takes(p.Path) && (p.ETag != k.etag || p.Filter == rev.Filter.Name)
+		superseded := known && !k.isAltered() && rev.Filter.Takes(p.Path) && (p.ETag != k.etag || p.Filter == rev.Filter.Name)
 		if _, isFile := l.stampAt(p.Path); isFile && !superseded {
 			next[p] = true
 		}

@@ -25,6 +25,8 @@ func Disturbed(err error) bool { return errors.Is(err, errDisturbed) || errors.I
 // Published is a revision as a pull left it.
 type Published struct {
 	Dir string // that has the files
+	// SetAside is the folder that now has the altered files which the pull replaced, if there were any.
+	SetAside string
 
 	files       []publishedFile
 	ref, commit string   // the path of the cache's ref, if there is one, and what it holds

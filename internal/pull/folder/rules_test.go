@@ -125,6 +125,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		patterns          []string
 		want              files  // nil if the pull must fail
 		names             string // in its error
+		setAside          files
 	}{
 		"a reshard":                    {before: []step{pulled("1", single), saved(mine)}, next: sharded, want: union(sharded, mine)},
 		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
@@ -139,12 +140,13 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 		"a file outside the filter":    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
 		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
 
+		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
+		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
+
 		"a reshard that is left out":    {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"new weights that are left out": {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
 		"the user's file":               {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
-		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, names: "model.safetensors"},
-		"the same, then a reshard":      {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
-		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, names: "model.safetensors"},
+		"an edit, then a reshard":       {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
 		"weights that were copied in":   {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
 		"a download before a squash":    {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
 		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
@@ -165,7 +167,7 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 				before, _ = readable(dir)
 			}
 			take(test.before)
-			_, err := pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			published, err := pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
 			want := test.want
 			if want == nil {
 				want = before
@@ -175,6 +177,13 @@ func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
 			}
 			if got, _ := readable(dir); !maps.Equal(got, want) {
 				t.Errorf("the folder holds %v, want %v", got, want)
+			}
+			var setAside files
+			if err == nil && published.SetAside != "" {
+				setAside, _ = readable(published.SetAside)
+			}
+			if !maps.Equal(setAside, test.setAside) {
+				t.Errorf("the pull set aside %v, want %v", setAside, test.setAside)
 			}
 		})
 	}
