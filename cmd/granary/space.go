@@ -58,7 +58,7 @@ type retainCmd struct {
 	report
 	repoType
 	Repo    string         `arg:"" help:"Such as admin/model or datasets/admin/corpus. An owner's name alone stands for the default of its repositories."`
-	Last    *int           `placeholder:"N" xor:"last" help:"Keep each branch as it stood after each of its last N pushes of large files."`
+	Last    *int           `placeholder:"N" xor:"last" help:"Keep each checkpoint until every large file in it has been replaced N times."`
 	Within  *time.Duration `placeholder:"TIME" xor:"within" help:"Keep whatever a branch has had in this time, such as 720h. With --last, what either keeps stays."`
 	KeepAll bool           `xor:"last,within" help:"Keep everything, whatever the owner's default."`
 	Remove  bool           `xor:"last,within" help:"Remove the rule. A repository then follows its owner's default."`
@@ -115,10 +115,20 @@ func (c *retainCmd) Run(ctx context.Context) error {
 }
 
 func printDryRun(t *table, d leaderapi.DryRun) {
-	if d.Files == 0 {
+	if d.Files == 0 && d.Later == nil {
 		t.row("Nothing would go. What a tag, a branch's head or an open pull request has always stays.")
 		return
 	}
+	if d.Files > 0 {
+		printExpiring(t, d, "at the next cleanup pass")
+	}
+	if d.Later != nil {
+		printExpiring(t, *d.Later, "later, by age")
+	}
+	t.row("Nothing was changed.")
+}
+
+func printExpiring(t *table, d leaderapi.DryRun, at string) {
 	t.row("PUSHED", "SIZE", "REPOSITORY", "FILE")
 	for _, f := range d.Listed {
 		t.row(when(f.Pushed), size(f.Size), f.Repo, f.Path)
@@ -126,7 +136,7 @@ func printDryRun(t *table, d leaderapi.DryRun) {
 	if more := d.Files - len(d.Listed); more > 0 {
 		t.row("... and " + count(more, "other file"))
 	}
-	t.row(fmt.Sprintf("%s of %s would go, which frees %s of stored data. Nothing was changed.", count(d.Files, "file"), size(d.LogicalBytes), size(d.FreedBytes)))
+	t.row(fmt.Sprintf("%s of %s would go %s, which frees %s of stored data.", count(d.Files, "file"), size(d.LogicalBytes), at, size(d.FreedBytes)))
 }
 
 type quotaCmd struct {

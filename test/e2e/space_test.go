@@ -79,7 +79,13 @@ func TestRetentionKeepsTheLastPushesAndFreesWhatItsDryRunSaid(t *testing.T) {
 	if d := tried.DryRun; d.Files != 4 || d.LogicalBytes != 4*mib || len(d.Listed) != 4 {
 		t.Fatalf("the dry run gave %+v", d)
 	}
-	mentions(t, granary(t, c, "retain", "lab/run", "--within", "1h", "--dry-run"), "Nothing would go")
+	var byAge admin.Retention
+	must(t, c.JSON(&byAge, "retain", "lab/run", "--within", "1h", "--dry-run", "--json"))
+	if d := byAge.DryRun; d.Files != 0 || d.Later == nil || d.Later.Files != 6 || len(d.Later.Listed) != 6 || d.Later.FreedBytes < 6*mib {
+		t.Fatalf("the dry run by age gave %+v, and for later %+v", d, d.Later)
+	}
+	mentions(t, granary(t, c, "retain", "lab/run", "--within", "1h", "--dry-run"), "would go later, by age")
+	mentions(t, granary(t, c, "retain", "lab/run", "--last", "5", "--dry-run"), "Nothing would go")
 	mentions(t, granary(t, c, "retain", "lab/run"), "keeps everything")
 	granary(t, c, "retain", "lab", "--last", "2")
 	granary(t, c, "retain", "lab/run", "--keep-all")

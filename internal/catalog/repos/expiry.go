@@ -3,7 +3,6 @@ package repos
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +17,8 @@ import (
 type Expiry struct {
 	Rule Rule
 	Now  time.Time
-	// Settle is for how long a branch's newest push may still be half done. Until then the one before it stays too.
-	Settle time.Duration
+	// Eventually plans for the day when Rule.Within keeps nothing any more, because nobody has committed since.
+	Eventually bool
 }
 
 // Plan lists the files that the rule does not keep, the oldest first.
@@ -27,7 +26,8 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 	if x.Rule == (Rule{}) {
 		return nil, nil
 	}
-	s := survivors{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{}}
+	s := survivors{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{},
+		changes: map[gitobj.Oid]largeChanges{}}
 	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if strings.HasPrefix(ref.Name, PullPrefix) {
@@ -36,11 +36,16 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 			}
 		}
 		head, _ := commitByID(v, repo.ID, ref.Commit)
-		if s.keep(head.Root); strings.HasPrefix(ref.Name, BranchPrefix) {
-			s.keepHistory(x, ref.Name, head)
-			for ok := protected.covers(ref.Name); ok && ctx.Err() == nil; head, ok = commitByID(v, repo.ID, head.Parent) {
-				s.keep(head.Root)
-			}
+		s.keep(head.Root)
+		if !strings.HasPrefix(ref.Name, BranchPrefix) {
+			continue
+		}
+		// A branch that only marks a commit of main has had no pushes.
+		if x.Rule.Last > 0 && (ref.Name == MainRef || !s.isOnMain(head.ID)) {
+			s.keepLast(x.Rule.Last, head)
+		}
+		for ok := protected.covers(ref.Name); ok && ctx.Err() == nil; head, ok = commitByID(v, repo.ID, head.Parent) {
+			s.keep(head.Root)
 		}
 	}
 	if x.Rule.Within > 0 {
@@ -65,17 +70,18 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 }
 
 func (x Expiry) isRecent(v *catalog.View, t time.Time) bool {
-	return x.Rule.Within > 0 && v.Age(t, x.Now) < x.Rule.Within
+	return x.Rule.Within > 0 && !x.Eventually && v.Age(t, x.Now) < x.Rule.Within
 }
 
 // survivors collects the files of the revisions that stay.
 type survivors struct {
-	ctx    context.Context
-	v      *catalog.View
-	repo   Repo
-	walked map[PageID]bool
-	kept   map[catalog.SHA256]bool
-	onMain map[gitobj.Oid]bool // main's history, once it is needed
+	ctx     context.Context
+	v       *catalog.View
+	repo    Repo
+	walked  map[PageID]bool
+	kept    map[catalog.SHA256]bool
+	onMain  map[gitobj.Oid]bool         // main's history, once it is needed
+	changes map[gitobj.Oid]largeChanges // by commit, since branches share most of their history
 }
 
 func (s *survivors) keep(id PageID) {
@@ -123,24 +129,33 @@ func (s *survivors) keepRecent(x Expiry) {
 	}
 }
 
-// keepHistory keeps a branch's commits back to the oldest push that the rule asks for. Another branch
-// than main has no history of its own before the commit at which it left main.
-func (s *survivors) keepHistory(x Expiry, branch string, c Commit) {
-	var seen pushes
-	for wanted := x.Rule.Last; s.ctx.Err() == nil && (branch == MainRef || !s.isOnMain(c.ID)); {
-		parent, ok := commitByID(s.v, s.repo.ID, c.Parent)
-		if !ok {
+// keepLast keeps the revisions of a branch's last pushes. It reads the whole history, since only its start
+// shows where one push ends and the next begins.
+func (s *survivors) keepLast(last int, head Commit) {
+	var history []Commit
+	for c, ok := head, true; ok && s.ctx.Err() == nil; c, ok = commitByID(s.v, s.repo.ID, c.Parent) {
+		history = append(history, Commit{ID: c.ID, Depth: c.Depth, Root: c.Root, Summary: c.Summary})
+	}
+	finder, parent := newPushFinder(s.v, s.repo.ID), PageID{}
+	for _, c := range slices.Backward(history) {
+		if s.ctx.Err() != nil {
 			return
 		}
-		seen.add(newForest(s.v, s.repo.ID).diff(nil, "", parent.Root, c.Root))
-		if wanted == 1 && seen.count == 1 && s.v.Age(c.Time, x.Now) < x.Settle {
-			wanted = 2
+		changed, known := s.changes[c.ID]
+		if !known {
+			changed.compare(newForest(s.v, s.repo.ID), "", parent, c.Root)
+			s.changes[c.ID] = changed
 		}
-		if seen.count >= wanted {
+		finder.add(c, changed)
+		parent = c.Root
+	}
+	for p := range lastPushes(finder.pushes, last) {
+		if s.ctx.Err() != nil {
 			return
 		}
-		s.keep(parent.Root)
-		c = parent
+		for _, root := range p.revisions {
+			s.keep(root)
+		}
 	}
 }
 
@@ -152,56 +167,4 @@ func (s *survivors) isOnMain(id gitobj.Oid) bool {
 		}
 	}
 	return s.onMain[id]
-}
-
-// pushes counts the pushes in a history, which it is given from the newest commit back.
-//
-// Nothing marks the commits of one upload, but an upload never replaces or deletes what it has added. So a push
-// is as long a run of commits as that allows. This can take two uploads for one, and then keeps more.
-type pushes struct {
-	count   int
-	counted bool            // the current run has added a large file
-	changed map[string]bool // the paths of large files that it has changed
-	// rotated has, without step numbers, the paths at which one of its commits deleted one step's file and added another's.
-	// That counts as replacing. Adding alone does not, since one upload may hold the samples of many steps.
-	rotated map[string]bool
-}
-
-// stepNumber matches what tells one checkpoint's paths from the next one's. Other numbers,
-// such as a shard's or a rank's, tell the files of one checkpoint apart.
-var stepNumber = regexp.MustCompile(`(?i)(?:\b|_)(step|checkpoint|ckpt|epoch|iter|iteration)s?[-_=/]?\d+([-_]of[-_]\d+)?`)
-
-func withoutStep(path string) string {
-	return stepNumber.ReplaceAllStringFunc(path, func(match string) string {
-		if parts := stepNumber.FindStringSubmatch(match); parts[2] == "" {
-			return parts[1] + "#"
-		}
-		return match // as in checkpoint-00001-of-00004
-	})
-}
-
-func (p *pushes) add(commit []Difference) {
-	commit = slices.DeleteFunc(commit, func(d Difference) bool { return d.Old.Kind != Large && d.New.Kind != Large })
-	if p.changed == nil || slices.ContainsFunc(commit, func(d Difference) bool {
-		return d.New.Kind == Large && (p.changed[d.Path] || p.rotated[withoutStep(d.Path)])
-	}) {
-		p.counted, p.changed, p.rotated = false, map[string]bool{}, map[string]bool{}
-	}
-	deleted := map[string]bool{}
-	for _, d := range commit {
-		if p.changed[d.Path] = true; d.New.Kind == NoEntry {
-			deleted[withoutStep(d.Path)] = true
-		}
-	}
-	for _, d := range commit {
-		if d.New.Kind != Large {
-			continue
-		}
-		if name := withoutStep(d.Path); deleted[name] {
-			p.rotated[name] = true
-		}
-		if !p.counted {
-			p.count, p.counted = p.count+1, true
-		}
-	}
 }

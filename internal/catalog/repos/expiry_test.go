@@ -1,6 +1,7 @@
 package repos_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,11 +18,12 @@ import (
 )
 
 // history makes commits a day apart. In each, "path=content" adds a large file, "path:content" a regular one,
-// "-path" deletes, "readme" changes a small file, and "@branch" chooses the branch, which starts at main if it is new.
+// "-path" deletes, "readme" changes a small file, "#2" numbers the commit as a part of an upload,
+// and "@branch" chooses the branch, which starts at main if it is new.
 func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (contents map[catalog.SHA256]string) {
 	contents = map[catalog.SHA256]string{}
 	for i, text := range commits {
-		c := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: fmt.Sprint(i)}
+		c := repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "Upload"}
 		for word := range strings.FieldsSeq(text) {
 			if path, content, adds := strings.Cut(word, "="); adds {
 				change := r.Put(repo, path, repos.Large, content)
@@ -29,7 +31,9 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 			} else if path, content, adds := strings.Cut(word, ":"); adds {
 				c.Changes = append(c.Changes, r.Put(repo, path, repos.Stored, content))
 			} else if word == "readme" {
-				c.Changes = append(c.Changes, r.Put(repo, repos.CardPath, repos.Inline, c.Summary))
+				c.Changes = append(c.Changes, r.Put(repo, repos.CardPath, repos.Inline, fmt.Sprint(i)))
+			} else if word[0] == '#' {
+				c.Summary = "Upload (part " + word[1:] + ")"
 			} else if word[0] == '@' {
 				c.Rev = word[1:]
 				catalogtest.Do(r, repos.SetBranch{User: r.Admin, Repo: repo, Name: c.Rev, Overwrite: true})
@@ -53,14 +57,24 @@ func TestWhatARuleTakes(t *testing.T) {
 		"no rule":                            {last(0), "a=1, a=2", ""},
 		"the same paths":                     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b", "1a 1b"},
 		"cards in between":                   {last(2), "a=1, readme, a=2, readme, readme, a=3, readme", "1"},
-		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a 1b"},
+		"uploads of several commits":         {last(2), "a=1a, b=1b, a=2a, b=2b, a=3a, readme, b=3b", "1a"},
+		"the same, numbered by the client":   {last(2), "a=1a, #2 b=1b, a=2a, #2 b=2b, a=3a, #2 b=3b", "1a 1b"},
+		"numbered, though each is whole":     {last(2), "a=1, #2 a=2, #3 a=3", "1"},
+		"two uploads die after a commit":     {last(2), "a=1a b=1b, a=2a b=2b, a=3a b=3b, a=4a, a=5a", "1a 1b"},
+		"the same with a folder each":        {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", "2a"},
+		"the first whole upload after those": {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 1b 2a 3a"},
+		"a branch whose every upload dies":   {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
+		"two renames":                        {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
+		"two renames in two commits each":    {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
+		"three updates of a log":             {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},
 		"an upload that deletes first":       {last(2), "a=1a b=1b, -b a=2a, b=2b, -b a=3a, b=3b", "1a 1b"},
-		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b", "1a"},
+		"a shard that did not change":        {last(2), "a=1a b=1b, a=2a, a=3a b=3b, a=4a b=4b", "1a 1b 2a"},
 		"weights that came back":             {last(2), "a=1, a=2, a=3, a=1", "2"},
+		"the same weights count once":        {last(3), "a=1, a=2, a=3, a=2, a=3", ""},
 		"a folder for each step":             {last(2), "step-1/a=1, step-2/a=2, step-3/a=3", ""},
 		"each step replaces the last":        {last(2), "step-1/a=1a, step-1/b=1b, -step-1 step-2/a=2a, step-2/b=2b, -step-2 step-3/a=3a, step-3/b=3b", "1a 1b"},
 		"names that say nothing":             {last(2), "x/a=1, -x y/a=2, -y z/a=3", "1"},
-		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4", "1"},
+		"a window of two steps":              {last(2), "step-1/a=1, step-2/a=2, -step-1 step-3/a=3, -step-2 step-4/a=4, -step-3 step-5/a=5, -step-4 step-6/a=6, -step-5 step-7/a=7, -step-6 step-8/a=8", "1 2 3"},
 		"one upload of many steps":           {last(2), "a=1 s/step_1=1a, s/step_2=1b, s/step_3=1c, a=2 s/step_4=2a, s/step_5=2b, s/step_6=2c", ""},
 		"the same, deleting the last":        {last(2), "a=1 s/step_1=1a, s/step_2=1b, -s a=2 s/step_3=2a, s/step_4=2b, s/step_5=2c", ""},
 		"ranks are not steps":                {last(2), "rank_0/a=1a, rank_1/a=1b, rank_0/a=2a, rank_1/a=2b", ""},
@@ -69,7 +83,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"a deletion is no push":              {last(1), "a=1, a=2, -a", "1"},
 		"the bytes of an old regular file":   {last(1), "a=1 t:1, a=2 t:x, a=3", "2"},
 		"only the head":                      {last(1), "a=1, a=2, a=3", "1 2"},
-		"an upload that may be half done":    {repos.Expiry{Rule: repos.Rule{Last: 1}, Settle: time.Hour}, "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
+		"an upload that may be half done":    {last(1), "a=1a b=1b, a=2a b=2b, a=3a", "1a 1b"},
 		"each branch has its own pushes":     {last(2), "a=1, a=2, a=3, @run a=r1, @run a=r2, @run a=r3, a=4, a=5", "1 2 3 r1"},
 		"a branch that only pins a commit":   {last(2), "a=1, a=2, @stable, a=3, a=4, a=5", "1 3"},
 		"age counts from being replaced":     {repos.Expiry{Rule: repos.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
@@ -159,5 +173,50 @@ func TestAgeCountsFromWhenABranchWasMovedOrDeleted(t *testing.T) {
 		if x.Now = r.Now.Add(after); len(must.Get(x.Plan(t.Context(), r.View(), repo))) != want {
 			t.Errorf("after %v, the rule does not take %d files", after, want)
 		}
+	}
+}
+
+func TestAPurgedCheckpointReplacesNothing(t *testing.T) {
+	r := catalogtest.New(t)
+	id := r.NewRepo("admin/run")
+	history(r, id, strings.Split("a=1, a=2, a=3", ","))
+	purge(r, id, 0, sha256.Sum256([]byte("2")))
+	repo, _ := repos.ByID(r.View(), id)
+	if doomed := must.Get(repos.Expiry{Rule: repos.Rule{Last: 2}}.Plan(t.Context(), r.View(), repo)); len(doomed) > 0 {
+		t.Errorf("of two checkpoints, it takes %+v", doomed)
+	}
+}
+
+func TestAMoveMakesNoRuleTakeMore(t *testing.T) {
+	one, two := &repos.Rule{Last: 1}, &repos.Rule{Last: 2}
+	for name, c := range map[string]struct {
+		from, to *repos.Rule
+		protect  bool
+		want     repos.InForce
+		takes    int
+	}{
+		"no rule, to a default":       {nil, one, false, repos.InForce{Own: true}, 0},
+		"a default, to a shorter one": {two, one, false, repos.InForce{Rule: *two, Own: true}, 1},
+		"a default, to the same":      {two, two, false, repos.InForce{Rule: *two}, 1},
+		"a default, to none":          {two, nil, false, repos.InForce{}, 0},
+		"a branch that was protected": {one, one, true, repos.InForce{Rule: *one}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := catalogtest.New(t)
+			lab := catalogtest.Do(r, accounts.AddAccount{By: r.Admin, Name: "lab", Kind: accounts.Organisation}).ID
+			catalogtest.Do(r, repos.SetRule{User: r.Admin, Owner: r.Admin, Rule: c.from})
+			catalogtest.Do(r, repos.SetRule{User: r.Admin, Owner: lab, Rule: c.to})
+			if c.protect {
+				catalogtest.Do(r, repos.Protect{User: r.Admin, Owner: r.Admin, Pattern: "main"})
+			}
+			id := r.NewRepo("admin/run")
+			history(r, id, strings.Split("a=1, a=2, a=3", ","))
+			moved := catalogtest.Do(r, repos.MoveRepo{User: r.Admin, Repo: id, To: "lab/run"})
+			got := catalogtest.Ask(r, repos.GetRule{Repo: id, Owner: lab})
+			doomed := must.Get(repos.Expiry{Rule: got.Rule, Now: r.Now}.Plan(t.Context(), r.View(), moved))
+			if got != c.want || len(doomed) != c.takes {
+				t.Errorf("the rule is %+v, and takes %d files", got, len(doomed))
+			}
+		})
 	}
 }

@@ -56,8 +56,34 @@ func keepSafeguards(tx *catalog.Tx, repo Repo) {
 	rule, _ := RuleOf(tx.View, repo)
 	rules.Put(tx, catalog.IDKey(repo.ID), rule)
 	for _, p := range protectionsOf(tx.View, Repo{Owner: repo.Owner}) {
-		p.Owner = 0
-		protectionRows.Put(tx, catalog.IDKey(repo.ID).Str(p.Pattern), p)
+		makeOwn(tx, repo.ID, p)
+	}
+}
+
+// makeOwn copies one of an owner's protections to a repository.
+func makeOwn(tx *catalog.Tx, repo catalog.RepoID, p Protection) {
+	p.Owner = 0
+	protectionRows.Put(tx, catalog.IDKey(repo).Str(p.Pattern), p)
+}
+
+// keepHistoryOnMove sees to it that a repository loses no more to retention under its new owner than it did under the old.
+// Whoever set the new owner's default has never seen this repository in a dry run.
+func keepHistoryOnMove(tx *catalog.Tx, moved Repo, from catalog.UserID) {
+	after, _ := RuleOf(tx.View, moved)
+	if tx.Version() < catalog.V3 || after == (Rule{}) {
+		return
+	}
+	before, _ := RuleOf(tx.View, Repo{ID: moved.ID, Owner: from})
+	if before != after {
+		rules.Put(tx, catalog.IDKey(moved.ID), before)
+	}
+	if before == (Rule{}) {
+		return
+	}
+	for _, p := range protectionsOf(tx.View, Repo{Owner: from}) {
+		if strings.HasPrefix(p.Pattern, BranchPrefix) { // It has kept the branch's history from the rule.
+			makeOwn(tx, moved.ID, p)
+		}
 	}
 }
 

@@ -23,13 +23,15 @@ type Freeable struct {
 	Owners  map[catalog.UserID]int64
 }
 
-// DryRun is what a retention rule would take.
+// DryRun is what a retention rule would take at the next cleanup pass.
 type DryRun struct {
 	Files        int   `json:"files"`
 	LogicalBytes int64 `json:"logical_bytes"`
 	FreedBytes   int64 `json:"freed_bytes"` // stored, before erasure coding
 	// Listed has up to MaxListed of the files, each repository's oldest first.
 	Listed []Expiring `json:"listed"`
+	// Later is what a rule by age goes on to take if nobody commits again. It is nil if that is nothing.
+	Later *DryRun `json:"later,omitempty" cbor:",omitzero" since:"3"`
 }
 
 // MaxListed bounds DryRun.Listed.

@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
-	"time"
+	"slices"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/compaction"
@@ -15,11 +16,6 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/rpc"
 )
-
-// expiry applies a rule now. An upload's commits may be an hour apart, or less on a hub whose grace is scaled down.
-func (l *leader) expiry(rule repos.Rule) repos.Expiry {
-	return repos.Expiry{Rule: rule, Now: clock.Now(), Settle: min(time.Hour, l.GCGrace/100)}
-}
 
 // retain purges what the retention rules do not keep, and adds to the report.
 func (l *leader) retain(ctx context.Context, r *leaderapi.GCReport) error {
@@ -56,7 +52,7 @@ func (l *leader) expire(ctx context.Context, id catalog.RepoID, r *leaderapi.GCR
 		repo, _ := repos.ByID(v, id)
 		step.Rule, _ = repos.RuleOf(v, repo)
 		step.Checked = v.Meta().LastCommand
-		doomed, err := l.expiry(step.Rule).Plan(ctx, v, repo)
+		doomed, err := repos.Expiry{Rule: step.Rule, Now: clock.Now()}.Plan(ctx, v, repo)
 		for _, f := range doomed {
 			left = append(left, f.SHA256)
 		}
@@ -80,38 +76,60 @@ func (l *leader) dryRun(ctx context.Context, c repos.SetRule) (out leaderapi.Dry
 	if err := l.confirm(ctx); err != nil {
 		return out, err
 	}
-	out.Listed = []leaderapi.Expiring{}
-	var going []compaction.File
-	err := l.View(func(v *catalog.View) error {
+	err := l.View(func(v *catalog.View) (err error) {
 		if err := c.Check(v); err != nil {
 			return rpc.Errorf(http.StatusForbidden, "%v", err)
 		}
-		for repo := range repos.All(v) {
-			if _, own := repos.RuleOf(v, repo); repo.ID != c.Repo && (c.Repo != 0 || repo.Owner != c.Owner || own) {
-				continue
-			}
-			var inherited repos.Rule
-			if c.Repo != 0 {
-				inherited, _ = repos.RuleOf(v, repos.Repo{Owner: repo.Owner})
-			}
-			doomed, err := l.expiry(*cmp.Or(c.Rule, &inherited)).Plan(ctx, v, repo)
-			if err != nil {
-				return err
-			}
-			for _, f := range doomed {
-				going = append(going, compaction.File{Repo: repo.ID, SHA256: f.SHA256})
-				if out.Files, out.LogicalBytes = out.Files+1, out.LogicalBytes+f.Size; len(out.Listed) < leaderapi.MaxListed {
-					out.Listed = append(out.Listed, leaderapi.Expiring{
-						Repo: repo.DisplayName(), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
-				}
-			}
+		named := map[compaction.File]bool{}
+		if out, err = foresee(ctx, v, c, repos.Expiry{Now: clock.Now()}, named); err != nil {
+			return err
 		}
-		if len(going) == 0 {
-			return nil
+		later, err := foresee(ctx, v, c, repos.Expiry{Eventually: true}, named)
+		if later.Files > 0 {
+			later.FreedBytes -= out.FreedBytes
+			out.Later = &later
 		}
-		var err error
-		out.FreedBytes, err = compaction.FreeableFiles(ctx, v, going)
 		return err
 	})
+	return out, err
+}
+
+// foresee lists what would go under the command's rule and is not named yet, and adds it to named.
+// FreedBytes is for all that is named then, since files can share their bytes.
+func foresee(ctx context.Context, v *catalog.View, c repos.SetRule, x repos.Expiry, named map[compaction.File]bool) (out leaderapi.DryRun, err error) {
+	out.Listed = []leaderapi.Expiring{}
+	for repo := range repos.All(v) {
+		if _, own := repos.RuleOf(v, repo); repo.ID != c.Repo && (c.Repo != 0 || repo.Owner != c.Owner || own) {
+			continue
+		}
+		var inherited repos.Rule
+		if c.Repo != 0 {
+			inherited, _ = repos.RuleOf(v, repos.Repo{Owner: repo.Owner})
+		}
+		x.Rule = *cmp.Or(c.Rule, &inherited)
+		if x.Eventually && x.Rule.Within == 0 {
+			continue // Time changes nothing for this rule.
+		}
+		doomed, err := x.Plan(ctx, v, repo)
+		if err != nil {
+			return out, err
+		}
+		for _, f := range doomed {
+			file := compaction.File{Repo: repo.ID, SHA256: f.SHA256}
+			if named[file] {
+				continue
+			}
+			named[file] = true
+			out.Files++
+			out.LogicalBytes += f.Size
+			if len(out.Listed) < leaderapi.MaxListed {
+				out.Listed = append(out.Listed, leaderapi.Expiring{
+					Repo: repo.DisplayName(), Path: f.Path, SHA256: f.SHA256.String(), Size: f.Size, Pushed: f.Pushed})
+			}
+		}
+	}
+	if out.Files > 0 {
+		out.FreedBytes, err = compaction.FreeableFiles(ctx, v, slices.Collect(maps.Keys(named)))
+	}
 	return out, err
 }

@@ -1,0 +1,175 @@
+package repos
+
+// This file holds the rule of `--last N`: a push stays until every large file in it has been replaced N times.
+//
+// Counting pushes would not do, because an upload that dies half way looks like any other. But it never gets as far as
+// the last file of a checkpoint. So whatever has replaced all of a whole checkpoint is whole itself, and a job that dies
+// again and again replaces nothing. Neither does a log, or a rename.
+//
+// A file that never changes looks just like one that a dying job never reaches. So it keeps the push that brought it.
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+)
+
+// mostCompared bounds the work for a history in which little is ever replaced. Comparing a push with fewer only keeps more.
+const mostCompared = 200
+
+// lastPushes yields the pushes that stay, the newest first. Only those count as replacements, so the
+// same ones stay when the others have been purged.
+func lastPushes(all []*push, last int) iter.Seq[*push] {
+	return func(yield func(*push) bool) {
+		var later []replacement
+		overwritten := map[string]int{} // how many of the later pushes wrote to each path
+		counted := map[catalog.SHA256]bool{}
+		for _, p := range slices.Backward(all) {
+			if p.isReplaced(last, overwritten, later) {
+				continue
+			}
+			if !yield(p) {
+				return
+			}
+			var distinct int64
+			for sum, size := range p.sizes {
+				if !counted[sum] {
+					distinct += size
+				}
+				counted[sum] = true
+			}
+			if !p.isSubstantial(distinct) {
+				continue // A later push has brought the same checkpoint back, and it counts only once.
+			}
+			r := replacementOf(p)
+			for name := range r.paths {
+				overwritten[name]++
+			}
+			if len(later) < mostCompared {
+				later = append(later, r)
+			}
+		}
+	}
+}
+
+// isReplaced reports whether each of the push's files has been replaced so many times. Files that keep their paths may
+// have been overwritten by different pushes. Otherwise it takes pushes that each replace them all.
+func (p *push) isReplaced(times int, overwritten map[string]int, later []replacement) bool {
+	all := slices.Collect(maps.Values(p.files))
+	rest := slices.DeleteFunc(slices.Clone(all), func(f pushedFile) bool { return overwritten[f.path] >= times })
+	if len(rest) == 0 {
+		return true
+	}
+	wanted := rest // If only logs and the like are left, they alone need successors.
+	for _, f := range rest {
+		if !p.isSubstantial(f.size) {
+			continue
+		}
+		if f.isInPlace() {
+			return false
+		}
+		wanted = all
+	}
+	for _, r := range later {
+		if r.replaces(p, wanted) {
+			times--
+		}
+		if times == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// replacement is the files of a push that can still be read.
+type replacement struct {
+	paths  map[string]bool
+	newest []pushedFile // those at the newest paths come first
+	peak   int64
+}
+
+func replacementOf(p *push) replacement {
+	r := replacement{paths: map[string]bool{}, peak: p.peak}
+	r.newest = slices.DeleteFunc(slices.Collect(maps.Values(p.files)), func(f pushedFile) bool { return f.removed })
+	slices.SortFunc(r.newest, func(a, b pushedFile) int { return cmp.Compare(b.use.since, a.use.since) })
+	for _, f := range r.newest {
+		r.paths[f.path] = true
+	}
+	return r
+}
+
+// replaces reports whether these files of an earlier push all have successors. A file at the same path is one. Where paths
+// change, as with a folder for each step, the files at new paths must amount to as much as those that are left over.
+func (r replacement) replaces(earlier *push, these []pushedFile) bool {
+	wanted, offered := map[string]amount{}, map[string]amount{}
+	for _, f := range these {
+		if !r.paths[f.path] {
+			kind := earlier.kindOf(f)
+			wanted[kind] = wanted[kind].with(f)
+		}
+	}
+	slack := earlier.bytes / 100 // The size of a pickle or a picture varies a little.
+	// A checkpoint also consists of the files that its push did not have to change.
+	if _, moved := wanted[weights]; moved && r.peak < earlier.peak-slack {
+		return false
+	}
+	for _, f := range r.newest {
+		if f.use.since < earlier.start || len(wanted) == 0 {
+			break
+		}
+		if _, old := earlier.files[f.path]; old {
+			continue
+		}
+		kind := earlier.kindOf(f)
+		offered[kind] = offered[kind].with(f)
+		if offered[kind].covers(wanted[kind], slack) {
+			delete(wanted, kind)
+		}
+	}
+	return len(wanted) == 0
+}
+
+// weights is the kind of all substantial files. No file's name has a slash.
+const weights = "/"
+
+// kindOf says which files can stand in for each other. Small ones must have the same name up to its first digit.
+// So the next log replaces a log, but not the scheduler's state that a dying upload never sent.
+func (p *push) kindOf(f pushedFile) string {
+	if p.isSubstantial(f.size) {
+		return weights
+	}
+	name := path.Base(f.path)
+	if i := strings.IndexAny(name, "0123456789"); i >= 0 {
+		return name[:i]
+	}
+	return name
+}
+
+// amount measures some files. Several half checkpoints can have as many files and bytes as a whole one, but they repeat
+// the same few names. So it also counts the different names, both alone and with the folder that they are in.
+type amount struct {
+	files        int
+	bytes        int64
+	names, tails map[string]bool
+}
+
+func (a amount) with(f pushedFile) amount {
+	if a.files == 0 {
+		a.names, a.tails = map[string]bool{}, map[string]bool{}
+	}
+	a.files++
+	a.bytes += f.size
+	parts := strings.Split(f.path, "/")
+	a.names[parts[len(parts)-1]] = true
+	a.tails[strings.Join(parts[max(len(parts)-2, 0):], "/")] = true
+	return a
+}
+
+func (a amount) covers(b amount, slack int64) bool {
+	return a.files >= b.files && a.bytes >= b.bytes-slack && len(a.names) >= len(b.names) && len(a.tails) >= len(b.tails)
+}

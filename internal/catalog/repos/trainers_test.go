@@ -1,0 +1,126 @@
+package repos_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/catalogtest"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/must"
+	"granary/test/trainer"
+)
+
+// trained is a repository under a rule, in which a cleanup pass follows every commit.
+type trained struct {
+	*catalogtest.Rig
+	repo   catalog.RepoID
+	rule   repos.Rule
+	sums   map[uint64]catalog.SHA256   // by seed
+	wholes map[string][][]trainer.File // each branch's whole checkpoints, the oldest first
+}
+
+func newTrained(t *testing.T, last int) *trained {
+	r := catalogtest.New(t)
+	w := &trained{r, r.NewRepo("admin/run"), repos.Rule{Last: last}, map[uint64]catalog.SHA256{}, map[string][][]trainer.File{}}
+	catalogtest.Do(r, repos.SetRule{User: r.Admin, Repo: w.repo, Rule: &w.rule})
+	return w
+}
+
+func (w *trained) commit(branch string, c trainer.Commit) {
+	cmd := repos.MakeCommit{User: w.Admin, Repo: w.repo, Rev: branch, Summary: c.Summary}
+	for _, path := range c.Delete {
+		cmd.Changes = append(cmd.Changes, repos.Change{Path: path})
+	}
+	for _, f := range c.Add {
+		change := w.Put(w.repo, f.Path, repos.Large, string(f.Bytes()))
+		cmd.Changes, w.sums[f.Seed] = append(cmd.Changes, change), change.SHA256
+	}
+	catalogtest.Do(w.Rig, cmd)
+	if c.Whole != nil {
+		w.wholes[branch] = append(w.wholes[branch], c.Whole)
+	}
+	repo, _ := repos.ByID(w.View(), w.repo)
+	step := repos.Expire{Repo: w.repo, Rule: w.rule, Checked: w.View().Meta().LastCommand}
+	for _, f := range must.Get(repos.Expiry{Rule: w.rule, Now: w.Now}.Plan(w.T.Context(), w.View(), repo)) {
+		step.SHA256s = append(step.SHA256s, f.SHA256)
+	}
+	catalogtest.Do(w.Rig, step)
+}
+
+func (w *trained) isRemoved(f trainer.File) bool {
+	return !files.IsCommitted(w.View(), w.repo, w.sums[f.Seed])
+}
+
+// hasLastCheckpoints reports whether the rule's promise holds for a branch.
+func (w *trained) hasLastCheckpoints(branch string) bool {
+	wholes := w.wholes[branch]
+	return !slices.ContainsFunc(slices.Concat(wholes[max(len(wholes)-w.rule.Last, 0):]...), w.isRemoved)
+}
+
+func TestGeneratedTrainersKeepTheirLastWholeCheckpoints(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 0))
+			job, w := trainer.Draw(rng), newTrained(t, 1+rng.IntN(3))
+			commits := job.Run(rng, 16)
+			// In half the runs the job moves to a branch of its own, and another job takes main over.
+			branch, fork := "main", rng.IntN(2*len(commits))
+			var other []trainer.Commit
+			for i, c := range commits {
+				if i == fork {
+					branch, other = "run", trainer.Job{Layout: trainer.InPlace, Shards: job.Shards}.Run(rng, 5)
+					catalogtest.Do(w.Rig, repos.CreateRef{User: w.Admin, Repo: w.repo, Name: branch})
+					w.wholes[branch], w.wholes["main"] = w.wholes["main"], nil
+				}
+				w.commit(branch, c)
+				if len(other) > 0 {
+					w.commit("main", other[0])
+					other = other[1:]
+				}
+				if !w.hasLastCheckpoints(branch) || !w.hasLastCheckpoints("main") {
+					t.Fatalf("after commit %d of %+v, one of the last %d checkpoints is not whole", i, job, w.rule.Last)
+				}
+			}
+		})
+	}
+}
+
+func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		job        trainer.Job
+		last, most int // checkpoints of which anything but a frozen shard is left
+	}{
+		"one commit each":            {trainer.Job{Layout: trainer.InPlace, Shards: 3}, 1, 1},
+		"with logs and samples":      {trainer.Job{Layout: trainer.InPlace, Shards: 3, Optimizer: true, Logs: true, Samples: true, Renames: true}, 2, 2},
+		"split by the stock client":  {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true}, 1, 1},
+		"split by a script":          {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true}, 1, 2},
+		"a frozen shard":             {trainer.Job{Layout: trainer.InPlace, Shards: 3, Frozen: true}, 1, 2},
+		"a folder for each step":     {trainer.Job{Layout: trainer.StepFolders, Window: 1, Shards: 3, Split: true}, 2, 2},
+		"a name for each step":       {trainer.Job{Layout: trainer.StepNames, Window: 1, Shards: 1}, 2, 2},
+		"a window of three steps":    {trainer.Job{Layout: trainer.StepFolders, Window: 3, Shards: 2}, 2, 10},
+		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Crashes: true}, 2, 4},
+		"a change in the shard size": {trainer.Job{Layout: trainer.InPlace, Shards: 2, Reshards: true}, 2, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTrained(t, c.last)
+			for _, commit := range c.job.Run(rand.New(rand.NewPCG(1, 0)), 50) {
+				w.commit("main", commit)
+			}
+			left := slices.DeleteFunc(w.wholes["main"], func(files []trainer.File) bool {
+				if c.job.Frozen {
+					files = files[:len(files)-1]
+				}
+				return !slices.ContainsFunc(files, func(f trainer.File) bool { return !w.isRemoved(f) })
+			})
+			if len(left) < c.last || len(left) > c.most {
+				t.Errorf("files of %d checkpoints are left, want %d to %d", len(left), c.last, c.most)
+			}
+		})
+	}
+}

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"granary/internal/gateway/admin"
+	"granary/test/cluster"
+)
+
+// trainerScript defines a job with two shards. Each upload prints the commit that it ends with.
+const trainerScript = `
+import os
+def add(path, size=200_000):
+    return CommitOperationAdd(path, os.urandom(size))
+def commit(*operations):
+    return api.create_commit(repo, list(operations), commit_message="Upload").oid
+def upload():
+    commit(add("a.safetensors"))
+    print(commit(add("b.safetensors")))
+def rename(old, new):
+    commit(CommitOperationCopy(old, new), CommitOperationDelete(old))
+api.create_repo(repo)
+`
+
+// The hub has the default grace, so that no wait of the rule's can be scaled down to nothing.
+func TestRetentionKeepsWholeCheckpoints(t *testing.T) {
+	c := start(t)
+	train := func(client, repo, script string) (wholes []string) {
+		return strings.Fields(hubCall(t, c.Client(client), fmt.Sprintf("repo = %q%s%s", repo, trainerScript, script)))
+	}
+	expect := func(repo string, removed, kept []string) {
+		t.Helper()
+		granary(t, c, "gc")
+		download := func(commits []string) error {
+			return tryHub(c.Client(cluster.Current), fmt.Sprintf("for c in %q.split(): snapshot_download(%q, revision=c)", strings.Join(commits, " "), repo))
+		}
+		must(t, download(kept))
+		for i := range removed {
+			refused(t, download(removed[i:i+1]), "was removed: the retention rule")
+		}
+	}
+	const threeAndOneMore = "for _ in range(4): upload()\n"
+	for i, mishap := range []string{
+		`for _ in range(3): commit(add("a.safetensors"))`,
+		`rename("b.safetensors", "c.safetensors"); rename("c.safetensors", "d.safetensors")`,
+		`for _ in range(3): commit(add("runs/events.out.tfevents.1.host", 2000))`,
+	} {
+		repo := fmt.Sprint("admin/run", i)
+		wholes := train(stockClients[i], repo, threeAndOneMore+mishap)
+		granary(t, c, "retain", repo, "--last", "3")
+		expect(repo, wholes[:1], wholes[1:])
+	}
+
+	// A move to an owner with a default takes nothing, and a dry run names all that its own rule then takes.
+	granary(t, c, "org", "add", "lab")
+	granary(t, c, "retain", "lab", "--last", "1")
+	wholes := train(cluster.Current, "admin/moved", `
+for _ in range(2): print(commit(add("a.safetensors")))
+api.move_repo(repo, "lab/moved")`)
+	expect("lab/moved", nil, wholes)
+	var tried admin.Retention
+	must(t, c.JSON(&tried, "retain", "lab/moved", "--remove", "--dry-run", "--json"))
+	if d := tried.DryRun; d.Files != 1 || d.Later != nil {
+		t.Fatalf("the dry run gave %+v", d)
+	}
+	granary(t, c, "retain", "lab/moved", "--remove")
+	expect("lab/moved", wholes[:1], wholes[1:])
+}

@@ -1,0 +1,259 @@
+// Package trainer makes up the commits of training jobs, and says which of them complete a checkpoint.
+// The hub is never told that, so tests of retention use it as the truth.
+package trainer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+)
+
+// File is a large file. Two files have the same bytes if they have the same Seed.
+type File struct {
+	Path string
+	Seed uint64
+	Size int
+}
+
+// Bytes is the file's content.
+func (f File) Bytes() []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], f.Seed)
+	content := make([]byte, f.Size)
+	_, _ = rand.NewChaCha8(seed).Read(content) // It cannot fail.
+	return content
+}
+
+// Commit deletes some paths and then adds some files.
+type Commit struct {
+	Summary string
+	Delete  []string
+	Add     []File
+	// Whole lists the files of the checkpoint that this commit completes, if it completes one.
+	Whole []File
+}
+
+// Layout is the format of a file's path, given the step and the name of a part.
+type Layout string
+
+// The layouts.
+const (
+	InPlace     Layout = "%.0s%s.safetensors"
+	StepFolders Layout = "checkpoint-%s/%s.safetensors"
+	RankFolders Layout = "%s/%s/state.pt"
+	StepNames   Layout = "%[2]s_%[1]s.pt"
+)
+
+// Rotation is when a job deletes its old checkpoints.
+type Rotation int
+
+// The rotations.
+const (
+	WithFirstCommit Rotation = iota // as the stock client's delete_patterns does
+	BeforeUpload                    // in a commit of its own
+	AfterUpload                     // once the new checkpoint is whole
+)
+
+// Job is the habits of one training job.
+type Job struct {
+	Layout   Layout
+	Rotation Rotation
+	Window   int // how many steps the branch holds at once, unless the layout is InPlace
+	Shards   int
+
+	Split     bool // an upload takes several commits
+	Parts     bool // and they are numbered as the stock client numbers them
+	Crashes   bool // some uploads die, often several in a row, after the same commit or different ones
+	Optimizer bool // each checkpoint also has a larger file and a tiny one
+	Frozen    bool // one shard never changes
+	Logs      bool // a tiny log is committed at any time, and has a new name after each crash
+	Samples   bool // each upload adds a tiny file that stays
+	Renames   bool // a whole checkpoint is moved away and back
+	Reshards  bool // the number of shards changes once
+	Reverts   bool // an earlier checkpoint is uploaded again
+}
+
+// Draw picks a job at random.
+func Draw(rng *rand.Rand) Job {
+	sometimes := func() bool { return rng.IntN(3) == 0 }
+	j := Job{
+		Layout:   []Layout{InPlace, InPlace, StepFolders, RankFolders, StepNames}[rng.IntN(5)],
+		Rotation: Rotation(rng.IntN(3)), Window: 1 + rng.IntN(3), Shards: 1 + rng.IntN(4),
+		Split: !sometimes(), Parts: sometimes(), Crashes: !sometimes(), Optimizer: sometimes(), Frozen: sometimes(),
+		Logs: sometimes(), Samples: sometimes(), Renames: sometimes(), Reshards: sometimes(), Reverts: sometimes(),
+	}
+	if j.Layout == StepNames && j.Crashes {
+		// In a flat window, several half checkpoints cannot be told from a whole one: see docs/space.md.
+		j.Window = 1
+	}
+	return j
+}
+
+const (
+	weightsSize = 240_000
+	tinySize    = 100
+)
+
+// run is a job under way.
+type run struct {
+	Job
+	rng     *rand.Rand
+	commits []Commit
+	branch  map[string]File
+	steps   [][]File // the uploads, whole or not, that have not been rotated away
+	wholes  [][]File
+	frozen  uint64 // the seed of the shard that never changes
+	crashes int
+}
+
+// Run returns the commits of so many uploads. The first upload is whole.
+func (j Job) Run(rng *rand.Rand, uploads int) []Commit {
+	r := &run{Job: j, rng: rng, branch: map[string]File{}, frozen: rng.Uint64()}
+	var doomed, diesAfter int
+	for step := range uploads {
+		if r.Reshards && step == uploads/2 {
+			r.Shards = 1 + r.Shards%4
+		}
+		if r.Crashes && step > 0 && doomed == 0 && rng.IntN(3) == 0 {
+			doomed = 1 + rng.IntN(6)
+			diesAfter = rng.IntN(3) // Zero stands for a different commit each time.
+		}
+		switch {
+		case doomed == 0:
+			r.upload(step, -1)
+		case diesAfter == 0:
+			r.upload(step, 1+rng.IntN(4))
+		default:
+			r.upload(step, diesAfter)
+		}
+		doomed = max(doomed-1, 0)
+	}
+	return r.commits
+}
+
+func (r *run) newFile(name string, size int) File { return File{name, r.rng.Uint64(), size} }
+
+// checkpoint lists the files of a step, in the order in which they are uploaded.
+func (r *run) checkpoint(step int) (files []File) {
+	if r.Reverts && r.Layout == InPlace && len(r.wholes) > 1 && r.rng.IntN(5) == 0 {
+		return r.wholes[len(r.wholes)-2]
+	}
+	add := func(part string, size int) {
+		files = append(files, r.newFile(fmt.Sprintf(string(r.Layout), fmt.Sprint(100*step), part), size))
+	}
+	for i := range r.Shards {
+		add(fmt.Sprintf("model-%d-of-%d", i+1, r.Shards), weightsSize/r.Shards)
+	}
+	if r.Frozen && r.Shards > 1 {
+		files[r.Shards-1].Seed = r.frozen + uint64(r.Shards)
+	}
+	if r.Optimizer {
+		add("optimizer", 2*weightsSize)
+		add("rng", tinySize)
+	}
+	return files
+}
+
+// upload sends one checkpoint. It dies after so many of its commits, unless that number is negative.
+func (r *run) upload(step, diesAfter int) {
+	files := r.checkpoint(step)
+	unsent := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return r.branch[f.Path] == f })
+	if len(unsent) == 0 {
+		return
+	}
+	r.steps = append(r.steps, files)
+	next := Commit{Summary: "Upload"}
+	switch {
+	case r.Rotation == WithFirstCommit:
+		next.Delete = r.rotate(files)
+	case r.Rotation == BeforeUpload:
+		r.commit(Commit{Summary: "Delete", Delete: r.rotate(files)})
+	}
+	if r.Samples {
+		next.Add = []File{r.newFile(fmt.Sprintf("samples/%d.npy", step), tinySize+r.rng.IntN(tinySize))}
+	}
+	for part := 1; len(unsent) > 0; part++ {
+		n := len(unsent)
+		if r.Split {
+			n = 1 + r.rng.IntN(min(n, 2))
+		}
+		next.Add, unsent = append(next.Add, unsent[:n]...), unsent[n:]
+		if len(unsent) == 0 {
+			next.Whole = files
+		}
+		r.commit(next)
+		r.log()
+		if part == diesAfter && len(unsent) > 0 {
+			r.crashes++
+			return
+		}
+		next = Commit{Summary: "Upload"}
+		if r.Parts {
+			next.Summary = fmt.Sprintf("Upload (part %d)", part+1)
+		}
+	}
+	r.wholes = append(r.wholes, files)
+	if r.Rotation == AfterUpload {
+		r.commit(Commit{Summary: "Delete", Delete: r.rotate(files)})
+	}
+	if r.Renames && r.rng.IntN(3) == 0 {
+		r.rename(files)
+	}
+}
+
+// rotate lists the paths of the steps that have left the window, except those that the newest step writes again.
+func (r *run) rotate(newest []File) (paths []string) {
+	window := r.Window
+	if r.Layout == InPlace {
+		window = 1
+	}
+	for ; len(r.steps) > window; r.steps = r.steps[1:] {
+		for _, old := range r.steps[0] {
+			_, present := r.branch[old.Path]
+			if present && !slices.Contains(paths, old.Path) && !slices.ContainsFunc(newest, func(f File) bool { return f.Path == old.Path }) {
+				paths = append(paths, old.Path)
+			}
+		}
+	}
+	return paths
+}
+
+func (r *run) log() {
+	if !r.Logs {
+		return
+	}
+	name := fmt.Sprintf("runs/events.out.tfevents.%d", r.crashes)
+	for range r.rng.IntN(4) {
+		r.commit(Commit{Summary: "Log", Add: []File{r.newFile(name, max(r.branch[name].Size+1, tinySize))}})
+	}
+}
+
+func (r *run) rename(files []File) {
+	away, back := Commit{Summary: "Rename"}, Commit{Summary: "Rename", Add: files}
+	for _, f := range files {
+		moved := File{path.Join("best", strings.ReplaceAll(f.Path, "/", "-")), f.Seed, f.Size}
+		away.Delete, away.Add = append(away.Delete, f.Path), append(away.Add, moved)
+		back.Delete = append(back.Delete, moved.Path)
+	}
+	r.commit(away)
+	r.commit(back)
+}
+
+func (r *run) commit(c Commit) {
+	if len(c.Delete)+len(c.Add) > 0 {
+		c.ApplyTo(r.branch)
+		r.commits = append(r.commits, c)
+	}
+}
+
+// ApplyTo changes a branch's files, which are listed by path, as the commit does.
+func (c Commit) ApplyTo(branch map[string]File) {
+	maps.DeleteFunc(branch, func(name string, _ File) bool { return slices.Contains(c.Delete, name) })
+	for _, f := range c.Add {
+		branch[f.Path] = f
+	}
+}
