@@ -241,6 +241,7 @@ func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, erro
 		}
 		repo.Creator = accounts.Holder(tx.View, user)
 		noteRefsChanged(tx, &repo) // the new owner may protect other refs
+		keepHistoryOnMove(tx, repo, owner)
 	}
 	repo.Former = slices.DeleteFunc(former, func(name string) bool { return strings.EqualFold(name, repo.Name) })
 	if len(repo.Former) > maxFormerNames {
