@@ -82,7 +82,7 @@ type undoApply struct {
 	admin.Client
 	ID    uint64 `arg:"" help:"From 'undo list'."`
 	As    string `placeholder:"NAME" help:"Bring the branch, tag or repository back under another name."`
-	Force bool   `help:"Move a branch back although it has changed since. That can be undone too."`
+	Force bool   `help:"Move a branch or tag back although it has changed since. That can be undone too."`
 }
 
 func (c *undoApply) Run(ctx context.Context) error {

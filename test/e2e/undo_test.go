@@ -112,7 +112,10 @@ api.delete_tag("lab/model", tag="v1")
 api.create_tag("lab/model", tag="v1")
 api.delete_branch("lab/model", branch="before")`, first))
 	servesNoise(t, c, model, "v1", later)
-	undo("tag.delete")
+	_, err = undoLast(t, c, "tag.delete")
+	refused(t, err, "the tag v1 has changed since")
+	servesNoise(t, c, model, "v1", later)
+	undo("tag.delete", "--force")
 	servesNoise(t, c, model, "v1", old)
 	undo("branch.delete")
 	servesNoise(t, c, model, "before", current)
@@ -156,6 +159,48 @@ func TestUndeleteEndsWithTheGraceAndDelaysNoSpace(t *testing.T) {
 	}
 	_, err := c.Granary("undelete", repo)
 	refused(t, err, "can be brought back")
+}
+
+func TestUndeleteAfterLostCommandsLooksForTheBytes(t *testing.T) {
+	dir := t.TempDir()
+	startWith := func(grace time.Duration) *cluster.Cluster {
+		return cluster.New(t, cluster.Options{Dir: dir, Args: []string{"--gc-grace=" + grace.String()}})
+	}
+	t.Parallel()
+	c := startWith(time.Hour)
+	const gone, spared = "admin/gone", "admin/spared"
+	commitNoise(t, c.Client(cluster.Current), gone)
+	_, weights := commitNoise(t, c.Client(cluster.Current), spared)
+	await(t, c, cluster.Drained)
+	deleteRepo(t, c, gone)
+	deleteRepo(t, c, spared)
+	granary(t, c, "gc")
+	controls := c.Names("control")
+	must(t, c.Terminate(controls...))
+	for _, name := range controls {
+		must(t, c.Snapshot(name))
+	}
+	must(t, c.Stop())
+
+	// The commands that will be lost bring one repository back, and delete the bytes of the other.
+	c = startWith(time.Hour)
+	granary(t, c, "undelete", spared)
+	must(t, c.Stop())
+	c = startWith(grace)
+	for range 2 {
+		collect(t, c)
+	}
+	must(t, c.Terminate(controls...))
+	for _, name := range controls {
+		must(t, c.Rollback(name))
+	}
+	must(t, c.Stop())
+
+	c = startWith(time.Hour)
+	_, err := c.Granary("undelete", gone)
+	refused(t, err, "cleanup may have deleted")
+	granary(t, c, "undelete", spared)
+	servesNoise(t, c, spared, "main", weights)
 }
 
 func TestProtectedTagsAndBranchesWithstandAWriter(t *testing.T) {

@@ -10,16 +10,30 @@ package files
 //
 // Only the closing of windows goes by the clock. A pass begins by closing those that are a grace old.
 // A window opens before its files are retired, so it has closed by the pass that would delete them anyway.
+// Only an undo that is under way keeps one open for longer.
 
 import (
+	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
 )
 
-var undoWindows = catalog.NewTable[time.Time](0xbc).AddedIn(catalog.V2) // number: when it opened
+var (
+	undoWindows = catalog.NewTable[time.Time](0xbc).AddedIn(catalog.V2) // number: when it opened
+	heldWindows = catalog.NewTable[time.Time](0xdc).AddedIn(catalog.V3) // number: when its undo last took a step
+)
+
+const (
+	// WindowHold is how long a window stays open after a step of its undo.
+	WindowHold = time.Minute
+	// longestOvertime bounds all holds together, because one open window holds up every later deletion in the hub.
+	longestOvertime = 24 * time.Hour
+)
 
 // OpenWindow returns the number of a new window.
 func OpenWindow(tx *catalog.Tx) uint64 {
@@ -29,16 +43,40 @@ func OpenWindow(tx *catalog.Tx) uint64 {
 }
 
 // CloseWindow closes one before its time.
-func CloseWindow(tx *catalog.Tx, id uint64) { undoWindows.Delete(tx, catalog.IDKey(id)) }
+func CloseWindow(tx *catalog.Tx, id uint64) {
+	undoWindows.Delete(tx, catalog.IDKey(id))
+	if tx.Version() >= catalog.V3 {
+		heldWindows.Delete(tx, catalog.IDKey(id))
+	}
+}
+
+// HoldWindow keeps a window open for the next step of its undo, even if the grace ends meanwhile.
+func HoldWindow(tx *catalog.Tx, id uint64) {
+	if tx.Version() >= catalog.V3 {
+		heldWindows.Put(tx, catalog.IDKey(id), tx.Now)
+	}
+}
+
+func isHeld(v *catalog.View, id uint64, now time.Time) bool {
+	if v.Version() < catalog.V3 {
+		return false
+	}
+	stepped, ok := heldWindows.Get(v, catalog.IDKey(id))
+	return ok && now.Sub(stepped).Abs() <= WindowHold
+}
 
 // IsOpen reports whether a window is open.
 func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog.IDKey(id)) }
 
+// PrecedesGap reports whether commands may have been lost since a window opened.
+func PrecedesGap(v *catalog.View, id uint64) bool { return id < storage.LastGap(v).To }
+
 // MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept.
+// It goes by the present grace, which need not be the one that they had. So Revive looks for the bytes as well.
 func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
 	grace := storage.ReadBackups(v).Grace
-	return id < storage.LastGap(v).To && grace > 0 && max(now.Sub(opened), v.Age(opened, now)) >= grace
+	return PrecedesGap(v, id) && !isHeld(v, id, now) && grace > 0 && max(now.Sub(opened), v.Age(opened, now)) >= grace
 }
 
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
@@ -62,8 +100,10 @@ func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 			return true
 		case tx.Age(opened, tx.Now) < grace:
 			return false
+		case isHeld(tx.View, k.U64At(0), tx.Now) && tx.Age(opened, tx.Now)-grace < longestOvertime:
+			continue
 		default:
-			undoWindows.Delete(tx, k)
+			CloseWindow(tx, k.U64At(0))
 			tx.NamesChanged() // the leader looks for something to release whenever Versions.Names advances
 		}
 	}
@@ -78,9 +118,20 @@ func Revivable(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256, since u
 	return 0
 }
 
-// Revive commits a file again if it was purged by the given command or a later one. A window that was open
-// at that command must still be open. The file is exactly as safe as if it had stayed, so it is not judged.
-func Revive(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, since uint64) error {
+// RevivableBundles lists the bundles of all the repository's files that Revive would commit.
+func RevivableBundles(v *catalog.View, repo catalog.RepoID, since uint64) (hashes []xet.Hash) {
+	for k, row := range fileRows.Scan(v, catalog.IDKey(repo), nil) {
+		if !row.Committed && row.Purged >= since {
+			hashes = append(hashes, BundlesOf(v, repo, catalog.SHA256(k[8:]))...)
+		}
+	}
+	slices.SortFunc(hashes, func(a, b xet.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(hashes)
+}
+
+// Revive commits a file again if it was purged by the given command or a later one. The window, which was open at that
+// command, must still be open. The file is then exactly as safe as if it had stayed, unless lost commands deleted it.
+func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA256, since uint64) error {
 	k := Key(repo, sum)
 	row, _ := fileRows.Get(tx.View, k)
 	if row.Committed || row.Purged < since {
@@ -89,9 +140,14 @@ func Revive(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256, since uint6
 	recipe, _ := recipes.Get(tx.View, k)
 	prefetchRecipe(tx, repo, recipe)
 	generation := recipe.generations(tx.View)
+	doubtful := tx.Version() >= catalog.V3 && PrecedesGap(tx.View, window)
 	for i := range recipe.Bundles {
 		if generation(i).Ref.Gen == 0 {
 			return catalog.Refuse(FileMissing, "part of file %s is gone, though it should have been kept", sum)
+		}
+		if doubtful && !storage.HealthOf(tx.View, generation(i)).Readable() {
+			return catalog.Refuse(FileMissing, "the hosts have not shown that they still have file %s, which cleanup may have deleted "+
+				"before the control nodes were restored. If the restore was only minutes ago, try again later", sum)
 		}
 	}
 	markCommitted(tx, k, row, recipe, recipe.Samples)

@@ -188,8 +188,34 @@ func TestARestoredCatalogUndoesOnlyWhatTheLostOneCannotHaveDeleted(t *testing.T)
 		backup := storage.Backup{ID: must(w, storage.BeginBackup{KeepFor: grace}).Latest}
 		w.now = w.now.Add(age)
 		must(w, storage.MarkRestored{Backup: backup, Floor: w.view.Meta().LastCommand + 1000})
+		for _, node := range w.nodes() {
+			w.inventory(node, func() {})
+		}
 		listed, _ := repos.ListUndoable{User: w.user, Now: w.now}.Run(w.view)
 		w.expect(len(listed.Changes) > 0 == (want == ""), "after %v, the list has %+v", age, listed)
 		w.refused(w.undo(undo), want)
 	}
+}
+
+func TestARestoredCatalogWithALongerGraceUndoesOnlyWhatIsStillThere(t *testing.T) {
+	forEachMistake(t, func(t *testing.T, mistake func(*world)) {
+		for deleted, want := range map[bool]catalog.Code{false: "", true: files.FileMissing} {
+			w, undo := afterMistake(t, mistake)
+			w.pass(w.check)
+			backup := storage.Backup{ID: must(w, storage.BeginBackup{KeepFor: grace}).Latest}
+			w.now = w.now.Add(2 * grace)
+			must(w, storage.MarkRestored{Backup: backup, Floor: w.view.Meta().LastCommand + 1000})
+			must(w, storage.AdoptBackups{Gap: storage.LastGap(w.view).To})
+			must(w, storage.BeginBackup{KeepFor: 100 * grace})
+			for _, node := range w.nodes() {
+				if deleted { // This is what the lost catalog's cleanup did.
+					w.restart(node, map[location]bool{})
+					w.probe(node)
+				}
+				w.inventory(node, func() {})
+			}
+			w.expect(len(undo.RestsOn(w.view)) == 2, "the leader would not look for the file's two bundles")
+			w.refused(w.undo(undo), want)
+		}
+	})
 }

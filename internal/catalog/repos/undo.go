@@ -16,6 +16,8 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/format/xet"
 )
 
 // undoJob is how far the undoing of a change has come.
@@ -33,7 +35,7 @@ type undoJob struct {
 }
 
 // undoIdle is when a job whose gateway has gone is given up. Nothing is lost by that: the undo can start again.
-const undoIdle = time.Minute
+const undoIdle = files.WindowHold
 
 func (j undoJob) isIdle(tx *catalog.Tx) bool {
 	return tx.Now.Sub(j.Stepped).Abs() > undoIdle || !files.IsOpen(tx.View, j.Change)
@@ -93,7 +95,7 @@ type Undo struct {
 	ID   uint64
 	// As is another name for the branch or tag, or for the repository under the same owner.
 	As string
-	// Force moves a branch back although it has changed since. That can be undone in turn.
+	// Force moves a branch or tag back although it has changed since. That can be undone in turn.
 	Force bool
 }
 
@@ -160,6 +162,7 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	if !done {
 		u.Stepped = tx.Now
 		undoJobs.Put(tx, k, u.undoJob)
+		files.HoldWindow(tx, c.ID)
 		if ch.Action == purgeAction && u.repo.Bytes > repo.Bytes { // they can be read already, and stay if no step follows
 			return Undone{false, ch.Action, fmt.Sprintf("some of the purged files are back: bytes %d", u.repo.Bytes-repo.Bytes)}, nil
 		}
@@ -169,6 +172,18 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	files.CloseWindow(tx, c.ID)
 	forget(tx, ch)
 	return Undone{true, ch.Action, u.result}, nil
+}
+
+// RestsOn lists the bundles that the undo may bring back, if commands that have been lost may have deleted them.
+// It does so once for all the steps of a job.
+func (c Undo) RestsOn(v *catalog.View) []xet.Hash {
+	ch, open := undoable(v, c.ID)
+	job, _ := undoJobs.Get(v, catalog.IDKey(ch.Repo))
+	begun := job.Change == c.ID && job.Stepped.After(storage.LastGap(v).Time)
+	if !open || begun || !files.PrecedesGap(v, c.ID) {
+		return nil
+	}
+	return files.RevivableBundles(v, ch.Repo, ch.Command)
 }
 
 // Audit implements catalog.Audited.
@@ -181,7 +196,7 @@ func (c Undo) Audit(tx *catalog.Tx, out Undone) {
 // revive makes a file readable again, unless it was purged before the change.
 func (u *undoer) revive(sum catalog.SHA256) error {
 	before := u.tx.Meta().LogicalBytes
-	err := files.Revive(u.tx, u.Repo, sum, u.change.Command)
+	err := files.Revive(u.tx, u.ID, u.Repo, sum, u.change.Command)
 	u.repo.Bytes += u.tx.Meta().LogicalBytes - before
 	return err
 }
@@ -329,6 +344,7 @@ func (u *undoer) undoRef() (done bool, err error) {
 		kind, _ = splitRef(ref.Name)
 	}
 	now, exists := refs.Get(tx.View, refKey(u.Repo, ref.Name))
+	needsForce := kind != "tag" || tx.Version() >= catalog.V3
 	switch {
 	case kind != "pull" && !isValidRefName(name):
 		return false, invalidRefName(name)
@@ -338,7 +354,7 @@ func (u *undoer) undoRef() (done bool, err error) {
 		if err := checkUsable(tx.View, u.Repo, name); err != nil {
 			return false, catalog.Refuse(catalog.Exists, "%v. Give another name with --as", err)
 		}
-	case exists && kind != "tag" && now.Commit != u.change.Left && now.Commit != ref.Commit && !u.Force:
+	case exists && needsForce && now.Commit != u.change.Left && now.Commit != ref.Commit && !u.Force:
 		return false, catalog.Refuse(catalog.Exists, "the %s %s has changed since: give another name with --as, or move it back all the same with --force", kind, name)
 	case exists && now != ref:
 		if err := protectionsOf(tx.View, u.repo).refuse(ref.Name); err != nil {

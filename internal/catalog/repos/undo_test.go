@@ -388,3 +388,77 @@ func TestAHandOverKeepsWhatTheLeaverProtectedAndRetained(t *testing.T) {
 	catalogtest.Do(r, repos.Protect{User: r.Admin, Repo: repo, Tag: true, Pattern: "v*", Lift: true})
 	catalogtest.Do(r, deletion)
 }
+
+func TestAnUndoMovesATagThatWasMadeAgainOnlyByForce(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/model")
+	prod := repos.CreateRef{User: r.Admin, Repo: repo, Tag: true, Name: "prod"}
+	old := catalogtest.Do(r, prod)
+	catalogtest.Do(r, repos.DeleteRef{r.Admin, repo, true, "prod"})
+	live := r.Commit(repo, r.Put(repo, "a", repos.Inline, "newer"))
+	catalogtest.Do(r, prod)
+	undo := undoing(r)
+	catalogtest.Refuses(r, catalog.Exists, undo)
+	undo.Force = true
+	finish(r, undo)
+	if catalogtest.Ask(r, repos.Resolve{repo, "prod"}).ID != old {
+		t.Error("--force did not move the tag")
+	}
+	finish(r, undoing(r))
+	if catalogtest.Ask(r, repos.Resolve{repo, "prod"}).ID != live {
+		t.Error("the move was not undone")
+	}
+}
+
+func TestAnUndoThatBeginsWithinTheGraceFinishes(t *testing.T) {
+	const grace, count = time.Hour, 6000
+	// begin returns an undo of a purge that has taken its first step, just before the grace ends.
+	begin := func(t *testing.T) (*catalogtest.Rig, repos.Undo) {
+		r := catalogtest.New(t)
+		repo := r.NewRepo("admin/model")
+		var added []repos.Change
+		var sums []catalog.SHA256
+		for i := range count {
+			added = append(added, r.Put(repo, fmt.Sprint(i), repos.Large, fmt.Sprint(1000+i)))
+			sums = append(sums, added[i].SHA256)
+		}
+		for batch := range slices.Chunk(added, 2000) {
+			r.Commit(repo, batch...)
+		}
+		for len(sums) > 0 {
+			sums = sums[catalogtest.Do(r, repos.PurgeChecked{repos.Purge{r.Admin, repo, sums}, r.View().Meta().LastCommand, 1}).Done:]
+		}
+		sweep(r, grace)
+		r.Now = r.Now.Add(grace - time.Second)
+		undo := undoing(r)
+		if catalogtest.Do(r, undo).Done {
+			t.Fatal("the undo took only one step")
+		}
+		return r, undo
+	}
+	t.Run("with a cleanup pass after each step", func(t *testing.T) {
+		r, undo := begin(t)
+		for done := false; !done; done = catalogtest.Do(r, undo).Done {
+			r.Now = r.Now.Add(30 * time.Second)
+			sweep(r, grace)
+		}
+		wantBytes := int64(4 * count)
+		if got := r.View().Meta().LogicalBytes; got != wantBytes {
+			t.Errorf("%d bytes of %d came back", got, wantBytes)
+		}
+	})
+	t.Run("unless it is given up", func(t *testing.T) {
+		r, undo := begin(t)
+		r.Now = r.Now.Add(2 * time.Minute)
+		sweep(r, grace)
+		catalogtest.Refuses(r, catalog.NotFound, undo)
+	})
+	t.Run("or is begun again and again for a day", func(t *testing.T) {
+		r, undo := begin(t)
+		catalogtest.Do(r, repos.AbandonUndo{Repo: undo.Repo, ID: undo.ID})
+		r.Now = r.Now.Add(25 * time.Hour)
+		catalogtest.Do(r, undo)
+		sweep(r, grace)
+		catalogtest.Refuses(r, catalog.NotFound, undo)
+	})
+}

@@ -107,11 +107,16 @@ func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	}
 	cmd := repos.Undo{User: c.ID, Repo: found.Changes[0].RepoID, ID: in.ID, As: in.As, Force: in.Force}
 	var step repos.Undone
+	var partly bool // Only an undo of a purge has results before its last step.
 	for err == nil && !step.Done {
+		partly = partly || step.Result != ""
 		step, err = api.Do(l, cmd)
 	}
 	if err != nil {
 		api.Abandon(l, repos.AbandonUndo{Repo: cmd.Repo, ID: cmd.ID})
+	}
+	if partly && catalog.CodeOf(err) == catalog.NotFound {
+		return "", api.Errorf(http.StatusConflict, "only some of the files came back: the change can no longer be undone, or no longer by you")
 	}
 	return step.Result, err
 }
