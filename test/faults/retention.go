@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"granary/internal/catalog/repos"
@@ -23,11 +24,19 @@ type retainer struct {
 func (w *Workload) retainedRepo() string { return w.repo(organisation, "retained") }
 
 func (w *Workload) setRule(ctx context.Context) error {
-	c, rule := w.client(0, w.retainedRepo()), admin.Retain{Type: repos.Model, Repo: w.retainedRepo(), Rule: &repos.Rule{Last: 2}}
+	return keepLast(ctx, w.client(0, w.retainedRepo()), w.retainedRepo(), 2)
+}
+
+func keepLast(ctx context.Context, c *hubclient.Client, repo string, last int) error {
+	rule := admin.Retain{Type: repos.Model, Repo: repo, Rule: &repos.Rule{Last: last}}
 	return c.Do(ctx, c.API(hubclient.StepRepo, http.MethodPost, admin.Prefix+string(admin.RetainRoute), rule), nil)
 }
 
+// run also runs the training jobs of trainers.go.
 func (r *retainer) run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() { r.newUser(retainerStream + 1).train(ctx) })
 	for ; ctx.Err() == nil; r.think(200 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), atHome)
 		r.retain(ctx)
