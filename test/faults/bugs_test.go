@@ -57,7 +57,9 @@ var plantedBugs = []struct {
 	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
 		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
-		{"for wanted := x.Rule.Last; ", "for wanted := x.Rule.Last - 1; "}}},
+		{"s.keepLast(x.Rule.Last, head)", "s.keepLast(x.Rule.Last-1, head)"}}},
+	{name: "retention counts an upload that died half way", breaks: KeepsUsed, edits: []edit{
+		{"if p.isReplaced(last, overwritten, later) {", "if len(later) >= last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if strings.HasPrefix(ref.Name, PullPrefix) {\n\t\t\tif d, _ := pullByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, BranchPrefix) {\nif d, _ := pullByRef(v, repo.ID,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
