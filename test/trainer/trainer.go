@@ -167,10 +167,10 @@ func (r *run) upload(step, diesAfter int) {
 	}
 	r.steps = append(r.steps, files)
 	next := Commit{Summary: "Upload"}
-	switch {
-	case r.Rotation == WithFirstCommit:
+	switch r.Rotation {
+	case WithFirstCommit:
 		next.Delete = r.rotate(files)
-	case r.Rotation == BeforeUpload:
+	case BeforeUpload:
 		r.commit(Commit{Summary: "Delete", Delete: r.rotate(files)})
 	}
 	if r.Samples {

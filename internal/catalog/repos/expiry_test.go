@@ -64,6 +64,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"the same with a folder each":        {last(1), "x/a=1a x/b=1b, -x y/a=2a, -y z/a=3a", "2a"},
 		"the first whole upload after those": {last(1), "a=1a b=1b, a=2a, a=3a, a=4a b=4b", "1a 1b 2a 3a"},
 		"a branch whose every upload dies":   {last(1), "a=1a b=1b, @run a=2a, @run a=3a, a=4a b=4b", "2a"},
+		"a frozen shard is not sent again":   {last(1), "a=1a b=1b, a=2a, -a -b, a=3a", ""},
 		"two renames":                        {last(3), "a=1, a=2, a=3, -a b=3, -b c=3", ""},
 		"two renames in two commits each":    {last(3), "a=1, a=2, a=3, -a, b=3, -b, c=3", ""},
 		"three updates of a log":             {last(3), "a=1, a=2, a=3, log=x, log=y, log=z", ""},

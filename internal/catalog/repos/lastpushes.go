@@ -62,7 +62,7 @@ func lastPushes(all []*push, last int) iter.Seq[*push] {
 func (p *push) isReplaced(times int, overwritten map[string]int, later []replacement) bool {
 	all := slices.Collect(maps.Values(p.files))
 	rest := slices.DeleteFunc(slices.Clone(all), func(f pushedFile) bool { return overwritten[f.path] >= times })
-	if len(rest) == 0 {
+	if len(rest) == 0 && !p.precedesDeletion {
 		return true
 	}
 	wanted := rest // If only logs and the like are left, they alone need successors.
@@ -114,8 +114,8 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 		}
 	}
 	slack := earlier.bytes / 100 // The size of a pickle or a picture varies a little.
-	// A checkpoint also consists of the files that its push did not have to change.
-	if _, moved := wanted[weights]; moved && r.peak < earlier.peak-slack {
+	// A checkpoint also consists of the files that its push did not have to change, and those may have been deleted.
+	if earlier.precedesDeletion && r.peak < earlier.peak-slack {
 		return false
 	}
 	for _, f := range r.newest {
@@ -134,14 +134,12 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 	return len(wanted) == 0
 }
 
-// weights is the kind of all substantial files. No file's name has a slash.
-const weights = "/"
-
-// kindOf says which files can stand in for each other. Small ones must have the same name up to its first digit.
+// kindOf says which files can stand in for each other. All substantial ones can. Small ones
+// must have the same name up to its first digit.
 // So the next log replaces a log, but not the scheduler's state that a dying upload never sent.
 func (p *push) kindOf(f pushedFile) string {
 	if p.isSubstantial(f.size) {
-		return weights
+		return "/" // No name has a slash.
 	}
 	name := path.Base(f.path)
 	if i := strings.IndexAny(name, "0123456789"); i >= 0 {

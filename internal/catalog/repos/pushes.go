@@ -28,6 +28,8 @@ type push struct {
 	bytes   int64 // of all its files
 	lost    int64 // of those that have left the branch since
 	peak    int64 // the most that the branch's large files came to after one of its commits
+
+	precedesDeletion bool // a large file's path has been deleted since it began
 }
 
 type pushedFile struct {
@@ -85,11 +87,16 @@ func (h *pushFinder) add(c Commit, changed largeChanges) {
 	if !onlyAdds && p.isSubstantial(p.lost) {
 		p = h.begin(c)
 	}
-	if len(changed.added) == 0 {
-		return
-	}
 	for _, e := range changed.added {
 		h.addFile(p, c, e)
+	}
+	if slices.ContainsFunc(changed.removed, func(e TreeEntry) bool { return !h.uses[e.Name].present }) {
+		for i := len(h.pushes) - 1; i >= 0 && !h.pushes[i].precedesDeletion; i-- {
+			h.pushes[i].precedesDeletion = true
+		}
+	}
+	if len(changed.added) == 0 {
+		return
 	}
 	p.peak = max(p.peak, h.bytes)
 	if n := len(p.revisions); n > 0 && onlyAdds && continues(c.Summary, p.summary) {
