@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func (u user) train(ctx context.Context) {
 		job := &training{user: u, repo: u.repo(organisation, fmt.Sprint("trained-", i)), last: 1 + u.rng.IntN(3), branch: map[string]trainer.File{}}
 		repos = append(repos, job.repo)
 		if job.begin(ctx) {
-			for _, c := range trainer.Draw(u.rng).Run(u.rng, trainerUploads) {
+			for _, c := range drawCommits(u.Seed, i) {
 				job.commit(ctx, c)
 			}
 		}
@@ -35,6 +36,16 @@ func (u user) train(ctx context.Context) {
 		}
 		u.think(200 * time.Millisecond)
 	}
+}
+
+// drawCommits makes up a run's ith job, whatever the timing of the run. At least every second job can die half way.
+func drawCommits(seed uint64, i int) []trainer.Commit {
+	rng := rand.New(rand.NewPCG(seed, retainerStream+2+uint64(i)))
+	job := trainer.Draw(rng)
+	for i%2 == 0 && (!job.Split || !job.Crashes || job.Shards == 1) {
+		job = trainer.Draw(rng)
+	}
+	return job.Run(rng, trainerUploads)
 }
 
 // attempt makes some calls unless the run is over, and reports whether they succeeded. The end of the run does not cut them off.
