@@ -2,20 +2,48 @@
 
 ## What "last N" counts
 
-| Option | Fails when | |
-|---|---|---|
-| Commits | README commits push checkpoints out, and the stock client splits an upload of over 250 files | Not built |
-| Versions of each path | Each checkpoint has its own folder, so every path has one version for ever | Not built |
-| The same, ignoring all digits in folder names | `rank_0/` and `rank_1/` become versions of each other, and a kept checkpoint loses shards | Not built |
-| Commits that are close in time, or by their message | A script uploads each shard by itself, or pushes faster than the gap | Not built |
-| Runs of commits that replace or delete nothing that they added | Uploads that change different files are taken for one, which only keeps more | Built |
+The first rule counted pushes: runs of commits that replace nothing that they added, helped by step numbers in paths and a wait of an hour.
+That is right only if every upload finishes and only checkpoints are large. Two uploads that died, two renames or three updates of a log
+each pushed whole checkpoints out, and the wait made a dry run leave out what went an hour later.
 
-Going back from the head and making each run as long as possible, N runs cover at least N uploads. A deletion ends a run as a
-replacement does, so folders with any names work. A trainer that keeps a window of three folders would make one run of three uploads, so
-a commit that deletes one step's file and adds another's also counts as replacing. Ignoring step numbers in every addition lost data: three
-uploads of 900 `samples/step_N.png` each took 16 commits, each counted as a push, and `--last 3` kept only the last upload's weights.
+`test/trainer` now makes up jobs, and knows which commits are whole. They overwrite in place or rotate step folders, rank folders or numbered names; split uploads;
+die after any commit; and have optimizer state, frozen shards, logs, samples, renames, resharding and reverts. Each rule below met the same 1,000 jobs of 30 uploads,
+with N from 1 to 3 and a pass after every commit. *Kept* is the bytes left at the end, over those of the head and the last N whole checkpoints.
 
-A run that only deletes does not count. The client sends its deletions first, and with `--last 1` a pass in between would take the only checkpoint.
+| Rule | Jobs that lost one of their last N | Kept: median | 90th percentile |
+|---|---|---|---|
+| The last N commits that add large files | 585 | 1.0 | 1.5 |
+| The last N pushes (the first rule, without its wait) | 537 | 1.0 | 2.0 |
+| The last N versions of each path | 256 | 9.2 | 18.0 |
+| A commit stays until each of its paths has been overwritten N times | 60 | 10.0 | 22.8 |
+| A push stays until each of its files has been replaced N times, also at new paths (built) | 0 | 1.9 | 5.5 |
+
+Versions of each path keep the right files of the wrong checkpoints: after a crash loop the last shard is old, and the first ones new. Both rules by path never free a step folder.
+The built rule rests on one fact: an upload that dies never sends the last file, so what replaces all of a whole checkpoint is whole.
+It reads only history, so it covers what earlier releases recorded, and applies as soon as a new node leads.
+
+The generator found what the first draft missed, in 16 of 400 jobs, then 5 of 3,000, then 1 of the 1,000 above, so its zero is after that last fix. Each is now a condition in `lastpushes.go`:
+
+- A new log or sample stood in for the tiny last file that a dying upload never sent. Small files must now have the same name up to the first digit.
+- Half of a resharded checkpoint outweighed the one shard that the last whole upload had changed. After a deletion, the branch must have grown back to its size.
+- A dying upload in the old shards and one in the new made a whole between them. A path that the job overwrites, and still has, can only be overwritten.
+
+Some histories have two readings, and the rule takes the one that keeps more:
+
+- A frozen shard is a shard that a crash loop never reaches, so the first checkpoint stays. Ignoring small frozen files would free it in the common case of a tokenizer,
+  but would lose a first checkpoint whose job then always dies before its last small file.
+- A window of three step folders is a script that swaps three ranks one commit at a time, so three uploads count as one push. The first rule told them apart by the word `step`, and kept less.
+- After `a b a b`, the state after the second `a` is whole if the job sends `b` first. It stays, unless the next commit's summary ends in `(part 2)`, as the stock client's does.
+  That mark only drops a revision within a push, since a person may number whole checkpoints in the same way.
+
+Two cannot be read safely without keeping everything: dying uploads that overwrite in changing orders, and several half checkpoints in one flat folder.
+The generator leaves them out, and the manual names them.
+
+## Moving a repository
+
+A default is set after a dry run of the owner's repositories, which a later arrival was not in. Refusing the move would break `move_repo`. Always making the old rule the repository's own,
+as a hand-over does, would exempt it from defaults set later. So that happens only when the new default differs. The old owner's protections of branches come along while a rule applies,
+because they were what kept that history.
 
 ## Deciding it in the catalog's order
 

@@ -17,6 +17,14 @@ Objects come back bottom up, because copying top down, as a duplicate does, woul
 Backups do not keep the files that could be undone when they were taken. That would hold a deleted file for two graces. So a restored catalog
 refuses to undo a change that is older than the grace, whose bytes the lost one may have deleted.
 
+That check alone was wrong: the next backup records the new grace, so a longer `--gc-grace` offered the undo again. Remembering the grace at the restore would not do either,
+since the lost commands may have had a shorter one that no backup saw. So an undo of a change from before any gap now needs readable bundles, and the leader asks the hosts first, as it does for a commit.
+
+## An undo at the end of the grace
+
+A pass could close the window between two steps, which left part of a purge undone. Starting the grace again would let any admin hold up the hub's
+cleanup for another week with each attempt. So each step holds the window for a minute, and all holds end a day after the grace.
+
 ## Protected branches and purging
 
 Guarding only a branch's head lets any writer commit a deletion and then purge. So a protected branch keeps its whole history,
