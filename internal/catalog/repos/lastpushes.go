@@ -11,7 +11,6 @@ package repos
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -37,18 +36,18 @@ func lastPushes(all []*push, last int) iter.Seq[*push] {
 				return
 			}
 			var distinct int64
-			for sum, size := range p.sizes {
-				if !counted[sum] {
-					distinct += size
+			for _, f := range p.sortedFiles() {
+				if !counted[f.sum] {
+					distinct += f.size
 				}
-				counted[sum] = true
+				counted[f.sum] = true
 			}
 			if !p.isSubstantial(distinct) {
 				continue // A later push has brought the same checkpoint back, and it counts only once.
 			}
 			r := replacementOf(p)
-			for name := range r.paths {
-				overwritten[name]++
+			for _, f := range r.newest {
+				overwritten[f.path]++
 			}
 			if len(later) < mostCompared {
 				later = append(later, r)
@@ -60,7 +59,7 @@ func lastPushes(all []*push, last int) iter.Seq[*push] {
 // isReplaced reports whether each of the push's files has been replaced so many times. Files that keep their paths may
 // have been overwritten by different pushes. Otherwise it takes pushes that each replace them all.
 func (p *push) isReplaced(times int, overwritten map[string]int, later []replacement) bool {
-	all := slices.Collect(maps.Values(p.files))
+	all := p.sortedFiles()
 	rest := slices.DeleteFunc(slices.Clone(all), func(f pushedFile) bool { return overwritten[f.path] >= times })
 	if len(rest) == 0 && !p.precedesDeletion {
 		return true
@@ -95,7 +94,7 @@ type replacement struct {
 
 func replacementOf(p *push) replacement {
 	r := replacement{paths: map[string]bool{}, peak: p.peak}
-	r.newest = slices.DeleteFunc(slices.Collect(maps.Values(p.files)), func(f pushedFile) bool { return f.removed })
+	r.newest = slices.DeleteFunc(p.sortedFiles(), func(f pushedFile) bool { return f.removed })
 	slices.SortFunc(r.newest, func(a, b pushedFile) int { return cmp.Compare(b.use.since, a.use.since) })
 	for _, f := range r.newest {
 		r.paths[f.path] = true

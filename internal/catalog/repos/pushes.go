@@ -34,6 +34,7 @@ type push struct {
 
 type pushedFile struct {
 	path    string
+	sum     catalog.SHA256
 	size    int64
 	use     *pathUse
 	removed bool // it has been purged
@@ -48,6 +49,13 @@ type pathUse struct {
 
 // isInPlace reports whether the path is one that the job overwrites, and has not given up.
 func (f pushedFile) isInPlace() bool { return f.use.present && f.use.versions > 1 }
+
+func (p *push) sortedFiles() (all []pushedFile) {
+	for _, path := range slices.Sorted(maps.Keys(p.files)) {
+		all = append(all, p.files[path])
+	}
+	return all
+}
 
 // isSubstantial tells a checkpoint's worth of bytes from a log's. A log that is rewritten in the middle of an
 // upload must not end the push, nor may it make a push of old weights look like a new checkpoint.
@@ -125,7 +133,7 @@ func (h *pushFinder) addFile(p *push, c Commit, e TreeEntry) {
 		return
 	}
 	use.versions++
-	p.files[e.Name] = pushedFile{e.Name, e.Size, use, !files.IsCommitted(h.v, h.repo, e.SHA256)}
+	p.files[e.Name] = pushedFile{e.Name, e.SHA256, e.Size, use, !files.IsCommitted(h.v, h.repo, e.SHA256)}
 	p.sizes[e.SHA256] = e.Size
 	p.largest = max(p.largest, e.Size)
 	p.bytes += e.Size

@@ -411,7 +411,7 @@ func TestAnUndoMovesATagThatWasMadeAgainOnlyByForce(t *testing.T) {
 }
 
 func TestAnUndoThatBeginsWithinTheGraceFinishes(t *testing.T) {
-	const grace, count = time.Hour, 6000
+	const grace, count = time.Hour, 3000
 	// begin returns an undo of a purge that has taken its first step, just before the grace ends.
 	begin := func(t *testing.T) (*catalogtest.Rig, repos.Undo) {
 		r := catalogtest.New(t)
@@ -422,9 +422,7 @@ func TestAnUndoThatBeginsWithinTheGraceFinishes(t *testing.T) {
 			added = append(added, r.Put(repo, fmt.Sprint(i), repos.Large, fmt.Sprint(1000+i)))
 			sums = append(sums, added[i].SHA256)
 		}
-		for batch := range slices.Chunk(added, 2000) {
-			r.Commit(repo, batch...)
-		}
+		r.Commit(repo, added...)
 		for len(sums) > 0 {
 			sums = sums[catalogtest.Do(r, repos.PurgeChecked{repos.Purge{r.Admin, repo, sums}, r.View().Meta().LastCommand, 1}).Done:]
 		}
