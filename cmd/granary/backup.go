@@ -11,37 +11,84 @@ import (
 	"syscall"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
+	"granary/internal/control/leaderapi"
 	"granary/internal/node"
 )
 
-type controlBackup struct{ keyHolder }
-
-func (c *controlBackup) Run(ctx context.Context) error {
-	client, controls, err := c.connect()
+// reachLeader returns a client once a leader has answered it.
+func (k keyHolder) reachLeader(ctx context.Context) (*remote.Client, error) {
+	client, controls, err := k.connect()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	leader := remote.New(client, controls)
 	patience, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	stop := waiting(func() string { return "Backing up" })
+	defer waiting(func() string { return "Waiting for the leader" })()
 	if _, err := leader.Versions(patience); err != nil {
-		stop()
-		return errNoLeader
+		return nil, errNoLeader
 	}
-	b, err := remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
-	stop()
+	return leader, nil
+}
+
+func takeBackup(ctx context.Context, leader *remote.Client) (storage.Backup, error) {
+	defer waiting(func() string { return "Backing up" })()
+	return remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
+}
+
+type controlBackup struct{ keyHolder }
+
+func (c *controlBackup) Run(ctx context.Context) error {
+	leader, err := c.reachLeader(ctx)
+	if err != nil {
+		return err
+	}
+	b, err := takeBackup(ctx, leader)
 	return confirm(err, "Backup %d holds %s, as of %s.", b.ID, size(b.Bytes), b.Time.Format(time.RFC3339))
+}
+
+type controlGiveUp struct{ keyHolder }
+
+// Run checks every file first, because what it gives up may be the only way to one that is lost. It ends with a
+// backup, from which a restore learns of the choice.
+func (c *controlGiveUp) Run(ctx context.Context) error {
+	leader, err := c.reachLeader(ctx)
+	if err != nil {
+		return err
+	}
+	meta, err := remote.Read(ctx, leader, catalog.GetMeta{})
+	if err != nil {
+		return err
+	}
+	stop := waiting(func() string { return "Checking every file" })
+	report, err := remote.CallLong(ctx, leader, leaderapi.FsckMethod, leaderapi.FsckRequest{})
+	stop()
+	if err != nil {
+		return err
+	}
+	if report.Lost > 0 {
+		return fmt.Errorf("nothing was given up, because %d files cannot be read and a backup of the lost commits may have them; "+
+			"`granary fsck` names them: start their hosts, restore the backup that `granary status` names, or upload or purge them", report.Lost)
+	}
+	if _, err := remote.Do(ctx, leader, storage.GiveUpLostCommands{Through: meta.LastID}); err != nil {
+		return err
+	}
+	if _, err := takeBackup(ctx, leader); err != nil {
+		return fmt.Errorf("the lost commits are given up, but %w", err)
+	}
+	return confirm(nil, "Gave up the lost commits. Their backups now expire like any other, and cleanup then frees their files.")
 }
 
 type controlRestore struct {
 	keyHolder
 	Dir    string   `default:"/var/lib/granary/control" type:"path" help:"The empty folder of one stopped control node. The default is the one that the systemd unit uses."`
 	Hosts  []string `required:"" placeholder:"NAME=ADDR" help:"A few hosts to start from. The rest are found from the backup."`
-	Backup uint64   `placeholder:"ID" help:"The backup to restore (default: the newest)."`
+	Backup uint64   `placeholder:"ID" help:"The backup to restore (default: the newest, if all are of one history)."`
 }
 
 func (c *controlRestore) Run(ctx context.Context) error {
@@ -72,7 +119,8 @@ func (c *controlRestore) Run(ctx context.Context) error {
   1. Start the control node that uses this folder, and the others on empty folders.
   2. Restart the stagers and gateways.
   3. Run 'granary admin-token' if your token is newer than the backup.
-  4. Run 'granary host add' for each host that is newer than the last backup, and then 'granary fsck'.`, c.Dir, b.Time.Format(time.RFC3339))
+  4. Run 'granary host add' for each host that is newer than the last backup, and then 'granary fsck'.
+  5. Once you are sure of this backup, run 'granary control give-up' to free what was written after it.`, c.Dir, b.Time.Format(time.RFC3339))
 }
 
 // checkRestoreDir refuses the folder above a node's, where no node would find the catalog.

@@ -91,6 +91,7 @@ type controlCmd struct {
 	Skip    controlSkip    `cmd:"" help:"Refuse the change at which every control node has stopped, and go on."`
 	Backup  controlBackup  `cmd:"" help:"Back the catalog up to the hosts now. The leader also does so every hour."`
 	Restore controlRestore `cmd:"" help:"Rebuild a control node's folder from the hosts, after losing all of them."`
+	GiveUp  controlGiveUp  `cmd:"" help:"After a restore or another loss of commits, let cleanup delete the backups and files that only those commits had."`
 }
 
 type controlStatus struct {

@@ -188,6 +188,10 @@ func TestBackupTakenByLostCommandsKeepsItsBundles(t *testing.T) {
 	w.now = w.now.Add(keepFor)
 	w.backUp()
 	w.cleanUp()
+	w.holds(30)
+	w.giveUp()
+	w.backUp()
+	w.cleanUp()
 	w.holds(0)
 }
 

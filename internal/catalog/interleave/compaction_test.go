@@ -393,6 +393,7 @@ func TestWhatLostCommandsCompactedStaysWhileTheBundleIsLost(t *testing.T) {
 		w.holds(shards)
 		w.expect(storage.ReadBackups(w.view).Condemned(good.ID) == (shards == 0), "the backups are %+v", storage.ReadBackups(w.view))
 	}
+	w.giveUp()
 	outlive(30)
 	w.purge(0, "a:01")
 	outlive(0)

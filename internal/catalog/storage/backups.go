@@ -28,7 +28,7 @@ type Backup struct {
 func (b Backup) OwesGenerations() bool { return b.Adopted && !b.Inherited }
 
 // Backups says which backups the hosts must keep. One that is older than Latest
-// and not in Kept never will be, so its pieces are condemned.
+// and not in Kept is condemned, unless lost commands took it: see MayPruneBackup.
 type Backups struct {
 	Latest   uint64   // the last one begun, and the only one that can still finish
 	Kept     []Backup // oldest first
@@ -46,13 +46,15 @@ type Backups struct {
 	// Held keeps the Adopted backups however old they are, since they may have the only key to a bundle that this catalog
 	// has lost. It is one more than the last cleanup pass that found so. A later pass that finds otherwise clears it.
 	Held uint64 `cbor:",omitzero" since:"2"`
+	// GivenUp is the number up to which the operator has given up what lost commands wrote: see IsUnclaimed.
+	GivenUp uint64 `cbor:",omitzero" since:"3"`
 }
 
 func (b Backups) keeps(id uint64) bool {
 	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
 }
 
-// Condemned reports whether the pieces of a backup may be deleted.
+// Condemned reports whether this catalog is done with a backup.
 func (b Backups) Condemned(id uint64) bool {
 	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id) && !b.isForeign(id)
 }
@@ -90,7 +92,7 @@ type GetBackups struct{}
 // Run implements Query.
 func (GetBackups) Run(v *catalog.View) (Backups, error) { return ReadBackups(v), nil }
 
-// BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one.
+// BeginBackup numbers a new backup. It drops those older than KeepFor, but never the only one, nor one that is unclaimed.
 type BeginBackup struct{ KeepFor time.Duration }
 
 // Apply refuses while the new number would condemn backups that have not been looked for.
@@ -160,7 +162,8 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 		}
 	}
 	// Only hosts that have a later backup can show that an earlier one is gone.
-	b.Kept, b.Unsearched = slices.DeleteFunc(b.Kept, func(k Backup) bool { return found.Condemned(k.ID) }), 0
+	b.Kept = slices.DeleteFunc(b.Kept, func(k Backup) bool { return found.Condemned(k.ID) && !waitsForOperator(tx, k) })
+	b.Unsearched = 0
 	backups.Put(tx, nil, b)
 	return b, nil
 }
@@ -173,7 +176,7 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
 	for i := 0; i < len(b.Kept)-1 && tx.Age(b.Kept[i].Time, tx.Now) >= keepFor; {
-		if b.Held != 0 && b.Kept[i].Adopted {
+		if b.Held != 0 && b.Kept[i].Adopted || waitsForOperator(tx, b.Kept[i]) {
 			i++
 		} else {
 			b.Kept = slices.Delete(b.Kept, i, i+1)

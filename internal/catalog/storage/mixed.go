@@ -78,7 +78,8 @@ func recordMarkedGaps(tx *catalog.Tx) {
 }
 
 // IsHeldBack reports whether the sweep must leave an unlisted piece, condemned or not. That is so if it will be an
-// orphan at V2, or if it is a shard of a generation that went at V1 and a backup from that time is still kept.
+// orphan at V2, if it is a shard of an unclaimed generation, or if it is a shard of a generation that went at V1 and a backup
+// from that time is still kept.
 func IsHeldBack(v *catalog.View, at Location) bool {
 	if generations.Has(v, catalog.IDKey(at.Gen)) {
 		for _, a := range markers(v) {
@@ -93,5 +94,5 @@ func IsHeldBack(v *catalog.View, at Location) bool {
 	if v.Version() >= catalog.V2 {
 		lastUse = v.Meta().LastIDAtV1
 	}
-	return !OnStager(v, at) && at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse)
+	return !OnStager(v, at) && (IsUnclaimed(v, at.Gen) || at.Gen <= lastUse && ReadBackups(v).need(at.Gen, lastUse))
 }

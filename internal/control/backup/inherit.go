@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -26,7 +24,7 @@ func (w *Writer) inherit(ctx context.Context) {
 	pause := tendEvery
 	for clock.Sleep(ctx, pause) == nil {
 		var state storage.Backups
-		failure := w.cfg.View(func(r pebble.Reader) error { state = storage.ReadBackups(catalog.NewView(r)); return nil })
+		failure := w.read(func(v *catalog.View) error { state = storage.ReadBackups(v); return nil })
 		for _, b := range state.Kept {
 			if b.OwesGenerations() {
 				failure = errors.Join(failure, w.inheritFrom(ctx, b.ID))
@@ -55,8 +53,7 @@ func (w *Writer) inheritFrom(ctx context.Context, id uint64) error {
 	}
 	var batch []storage.Generation
 	flush := func(last bool) error {
-		err := w.cfg.View(func(r pebble.Reader) error {
-			v := catalog.NewView(r)
+		err := w.read(func(v *catalog.View) error {
 			batch = slices.DeleteFunc(batch, func(g storage.Generation) bool { return !storage.MayInherit(v, g.Ref.Gen) })
 			return nil
 		})

@@ -47,6 +47,7 @@ func TestInheritedGenerationsLastAsLongAsTheirBackup(t *testing.T) {
 	if _, err := Apply(db, storage.RecordUpload{Ref: bundle.Ref{Gen: open}}); catalog.CodeOf(err) != storage.AttemptClosed {
 		t.Fatalf("recording an inherited generation again gave %v", err)
 	}
+	must.Get(Apply(db, storage.GiveUpLostCommands{Through: catalog.NewView(db).Meta().LastID}))
 	id := must.Get(Apply(db, storage.BeginBackup{})).Latest
 	must.Get(Apply(db, storage.FinishBackup{Backup: storage.Backup{ID: id, Time: time.Now()}}))
 	expect("once it has expired", false)

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -112,10 +110,7 @@ func (w *Writer) search(ctx context.Context, state storage.Backups) (found []sto
 			return nil, fmt.Errorf("%d hosts list backup %d, and none gives its index: %w", holders, id, s.lastErr)
 		}
 	}
-	for _, x := range s.indexes {
-		found = append(found, x.Backup)
-	}
-	return found, ctx.Err()
+	return append(found, s.backups()...), ctx.Err()
 }
 
 // Mend rebuilds the shards that the kept backups have lost, and gives their indexes to the hosts that lack them.
@@ -145,13 +140,20 @@ func (w *Writer) mend(ctx context.Context, on fanOut, deep bool) (unanswered, fa
 	if answered := s.ask(ctx, on, up); answered < len(up) {
 		unanswered = fmt.Errorf("%d hosts do not say which backups they have: %w", len(up)-answered, s.lastErr)
 	}
-	maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return state.Condemned(name.Gen &^ Reserved) })
-	maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return state.Condemned(id) })
+	if err := w.read(func(v *catalog.View) error {
+		mayPrune := prunable(v)
+		maps.DeleteFunc(s.holdings, func(name piece.Name, _ []holding) bool { return mayPrune(name) })
+		maps.DeleteFunc(w.indexes, func(id uint64, _ index) bool { return mayPrune(indexName(id)) })
+		return nil
+	}); err != nil {
+		return unanswered, err
+	}
 	maps.Copy(s.indexes, w.indexes)
 	s.openIndexes(ctx)
 	w.indexes = s.indexes
+	failure = w.adoptLate(ctx, s)
 	if deep {
-		failure = w.audit(ctx, s)
+		failure = errors.Join(failure, w.audit(ctx, s))
 	}
 
 	layouts := make([]layout, len(state.Kept))
@@ -282,9 +284,11 @@ func (w *Writer) renew(ctx context.Context, none struct{}) (struct{}, error) {
 	defer w.taking.Unlock()
 	state, err := w.settle(ctx)
 	var old bool
-	if err == nil && len(state.Kept) > 0 {
-		err = w.cfg.View(func(r pebble.Reader) error {
-			old = catalog.NewView(r).Age(state.Kept[0].Time, clock.Now()) >= w.cfg.GCGrace
+	if err == nil {
+		err = w.read(func(v *catalog.View) error {
+			old = slices.ContainsFunc(state.Kept, func(k storage.Backup) bool {
+				return v.Age(k.Time, clock.Now()) >= w.cfg.GCGrace && !storage.IsUnclaimed(v, k.ID)
+			})
 			return nil
 		})
 	}

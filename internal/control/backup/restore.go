@@ -31,7 +31,7 @@ type Restore struct {
 	Keys   Keys
 	// Hosts needs one that holds a backup. They are added to the catalog, or moved to these addresses.
 	Hosts    []rpc.Peer
-	ID       uint64 // of the backup; 0 for the newest
+	ID       uint64 // of the backup; 0 for the newest, if all are of one history
 	Progress func(format string, args ...any)
 }
 
@@ -51,6 +51,11 @@ func (r Restore) Run(ctx context.Context) (storage.Backup, error) {
 	defer stop()
 	floor := floorFor(s.newest()[x.EarlierIDs], clock.Now())
 	err = consensus.Restore(r.Dir, catalog.Machine{}, state, floor, func(db *pebble.DB) error {
+		if r.ID == 0 {
+			if err := checkOneHistory(catalog.NewView(db), x.Backup, s.backups()); err != nil {
+				return err
+			}
+		}
 		return r.amend(db, x.Backup, hosts, floor)
 	})
 	if errors.Is(err, errUnread) {

@@ -112,6 +112,14 @@ func (s *survey) fetchIndex(ctx context.Context, name piece.Name, h holding) (x 
 // ids lists the backups whose indexes have been opened, in order.
 func (s *survey) ids() []uint64 { return slices.Sorted(maps.Keys(s.indexes)) }
 
+// backups lists the backups whose indexes have been opened, in order.
+func (s *survey) backups() (all []storage.Backup) {
+	for _, id := range s.ids() {
+		all = append(all, s.indexes[id].Backup)
+	}
+	return all
+}
+
 // newest returns each catalog's newest backup, by its EarlierIDs.
 func (s *survey) newest() map[uint64]index {
 	newest := map[uint64]index{}

@@ -89,10 +89,14 @@ func conflict(err error) error {
 	return err
 }
 
+// read runs f on this node's catalog.
+func (w *Writer) read(f func(*catalog.View) error) error {
+	return w.cfg.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
+}
+
 // local reads the list of backups and the hosts from this node's catalog.
 func (w *Writer) local() (state storage.Backups, hosts []storage.Node, err error) {
-	err = w.cfg.View(func(r pebble.Reader) (err error) {
-		v := catalog.NewView(r)
+	err = w.read(func(v *catalog.View) (err error) {
 		if state = storage.ReadBackups(v); len(state.Kept) > 0 {
 			hosts, err = storage.ListNodes{}.Run(v)
 		}
@@ -156,13 +160,16 @@ func (w *Writer) Take(ctx context.Context) (storage.Backup, error) {
 
 // take is Take for a caller that holds w.taking and has run settle.
 func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
+	if err := w.checkNoneUnclaimedExpires(); err != nil {
+		return storage.Backup{}, err
+	}
 	w.writing.Store(true)
 	defer w.writing.Store(false)
 	state, err := remote.Do(ctx, w.cfg.Cluster, storage.BeginBackup{KeepFor: w.cfg.GCGrace})
 	if err != nil {
 		return storage.Backup{}, err
 	}
-	defer func() { w.prune(ctx, state) }()
+	defer w.prune(ctx)
 	x := index{Backup: storage.Backup{ID: state.Latest, Time: clock.Now().UTC().Truncate(time.Second)}}
 	err = w.cfg.View(func(r pebble.Reader) error {
 		v := catalog.NewView(r)
@@ -183,7 +190,7 @@ func (w *Writer) take(ctx context.Context) (storage.Backup, error) {
 	if n := w.spread(ctx, x, up); n < storage.Shards {
 		return x.Backup, fmt.Errorf("only %d hosts took the index, and it needs %d", n, storage.Shards)
 	}
-	if state, err = remote.Do(ctx, w.cfg.Cluster, storage.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
+	if _, err = remote.Do(ctx, w.cfg.Cluster, storage.FinishBackup{Backup: x.Backup, KeepFor: w.cfg.GCGrace}); err == nil {
 		slog.Info("catalog backed up", "id", x.ID, "bytes", x.Bytes, "took", clock.Now().Sub(x.Time))
 		lastBackup.Set(float64(x.Time.Unix()))
 	}
@@ -266,16 +273,35 @@ func (w *Writer) putIndex(ctx context.Context, host storage.Node, id uint64, sea
 }
 
 // prune deletes condemned backups from the hosts. A host that misses this is pruned after the next backup.
-func (w *Writer) prune(ctx context.Context, state storage.Backups) {
+func (w *Writer) prune(ctx context.Context) {
 	_, up := w.hosts()
 	onEach(ctx, up, func(ctx context.Context, host storage.Node) error {
 		pieces, _ := list(ctx, w.store, host)
 		var names []piece.Name
-		for _, p := range pieces {
-			if id := p.Name.Gen &^ Reserved; id > host.Unexplained && state.Condemned(id) {
-				names = append(names, p.Name)
+		if err := w.read(func(v *catalog.View) error {
+			mayPrune := prunable(v)
+			for _, p := range pieces {
+				if p.Name.Gen&^Reserved > host.Unexplained && mayPrune(p.Name) {
+					names = append(names, p.Name)
+				}
 			}
+			return nil
+		}); err != nil {
+			return err
 		}
 		return w.store.Delete(ctx, host.Peer(), names)
 	})
+}
+
+// prunable returns a test for pieces that may be deleted. It asks the catalog once for each backup.
+func prunable(v *catalog.View) func(piece.Name) bool {
+	answers := map[uint64]bool{}
+	return func(name piece.Name) bool {
+		answer, known := answers[name.Gen]
+		if !known {
+			answer = storage.MayPruneBackup(v, name.Gen&^Reserved)
+			answers[name.Gen] = answer
+		}
+		return answer
+	}
 }

@@ -1,7 +1,9 @@
 package upkeep
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -17,6 +19,25 @@ func (l *leader) backupHealth(v *catalog.View, p *picture) (all []leaderapi.Back
 		}
 	}
 	return all
+}
+
+// lostBackupWarnings names the newest backup of lost commands, for as long as age does not end it.
+func lostBackupWarnings(v *catalog.View, c *census) []string {
+	state := storage.ReadBackups(v)
+	for _, b := range slices.Backward(state.Kept) {
+		var until string
+		switch {
+		case storage.IsUnclaimed(v, b.ID):
+			until = "To go on without them and get their space back, run `granary control give-up`."
+		case b.Adopted && state.Held != 0 && c.lost > 0:
+			until = "It is kept until the lost files are back or deleted."
+		default:
+			continue
+		}
+		return []string{fmt.Sprintf("The backup of %s has commits that this catalog has lost, and may have any file that shows as lost. "+
+			"To go back to them, restore it with `granary control restore --backup %d`. %s", b.Time.Format(time.RFC3339), b.ID, until)}
+	}
+	return nil
 }
 
 // drainsOf says what each draining node still holds that may be needed: listed pieces, shards of backups, and orphans

@@ -219,7 +219,7 @@ func (l *liveness) folderWarnings() (all []string) {
 	}
 	if len(sparing) > 0 {
 		all = append(all, "Some nodes hold pieces that the catalog does not list there: "+leaderapi.Few(sparing)+
-			". They are kept, since a bundle here or in another cluster might need them.")
+			". They are kept, since a bundle here or in another cluster might need them. If lost commits wrote them, `granary control give-up` frees them.")
 	}
 	return all
 }

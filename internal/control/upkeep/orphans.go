@@ -258,8 +258,13 @@ func (l *leader) readCopy(ctx context.Context, ref bundle.Ref, at storage.Locati
 	return stored, bundle.ReadStored(ref, body, stored)
 }
 
-// orphanWarnings tells the operator that bundles which look lost may yet be found.
+// orphanWarnings tells the operator what lost commands have left.
 func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
+	return append(searchWarnings(v, p, c), lostBackupWarnings(v, c)...)
+}
+
+// searchWarnings says that bundles which look lost may yet be found.
+func searchWarnings(v *catalog.View, p *picture, c *census) []string {
 	if storage.MarkedGapEnd(v) != 0 && c.lost > 0 {
 		return []string{"The catalog may not know of pieces that were written before it started again. They are kept, and are adopted once the upgrade is finished."}
 	}
@@ -273,14 +278,6 @@ func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
 		}
 	}
 	advice := "If `granary nodes` lacks a host, `granary host add` it."
-	backups := storage.ReadBackups(v)
-	for _, b := range slices.Backward(backups.Kept) {
-		if backups.Held != 0 && b.Adopted {
-			advice += fmt.Sprintf(" The backup of %s may have the lost files, and is kept until they are back or deleted: restore it with `granary control restore --backup %d`.",
-				b.Time.Format(time.RFC3339), b.ID)
-			break
-		}
-	}
 	if left > 0 {
 		advice = fmt.Sprintf("%d hosts and stagers have yet to be searched for them: start any that are down. %s", left, advice)
 	}

@@ -1,0 +1,121 @@
+package interleave
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"granary/internal/catalog/storage"
+)
+
+// rollback is a catalog that was started from disks older than a compaction, after an outage longer than the grace.
+// It lists shards that are gone, and only a backup of the lost commands has the key to those that replaced them.
+type rollback struct {
+	*world
+	backup    storage.Backup
+	compacted storage.Generation
+	gone      []location // what the catalog lists
+	good      []location // what the backup needs
+}
+
+func rolledBackPastACompaction(t *testing.T) rollback {
+	r := rollback{world: script(t)}
+	r.compacted = storage.Generation{Ref: r.upload('a'), Placed: true}
+	r.mend(r.compacted.Ref.Gen)
+	r.save(0, "a:01")
+	r.backUp()
+	for at := range new(r.generation('a')).Pieces() {
+		r.gone = append(r.gone, at)
+	}
+	gen := r.view.Meta().LastID + 1
+	r.compacted.Ref.Gen, r.good = gen, r.lostShards(gen, gen).Found
+	r.backup = storage.Backup{ID: gen + 1, LastID: gen + 1, Time: r.now, EarlierIDs: r.view.Meta().EarlierIDs}
+	delete(r.saved[0], "a:01") // which this catalog cannot read
+	r.now = r.now.Add(keepFor + keepFor/7)
+	must(r.world, storage.LeaveGap{Era: 1})
+	return r
+}
+
+func (r rollback) search(found ...storage.Backup) {
+	must(r.world, storage.AdoptBackups{Gap: storage.LastGap(r.view).To, Found: found})
+}
+
+func (r rollback) inherit() {
+	must(r.world, storage.InheritGenerations{Backup: r.backup.ID, Generations: []storage.Generation{r.compacted}, Last: true})
+}
+
+func (r rollback) noticeTheLoss() { must(r.world, storage.MarkPieces{Missing: r.gone}) }
+
+func (r rollback) backUpAgain() {
+	if storage.ReadBackups(r.view).Unsearched == 0 {
+		r.backUp()
+	}
+}
+
+func (r rollback) cleanUpAsLeader() {
+	r.collect()
+	r.sweepAsLeader()
+}
+
+// isRestorable reports whether the leader would leave the backup and the shards that it needs on the hosts.
+func (r rollback) isRestorable() bool {
+	for _, at := range r.good {
+		if storage.IsCondemned(r.view, at) && !storage.IsHeldBack(r.view, at) {
+			return false
+		}
+	}
+	return !storage.MayPruneBackup(r.view, r.backup.ID)
+}
+
+func TestABackupOfLostCommandsOutlastsEveryOrderOfTheLeadersWork(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, rng := rolledBackPastACompaction(t), rand.New(rand.NewPCG(seed, 0))
+			steps := []func(){
+				func() { r.search(r.backup) },
+				func() { r.search() }, // the hosts that have its index are late
+				func() { must(r.world, storage.AdoptLateBackups{Found: []storage.Backup{r.backup}}) },
+				func() { must(r.world, storage.LeaveGap{Era: storage.LastGap(r.view).Era + 1}) },
+				func() { r.now = r.now.Add(keepFor) },
+				r.inherit, r.noticeTheLoss, r.backUpAgain, r.backUpAgain, r.cleanUpAsLeader, r.cleanUpAsLeader,
+			}
+			adopted := false
+			for range 30 {
+				steps[rng.IntN(len(steps))]()
+				r.expect(r.isRestorable(), "the only backup that has the file cannot be restored")
+				kept := len(storage.UnclaimedBackups(r.view)) == 1
+				r.expect(kept || !adopted, "the catalog has forgotten the backup, so nothing repairs it")
+				adopted = kept
+			}
+		})
+	}
+}
+
+func TestGivingUpLostCommandsCoversNoLaterLoss(t *testing.T) {
+	r := rolledBackPastACompaction(t)
+	before := storage.LastGap(r.view).From - 1
+	r.search(r.backup)
+	must(r.world, storage.GiveUpLostCommands{Through: before})
+	r.backUp()
+	r.expect(r.isRestorable(), "a backup that the operator had not heard of was given up")
+
+	r.giveUp()
+	must(r.world, storage.GiveUpLostCommands{Through: before})
+	r.backUp()
+	must(r.world, storage.AdoptLateBackups{Found: []storage.Backup{r.backup}})
+	r.expect(storage.MayPruneBackup(r.view, r.backup.ID), "a backup that was given up is kept")
+}
+
+// A power cut can come between a backup's last write and its record. That is no second history.
+func TestABackupThatAPowerCutInterruptedExpiresByItself(t *testing.T) {
+	w := script(t)
+	cut := w.beginBackup()
+	cut.LastID, cut.EarlierIDs = w.view.Meta().LastID, w.view.Meta().EarlierIDs
+	w.loseCommands(cut)
+	w.expect(w.newestBackup().ID == cut.ID && len(storage.UnclaimedBackups(w.view)) == 0, "the backups are %+v", storage.ReadBackups(w.view))
+	w.now = w.now.Add(keepFor)
+	w.backUp()
+	w.expect(storage.MayPruneBackup(w.view, cut.ID), "the backup is still kept")
+}
+
+func (w *world) giveUp() { must(w, storage.GiveUpLostCommands{Through: w.view.Meta().LastID}) }
