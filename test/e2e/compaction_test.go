@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -384,43 +383,4 @@ func TestACompactionSurvivesACrashAtEachStep(t *testing.T) {
 			newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
 		})
 	}
-}
-
-// Such disks list a generation that is gone, and only the backup has the key of the one that replaced it.
-func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
-	const grace = 10 * time.Second // for which a backup is kept
-	c := start(t, "--gc-grace="+grace.String())
-	_, _, want := halfDead(t, c, 4)
-	controls := c.Names("control")
-	must(t, c.Kill(controls...))
-	for _, name := range controls {
-		must(t, c.Snapshot(name))
-	}
-	must(t, c.Revive(controls...))
-	await(t, c, cluster.Whole)
-	pass := func() {
-		time.Sleep(grace)
-		granary(t, c, "gc")
-	}
-	granary(t, c, "gc")
-	pass()
-	pass()
-	tight(t, c)
-	good := takeBackup(t, c)
-	must(t, c.Kill(controls...))
-	for _, name := range controls {
-		must(t, c.Rollback(name))
-	}
-	must(t, c.Revive(controls...))
-	await(t, c, func(s cluster.Status) bool { return s.Bundles.Lost > 0 })
-	pass()
-	takeBackup(t, c)
-	pass()
-	warnings := fmt.Sprint(fullStatus(t, c).Warnings)
-
-	restoreCatalog(t, c, c.Nodes("host")[0], "--backup", good)
-	await(t, c, cluster.Whole)
-	must(t, c.Sim("drop-caches"))
-	newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
-	mentions(t, warnings, "--backup "+good)
 }

@@ -4,7 +4,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,40 +47,31 @@ func (w *Writer) checkNoneUnclaimedExpires() error {
 // checkOneHistory refuses if the hosts have backups that the newest one does not descend from. v is the newest one's
 // catalog, and all is in order. Being newer proves nothing: a catalog that was started from old disks takes backups too.
 func checkOneHistory(v *catalog.View, newest storage.Backup, all []storage.Backup) error {
-	var choices []string
-	named := map[[2]uint64]bool{}
+	type history struct{ catalog, gap uint64 }
+	var choices strings.Builder
+	named := map[history]bool{}
 	for _, k := range slices.Backward(all) {
-		var gap storage.Gap
+		h, loss := history{catalog: k.EarlierIDs}, fmt.Sprintf("is of another cluster with this key, so it loses all that backup %d has", newest.ID)
 		if k.EarlierIDs == newest.EarlierIDs {
-			if !storage.IsUnclaimed(v, k.ID) {
+			gap, found := storage.GapAround(v, k.ID)
+			if !found || !storage.IsUnclaimed(v, k.ID) {
 				continue
 			}
-			gap, _ = storage.GapAround(v, k.ID)
+			h.gap = gap.To
+			loss = fmt.Sprintf("loses what the history of backup %d has committed since it went back to older disks or a backup, at %s", newest.ID, gap.Time.Format(time.RFC3339))
 		}
-		if history := [2]uint64{k.EarlierIDs, gap.To}; !named[history] {
-			named[history] = true
-			choices = append(choices, describeChoice(k, lossOfOther(k, newest, gap)))
+		if !named[h] {
+			named[h] = true
+			choices.WriteString(describeChoice(k, loss))
 		}
 	}
-	if len(choices) == 0 {
+	if len(named) == 0 {
 		return nil
 	}
-	own := describeChoice(newest, "loses what was committed only in the histories below, and may lack files that they compacted or deleted")
-	return errors.New("nothing was restored, because the hosts have backups of more than one history; choose one:\n" +
-		own + strings.Join(choices, "") + "The others stay on the hosts, so you can choose again.")
+	return fmt.Errorf("nothing was restored, because the hosts have backups of more than one history; choose one:\n%s%sThe others stay on the hosts, so you can choose again",
+		describeChoice(newest, "loses the commits that only the backups below have, and older files whose bundles were compacted or deleted there"), &choices)
 }
 
-func describeChoice(b storage.Backup, loses string) string {
-	return fmt.Sprintf("  --backup %d, taken at %s, %s.\n", b.ID, b.Time.Format(time.RFC3339), loses)
-}
-
-// lossOfOther says what is lost by restoring other and not newest, whose catalog skipped other's number in the gap.
-func lossOfOther(other, newest storage.Backup, gap storage.Gap) string {
-	if other.EarlierIDs != newest.EarlierIDs {
-		return "is of another cluster with this key, and loses all that the first has"
-	}
-	if gap.To == 0 {
-		return "loses what was committed only in the first"
-	}
-	return fmt.Sprintf("loses what the first has committed since it was restored or started from older disks, at %s", gap.Time.Format(time.RFC3339))
+func describeChoice(b storage.Backup, loss string) string {
+	return fmt.Sprintf("  --backup %d, taken at %s, %s.\n", b.ID, b.Time.Format(time.RFC3339), loss)
 }
