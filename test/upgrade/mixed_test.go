@@ -67,15 +67,8 @@ func TestBackupOutlivesAReplacementInAMix(t *testing.T) {
 	in.await(cluster.Whole)
 	in.granary("control", "backup", in.key())
 	must(t, in.Partition(in.Names("host")[6:], nil, false))
-	refused := false
 	in.eventually("the file to be stored again", func() bool {
-		// The shards stop counting at one moment. A push that has been told of them by then must be run again.
-		_, err := in.Client(cluster.Current).HF("upload", "admin/"+rand.Text(), path)
-		if err != nil && !refused && strings.Contains(err.Error(), "run the same command again") {
-			refused = true
-			return false
-		}
-		must(t, err)
+		in.push("admin/"+rand.Text(), path)
 		s, err := in.Status()
 		return err == nil && s.Bundles.Staged == 1
 	})

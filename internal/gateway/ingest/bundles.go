@@ -49,11 +49,16 @@ func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 	return refs
 }
 
-func weak(bundles map[xet.Hash]storage.Bundle) (short []storage.Bundle) {
+// lostAndWeak picks the stored bundles that a commit cannot rest on. The lost ones have too few pieces left to be read.
+func lostAndWeak(bundles map[xet.Hash]storage.Bundle) (lost, weak []storage.Bundle) {
 	for _, b := range bundles {
-		if !b.Health.Durable() {
-			short = append(short, b)
+		switch {
+		case b.Ref.Gen == 0 || b.Health.Durable():
+		case b.Health.Readable():
+			weak = append(weak, b)
+		default:
+			lost = append(lost, b)
 		}
 	}
-	return short
+	return lost, weak
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
@@ -55,8 +57,16 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	if err != nil {
 		return err
 	}
+	// A bundle can stop counting after the client has left it out, and no answer makes the client send it then.
+	// But a cache may still have it, so it is refused only if it cannot be staged again.
+	lost, short := lostAndWeak(bundles)
 	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
-	if err != nil {
+	if err == nil {
+		err = s.strengthen(ctx, to, lost)
+	}
+	if len(lost) > 0 && (errors.Is(err, bundleread.ErrUnreadable) || errors.Is(err, bundleread.ErrGone)) {
+		return errForgotten
+	} else if err != nil {
 		return err
 	}
 	stageDone("check")
@@ -64,7 +74,7 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Hasher.Sum(gctx, to, files) })
 	g.Go(func() error { s.announce(gctx, to.User, refsOf(bundles)); return nil })
-	g.Go(func() error { return s.strengthen(gctx, to, weak(bundles)) })
+	g.Go(func() error { return s.strengthen(gctx, to, short) })
 	if err := g.Wait(); err != nil {
 		return err
 	}
@@ -93,8 +103,7 @@ func changed(claim, got catalog.SHA256) error {
 var errForgotten error = &catalog.Error{Code: files.BundleMissing,
 	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
 
-// lookUp finds every bundle that the manifest names. A bundle that is unknown or cannot be read
-// gets the zero value.
+// lookUp finds every bundle that the manifest names. One that is unknown gets the zero value.
 func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]storage.Bundle, error) {
 	bundles := map[xet.Hash]storage.Bundle{}
 	var hashes []xet.Hash
@@ -121,9 +130,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 			return nil, err
 		}
 		for i, b := range found {
-			if b.Health.Readable() {
-				bundles[batch[i]] = b
-			}
+			bundles[batch[i]] = b
 		}
 	}
 	return bundles, nil

@@ -90,7 +90,8 @@ type Upload struct {
 	// follows can last MaxWait, so the caller must keep its client from timing out.
 	Received func()
 	// Checked, if set, gets the bytes of a new generation while the stagers sync
-	// it, which may yet fail. Put does not wait for it. body is valid only during the call.
+	// it, which may yet fail. Put does not wait for that. It also gets the bytes of a stored
+	// generation that is sent again, whose hosts may be out of reach. body is valid only during the call.
 	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
 }
 
@@ -190,6 +191,9 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 			var done storage.Uploaded
 			if done, err = remote.Do(ctx, w.cluster, cmd); err == nil {
 				go w.delete(done.Condemned)
+				if open.Stored && u.Checked != nil && in.matches(ctx, done.Ref) {
+					u.Checked(done.Ref, in.table, in.body())
+				}
 				return done.Ref, nil
 			}
 		}
