@@ -71,4 +71,7 @@ func survive(t *testing.T, plan Plan) {
 	if result.Events["commit_ok"] == 0 || result.Events["fetch_ok"] == 0 || result.DiskChecks == 0 || result.Cleanups == 0 {
 		t.Error("the run did too little to show anything")
 	}
+	if plan.has("pruning") && result.Compacted == 0 || plan.has("retention") && result.Expired == 0 {
+		t.Error("the run gave no space back, so it shows nothing about compaction or retention")
+	}
 }

@@ -37,11 +37,7 @@ func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains
 
 // Options is the cluster that Run expects: small staging and caches, and cleanup with almost no grace.
 func (p Plan) Options() cluster.Options {
-	grace := leastGrace
-	if p.Restore {
-		grace = 24 * time.Hour // a backup is good for as long as the grace
-	}
-	return cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", grace),
+	return cluster.Options{Gateways: 3, Args: []string{fmt.Sprint("--domains=", p.Domains), fmt.Sprint("--gc-grace=", leastGrace),
 		fmt.Sprint("--staging-size=", stagingCap), "--cache-size=64MiB", "--host-latency=20ms"}}
 }
 
@@ -52,7 +48,7 @@ func (p Plan) workload(c *cluster.Cluster, h *History) *Workload {
 	case p.Heavy:
 		w.Size, w.Think, w.Keep = 64<<20, time.Second, 768<<20
 	case p.Restore:
-		w.Size = 512 << 10 // nothing is freed
+		w.Size = 512 << 10 // nothing that the backup has is freed
 	}
 	return w
 }

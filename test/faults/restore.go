@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -11,52 +12,139 @@ import (
 	"granary/bench/checkpoint"
 )
 
-// backup is the span of time in which the catalog was backed up.
-type backup struct{ began, ended int64 }
+// backup is what the run knows of its backup.
+type backup struct {
+	began, ended int64
+	gens         []uint64 // generations that it is certain to need
+	compacted    []uint64 // those of one of its files, which compaction has replaced since
+}
 
-// backUpAndGoOn takes a backup under load, and then lets storms move and replace the pieces that it names.
+// backUpAndGoOn takes a backup under load, and then lets compaction and storms move and replace the pieces that it names.
 func (r *run) backUpAndGoOn(ctx context.Context) error {
 	cp := checkpoint.New(r.nemesis.rng.Uint64(), 1<<20, 3)
 	push := func() {
 		r.await(ctx, "a push works", func(ctx context.Context) error { return r.probe(ctx, 0, cp).failure() })
 	}
-	// Another user is not told that the hub has these weights, and so sends their bundle again.
 	u := r.nemesis.user
-	pushWeights := func(owner string, m model) {
-		repo := u.repo(owner, "weights")
-		r.await(ctx, "a push works", func(ctx context.Context) error {
-			u.History.create(ctx, u.client(0, repo), repo)
-			return u.pushGivenModel(ctx, u.client(0, repo), mainOf(repo), m).failure()
-		})
-	}
 	first := modelOf(u.newMarker())
-	pushWeights("alice", first)
+	r.pushUntilSaved(ctx, u.repo("alice", "weights"), first)
+	halved, whole := u.repo("alice", "halved"), u.noise(4*weightsSize)
+	wholeCommit := r.pushUntilSaved(ctx, halved, model{marker: u.newMarker(), weights: whole})
 	push()
-	r.awaitShards(ctx)
-	r.backup.began = now()
-	if _, err := r.cluster.Granary("control", "backup", r.keyFlag()); err != nil {
+	r.awaitSpaceBack(ctx, 0, 0) // so that the backup also has bundles that are compacted, or about to be
+	if err := r.backUp(ctx); err != nil {
 		return err
 	}
-	r.backup.ended = now()
-	r.logf("backed up")
+	r.compactAway(ctx, wholeCommit, whole[:2*weightsSize])
 	for i := 0; i < r.plan.Storms && !r.broken(); i++ {
 		if err := r.storm(ctx, i); err != nil {
 			return err
 		}
+		r.awaitShardsOfBackup(ctx)
 	}
 
 	// With most hosts cut off for long, the hub gives up the file's bundle and stores it afresh.
+	// Another user is not told that the hub has these weights, and so sends their bundle again.
 	hosts := r.cluster.Names("host")
 	r.logf("cut off all hosts but 6 for long, and push a file again")
 	if err := r.cluster.Partition(hosts[6:], nil, false); err != nil {
 		return err
 	}
 	time.Sleep(longEnough)
-	pushWeights("bob", model{marker: u.newMarker(), weights: first.weights})
+	r.pushUntilSaved(ctx, u.repo("bob", "weights"), model{marker: u.newMarker(), weights: first.weights})
 	push()
 	err := r.cluster.Heal()
 	r.recover(ctx)
 	return err
+}
+
+func (r *run) pushUntilSaved(ctx context.Context, repo string, m model) (commit Event) {
+	u := r.nemesis.user
+	r.await(ctx, "a push works", func(ctx context.Context) error {
+		u.History.create(ctx, u.client(0, repo), repo)
+		commit = u.pushGivenModel(ctx, u.client(0, repo), mainOf(repo), m)
+		return commit.failure()
+	})
+	return commit
+}
+
+// backUp takes the backup. It needs at least the generations that saved files used both before and after it.
+func (r *run) backUp(ctx context.Context) error {
+	r.awaitShards(ctx)
+	before := r.savedGenerations(ctx)
+	r.backup.began = now()
+	if _, err := r.cluster.Granary("control", "backup", r.keyFlag()); err != nil {
+		return err
+	}
+	r.backup.ended = now()
+	r.backup.gens = slices.DeleteFunc(r.savedGenerations(ctx), func(gen uint64) bool { return !slices.Contains(before, gen) })
+	r.logf("backed up after %d compactions", r.compacted.Load())
+	return nil
+}
+
+// savedGenerations asks the catalog afresh what the saved files are made of.
+func (r *run) savedGenerations(ctx context.Context) []uint64 {
+	w := r.watcher
+	w.forget()
+	r.await(ctx, "the catalog knows every saved file", w.resolveAll)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(w.gens))...))))
+}
+
+// generationsOf asks the catalog what a commit's weights are made of.
+func (r *run) generationsOf(ctx context.Context, commit Event) (gens []uint64) {
+	w, f := r.watcher, savedFile{commit.Repo, commit.Commit, commit.Files[weightsPath]}
+	r.await(ctx, "the catalog knows a saved file", func(ctx context.Context) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		err := w.resolve(ctx, f)
+		gens = w.gens[f]
+		return err
+	})
+	return gens
+}
+
+// compactAway replaces a commit's weights with a part of them, and waits until compaction has dropped the rest.
+// From then on only the backup needs the old generation.
+func (r *run) compactAway(ctx context.Context, commit Event, part []byte) {
+	u, repo := r.nemesis.user, commit.Repo
+	r.backup.compacted = r.generationsOf(ctx, commit)
+	left := r.pushUntilSaved(ctx, repo, model{marker: u.newMarker(), weights: part})
+	r.await(ctx, "a squash works", func(ctx context.Context) error { return u.History.squash(ctx, u.client(0, repo), repo).failure() })
+	r.await(ctx, "a bundle that the backup needs is compacted", func(ctx context.Context) error {
+		if gens := r.generationsOf(ctx, left); slices.ContainsFunc(gens, func(gen uint64) bool { return slices.Contains(r.backup.compacted, gen) }) {
+			return fmt.Errorf("its file is still made of %x", gens)
+		}
+		return nil
+	})
+}
+
+// awaitShardsOfBackup waits for the repair of the generations that the backup needs, since the next storm may take 20
+// more hosts. One that is gone altogether is for the restore to find.
+func (r *run) awaitShardsOfBackup(ctx context.Context) {
+	d := r.nemesis.disks
+	r.await(ctx, "the backup's files have 30 shards", func(context.Context) error {
+		found := d.list(false, census{})
+		for _, gen := range r.backup.gens {
+			if _, shards := found.count(gen); shards > 0 && shards < wantShards {
+				return fmt.Errorf("generation %x has %d intact shards", gen, shards)
+			}
+		}
+		return nil
+	})
+}
+
+// checkCompactedStayed requires that the restored catalog needs the generations that compaction replaced, and that they are there.
+func (r *run) checkCompactedStayed(ctx context.Context) {
+	needed, found := r.savedGenerations(ctx), r.nemesis.disks.list(false, census{})
+	for _, gen := range r.backup.compacted {
+		if !slices.Contains(needed, gen) {
+			r.found(violated(Recovers, "the restored catalog does not have generation %x, which a file had at the backup", gen))
+		} else if _, shards := found.count(gen); shards == 0 {
+			r.found(violated(KeepsUsed, "generation %x was compacted after the backup, which needs it, and has no shard left", gen))
+		}
+	}
 }
 
 func (r *run) keyFlag() string { return "--key=" + filepath.Join(r.cluster.Dir, "cluster.key") }
@@ -80,10 +168,14 @@ func (r *run) restore(ctx context.Context) error {
 		return err
 	}
 	r.workload.History.rewind(r.backup)
-	r.watcher.forget()
 	r.await(ctx, "every node is ready", r.ready)
-	r.await(ctx, "the catalog knows every file of the backup", r.watcher.resolveAll)
+	r.checkCompactedStayed(ctx)
 	r.found(r.watcher.checkDurable(ctx)...)
+	// The backup lists retired bundles that have been deleted since. They count as degraded until a pass deletes them again.
+	r.await(ctx, "a cleanup pass works", func(context.Context) error {
+		_, err := c.Granary("gc")
+		return err
+	})
 	return nil
 }
 

@@ -214,8 +214,12 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 			r.watcher.dropCaches(ctx)
 		}
 	})
+	pass := leaderapi.GCMethod
+	if r.plan.Restore {
+		pass = leaderapi.GCWithoutBackupMethod // the other would replace the backup a second after it was taken
+	}
 	every(time.Second, func() {
-		if did, err := controls.CallLong(ctx, r.watcher.catalog, leaderapi.GCMethod, struct{}{}); err == nil { // faults make it fail
+		if did, err := controls.CallLong(ctx, r.watcher.catalog, pass, struct{}{}); err == nil { // faults make it fail
 			r.result.Cleanups++
 			r.compacted.Add(int64(did.CompactedBundles))
 			r.expired.Add(int64(did.ExpiredFiles))
@@ -270,13 +274,19 @@ func (r *run) storm(ctx context.Context, i int) error {
 	r.logf("%d bundles were compacted during the storm, and %d files expired", r.compacted.Load()-compacted, r.expired.Load()-expired)
 	r.result.Space = max(r.result.Space, r.nemesis.disks.space())
 	r.check()
-	if r.recover(ctx); r.plan.has("pruning") && !r.plan.Restore { // a run with a restore is over before its grace is
+	r.recover(ctx)
+	r.awaitSpaceBack(ctx, compacted, expired)
+	return nil
+}
+
+// awaitSpaceBack requires that compaction and retention get beyond these counts, if the plan gives them work.
+func (r *run) awaitSpaceBack(ctx context.Context, compacted, expired int64) {
+	if r.plan.has("pruning") {
 		r.awaitMore(ctx, "a bundle is compacted", &r.compacted, compacted)
 	}
 	if r.plan.has("retention") {
 		r.awaitMore(ctx, "a file expires", &r.expired, expired)
 	}
-	return nil
 }
 
 // awaitMore requires that a count rises above what it was.

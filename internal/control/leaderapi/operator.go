@@ -13,14 +13,17 @@ import (
 	"granary/internal/rpc"
 )
 
-// The leader's routes for operators and readers. Call GCMethod and FsckMethod with remote.CallLong, and the others
+// The leader's routes for operators and readers. Call the GC and Fsck methods with remote.CallLong, and the others
 // with remote.Call.
 const (
 	StatusMethod  rpc.Method[struct{}, Status]         = "/v1/keeper/status"
 	InspectMethod rpc.Method[[]xet.Hash, []BundleInfo] = "/v1/keeper/inspect"
 	// GCMethod returns when one cleanup pass and its deletes are done.
-	GCMethod   rpc.Method[struct{}, GCReport]      = "/v1/keeper/gc"
-	FsckMethod rpc.Method[FsckRequest, FsckReport] = "/v1/keeper/fsck"
+	GCMethod rpc.Method[struct{}, GCReport] = "/v1/keeper/gc"
+	// GCWithoutBackupMethod is a pass that takes no backup to replace an expired one, as if that had failed.
+	// It lets the fault tests restore a backup that is many graces old. Only the cluster's key opens it.
+	GCWithoutBackupMethod rpc.Method[struct{}, GCReport]      = "/v1/keeper/gc-without-backup"
+	FsckMethod            rpc.Method[FsckRequest, FsckReport] = "/v1/keeper/fsck"
 	// SuspectMethod names pieces that a reader found absent or corrupt. A stager
 	// checks them before they stop counting, so a false alarm is harmless.
 	SuspectMethod rpc.Method[[]storage.Location, struct{}] = "/v1/keeper/suspect"

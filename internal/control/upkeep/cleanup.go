@@ -80,9 +80,17 @@ func (l *leader) cleanIfDue() error {
 	return err
 }
 
-// gc runs one cleanup pass. A node that does not answer keeps its condemned pieces until a later inventory deletes
+func (l *leader) gc(ctx context.Context, _ struct{}) (leaderapi.GCReport, error) {
+	return l.cleanUp(ctx, true)
+}
+
+func (l *leader) gcWithoutBackup(ctx context.Context, _ struct{}) (leaderapi.GCReport, error) {
+	return l.cleanUp(ctx, false)
+}
+
+// cleanUp runs one cleanup pass. A node that does not answer keeps its condemned pieces until a later inventory deletes
 // them.
-func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err error) {
+func (l *leader) cleanUp(ctx context.Context, renewBackups bool) (r leaderapi.GCReport, err error) {
 	if err := acquire(ctx, l.cleaning); err != nil {
 		return r, err
 	}
@@ -100,7 +108,7 @@ func (l *leader) gc(ctx context.Context, _ struct{}) (r leaderapi.GCReport, err 
 	if err != nil {
 		return r, err
 	}
-	if r.BytesForBackups > 0 || r.CompactedBundles > 0 {
+	if renewBackups && (r.BytesForBackups > 0 || r.CompactedBundles > 0) {
 		// A backup that has outlived the grace goes as soon as a newer one exists.
 		if _, err := remote.CallLong(ctx, l.Cluster, backup.RenewMethod, struct{}{}); !l.failed("renewing the backups", err) {
 			r.BytesForBackups = 0

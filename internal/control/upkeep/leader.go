@@ -108,6 +108,7 @@ func (k *Service) Register(mux *http.ServeMux) {
 	handle(k, mux, leaderapi.StatusMethod, (*leader).status)
 	handle(k, mux, leaderapi.InspectMethod, (*leader).inspect)
 	handle(k, mux, leaderapi.GCMethod, (*leader).gc)
+	handle(k, mux, leaderapi.GCWithoutBackupMethod, (*leader).gcWithoutBackup)
 	handle(k, mux, leaderapi.FsckMethod, (*leader).fsck)
 	handle(k, mux, leaderapi.FreeableMethod, (*leader).freeable)
 	handle(k, mux, leaderapi.DryRunMethod, (*leader).dryRun)
