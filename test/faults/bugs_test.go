@@ -76,6 +76,9 @@ var plantedBugs = []struct {
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},
+	{name: "compaction does not keep the old generation for a backup", breaks: KeepsUsed, restore: true, edits: []edit{
+		{"Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n", "Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n" +
+			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{old.Ref.Gen, tx.Now})\n"}}},
 	{name: "any user may read a private repository", breaks: Private, edits: []edit{
 		{"case !repo.Private && inScope:", "case !repo.Private && inScope || i.ID != 0:"}}},
 	{name: "granary pull believes its peers", breaks: RightBytes, edits: []edit{
