@@ -35,6 +35,21 @@ Coding small bundles together would save [0.01% of the hosts' space a year](earl
 small file every 10 minutes. Their rows matter more: they would add a fifth to the catalog's 9 GB and to each host's listing, unless old commits are
 squashed. Coding them together would remove only the files, at the price of a second kind of generation for repair and cleanup. Nothing was built for it.
 
+## In the fault runs that end in a restore
+
+Those runs had a grace of a day, so that their backup would last, and compacted nothing. One setting times both, and a chunk that is retired after a backup
+falls due only when that backup has expired. So a backup outlasts such a compaction only while no newer one succeeds.
+
+| Option | Verdict |
+|---|---|
+| A grace of some minutes | Nothing compacts until it has passed, and the restore must come before it passes again. |
+| Move the clocks | It also ends the tokens and uploads under way. |
+| Have hosts refuse new backups | A simulated fault ends with its process, and storms restart every process. |
+| **A pass that takes no backup, on a route that only the cluster's key opens** | Built. The runs now have the others' grace of a second. |
+
+One run compacted 18 bundles before its backup and 47 after. One file is halved after the backup, so the restore always needs a generation that has been replaced.
+The first run showed that a restored catalog lists retired bundles whose shards are gone, as degraded, until its first pass.
+
 ## What failed
 
 - Checking chunks in a commit with a read of its own made the largest commit too large. It now uses the bundle's row that it reads anyway.
@@ -45,6 +60,5 @@ squashed. Coding them together would remove only the files, at the price of a se
 ## Left as it is
 
 - If control nodes start from disks that are older than the grace, they may list generations that compaction has deleted, and lack the new keys.
-  A backup has those, and is held while the bundle is lost. Swapping its generation in was rejected: it lacks chunks that the older catalog's files may have.
+  A backup has those, and [stays until the operator gives it up](two-histories.md#a-backup-of-the-other-history). Swapping its generation in was rejected: it lacks chunks that the older catalog's files may have.
 - A failed compaction waits for the next pass, and so do those that a leader had not started when it lost its place.
-- The fault runs that end in a restore have a grace of a day, so they compact nothing. A test of its own restores from before a compaction.

@@ -9,6 +9,8 @@ replaced, or that cleanup deleted; and a backup's shards are never rebuilt.
 
 ## Pieces of lost commands
 
+Their backups, and the shards of their own generations, [wait for the operator](two-histories.md#a-backup-of-the-other-history).
+
 | Option | Why not |
 |---|---|
 | Adopt offline, as the restore did | Every node has to answer at that moment. An accepted loss has no offline step. |

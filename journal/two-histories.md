@@ -59,3 +59,28 @@ Adoption waits for the rise. At version 1 a piece can be listed only under a new
 
 A generation that goes at version 1 leaves no row. So the sweep spares every stray shard of a generation that is gone, until the
 backups from before the rise have expired. Cleanup still deletes what it condemns, unless a backup is older than the grace.
+
+## A backup of the other history
+
+Control disks from before a compaction were started after the hub had been off for 8 days. The first backup then deleted the only one with the key
+of the compacted bundle. `Backups.Held` was meant to prevent that, but it is set only once the backup has been read, and cleared by any pass
+that comes before the inventories. A search that missed the backup, because the hosts with its index were late, condemned it and its shards outright.
+
+| Option | Verdict |
+|---|---|
+| Count an adopted backup's age from its adoption | Moves the loss by a week. Hosts can be later than that, and the lost commits' own files still go unasked. |
+| Hold it until every host has been searched and no bundle is lost | One dead host holds it for ever, and hosts that the lost commands added are not known at all. |
+| Spare a host's pieces until that host has listed its backups | A host can have the shards and lack the index. |
+| **Keep whatever bears a skipped number until the operator gives it up** | Built. It depends on no order, and stores one number. |
+
+The price is a command, `granary control give-up`, without which a restore's leftovers stay. A power cut needs none: it leaves a gap, but nothing bears its numbers.
+The backup that it interrupts has a number that the catalog issued, and expires as before. `Held` stays, because version 2 needs it, and it still guards a bundle that is lost after the command.
+
+With the catalog's rule left out, 79 of 100 random orders of search, backup, cleanup and inventory lost or forgot the backup. With it none does.
+Sparing pieces is the leader's decision, so it holds at any version. Expiry is a command's, so before version 3 the leader refuses a backup that would end such a one.
+
+A plain restore reads the newest backup, and asks that catalog the same question about every other backup on the hosts. A field of ancestry in the index would
+refuse minutes sooner, but the released backups have none.
+
+Three things are not kept while the backup that needs them has not been found: staged copies, which would fill staging; the shards of a compaction that was
+under way when the disks were copied, which look like those of any power cut; and bundles that this catalog had already retired and the lost commands used again.
