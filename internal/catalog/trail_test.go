@@ -25,7 +25,7 @@ var unaudited = map[string][]string{
 		"AdoptPieces", "InheritGenerations", "NodesDoubted", "NodesVerified", "NodesSearched", "KeepUnexplained", "NoteSilences",
 		"OpenTrials", "AdvanceTrial"},
 	"it is the hub's own bookkeeping": {
-		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups"},
+		"RaiseVersion", "PromiseTerms", "DescribeFile", "SkipIDs", "BeginBackup", "FinishBackup", "AbandonBackup", "AdoptBackups", "AdoptLateBackups"},
 }
 
 func TestEveryCommandIsAuditedOrSaysWhyNot(t *testing.T) {
