@@ -63,7 +63,8 @@ type Reassigned struct {
 // been reassigned later than it was.
 var reassignments = catalog.NewNamesTable[Reassigned](0x78).AddedIn(catalog.V2) // 20 bits of the name's hash
 
-func reassignmentKey(name catalog.Key) catalog.Key {
+// sharedRowKey gives a name one of about a million rows.
+func sharedRowKey(name catalog.Key) catalog.Key {
 	sum := sha256.Sum256(name)
 	return catalog.Key{sum[0], sum[1], sum[2] & 0x0f}
 }
@@ -71,7 +72,7 @@ func reassignmentKey(name catalog.Key) catalog.Key {
 // noteReassigned records that a name loses its meaning now. name is a repoNameKey or a refKey.
 func noteReassigned(tx *catalog.Tx, name catalog.Key) {
 	if tx.Version() >= catalog.V2 {
-		reassignments.Put(tx, reassignmentKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})
+		reassignments.Put(tx, sharedRowKey(name), Reassigned{tx.Now, tx.Meta().LastCommand})
 	}
 }
 
@@ -89,7 +90,7 @@ func (q LastReassigned) Run(v *catalog.View) (last Reassigned, _ error) {
 	// A tag can take the name of a deleted branch, and the reverse.
 	branch, tag := refName(strings.TrimPrefix(strings.TrimPrefix(ref.Name, BranchPrefix), TagPrefix), false)
 	for _, name := range []catalog.Key{repoNameKey(q.Type, q.Name), refKey(q.Repo, branch), refKey(q.Repo, tag)} {
-		if r, _ := reassignments.Get(v, reassignmentKey(name)); r.Command > last.Command {
+		if r, _ := reassignments.Get(v, sharedRowKey(name)); r.Command > last.Command {
 			last = r
 		}
 	}

@@ -127,6 +127,7 @@ func (c *call) info() error {
 	}
 	all, out := len(c.expandFields()) == 0, describe(c.repo, at)
 	out.SHA = c.idOf(at)
+	c.noteAsked(at)
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
 		return err
 	}

@@ -2,20 +2,17 @@ package hub
 
 // This file keeps HfFileSystem from joining parts of two versions of a file.
 //
-// It lists a folder, and then sends ranged GETs to the branch. Only cookies tie those together. A
-// forked child starts with none, as does a process whose connection has failed, and each thread of
-// 0.36. Their next GET of an open file looks just like the first GET of another.
+// It lists a folder, and then sends ranged GETs to the branch. The next GET of an open file looks just
+// like the first GET of one that was opened again, and the hub never learns that a file was closed.
 //
-// So a read with no cookie is judged by the file. If that has just replaced another, a part of it
-// goes only to a caller whose cookie shows that it has listed the file since.
+// A process with cookies is judged by what it has read. Once it has read a part of a file, it gets no
+// part of another version until it has been refused, and has then listed the file again.
+//
+// A forked child starts with no cookies, as does a process whose connection has failed, and each thread
+// of 0.36. Its reads are judged by when the file was replaced: see checkSettled.
 
 import (
-	"cmp"
-	"fmt"
-	"net/http"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,129 +24,117 @@ import (
 const (
 	// readPrefix starts the cookies of files that were read with no HEAD.
 	readPrefix, maxRead = "gr_read_", 64
-	// folderPrefix starts the cookies of listings of one folder, and treePrefix those of listings of
-	// everything at or below a path.
-	folderPrefix, treePrefix, maxListed = "gr_folder_", "gr_tree_", 32
+	// refusedPrefix starts the cookies of revisions in which a read was refused.
+	refusedPrefix, maxRefused = "gr_refused_", 8
 
-	// justReplaced is for how long a part of a replaced file needs a cookie. A longer time guards files
-	// that are open and idle, and refuses new forked workers for as long.
+	// justReplaced is for how long a part of a replaced file needs a cookie, whatever else its token has
+	// listed. It guards workers that are reading while another process with their token starts.
 	justReplaced = 15 * time.Minute
 
 	// safetensorsProbe is the first request of get_safetensors_metadata, which asks for no listing
-	// before it.
-	safetensorsProbe = "bytes=0-100000"
-	reopen           = "call invalidate_cache() on the HfFileSystem and open it again"
+	// before it. A second request, which starts with safetensorsRest, fetches a long header.
+	safetensorsProbe, safetensorsRest = "bytes=0-100000", "bytes=8-"
+
+	reopen = "close the repository's files, call invalidate_cache() on the HfFileSystem and open it again"
+)
+
+// The notes in the cookie of a file that was read.
+const (
+	readWhole  = "whole"
+	readHeader = "header"
+	readPart   = "part" // so the file may still be open
 )
 
 // checkRead is checkSameVersion for a read that had no HEAD.
 func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
 	this, others := c.versionCookies(readPrefix, e)
-	switch part := c.Request.Header.Get("Range"); {
+	part := c.Request.Header.Get("Range")
+	resumes := strings.HasSuffix(part, "-") // only the resume of a whole read leaves the end open
+	switch {
 	case part == "":
 	case part == safetensorsProbe:
-		c.deleteCookies(others...)
+		c.deleteCookies(slices.DeleteFunc(others, c.mayBeOpen)...)
+	case resumes && c.lacksCookie(this):
+		return c.refuseRead(at, "read it again")
 	case len(others) > 0:
-		return c.changed(reopen)
-	case !c.lacksCookie(this):
-	case strings.HasSuffix(part, "-"): // only a resume leaves the end open
-		return c.changed("read it again")
-	default:
+		if err := c.checkReopened(at, e, resumes || slices.ContainsFunc(others, c.mayBeOpen)); err != nil {
+			return err
+		}
+		c.deleteCookies(others...)
+	case c.lacksCookie(this):
 		if err := c.checkSettled(at, e); err != nil {
 			return err
 		}
 	}
-	c.remember(readPrefix, maxRead, this, "")
+	c.remember(readPrefix, maxRead, this, noteOfRead(c.noteIn(this), part, e.Size))
 	return nil
 }
 
-// checkSettled refuses a file that has just replaced another, unless the caller has listed it since.
-func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
-	name := c.Request.PathValue("owner") + "/" + c.Request.PathValue("name")
-	names, err := api.Fresh(c.Lookup, repos.LastReassigned{Repo: c.repo.ID, Type: c.kind, Name: name, Rev: c.rev()})
-	if err != nil || c.hasListed(e, names.Command) {
+// noteOfRead is the note in a file's cookie after one more read.
+func noteOfRead(before, part string, size int64) string {
+	from, to, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), size)
+	switch {
+	case before == readPart:
+		return readPart
+	case part == "" || from == 0 && to == size:
+		return readWhole
+	case part == safetensorsProbe || before == readHeader && strings.HasPrefix(part, safetensorsRest):
+		return readHeader
+	}
+	return readPart
+}
+
+func (c *call) mayBeOpen(cookie string) bool { return c.noteIn(cookie) == readPart }
+
+func (c *call) refusedCookie() string { return c.cookieName(refusedPrefix, c.rev()) }
+
+// refuseRead refuses, and notes that the process now knows of the change.
+func (c *call) refuseRead(at repos.Commit, remedy string) error {
+	c.remember(refusedPrefix, maxRefused, c.refusedCookie(), sightingNote(c.sighting(at)))
+	return c.changed(remedy)
+}
+
+// checkReopened judges a read by a process that has read other versions of the file. It must have listed
+// this version, and if one of the others may still be open, have done so after it was refused.
+func (c *call) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen bool) error {
+	names, err := c.lastReassigned()
+	if err != nil {
 		return err
 	}
-	replaced := names.Time
-	if now := clock.Now(); now.Sub(replaced) >= justReplaced && now.Sub(at.Time) < justReplaced {
-		replaced, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
-	}
-	if ends := replaced.Add(justReplaced); clock.Now().Before(ends) {
-		return c.changed(fmt.Sprintf("in the process and thread that reads it, %s, or open it after %s", reopen, ends.UTC().Format("15:04:05 MST")))
-	}
-	return err
-}
-
-// noteListed sets the cookie of a listing. prefix says how far below the path it reached.
-func (c *call) noteListed(at repos.Commit, prefix, path string) {
-	client, stock := api.Stock(c.Request)
-	if !stock || client.Downloading || c.rev() == at.ID.String() {
-		return
-	}
-	seen, _ := c.Cluster.Versions(c.Request.Context()) // from the request's confirmation, so it cannot fail
-	if name := c.fileKey(prefix, path); !c.hasCookie(name) && len(c.cookiesStarting(prefix)) >= maxListed-1 {
-		if prefix == folderPrefix {
-			c.makeRoomFor(folderPrefix, maxListed, name) // threads may have added many at once
-		}
-		prefix, path = treePrefix, "" // one cookie stands for the rest of a walk over many folders
-	}
-	c.remember(prefix, maxListed, c.fileKey(prefix, path), fmt.Sprintf(".%d.%d", seen.LastCommand, at.Seq))
-}
-
-// hasListed reports whether the caller has listed a file since it last changed, and since the
-// given command.
-func (c *call) hasListed(e repos.TreeEntry, since uint64) bool {
-	parent := func(name string) string {
-		folder, _ := path.Split(name)
-		return strings.TrimSuffix(folder, "/")
-	}
-	names := []string{c.fileKey(folderPrefix, parent(e.Name)), c.fileKey(treePrefix, "")}
-	for above := e.Name; above != ""; above = parent(above) {
-		names = append(names, c.fileKey(treePrefix, above))
-	}
-	return slices.ContainsFunc(c.Request.Cookies(), func(k *http.Cookie) bool {
-		var command, seq uint64
-		_, note, _ := strings.Cut(k.Value, ".")
-		_, _ = fmt.Sscanf(note, "%d.%d", &command, &seq) // a malformed cookie is older than any file
-		return slices.Contains(names, k.Name) && command >= since && seq >= e.Seq
-	})
-}
-
-// remember sets a cookie, and keeps the caller to the most recent of its kind. A cookie's value is
-// when it was last set, and then the note.
-func (c *call) remember(prefix string, most int, name, note string) {
-	c.makeRoomFor(prefix, most, name)
-	http.SetCookie(c.w, &http.Cookie{Name: name, Value: strconv.FormatInt(clock.Now().UnixMilli(), 36) + note, Path: "/"})
-}
-
-// makeRoomFor deletes the oldest cookies of a kind, so that with the named one there are at most that many.
-func (c *call) makeRoomFor(prefix string, most int, name string) {
-	all := slices.DeleteFunc(c.cookiesStarting(prefix), func(k *http.Cookie) bool { return k.Name == name })
-	slices.SortFunc(all, func(a, b *http.Cookie) int { return cmp.Compare(b.Value, a.Value) })
-	var oldest []string
-	for _, old := range all[min(len(all), most-1):] {
-		oldest = append(oldest, old.Name)
-	}
-	c.deleteCookies(oldest...)
-}
-
-// forgetReadsOf lets a client read the versions that it is being shown in a
-// listing, which HfFileSystem needs before it can open a file that has changed.
-func (c *call) forgetReadsOf(listed []repos.TreeEntry) {
-	if len(c.cookiesStarting(readPrefix)) == 0 {
-		return
-	}
-	current := map[string]string{}
-	for _, e := range listed {
-		if e.IsFile() {
-			current[c.fileKey(readPrefix, e.Name)] = versionKey(e)
+	for _, listing := range c.listingsOf(e, names) {
+		if !mayBeOpen || listing.refused.Includes(e.Seq, names) {
+			return nil
 		}
 	}
-	var outdated []string
-	for _, cookie := range c.cookiesStarting(readPrefix) {
-		file, version, _ := strings.Cut(cookie.Name, ".")
-		if now, ok := current[file]; ok && now != version {
-			outdated = append(outdated, cookie.Name)
+	return c.refuseRead(at, reopen)
+}
+
+// checkSettled judges the first part that a process reads of a file. Unless the process has listed the
+// file since it was replaced, that must be a while ago, and before the token last began to browse.
+func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
+	names, err := c.lastReassigned()
+	if err != nil || len(c.listingsOf(e, names)) > 0 {
+		return err
+	}
+	began, err := c.lastListing()
+	if err != nil {
+		return err
+	}
+	known := began != repos.Sighting{}
+	outdated := known && !began.Includes(e.Seq, names)
+	var byCommit time.Time
+	if outdated || clock.Now().Sub(at.Time) < justReplaced {
+		byCommit, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
+		if err != nil {
+			return err
 		}
 	}
-	c.deleteCookies(outdated...)
+	recent := func(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }
+	switch {
+	case recent(byCommit) || recent(names.Time):
+		return c.refuseRead(at, "in the process and thread that reads it, "+reopen)
+	case outdated && (!byCommit.IsZero() || began.Command < names.Command):
+		return c.refuseRead(at, reopen)
+	}
+	return nil
 }

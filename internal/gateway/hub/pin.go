@@ -17,14 +17,9 @@ package hub
 // of its own name, which no other thread's answer can overwrite.
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 )
@@ -34,8 +29,6 @@ const (
 	offeredPrefix, maxOffered = "gr_offered_", 32
 	// xetUserCookie marks a process that has asked for a Xet token.
 	xetUserCookie = "gr_xet"
-	// maxSetCookies keeps an answer within the 100 headers that HAProxy and Python's http.client accept.
-	maxSetCookies = 72
 
 	// maxPlainDownload is the largest file that the client will fetch without Xet.
 	maxPlainDownload = 50e9
@@ -118,47 +111,3 @@ func (c *call) noteXetUser() {
 }
 
 func (c *call) isXetUser() bool { return c.hasCookie(xetUserCookie) }
-
-// versionCookies returns the cookie's name for this version of the URL's file,
-// and the names that the request has for other versions of it.
-func (c *call) versionCookies(prefix string, e repos.TreeEntry) (this string, others []string) {
-	file := c.fileKey(prefix, c.Request.PathValue("path")) + "."
-	this = file + versionKey(e)
-	for _, cookie := range c.cookiesStarting(file) {
-		if cookie.Name != this {
-			others = append(others, cookie.Name)
-		}
-	}
-	return this, others
-}
-
-// fileKey names a file in a cookie. It is made from the names that the client used and not from
-// ids, because another repository may take those names over.
-func (c *call) fileKey(prefix, path string) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{string(c.kind), c.Request.PathValue("owner"), c.Request.PathValue("name"), c.rev(), path}))
-	return fmt.Sprintf("%s%x", prefix, sum[:6])
-}
-
-func versionKey(e repos.TreeEntry) string { return etag(e)[:16] }
-
-func (c *call) cookiesStarting(prefix string) []*http.Cookie {
-	return slices.DeleteFunc(c.Request.Cookies(), func(k *http.Cookie) bool { return !strings.HasPrefix(k.Name, prefix) })
-}
-
-func (c *call) hasCookie(name string) bool { return len(c.Request.CookiesNamed(name)) > 0 }
-
-// lacksCookie reports whether a cookie is missing that should be there. That is never so during an
-// upgrade, when the read may have begun on a gateway that sets none.
-func (c *call) lacksCookie(name string) bool {
-	return !c.hasCookie(name) && c.Cluster.Version() >= catalog.V2
-}
-
-// deleteCookies deletes as many as the answer has room for, and leaves the rest to later answers. It
-// chooses by chance, so that the answers to many threads do not all delete the same ones.
-func (c *call) deleteCookies(names ...string) {
-	for _, i := range rand.Perm(len(names)) {
-		if len(c.w.Header().Values("Set-Cookie")) < maxSetCookies {
-			http.SetCookie(c.w, &http.Cookie{Name: names[i], Path: "/", MaxAge: -1})
-		}
-	}
-}

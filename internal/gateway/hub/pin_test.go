@@ -184,9 +184,9 @@ func TestAnswersToManyThreadsFitThroughAProxy(t *testing.T) {
 	}
 
 	r.setLarge(2, names...)
-	for range 3 {
-		atOnce(200, names[:1], func(string) string { return "GET " + model + "/tree/main?recursive=true" })
-	}
+	p.ask(412, "GET /ann/model/resolve/main/"+names[0], reading, "Range", "bytes=1-2")
+	p.ask(200, "GET "+model, reading)
+	p.ask(200, "GET "+model+"/tree/main?recursive=true", reading)
 	atOnce(206, names, func(name string) string { return "GET /ann/model/resolve/main/" + name })
 }
 
@@ -221,9 +221,13 @@ func TestAPartOfAJustReplacedFileNeedsAListingOfIt(t *testing.T) {
 	}
 	for listing, status := range map[string]int{"/a": 206, "?recursive=true": 206, "/b": 412, "": 412} {
 		p := r.process()
+		p.ask(200, "GET "+model, reading)
 		p.ask(200, "GET "+model+"/tree/main"+listing, reading)
 		read(p, status, "a/replaced")
 	}
+	unrelated := r.process()
+	unrelated.listRepoFiles()
+	read(unrelated, 412, "a/replaced")
 	r.process().ask(200, "GET /ann/model/resolve/main/a/replaced", reading)
 	r.want(200, "ann", "POST "+model+"/super-squash/main", `{"message":"squash"}`)
 	read(r.process(), 412, "a/replaced")
@@ -287,4 +291,93 @@ func TestAFileThatWasReplacedAWhileAgoNeedsNoCookie(t *testing.T) {
 	base.Control.Behind.Store(0)
 	r.commit(file("other", nil))
 	r.process().ask(206, "GET"+weights, reading, "Range", "bytes=1-2")
+}
+
+// open sends what a new HfFileSystem does before it reads a file of the root folder.
+func (p process) open() process {
+	p.ask(200, "GET "+model, reading)
+	p.ask(200, "GET "+model+"/tree/main", reading)
+	return p
+}
+
+func (p process) listRepoFiles() { p.ask(200, "GET "+model+"/tree/main?recursive=True", reading) }
+
+func (p process) readPart(status int) {
+	p.T.Helper()
+	p.ask(status, "GET"+weights, reading, "Range", "bytes=100-199")
+}
+
+func TestAFileThatWasReadInPartGoesOnOnlyAfterARefusal(t *testing.T) {
+	r := newRig(t)
+	r.setLarge(0, "weights")
+	for i, meanwhile := range []func(process){
+		process.listRepoFiles,
+		func(p process) { p.open() },
+		func(p process) { p.open().ask(200, "GET"+weights, reading) },
+		func(p process) { p.ask(206, "GET"+weights, reading, "Range", safetensorsProbe) },
+	} {
+		p := r.process().open()
+		for turn := range 2 { // a refusal counts only for the change that caused it
+			p.readPart(206)
+			p.ask(200, "GET"+weights, reading)
+			r.setLarge(byte(1+2*i+turn), "weights")
+			meanwhile(p)
+			p.readPart(412)
+			p.listRepoFiles()
+			p.readPart(412)
+			p.open()
+		}
+	}
+}
+
+func TestAFileThatWasReadWholeOrOnlyForItsHeaderCanBeReadAgain(t *testing.T) {
+	r := newRig(t)
+	p := r.process()
+	for seed := range byte(2) {
+		r.setLarge(seed, "weights")
+		p.open().ask(206, "GET"+weights, reading, "Range", "bytes=0-199999")
+	}
+	for seed := range byte(2) {
+		r.setLarge(2+seed, "weights")
+		p.ask(206, "GET"+weights, reading, "Range", safetensorsProbe)
+		p.ask(206, "GET"+weights, reading, "Range", "bytes=8-150000")
+	}
+}
+
+func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
+	for name, replace := range map[string]func(*rig){
+		"by a commit": func(r *rig) { r.setLarge(3, "weights", "new") },
+		"with its branch": func(r *rig) {
+			r.want(200, "ann", "POST "+model+"/branch/main", `{"startingPoint":"first","overwrite":true}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := ingesttest.New(t)
+			base.Control.Behind.Store(int64(24 * time.Hour))
+			r := serve(base)
+			r.ann = r.User("ann")
+			r.setLarge(1, "weights")
+			r.want(200, "ann", "POST "+model+"/branch/first", "")
+			r.setLarge(2, "weights")
+			parent := r.process().open()
+			r.process().readPart(206)
+
+			replace(r)
+			parent.listRepoFiles()
+			parent.ask(200, "GET "+model+"/tree/main", reading)
+			elsewhere := serve(base.Gateway("other"))
+			worker := elsewhere.process()
+			worker.readPart(412)
+			worker.listRepoFiles()
+			worker.readPart(412)
+			elsewhere.process().ask(206, "GET"+weights, nil, "Range", "bytes=100-199")
+			elsewhere.process().ask(206, "GET"+weights, reading, "Range", safetensorsProbe)
+			if name == "by a commit" {
+				elsewhere.process().ask(206, "GET /ann/model/resolve/main/new", reading, "Range", "bytes=100-199")
+			}
+
+			parent.open()
+			elsewhere.process().readPart(206)
+		})
+	}
 }

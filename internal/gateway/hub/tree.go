@@ -82,7 +82,6 @@ func (c *call) entries(at repos.Commit, selection string, entries []repos.TreeEn
 	if err != nil {
 		return err
 	}
-	c.forgetReadsOf(entries)
 	return c.replyParts(body)
 }
 

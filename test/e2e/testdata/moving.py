@@ -160,6 +160,27 @@ for name in SIZES:
     fs.invalidate_cache()
     assert fs.read_bytes(f"{repo}/{name}", 8, 16) == contents[head][name][8:16]
 
+# Nothing that the process does meanwhile lets an open file go on in another version.
+name = "weights.bin"
+for meanwhile in (
+    lambda: api.list_repo_files(repo),
+    lambda: list(api.list_repo_tree(repo)),
+    lambda: api.get_paths_info(repo, name),
+    lambda: fs.read_bytes(f"{repo}/{name}"),
+    fs.invalidate_cache,
+):
+    fs.invalidate_cache()
+    with fs.open(f"{repo}/{name}", block_size=8, cache_type="none") as f:
+        assert f.read(8) == contents[head][name][:8]
+        head = commit()
+        meanwhile()
+        assert refused(lambda: f.read(8)), "an open file went on in another version"
+        api.list_repo_files(repo)
+        assert refused(lambda: f.read(8)), "a refused file went on in another version"
+fs.invalidate_cache()
+fs.find(repo)
+assert fs.read_bytes(f"{repo}/{name}", 8, 16) == contents[head][name][8:16]
+
 
 def in_child(action):
     child = multiprocessing.get_context("fork").Process(target=lambda: os._exit(0 if action() else 1))
@@ -191,4 +212,5 @@ for elsewhere in (in_child, in_thread, after_failed_connection):
     assert moving.read(8) + still.read(8) == contents[head]["weights.bin"][:8] + bytes(range(8))
     head = commit()
     assert elsewhere(lambda f=moving: refused(lambda: f.read(8))), f"{elsewhere.__name__} read from two commits"
+    assert elsewhere(lambda f=moving: api.list_repo_files(repo) and refused(lambda: f.read(8))), elsewhere.__name__
     assert elsewhere(lambda f=still: f.read(8) == bytes(range(8, 16)))
