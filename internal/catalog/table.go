@@ -42,6 +42,7 @@ type tableInfo struct {
 	byRepo    bool
 	followed  bool
 	withdrawn func(v *View, k Key, before []byte) bool // nil unless the table grants access
+	watcher   func(tx *Tx, k Key, next []byte)         // see Table.Watch
 }
 
 var tables = map[byte]*tableInfo{}
@@ -101,7 +102,20 @@ func (t Table[V]) Put(tx *Tx, k Key, row V) {
 // Delete removes a row, if it exists.
 func (t Table[V]) Delete(tx *Tx, k Key) { t.write(tx, k, nil) }
 
+// Watch has every command at the version or a later one call `before` ahead of each write to the
+// table, so that no command can forget to. next is the zero row for a deletion.
+func (t Table[V]) Watch(since Version, before func(tx *Tx, k Key, next V)) {
+	tables[t.prefix].watcher = func(tx *Tx, k Key, next []byte) {
+		if tx.Version() >= since {
+			before(tx, k, decodeRow[V](next))
+		}
+	}
+}
+
 func (t Table[V]) write(tx *Tx, k Key, value []byte) {
+	if watcher := tables[t.prefix].watcher; watcher != nil {
+		watcher(tx, k, value)
+	}
 	tx.write(t.RowKey(k), value)
 	if t.names && tables[t.prefix].byRepo {
 		tx.ReposChanged()

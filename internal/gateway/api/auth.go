@@ -207,12 +207,16 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 // caller's token and open to callers with no token, c becomes such a caller.
 func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
 	repo, err := a.Repo(r, *c, t, name, need)
-	if c.ID.Scoped() && catalog.CodeOf(err) == repos.RepoNotFound {
+	missing := catalog.CodeOf(err) == repos.RepoNotFound
+	if c.ID.Scoped() && missing {
 		outsider := Caller{outOfScope: true}
 		if open, openErr := a.Repo(r, outsider, t, name, need); !errors.Is(openErr, errHidden) {
 			*c = outsider
 			return open, openErr
 		}
+	}
+	if missing || errors.Is(err, errHidden) {
+		err = cmp.Or(a.checkNotLost(r, *c, t, name), err)
 	}
 	return repo, err
 }

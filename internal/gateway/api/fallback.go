@@ -71,14 +71,19 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 }
 
 // mustEndDownload reports whether a refusal has to be reworded to make a download fail. That is so
-// if the token has expired or been revoked, or if the repository went away after a snapshot had
-// begun, which then asks by commit id. A download by branch keeps RepoNotFound, which programs
-// catch.
+// if the token has expired or been revoked, if the caller has lately lost the repository, or if that
+// went away after a snapshot had begun, which then asks by commit id. Any other download by branch
+// keeps RepoNotFound, which programs catch.
 func (l stockLookup) mustEndDownload(e *Error) bool {
-	if e == errBadToken {
-		return l.Downloading || !l.MarksDownloads && l.revision != ""
+	if e == errBadToken || e == errLost || e == errLostWithoutToken {
+		return l.mayBeginDownload()
 	}
 	return e.Code == string(repos.RepoNotFound) && l.MayBeDownloading() && repos.IsCommitID(l.revision)
+}
+
+// mayBeginDownload is false for the lookups by which programs ask whether a repository exists.
+func (l stockLookup) mayBeginDownload() bool {
+	return l.Downloading || !l.MarksDownloads && l.revision != ""
 }
 
 // Releases before 1.0 follow a HEAD's redirects until Python's stack is full,

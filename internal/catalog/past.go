@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"iter"
+	"time"
+)
+
+// PastKept is for how long a Past remembers a change at least.
+const PastKept = 30 * 24 * time.Hour
+
+// Past remembers what some subjects were before each of their recent changes.
+type Past[V any] struct {
+	changes Table[Change[V]] // hash of the subject, command
+}
+
+// Change is the end of one state of a subject.
+type Change[V any] struct {
+	Command uint64
+	Time    time.Time
+	Before  V
+}
+
+// pastQueue lists the changes of every Past, oldest first, with their times.
+var pastQueue = NewTable[time.Time](0xd9).AddedIn(V3) // command, prefix of the Past's table, hash of the subject
+
+// NewPast declares a Past, whose table has the prefix.
+func NewPast[V any](prefix byte) Past[V] { return Past[V]{NewTable[Change[V]](prefix).AddedIn(V3)} }
+
+func subjectKey(subject Key) Key {
+	sum := sha256.Sum256(subject)
+	return sum[:16]
+}
+
+// Note records that the command is about to change a subject. Only a command's first call for a subject counts.
+func (p Past[V]) Note(tx *Tx, subject Key, before V) {
+	hash, command := subjectKey(subject), tx.meta.LastCommand
+	if p.changes.Has(tx.View, hash.U64(command)) {
+		return
+	}
+	p.changes.Put(tx, hash.U64(command), Change[V]{command, tx.Now, before})
+	pastQueue.Put(tx, append(IDKey(command), p.changes.prefix).Bytes(hash), tx.Now)
+	forgetOldChanges(tx)
+}
+
+// forgetOldChanges deletes more than Note adds, so the tables need no cleanup. All Pasts forget in one
+// order, so whoever finds a change in one of them also finds every later change in the others.
+func forgetOldChanges(tx *Tx) {
+	left := 2
+	for k, at := range pastQueue.Scan(tx.View, nil, nil) {
+		if left == 0 || tx.Age(at, tx.Now) <= PastKept {
+			return
+		}
+		command, prefix, hash := k.U64At(0), k[8], k[9:]
+		Table[struct{}]{prefix: prefix}.Delete(tx, hash.U64(command))
+		pastQueue.Delete(tx, k)
+		left--
+	}
+}
+
+// After yields a subject's changes that came after the command, oldest first.
+func (p Past[V]) After(v *View, subject Key, command uint64) iter.Seq[Change[V]] {
+	hash := subjectKey(subject)
+	return func(yield func(Change[V]) bool) {
+		for _, change := range p.changes.Scan(v, hash, hash.U64(command+1)) {
+			if !yield(change) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/clock"
+)
+
+// These replace the usual refusals for a caller who could read the repository lately. They do not say what became of it.
+var (
+	errLost = &Error{
+		Status: http.StatusNotFound, Code: string(repos.RepoNotFound),
+		Message: "you can no longer read this repository: it was deleted, moved or made private, or your access was removed",
+	}
+	errLostWithoutToken = &Error{
+		Status: http.StatusUnauthorized, Code: string(repos.RepoNotFound),
+		Message: "this repository can no longer be read without a token: set HF_TOKEN or run `hf auth login`",
+	}
+)
+
+// checkNotLost is for a caller who cannot read the repository. It returns a refusal that ends a download,
+// if the request may be one and the caller may have an old copy, which the stock client would otherwise use.
+func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name string) error {
+	lookup, ok := asLookup(r)
+	if !ok || !lookup.mayBeginDownload() || a.Cluster.Version() < catalog.V3 {
+		return nil
+	}
+	refusal := errLostWithoutToken
+	var readers []catalog.UserID
+	if c.ID != 0 {
+		refusal, readers = errLost, append(readers, c.ID)
+	}
+	if a.AnonymousRead {
+		readers = append(readers, 0)
+	}
+	for _, user := range readers {
+		last, err := Fresh(Lookup{Request: r, Cluster: a.Cluster}, repos.LastReadable{User: user, Type: t, Name: name})
+		if err != nil {
+			return err
+		}
+		if clock.Now().Sub(last) < catalog.PastKept {
+			return refusal
+		}
+	}
+	return nil
+}
