@@ -374,6 +374,9 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb {
 					continue // the audit trail outlives repositories
 				}
+				if table := it.Key()[0]; table >= 0xd9 && table <= 0xdb {
+					continue // so does the record of who could read them lately
+				}
 				if it.Key()[0] != reassignments && it.Key()[0] != changes {
 					t.Fatalf("rows are left in table %#x", it.Key()[0])
 				}
