@@ -32,6 +32,8 @@ type Commit struct {
 	Pull int `cbor:",omitzero" since:"2"`
 	// Covered says that its root .gitattributes, which is Inline if there is one, is known to name all its large files.
 	Covered bool `cbor:",omitzero" since:"2"`
+	// Excepted says that its regular files have been excepted from those rules, as far as there was room.
+	Excepted bool `cbor:",omitzero" since:"3"`
 }
 
 func (c Commit) gitID() gitobj.Oid { return gitobj.CommitOid(c.GitObject()) }
@@ -194,6 +196,7 @@ func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, 
 	next.Tree, next.Root, next.Size, next.Count = root.Oid, root.Page, root.Size, root.Count
 	next.Parent, next.FirstSeq, next.Depth = head.ID, head.FirstSeq, head.Depth
 	next.Covered = cover != nil && cover.done
+	next.Excepted = cover != nil && cover.excepted
 	return addCommit(tx, repo, user, ref, next), nil
 }
 
