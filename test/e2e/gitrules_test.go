@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,11 +19,11 @@ import (
 func withNul(text string) []byte { return []byte("\x00" + text) }
 
 // cloneHas clones a repository's main, compares its files, and returns the clone's folder and what git printed.
-func (g gitUser) cloneHas(url string, want contents) (dir, said string) {
+func (g gitUser) cloneHas(url string, want contents, flags ...string) (dir, said string) {
 	g.t.Helper()
 	dir, err := os.MkdirTemp(g.home, "")
 	must(g.t, err)
-	out, err := g.command(".", "clone", url, dir).CombinedOutput()
+	out, err := g.command(".", append([]string{"clone", url, dir}, flags...)...).CombinedOutput()
 	if err != nil {
 		g.t.Fatalf("%v: %s", err, out)
 	}
@@ -35,11 +36,21 @@ func (g gitUser) cloneHas(url string, want contents) (dir, said string) {
 }
 
 // cleanClone is cloneHas for a clone that has nothing to complain of.
-func (g gitUser) cleanClone(url string, want contents) {
+func (g gitUser) cleanClone(url string, want contents, flags ...string) {
 	g.t.Helper()
-	dir, said := g.cloneHas(url, want)
-	if changed := g.run(dir, "status", "--porcelain"); changed != "" || strings.Contains(said, "pointer") {
-		g.t.Fatalf("git finds the changes %q, and said: %s", changed, said)
+	dir, said := g.cloneHas(url, want, flags...)
+	if strings.Contains(said, "pointer") {
+		g.t.Fatalf("git said: %s", said)
+	}
+	g.isClean(dir)
+}
+
+// isClean has git compare every file's content. Otherwise it trusts most files by their times.
+func (g gitUser) isClean(dir string) {
+	g.t.Helper()
+	g.run(dir, "read-tree", "HEAD")
+	if changed := g.run(dir, "status", "--porcelain"); changed != "" {
+		g.t.Fatalf("git finds %d changes: %.300s", strings.Count(changed, "\n")+1, changed)
 	}
 }
 
@@ -94,7 +105,7 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 	}
 	g.cleanClone(url, files)
 
-	// Files that are too many to name get a wider rule. A regular file under it keeps its bytes.
+	// Files that are too many to name get a wider rule. A regular file under it is excepted.
 	files["many/small.x"] = []byte("text")
 	for i := range 100 {
 		files[fmt.Sprintf("many/%0200d.x", i)] = withNul("x")
@@ -103,7 +114,7 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 		files[fmt.Sprintf("%0200d/#same", i)] = withNul("z")
 	}
 	files.publish(t, c, repo)
-	g.cloneHas(url, files)
+	g.cleanClone(url, files)
 	rules, _, err := hub.Read(ctx, repo, "main", ".gitattributes", 0, 0)
 	if must(t, err); !strings.HasPrefix(string(rules), own+"\n") || len(rules) > 72<<10 || len(rules) <= 4<<10 {
 		t.Errorf("the rules have %d bytes: %.200s", len(rules), rules)
@@ -134,9 +145,11 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 	must(t, err)
 
 	g, url := newGitUser(t, m.new.Token), m.new.Endpoint+"/"+repo
-	dir, said := g.cloneHas(url, nil)
-	if tree := g.run(dir, "ls-files"); tree != "model.safetensors\nweights.dat" || !strings.Contains(said, `"model.safetensors"`) || !strings.Contains(said, "git lfs pull") {
-		t.Errorf("the import has %q, and the clone said: %s", tree, said)
+	_, err = g.try(".", "clone", url, "refused")
+	refused(t, err, `"model.safetensors"`)
+	dir, _ := g.cloneHas(url, nil, "--config=http.extraHeader=Granary-Unchecked:1")
+	if tree := g.run(dir, "ls-files"); tree != "model.safetensors\nweights.dat" {
+		t.Errorf("the import has %q", tree)
 	}
 	g.run(dir, "lfs", "pull")
 	must(t, os.RemoveAll(filepath.Join(g.home, dir, ".git")))
@@ -144,8 +157,42 @@ func TestACloneSaysWhichFilesStayPointers(t *testing.T) {
 
 	// Any later commit names the files that were there before it.
 	files.with(contents{"README.md": []byte("# Old")}).publish(t, m.new, repo)
-	dir, said = g.cloneHas(url, files)
-	if strings.Contains(said, "at "+g.run(dir, "rev-parse", "HEAD")[:7]) { // the import's tag still has no rules
-		t.Errorf("the clone said: %s", said)
+	g.cleanClone(url, files, "--single-branch") // the import's tag still has no rules
+}
+
+// chunk is a Zarr chunk of 6 kB. Most have a NUL near their start, and so become large files.
+func chunk(rng *rand.ChaCha8) []byte {
+	content := make([]byte, 6000)
+	_, _ = rng.Read(content)
+	return content
+}
+
+func TestACloneIsCleanOrSaysWhyNot(t *testing.T) {
+	const repo = "admin/zarr"
+	c, rng := start(t), rand.NewChaCha8([32]byte{2})
+	g, url := newGitUser(t, c.Token), c.Endpoint+"/"+repo
+	files := contents{"a.zarr/.zarray": []byte("{}")}
+	for i := range 2000 {
+		files[fmt.Sprintf("a.zarr/%d.%d", i/40, i%40)] = chunk(rng)
 	}
+	files.publish(t, c, repo)
+	follower, _ := g.cloneHas(url, files)
+	g.isClean(follower)
+	for name := range files {
+		if strings.HasSuffix(name, ".7") {
+			files[name] = chunk(rng)
+		}
+	}
+	files.publish(t, c, repo)
+	g.run(follower, "pull")
+	g.isClean(follower)
+
+	files = contents{"sub/.gitattributes": []byte("*.dat -filter\n"), "sub/a.dat": bytes.Repeat([]byte("ab"), mib)}
+	files.publish(t, c, repo)
+	_, err := g.try(".", "clone", url, "refused")
+	refused(t, err, `"sub/a.dat"`)
+	refused(t, err, "sub/.gitattributes")
+	files["sub/.gitattributes"] = []byte("# no rules\n")
+	files.publish(t, c, repo)
+	g.cleanClone(url, files)
 }

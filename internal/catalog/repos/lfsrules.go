@@ -37,9 +37,10 @@ func overMaxChanges[T any](v *catalog.View, changes []T, pathOf func(T) string) 
 
 // covering asks a commit to add the rules that are missing.
 type covering struct {
-	head   Commit
-	stored []byte // see MakeCommit.StoredAttributes
-	done   bool   // see Commit.Covered
+	head     Commit
+	stored   []byte // see MakeCommit.StoredAttributes
+	done     bool   // see Commit.Covered
+	excepted bool   // see Commit.Excepted
 }
 
 // attributes returns the text of a .gitattributes, which is empty if there is none, and whether the catalog has it.
@@ -76,39 +77,58 @@ func (e *editor) addRules(root *pendingFolder) bool {
 		return false
 	}
 
-	text, restCovered := given, e.cover.head.Covered && given == old
-	walk := !restCovered && e.cover.head.Count <= maxCoverWalk
-	if !walk && given != old {
-		if carried := gitrules.Carry(given, old); len(carried) <= 2*gitrules.MaxFile {
-			text = carried
-		}
+	cover := e.coverLarge
+	if e.v.Version() >= catalog.V3 {
+		cover = e.coverExactly
 	}
-	if large := e.largePaths(nil, root, "", walk); len(large) > 0 {
-		const stepsPerByte = 32 // of parsing and compiling
-		e.v.Charge(stepsPerByte * len(text))
-		text = must.Get(gitrules.Cover(text, large, func(steps int) error { e.v.Charge(steps); return nil }))
-	}
+	text, covered := cover(root, old, given)
 	if text != given || !replaced && entry.Kind == Stored {
 		root.files[AttributesPath] = &Change{Path: AttributesPath, Kind: Inline, Content: []byte(text)}
 	}
-	return restCovered || walk
+	return covered
 }
 
-// largePaths appends the large files that a folder's changes add, and if asked, those that they leave alone.
-func (e *editor) largePaths(out []string, d *pendingFolder, prefix string, untouched bool) []string {
+// parsePrice is for parsing and compiling each byte of a .gitattributes.
+const parsePrice = 32
+
+// coverLarge adds rules to `given`, the commit's .gitattributes, and reports whether all large files then
+// have one. old is the parent's.
+func (e *editor) coverLarge(root *pendingFolder, old, given string) (text string, covered bool) {
+	text, restCovered := given, e.cover.head.Covered && given == old
+	walk := !restCovered && e.cover.head.Count <= maxCoverWalk
+	if !walk && given != old {
+		text = carryRules(given, old)
+	}
+	if large := e.paths(nil, root, "", walk, isLarge); len(large) > 0 {
+		e.v.Charge(parsePrice * len(text))
+		text = must.Get(gitrules.Cover(text, large, func(steps int) error { e.v.Charge(steps); return nil }))
+	}
+	return text, restCovered || walk
+}
+
+// carryRules keeps the old rules, for a tree that is too large to go through.
+func carryRules(given, old string) string {
+	if carried := gitrules.Carry(given, old); len(carried) <= 2*gitrules.MaxFile {
+		return carried
+	}
+	return given
+}
+
+// paths appends the files of the wanted kinds that a folder's changes add, and if asked, those that they leave alone.
+func (e *editor) paths(out []string, d *pendingFolder, prefix string, untouched bool, wanted func(EntryKind) bool) []string {
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
-		if c := d.files[name]; c != nil && c.Kind == Large {
+		if c := d.files[name]; c != nil && wanted(c.Kind) {
 			out = append(out, c.Path)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.folders)) {
-		out = e.largePaths(out, d.folders[name], prefix+name, untouched)
+		out = e.paths(out, d.folders[name], prefix+name, untouched, wanted)
 	}
 	if !untouched {
 		return out
 	}
 	visit := func(entry TreeEntry) bool {
-		if e.v.Charge(catalog.GlancePrice + len(entry.Name)); entry.Kind == Large {
+		if e.v.Charge(catalog.GlancePrice + len(entry.Name)); wanted(entry.Kind) {
 			out = append(out, entry.Name)
 		}
 		return true
@@ -127,6 +147,9 @@ func (e *editor) largePaths(out []string, d *pendingFolder, prefix string, untou
 // usersPart identifies a .gitattributes, apart from the rules that commits have added.
 func (f *forest) usersPart(e TreeEntry) catalog.SHA256 {
 	if text, ok := f.attributes(e.Kind, e.SHA256); ok {
+		if f.v.Version() >= catalog.V3 {
+			text = gitrules.Exceptions{}.Cut(text)
+		}
 		return sha256.Sum256([]byte(gitrules.WithoutAdded(text)))
 	}
 	return e.SHA256

@@ -41,7 +41,7 @@ func (r ruledRepo) propose(changes ...repos.Change) repos.Merge {
 	return repos.Merge{User: r.Admin, Repo: r.id, Num: catalogtest.Do(r.Rig, commit).Pull, AddRules: true}
 }
 
-// check wants a rule for every large file of main, and `own` as the user's part. It returns the whole text.
+// check wants a rule for every large file of main and no other, and `own` as the user's part. It returns the whole text.
 func (r ruledRepo) check(own string) string {
 	r.T.Helper()
 	root := r.head().Root
@@ -49,11 +49,12 @@ func (r ruledRepo) check(own string) string {
 	text := string(catalogtest.Ask(r.Rig, repos.GetBlob{Repo: r.id, SHA256: entry.SHA256}))
 	rules := gitrules.Compile(gitrules.LFSRules(text))
 	for _, e := range r.List(r.id, root, 0) {
-		if e.Kind == repos.Large && must.Get(rules.Match(e.Name, false, func(int) error { return nil })) != gitrules.Matched {
-			r.T.Fatalf("%s has no rule in %.500q", e.Name, text)
+		named := must.Get(rules.Match(e.Name, false, func(int) error { return nil })) == gitrules.Matched
+		if e.IsFile() && named != (e.Kind == repos.Large) {
+			r.T.Fatalf("%s has the wrong rule in %.500q", e.Name, text)
 		}
 	}
-	if gitrules.WithoutAdded(text) != own {
+	if gitrules.WithoutAdded(gitrules.Exceptions{}.Cut(text)) != own {
 		r.T.Fatalf("the user's part of %.500q is not %.500q", text, own)
 	}
 	repos.Recount(r.T, r.View(), r.id)
@@ -137,4 +138,42 @@ func TestRulesOfTheLargestCommitsStaySmall(t *testing.T) {
 	}
 	r.commit(r.large("one more"))
 	r.check("# mine\n")
+}
+
+func TestRegularFilesAreExceptedFromEveryRule(t *testing.T) {
+	r, own := newRuledRepo(t), "*.csv filter=lfs\n"
+	regular := func(path string) repos.Change { return r.Put(r.id, path, repos.Inline, path) }
+	r.commit(regular("chunks/early"), regular("a.csv"))
+	first, second := r.propose(regular("chunks/proposed")), r.propose(regular("chunks/also proposed"), r.large("other"))
+	chunk, chunks := r.large("chunk"), []repos.Change{regular("chunks/along")}
+	for i := range 2000 {
+		chunk.Path = fmt.Sprint("chunks/", i)
+		chunks = append(chunks, chunk)
+	}
+	r.commit(chunks...)
+	r.check("")
+	catalogtest.Do(r.Rig, first)
+	catalogtest.Do(r.Rig, second)
+	r.check("")
+	r.commit(r.own(own))
+	r.check(own)
+
+	first, second = r.propose(regular("b.csv")), r.propose(regular("c.csv"))
+	r.commit(r.large("chunks/early"), regular("chunks/7"))
+	catalogtest.Do(r.Rig, first)
+	catalogtest.Do(r.Rig, second)
+	r.check(own)
+}
+
+func TestNoRulesMakeACommitTooLarge(t *testing.T) {
+	r := newRuledRepo(t)
+	r.commit(r.own(strings.Repeat("*"+strings.Repeat("?", 300)+"* filter=lfs\n", 500)))
+	var changes []repos.Change
+	for i := range 100 {
+		changes = append(changes, r.large(fmt.Sprintf("%0200d", i)))
+	}
+	r.commit(changes...)
+	if r.head().Covered {
+		t.Error("a commit that gave up claims to have all its rules")
+	}
 }

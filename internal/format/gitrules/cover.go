@@ -51,11 +51,13 @@ var (
 	inQuotes     = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 )
 
-func lineFor(pattern string) string {
+func lineFor(pattern string) string { return quote(pattern) + added }
+
+func quote(pattern string) string {
 	if plainPattern.MatchString(pattern) {
-		return pattern + added
+		return pattern
 	}
-	return `"` + inQuotes.Replace(pattern) + `"` + added
+	return `"` + inQuotes.Replace(pattern) + `"`
 }
 
 // Cover returns a .gitattributes with lines appended for those large files that it does not name. It fails only if spend does.

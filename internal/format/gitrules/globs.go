@@ -39,6 +39,7 @@ type Set struct {
 	rules []Rule
 	// Rules with no wildcard are looked up. The values are their places in rules, counted from one.
 	names, paths map[string]int
+	shadowed     []int // for each of those, the place of the one before it that is the same, or zero
 	wild         []wildRule
 }
 
@@ -53,7 +54,7 @@ type wildRule struct {
 
 // Compile prepares rules for matching.
 func Compile(rules []Rule) *Set {
-	s := &Set{rules: rules, names: map[string]int{}, paths: map[string]int{}}
+	s := &Set{rules: rules, names: map[string]int{}, paths: map[string]int{}, shadowed: make([]int, len(rules))}
 	for i, rule := range rules {
 		glob, onlyFolder := strings.CutSuffix(rule.Glob, "/")
 		anchored := strings.Contains(glob, "/")
@@ -64,9 +65,9 @@ func Compile(rules []Rule) *Set {
 				prefix: glob[:max(wildcard, 0)], suffix: glob[strings.LastIndexAny(glob, `*?]\/`)+1:],
 				pattern: sync.OnceValue(func() *regexp.Regexp { return compileGlob(glob) })})
 		case anchored:
-			s.paths[glob] = i + 1
+			s.shadowed[i], s.paths[glob] = s.paths[glob], i+1
 		default:
-			s.names[glob] = i + 1
+			s.shadowed[i], s.names[glob] = s.names[glob], i+1
 		}
 	}
 	return s
@@ -93,19 +94,14 @@ func (s *Set) Match(path string, folder bool, spend Spend) (Verdict, error) {
 	name := path[strings.LastIndexByte(path, '/')+1:]
 	last := max(s.names[name], s.paths[path])
 	for _, rule := range slices.Backward(s.wild) {
-		subject := name
 		if rule.place < last {
 			break
-		} else if rule.anchored {
-			subject = path
 		}
-		if rule.onlyFolder && !folder || !strings.HasSuffix(subject, rule.suffix) || !strings.HasPrefix(subject, rule.prefix) {
-			continue
-		}
-		if err := spend(len(subject) * len(s.rules[rule.place-1].Glob)); err != nil {
+		matched, err := s.matchesWild(rule, path, name, folder, spend)
+		if err != nil {
 			return Unmatched, err
 		}
-		if pattern := rule.pattern(); pattern != nil && pattern.MatchString(byteByByte(subject)) {
+		if matched {
 			last = rule.place
 		}
 	}
@@ -116,6 +112,45 @@ func (s *Set) Match(path string, folder bool, spend Spend) (Verdict, error) {
 		return Negated, nil
 	}
 	return Matched, nil
+}
+
+// matchAll lists the places of all the rules that match a file, in order.
+func (s *Set) matchAll(path string, spend Spend) (places []int, _ error) {
+	if err := spend(len(path) + len(s.wild)); err != nil {
+		return nil, err
+	}
+	name := path[strings.LastIndexByte(path, '/')+1:]
+	for _, last := range []int{s.names[name], s.paths[path]} {
+		for place := last; place != 0; place = s.shadowed[place-1] {
+			places = append(places, place)
+		}
+	}
+	for _, rule := range s.wild {
+		matched, err := s.matchesWild(rule, path, name, false, spend)
+		if err != nil {
+			return nil, err
+		}
+		if matched {
+			places = append(places, rule.place)
+		}
+	}
+	slices.Sort(places)
+	return places, spend(len(places))
+}
+
+func (s *Set) matchesWild(rule wildRule, path, name string, folder bool, spend Spend) (bool, error) {
+	subject := name
+	if rule.anchored {
+		subject = path
+	}
+	if rule.onlyFolder && !folder || !strings.HasSuffix(subject, rule.suffix) || !strings.HasPrefix(subject, rule.prefix) {
+		return false, nil
+	}
+	if err := spend(len(subject) * len(s.rules[rule.place-1].Glob)); err != nil {
+		return false, err
+	}
+	pattern := rule.pattern()
+	return pattern != nil && pattern.MatchString(byteByByte(subject)), nil
 }
 
 // byteByByte makes each byte a character, since git matches bytes: to git, "?" is half of "é".

@@ -34,7 +34,6 @@ type pack struct {
 	objects []*object
 	byID    map[gitobj.Oid]*object // nil for one that the client has
 	working sync.WaitGroup
-	warning string // for the user's terminal
 }
 
 func newPack(ctx context.Context, repo Repo, chosen choice) (*pack, error) {
@@ -88,7 +87,7 @@ func (p *pack) addFolder(root repos.PageID, path string, id gitobj.Oid) error {
 	}
 	var size int64
 	var folders []repos.TreeEntry
-	err := p.eachEntry(root, path, func(e repos.TreeEntry) error {
+	err := eachEntry(p.repo, root, path, func(e repos.TreeEntry) error {
 		switch size += int64(len(e.GitEntry())); {
 		case p.listed(e.Oid):
 			return nil
@@ -107,16 +106,16 @@ func (p *pack) addFolder(root repos.PageID, path string, id gitobj.Oid) error {
 		return err
 	}
 	return p.addStream(id, plumbing.TreeObject, path, size, func(w io.Writer) error {
-		return p.eachEntry(root, path, func(e repos.TreeEntry) error {
+		return eachEntry(p.repo, root, path, func(e repos.TreeEntry) error {
 			_, err := w.Write(e.GitEntry())
 			return err
 		})
 	})
 }
 
-func (p *pack) eachEntry(root repos.PageID, folder string, visit func(repos.TreeEntry) error) error {
+func eachEntry(repo Repo, root repos.PageID, folder string, visit func(repos.TreeEntry) error) error {
 	for after := ""; ; {
-		page, err := p.repo.List(root, folder, after)
+		page, err := repo.List(root, folder, after)
 		for i := 0; i < len(page.Entries) && err == nil; i++ {
 			err = visit(page.Entries[i])
 		}

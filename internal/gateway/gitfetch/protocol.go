@@ -39,9 +39,9 @@ type Repo interface {
 	History(from gitobj.Oid) ([]repos.Commit, error)
 	// List lists the top of a tree from a cursor on.
 	List(root repos.PageID, folder, after string) (repos.Listing, error)
-	// Attributes reads a tree's root .gitattributes, which is empty if there is none.
-	Attributes(root repos.PageID) (string, error)
-	// Send writes a regular file's content.
+	// Stat finds a path in a tree. The entry's kind is NoEntry if there is none.
+	Stat(root repos.PageID, path string) (repos.TreeEntry, error)
+	// Send writes a file's content.
 	Send(w io.Writer, file repos.TreeEntry) error
 }
 
@@ -71,6 +71,8 @@ type request struct {
 	haves []gitobj.Oid
 	more  bool // the client will go on to say what else it has
 	done  bool // it asks for the pack
+
+	unchecked bool
 }
 
 func readRequest(body io.Reader) (request, error) {
@@ -98,9 +100,11 @@ func readRequest(body io.Reader) (request, error) {
 }
 
 // Answer serves one request. It tells the client of a failure in git's own way, and returns it for the log.
-func Answer(ctx context.Context, w io.Writer, body io.Reader, repo Repo) error {
+// unchecked says that the request has UncheckedHeader.
+func Answer(ctx context.Context, w io.Writer, body io.Reader, repo Repo, unchecked bool) error {
 	var reply bytes.Buffer
 	req, err := readRequest(body)
+	req.unchecked = unchecked
 	var p *pack
 	if err == nil {
 		p, err = negotiate(ctx, &reply, req, repo)
@@ -115,7 +119,6 @@ func Answer(ctx context.Context, w io.Writer, body io.Reader, repo Repo) error {
 		return writeBuffered(w, p)
 	}
 	bands := sideband.NewMuxer(sideband.Sideband64k, w)
-	_, _ = bands.WriteChannel(sideband.ProgressMessage, []byte(p.warning)) // if the client has left, the next write fails too
 	if err := writeBuffered(packBand{bands}, p); err != nil {
 		_, _ = bands.WriteChannel(sideband.ErrorMessage, []byte(api.Explain(err).Message+"\n")) // the client may have left
 		return err
@@ -175,9 +178,10 @@ func negotiate(ctx context.Context, reply *bytes.Buffer, req request, repo Repo)
 	if !req.done {
 		return nil, nil
 	}
-	p, err := newPack(ctx, repo, chosen)
-	if err == nil {
-		p.warning = p.warnOfPointers(chosen.send, req.Wants)
+	if !req.unchecked {
+		if err := checkWanted(ctx, repo, chosen.send, req.Wants); err != nil {
+			return nil, err
+		}
 	}
-	return p, err
+	return newPack(ctx, repo, chosen)
 }

@@ -29,7 +29,7 @@ func (line) History(from gitobj.Oid) ([]repos.Commit, error) {
 }
 
 func (line) List(repos.PageID, string, string) (repos.Listing, error) { return repos.Listing{}, nil }
-func (line) Attributes(repos.PageID) (string, error)                  { return "", nil }
+func (line) Stat(repos.PageID, string) (repos.TreeEntry, error)       { return repos.TreeEntry{}, nil }
 func (line) Send(io.Writer, repos.TreeEntry) error                    { return nil }
 
 func packets(lines ...string) (out string) {
@@ -62,7 +62,7 @@ func FuzzEveryRequestGetsAPackOrAReason(f *testing.F) {
 	f.Add("")
 	f.Fuzz(func(t *testing.T, body string) {
 		var out bytes.Buffer
-		err := Answer(t.Context(), &out, strings.NewReader(body), line{})
+		err := Answer(t.Context(), &out, strings.NewReader(body), line{}, false)
 		req, _ := readRequest(strings.NewReader(body))
 		if err != nil && !strings.Contains(out.String(), "ERR ") || err == nil && req.done != strings.Contains(out.String(), "PACK") {
 			t.Errorf("the answer is %q, with %v", &out, err)

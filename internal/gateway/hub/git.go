@@ -15,7 +15,6 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/gitfetch"
 	"granary/internal/gateway/memory"
@@ -78,7 +77,8 @@ func (c *call) gitFetch() (err error) {
 	}
 	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK,
 		Header: http.Header{"Content-Type": {"application/x-" + gitfetch.Service + "-result"}}}
-	if err := gitfetch.Answer(ctx, out, body, gitRepo{c.contents()}); err != nil && ctx.Err() == nil {
+	unchecked := api.Flag(c.Request.Header.Get(gitfetch.UncheckedHeader))
+	if err := gitfetch.Answer(ctx, out, body, gitRepo{c.contents()}, unchecked); err != nil && ctx.Err() == nil {
 		slog.Warn("git fetch failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "err", err)
 	}
 	return nil
@@ -106,8 +106,8 @@ func (r gitRepo) List(root repos.PageID, folder, after string) (repos.Listing, e
 	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
 }
 
-func (r gitRepo) Attributes(root repos.PageID) (string, error) {
-	return r.Named(repos.Commit{Root: root}, repos.AttributesPath, 4*gitrules.MaxFile)
+func (r gitRepo) Stat(root repos.PageID, path string) (repos.TreeEntry, error) {
+	return uncharged(r, remote.Forever[repos.TreeEntry], repos.Stat{Repo: r.Repo, Root: root, Path: path})
 }
 
 func (r gitRepo) Send(w io.Writer, file repos.TreeEntry) error {

@@ -1,0 +1,184 @@
+package gitrules
+
+// This file works out what git does with a file, from every .gitattributes above it.
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Attributes is the .gitattributes of a folder, together with those of the folders above it. Nil is none.
+type Attributes struct {
+	above  *Attributes
+	prefix string // the folder's path with its slash, or empty for the root
+	globs  *Set
+	lines  [][]string          // the attributes of each of the globs
+	macros map[string][]string // which only the root's file can define
+}
+
+// Below adds the file of the folder whose paths start with prefix.
+func (a *Attributes) Below(prefix, text string) *Attributes {
+	next := &Attributes{above: a, prefix: prefix, macros: map[string][]string{"binary": {"-diff", "-merge", "-text"}}}
+	if a != nil {
+		next.macros = a.macros
+	}
+	var globs []Rule
+	for line := range attributeLines(text) {
+		switch {
+		case line.macro != "" && prefix == "":
+			next.macros[line.macro] = line.attributes
+		case line.macro == "" && !strings.HasPrefix(line.glob, "!"): // git allows no negation here
+			globs, next.lines = append(globs, Rule{Glob: line.glob}), append(next.lines, line.attributes)
+		}
+	}
+	next.globs = Compile(globs)
+	return next
+}
+
+// AttributesMemory is the most that Below takes for a text.
+func AttributesMemory(text string) (size int64) {
+	const perTextByte = 16
+	for line := range attributeLines(text) {
+		size += int64(perTextByte * len(line.text))
+		if strings.ContainsAny(line.glob, `*?[\`) || strings.HasSuffix(line.glob, "/") {
+			size += Memory([]Rule{{Glob: line.glob}})
+		}
+	}
+	return size
+}
+
+// AsOnDisk rewrites a .gitattributes so that Below reads it as git does in a working tree. There git
+// skips a byte order mark, and a NUL ends only its line.
+func AsOnDisk(text string) string {
+	return fromNul.ReplaceAllString(strings.TrimPrefix(text, "\xef\xbb\xbf"), "")
+}
+
+var fromNul = regexp.MustCompile(`\x00.*`)
+
+// Setting is what decides one attribute of a file.
+type Setting struct {
+	Attribute string // as it is written: NAME, -NAME, !NAME or NAME=VALUE
+	File      string // the .gitattributes that has it
+}
+
+// Treatment is the attributes of one file, by name.
+type Treatment map[string]Setting
+
+// Of finds the attributes of a file below the folder. It fails only if spend does.
+func (a *Attributes) Of(path string, spend Spend) (Treatment, error) {
+	t := Treatment{}
+	for ; a != nil; a = a.above {
+		places, err := a.globs.matchAll(strings.TrimPrefix(path, a.prefix), spend)
+		for i := len(places) - 1; i >= 0 && err == nil; i-- {
+			err = a.fill(t, a.lines[places[i]-1], spend)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// fill goes through a line from its end, and sets what nothing later or deeper has set.
+func (a *Attributes) fill(t Treatment, attributes []string, spend Spend) error {
+	const stepsPerAttribute = 32
+	if err := spend(stepsPerAttribute * len(attributes)); err != nil {
+		return err
+	}
+	for _, attribute := range slices.Backward(attributes) {
+		if _, set := t[nameOf(attribute)]; set {
+			continue
+		}
+		t[nameOf(attribute)] = Setting{attribute, a.prefix + ".gitattributes"}
+		if err := a.fill(t, a.macros[attribute], spend); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsLFS reports whether git passes the file through git-lfs.
+func (t Treatment) IsLFS() bool { return t["filter"].Attribute == lfsFilter }
+
+// Conversion is a setting under which git checks out other bytes for some files, or shows them as modified.
+type Conversion struct {
+	Setting
+	Kind string // conversions of one kind alter the same files
+	// Alters reports whether that is so for a regular file. It is nil if it is so for any file, even a large one.
+	Alters func(content []byte) bool
+}
+
+var identKeyword = regexp.MustCompile(`\$Id(:[^$\n]*)?\$`)
+
+// Conversions lists those that apply on a system whose lines end in LF.
+func (t Treatment) Conversions() (all []Conversion) {
+	encoding := t["working-tree-encoding"]
+	if _, name, _ := strings.Cut(strings.ToUpper(encoding.Attribute), "="); name != "" && name != "UTF-8" && name != "UTF8" {
+		all = append(all, Conversion{encoding, "encoding", nil})
+	}
+	if t["ident"].Attribute == "ident" {
+		all = append(all, Conversion{t["ident"], "ident", identKeyword.Match})
+	}
+	text, kind := t.textKind()
+	switch eol := t["eol"]; {
+	case kind == binary:
+	case kind == guessed && eol.Attribute == "eol=crlf":
+		all = append(all, Conversion{eol, "guessed CRLF", isUnixText})
+	case kind == guessed: // git leaves alone a file that was committed with CRLF
+	case eol.Attribute == "eol=crlf":
+		all = append(all, Conversion{eol, "CRLF", contains("\n")})
+	case eol.Attribute == "eol=lf":
+		all = append(all, Conversion{eol, "LF", contains("\r\n")})
+	case kind == alwaysText:
+		all = append(all, Conversion{text, "LF", contains("\r\n")})
+	}
+	return all
+}
+
+type textKind int
+
+const (
+	unspecified textKind = iota
+	binary
+	guessed
+	alwaysText
+)
+
+// textKind reads the attribute text, or else crlf, its older name.
+func (t Treatment) textKind() (Setting, textKind) {
+	for _, name := range []string{"text", "crlf"} {
+		switch t[name].Attribute {
+		case name, name + "=input":
+			return t[name], alwaysText
+		case name + "=auto":
+			return t[name], guessed
+		case "-" + name:
+			return t[name], binary
+		}
+	}
+	return Setting{}, unspecified
+}
+
+func contains(text string) func([]byte) bool {
+	return func(content []byte) bool { return bytes.Contains(content, []byte(text)) }
+}
+
+// isUnixText reports whether git takes the content for text whose lines all end in LF. Git allows
+// text one control character for every 128 others.
+func isUnixText(content []byte) bool {
+	var printable, control int
+	for _, c := range bytes.TrimSuffix(content, []byte("\x1a")) {
+		switch {
+		case c == 0 || c == '\r':
+			return false
+		case c == '\n':
+		case c == 0x7f || c < ' ' && !strings.ContainsRune("\b\t\x1b\f", rune(c)):
+			control++
+		default:
+			printable++
+		}
+	}
+	return control <= printable/128 && bytes.Contains(content, []byte("\n"))
+}
