@@ -20,6 +20,7 @@ var permits = map[rpc.Role][]string{
 		GetEpoch GetUserEpoch NewUserEpoch ForgetBundles
 		RecordFiles PrepareFiles IndexFiles PromiseTerms GetFile KnownFiles WeakBundles LostFiles NewHashes
 
+		NoteListing LastListing LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
