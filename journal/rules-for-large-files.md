@@ -19,3 +19,22 @@ large file of a repository from the first release.
 - A commit records that all its large files have rules, so its child checks only what it adds. Otherwise, or if the file is replaced, it goes
   through the tree, up to 50,000 entries.
 - Added lines have their attributes in an unusual order. A merge compares the files without them, and adds them again.
+
+## Right and clean, or refused
+
+Those rules were not enough. `*.dat -filter` in a nested file gave a pointer with exit 0. Of 2,000 Zarr chunks of 6 kB, about one in seven has no NUL in its first
+512 bytes and is regular, and the wide rules for the rest made git show 265 of them as modified. A plain `git status` shows fewer, and differently each time, because it trusts most files by their times.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a commit | No. An upload must not fail for git's sake. |
+| Make small binary files regular | No. They would travel in commits, and chunks on both sides of 1 MiB have the same fault. |
+| Turn the regular files under a rule into large ones | No. Retention and purges would then reach files that the commit never named. |
+| Edit nested files too | Not built. Merges would need to know each, and conversions depend on content that a command cannot read. |
+| **The commit excepts regular files in the root's file, and a fetch checks what git will do** | Built. The first makes the usual cases work, and the second is the guarantee, also for old history. |
+
+A fetch does not say which commit will be checked out, so every wanted one is judged. A bad old tag therefore stops a plain clone, and the refusal
+names `--single-branch`. Hiding such refs was rejected, since git would give no reason and a mirror would silently lack them. Ancestors are not judged, or one bad commit would stop every clone for good.
+
+The test makes random histories, and clones each commit with git and git-lfs, also unchecked if it is refused. In 200 histories of 8 commits no bad clone was served. Three good ones
+were refused, all with a byte order mark: git skips it on disk but not in its index, and the hub requires both readings to be sound.

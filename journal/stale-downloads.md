@@ -35,6 +35,22 @@ Cookies are capped, because the client copies its whole jar for each request.
 0.36 follows a HEAD until its stack is full, about 48 minutes at that pace, so a cookie counts its turns. A bad token gets
 `RevisionNotFound` rather than the redirects, because that error keeps the 401 and its message.
 
+## A caller who has lost the repository
+
+A server that was removed from its organisation got `RepoNotFound`, used its old copy and exited 0, with all three clients. So did one whose repository
+was deleted or made private. The other code cannot go to everyone, since programs catch `RepositoryNotFoundError`, nor to all hidden repositories, since that shows that they exist.
+
+| Option | Result |
+|---|---|
+| The gateway remembers whom it has served | Lost in a restart, and unknown to other gateways |
+| The catalog notes each reader | A command for every user and repository that is downloaded |
+| The catalog notes each removal of a member | A former member could then probe for names that were created later |
+| The catalog keeps 30 days of changes to names and to memberships, and replays both | Chosen. Downloads write nothing, and the answer is exact |
+
+The tables that hold names and members report their own writes, so a new way to lose access needs no code here. A random test asks after each
+of 3,000 commands who can read what, and compares. Only requests that may begin a download get the other code, so `repo_exists` and creating work as before.
+The 30 days are a judgement: until they end, a program that downloads a repository which it has deleted gets `RevisionNotFoundError`.
+
 ## The proxy now speaks HTTP
 
 This replaces the choice of TCP in `running-nodes.md`. A TCP proxy can only close the connection when no gateway is up or one dies,

@@ -65,17 +65,18 @@ func (c cloner) judge(dir string) error {
 		if entry.Type != "file" {
 			continue
 		}
-		got, err := os.ReadFile(filepath.Join(c.home, dir, entry.Path))
-		if err != nil || string(got) != c.want(200, "ann", "GET /ann/model/resolve/main/"+entry.Path, "").body {
-			return fmt.Errorf("%s is %.200q (%v)", entry.Path, got, err)
+		got, _ := os.ReadFile(filepath.Join(c.home, dir, entry.Path)) // a missing file differs too
+		if string(got) != c.want(200, "ann", "GET /ann/model/resolve/main/"+entry.Path, "").body {
+			return fmt.Errorf("%s is %.200q", entry.Path, got)
 		}
 	}
 	// Without the times in its index, git compares every file's content.
 	must.Get(c.git(dir, "read-tree", "HEAD"))
-	if changed, err := c.git(dir, "status", "--porcelain"); changed != "" || err != nil {
-		return fmt.Errorf("git finds the changes %q (%v)", changed, err)
+	changed, err := c.git(dir, "status", "--porcelain")
+	if changed != "" {
+		return fmt.Errorf("git finds the changes %q", changed)
 	}
-	return nil
+	return err
 }
 
 func (r *rig) large(path, content string) string {
@@ -96,7 +97,7 @@ type history struct {
 	files map[string]bool
 	// marked says that a byte order mark was used. Git then reads the rules in two ways, and the hub refuses if either is bad.
 	marked bool
-	log   []string
+	log    []string
 }
 
 func (h *history) pick(from ...string) string { return from[h.rng.IntN(len(from))] }

@@ -7,6 +7,7 @@ package hub
 // listing. So everything that it knows is at least as new as the listing that follows that question.
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"path"
@@ -71,25 +72,25 @@ type listingNote struct {
 	refused repos.Sighting // of the process's last refusal before the listing, if it had one
 }
 
-// listingsOf finds the process's listings of a file that were made since it last changed.
-func (c *call) listingsOf(e repos.TreeEntry, names repos.Reassigned) (found []listingNote) {
+// latestListingOf is the zero value if the process has no cookie of a listing that reached the file.
+func (c *call) latestListingOf(file string) (latest listingNote) {
 	parent := func(name string) string {
 		folder, _ := path.Split(name)
 		return strings.TrimSuffix(folder, "/")
 	}
-	cookies := []string{c.fileKey(folderPrefix, parent(e.Name)), c.fileKey(treePrefix, "")}
-	for above := e.Name; above != ""; above = parent(above) {
+	cookies := []string{c.fileKey(folderPrefix, parent(file)), c.fileKey(treePrefix, "")}
+	for above := file; above != ""; above = parent(above) {
 		cookies = append(cookies, c.fileKey(treePrefix, above))
 	}
 	for _, cookie := range cookies {
 		var n listingNote
 		// What is missing or malformed stays zero, and so is older than any file.
 		_, _ = fmt.Sscanf(c.noteIn(cookie), "%d.%d.%d.%d", &n.seen.Command, &n.seen.Seq, &n.refused.Command, &n.refused.Seq)
-		if n.seen.Includes(e.Seq, names) {
-			found = append(found, n)
+		if cmp.Or(cmp.Compare(n.seen.Command, latest.seen.Command), cmp.Compare(n.refused.Command, latest.refused.Command)) > 0 {
+			latest = n
 		}
 	}
-	return found
+	return latest
 }
 
 // recordListing writes only if the token has not yet seen the revision as it is.
@@ -101,7 +102,7 @@ func (c *call) recordListing(at repos.Commit) error {
 	if err != nil {
 		return err
 	}
-	last, err := c.lastListing()
+	last, err := c.tokensListing()
 	if err != nil || last.Includes(at.Seq, names) {
 		return err
 	}
@@ -110,8 +111,8 @@ func (c *call) recordListing(at repos.Commit) error {
 	return err
 }
 
-// lastListing is the zero value if the catalog knows of none.
-func (c *call) lastListing() (repos.Sighting, error) {
+// tokensListing is the zero value if the catalog knows of none.
+func (c *call) tokensListing() (repos.Sighting, error) {
 	if c.Cluster.Version() < catalog.V3 {
 		return repos.Sighting{}, nil
 	}

@@ -101,40 +101,44 @@ func (c *call) checkReopened(at repos.Commit, e repos.TreeEntry, mayBeOpen bool)
 	if err != nil {
 		return err
 	}
-	for _, listing := range c.listingsOf(e, names) {
-		if !mayBeOpen || listing.refused.Includes(e.Seq, names) {
-			return nil
-		}
-	}
-	return c.refuseRead(at, reopen)
-}
-
-// checkSettled judges the first part that a process reads of a file. Unless the process has listed the
-// file since it was replaced, that must be a while ago, and before the token last began to browse.
-func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
-	names, err := c.lastReassigned()
-	if err != nil || len(c.listingsOf(e, names)) > 0 {
-		return err
-	}
-	began, err := c.lastListing()
-	if err != nil {
-		return err
-	}
-	known := began != repos.Sighting{}
-	outdated := known && !began.Includes(e.Seq, names)
-	var byCommit time.Time
-	if outdated || clock.Now().Sub(at.Time) < justReplaced {
-		byCommit, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
-		if err != nil {
-			return err
-		}
-	}
-	recent := func(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }
-	switch {
-	case recent(byCommit) || recent(names.Time):
-		return c.refuseRead(at, "in the process and thread that reads it, "+reopen)
-	case outdated && (!byCommit.IsZero() || began.Command < names.Command):
+	listing := c.latestListingOf(e.Name)
+	if !listing.seen.Includes(e.Seq, names) || mayBeOpen && !listing.refused.Includes(e.Seq, names) {
 		return c.refuseRead(at, reopen)
 	}
 	return nil
 }
+
+// checkSettled judges the first part that a process reads of a file. Unless the process has listed the file
+// since it was replaced, that must be a while ago, and no listing that it may be using must be older.
+func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
+	names, err := c.lastReassigned()
+	listed := c.latestListingOf(e.Name).seen
+	if err != nil || listed.Includes(e.Seq, names) {
+		return err
+	}
+	var none repos.Sighting
+	if listed == none {
+		if listed, err = c.tokensListing(); err != nil {
+			return err
+		}
+	}
+	outdated := listed != none && !listed.Includes(e.Seq, names)
+	var replaced time.Time
+	if outdated || isRecent(at.Time) {
+		replaced, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
+		if err != nil {
+			return err
+		}
+	}
+	// After a squash, nothing shows that a file did not replace another.
+	knownNew := replaced.IsZero() && e.Seq >= at.FirstSeq && listed.Command >= names.Command
+	switch {
+	case isRecent(replaced) || isRecent(names.Time):
+		return c.refuseRead(at, "in the process and thread that reads it, "+reopen)
+	case outdated && !knownNew:
+		return c.refuseRead(at, reopen)
+	}
+	return nil
+}
+
+func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

@@ -347,6 +347,10 @@ func TestAFileThatWasReadWholeOrOnlyForItsHeaderCanBeReadAgain(t *testing.T) {
 func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 	for name, replace := range map[string]func(*rig){
 		"by a commit": func(r *rig) { r.setLarge(3, "weights", "new") },
+		"before a squash": func(r *rig) {
+			r.commit(file("weights", make([]byte, 1000)))
+			r.want(200, "ann", "POST "+model+"/super-squash/main", `{"message":"squash"}`)
+		},
 		"with its branch": func(r *rig) {
 			r.want(200, "ann", "POST "+model+"/branch/main", `{"startingPoint":"first","overwrite":true}`)
 		},
@@ -359,7 +363,7 @@ func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 			r.setLarge(1, "weights")
 			r.want(200, "ann", "POST "+model+"/branch/first", "")
 			r.setLarge(2, "weights")
-			parent := r.process().open()
+			parent, idle := r.process().open(), r.process().open()
 			r.process().readPart(206)
 
 			replace(r)
@@ -378,6 +382,7 @@ func TestAForkedWorkerIsRefusedForAsLongAsItsParentIsOutOfDate(t *testing.T) {
 
 			parent.open()
 			elsewhere.process().readPart(206)
+			idle.readPart(412) // its own cookie is older than the token's listing
 		})
 	}
 }

@@ -214,3 +214,5 @@ for elsewhere in (in_child, in_thread, after_failed_connection):
     assert elsewhere(lambda f=moving: refused(lambda: f.read(8))), f"{elsewhere.__name__} read from two commits"
     assert elsewhere(lambda f=moving: api.list_repo_files(repo) and refused(lambda: f.read(8))), elsewhere.__name__
     assert elsewhere(lambda f=still: f.read(8) == bytes(range(8, 16)))
+    # This thread has read a part too, so it must be refused before it can open the new version.
+    assert refused(lambda f=moving: f.read(8))
