@@ -46,7 +46,7 @@ func advice() map[string][]string {
 func TestAdviceNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	t.Chdir("../..")
 	root := newParser(t.Context()).Model.Node
-	flags := map[string]bool{"now": true, "system": true} // systemctl's and useradd's
+	flags := map[string]bool{}
 	must.Do(kong.Visit(root, func(n kong.Visitable, next kong.Next) error {
 		if f, ok := n.(*kong.Flag); ok {
 			flags[f.Name] = true
@@ -54,9 +54,10 @@ func TestAdviceNamesOnlyCommandsAndFlagsThatExist(t *testing.T) {
 		return next(nil)
 	}))
 	flag, command := regexp.MustCompile(`\B--([a-z][a-z-]*)`), regexp.MustCompile("(?:[`']|    )granary ([a-z][a-z -]*)")
+	otherProgram := regexp.MustCompile(`\b(systemctl enable --now|useradd --system) `)
 	for path, texts := range advice() {
 		for _, text := range texts {
-			for _, m := range flag.FindAllStringSubmatch(text, -1) {
+			for _, m := range flag.FindAllStringSubmatch(otherProgram.ReplaceAllString(text, ""), -1) {
 				if !flags[m[1]] {
 					t.Errorf("%s names %s", path, m[0])
 				}

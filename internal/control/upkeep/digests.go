@@ -140,7 +140,8 @@ func (l *leader) hostWindow(ctx context.Context, n storage.Node, part piece.Rang
 // all their rows would read the catalog 30 times.
 //
 // These rows are read after the listing. That is as good as before, since they and the pieces that are left out must add
-// up to the digest that the index had before the listing. If they do not, it reports false.
+// up to the digest that the index had before the listing. If they do not, a piece that was left out may be wrong,
+// so all rows are read. If those do not add up either, the catalog has changed meanwhile, and it reports false.
 func (l *leader) narrowWindow(ctx context.Context, n storage.Node, part piece.Range) (_ window, ok bool, _ error) {
 	x, err := l.currentIndex(ctx)
 	if err != nil {
@@ -157,28 +158,41 @@ func (l *leader) narrowWindow(ctx context.Context, n storage.Node, part piece.Ra
 		}
 	}
 
-	var matched piece.Digest
-	var unmatched []piece.Info
-	var doubtful []uint16
-	for _, offset := range before.sound {
+	matched, unmatched, doubtful := before.pairWith(have, first)
+	want, err := l.expectedOn(ctx, n.ID, part, gensAt(first, doubtful, before.missing))
+	if err != nil || matched+digestOfSound(want) == before.digest {
+		return window{part, want, &piece.ListPage{Pieces: unmatched}}, err == nil, err
+	}
+	want, err = l.expectedOn(ctx, n.ID, part, gensAt(first, before.sound, before.missing))
+	return window{part, want, &piece.ListPage{Pieces: have}}, digestOfSound(want) == before.digest, err
+}
+
+// pairWith finds the generations for which both the index and a host's listing have exactly one piece. It returns
+// the digest of those pieces, the rest of the listing, and the offsets of the index's other generations.
+func (h holding) pairWith(have []piece.Info, first uint64) (matched piece.Digest, unmatched []piece.Info, doubtful []uint16) {
+	for _, offset := range h.sound {
 		gen := first + uint64(offset)
 		for len(have) > 0 && have[0].Name.Gen < gen {
 			unmatched, have = append(unmatched, have[0]), have[1:]
 		}
-		_, alsoMissing := slices.BinarySearch(before.missing, offset)
+		_, alsoMissing := slices.BinarySearch(h.missing, offset)
 		if len(have) > 0 && have[0].Name.Gen == gen && (len(have) == 1 || have[1].Name.Gen != gen) && !alsoMissing {
 			matched, have = matched+have[0].Digest(), have[1:]
 		} else {
 			doubtful = append(doubtful, offset)
 		}
 	}
-	want, err := l.expectedOn(ctx, n.ID, part, gensAt(first, doubtful, before.missing))
-	for _, p := range want {
+	return matched, append(unmatched, have...), doubtful
+}
+
+// digestOfSound is the digest of the pieces that are not marked missing.
+func digestOfSound(pieces []expected) (sum piece.Digest) {
+	for _, p := range pieces {
 		if !p.missing {
-			matched += piece.Info{Name: p.name, Size: p.size}.Digest()
+			sum += piece.Info{Name: p.name, Size: p.size}.Digest()
 		}
 	}
-	return window{part, want, &piece.ListPage{Pieces: append(unmatched, have...)}}, matched == before.digest, err
+	return sum
 }
 
 // expectedOn reads what the catalog lists of these generations on a host, within one part.

@@ -280,7 +280,7 @@ func TestOnlyTheBucketsThatDifferAreListed(t *testing.T) {
 		gone, aside := path(shards[3]), filepath.Join(r.dirs[4], "aside")
 		must.Do(os.Rename(gone, aside))
 		must.Do(os.Truncate(path(shards[30]), 1))
-		expect(3, shards[3], shards[30]) // a bucket with a piece of the wrong size is listed twice
+		expect(2, shards[3], shards[30])
 		must.Do(os.Remove(path(shards[30])))
 		expect(0, shards[3], shards[30])
 		must.Do(os.Rename(aside, gone))
