@@ -31,6 +31,9 @@ type Plan struct {
 	// Only, if set, narrows a run to these mishaps and trials, and to these of "drawn faults",
 	// "stock clients", "servers", "releases", "undos", "pruning", "retention" and "guests". It is for finding the cause of a violation.
 	Only []string
+	// Seeks, if set, keeps the run going until this promise is broken or the hub is stuck. One bug often
+	// breaks several promises, and which of them is seen first is a matter of timing.
+	Seeks *Promise
 }
 
 func (p Plan) has(part string) bool { return len(p.Only) == 0 || slices.Contains(p.Only, part) }

@@ -29,6 +29,7 @@ const (
 	prunerStream
 	undoStream
 	retainerStream
+	ancestorStream
 )
 
 type run struct {
@@ -45,6 +46,8 @@ type run struct {
 
 	compacted atomic.Int64 // bundles
 	expired   atomic.Int64 // files
+
+	stuck atomic.Bool // a wait has run out of patience
 
 	mu     sync.Mutex
 	result Result
@@ -100,10 +103,13 @@ func (r *run) found(violations ...Violation) {
 
 func (r *run) check() { r.found(Check(r.workload.History.SoFar())...) }
 
+// broken reports whether the run has found a reason to end.
 func (r *run) broken() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.result.Violations) > 0
+	return r.stuck.Load() || slices.ContainsFunc(r.result.Violations, func(v Violation) bool {
+		return r.plan.Seeks == nil || v.Promise == *r.plan.Seeks
+	})
 }
 
 // setUp makes the accounts, and the repositories that last the whole run.
@@ -118,7 +124,7 @@ func (r *run) setUp(ctx context.Context) error {
 		c := w.client(0, repo)
 		err = errors.Join(err, w.History.create(ctx, c, repo).failure(), r.nemesis.user.commitMarker(ctx, c, repo).failure())
 	}
-	return errors.Join(err, w.setRule(ctx))
+	return errors.Join(err, w.setRule(ctx), r.listAncestors(ctx))
 }
 
 // underLoad returns a stage that runs the script while all the clients and watchers are at work.

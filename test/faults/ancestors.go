@@ -1,0 +1,35 @@
+package faults
+
+import (
+	"context"
+	"net/http"
+
+	"granary/internal/dev/hubclient"
+)
+
+// listAncestors pushes through each gateway, and then lists every commit of the branch for Check to judge.
+// A commit that is made in steps is half visible at the head only for a moment, which a reader
+// meets by luck. In the history the half stays for good.
+func (r *run) listAncestors(ctx context.Context) error {
+	u := r.workload.newUser(ancestorStream)
+	repo := u.repo(u.User, "ancestors")
+	c := u.client(0, repo)
+	if err := u.History.create(ctx, c, repo).failure(); err != nil {
+		return err
+	}
+	for i := range u.Endpoints {
+		if err := u.pushModel(ctx, u.client(i, repo), mainOf(repo)).failure(); err != nil {
+			return err
+		}
+	}
+	var commits []struct{ ID string }
+	if err := c.Do(ctx, c.API("commits", http.MethodGet, "/api/models/"+repo+"/commits/main", nil), hubclient.JSON(&commits)); err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		if err := u.History.pull(ctx, c, mainOf(repo), commit.ID, false, nil).failure(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
