@@ -7,7 +7,6 @@ var noChunkCheck = edit{"t.table.Scan(off, part, edge); err != nil {", "t.table.
 var plantedBugs = []struct {
 	name    string
 	breaks  Promise
-	orGone  bool // it loses files, which a client may meet before a recovery does
 	restore bool // only a run with a restore can show it
 	edits   []edit
 }{
@@ -50,7 +49,7 @@ var plantedBugs = []struct {
 		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
 		{`panic("catalog: reference count of bundle " + hash.String() + " is broken")`, "continue"},
 		{"hash[:]); b.Refs != 0 {", "hash[:]); b.Refs < 0 {"}}},
-	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, orGone: true, edits: []edit{
+	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, edits: []edit{
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
@@ -72,7 +71,7 @@ var plantedBugs = []struct {
 	{name: "a host sweeps another host's folder", breaks: Survives, edits: []edit{
 		{"if owner != f.owner {", `if owner != f.owner && !strings.HasPrefix(owner.Node, "host") {`},
 		{"case !seen.fits:\n\t\t\t\tuseless", "case true:\n\t\t\t\tuseless"}}},
-	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, orGone: true, edits: []edit{
+	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case false:\n\t\tsupersede("}}},

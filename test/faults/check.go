@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"granary/internal/shardio"
 )
 
 // Promise is one of the hub's five, by its number, or Recovers or Private.
@@ -54,6 +57,7 @@ func Check(events []Event) []Violation {
 		c.checkContent(e)
 		c.checkRefusal(e)
 		c.checkAccess(e)
+		c.checkStored(e)
 	}
 	for _, name := range slices.Sorted(maps.Keys(byRef)) {
 		c.checkOrder(name, byRef[name])
@@ -145,6 +149,14 @@ func (c *checker) checkRefusal(e Event) {
 		c.report(Survives, "a commit is gone: %v", e)
 	case !c.deletions.tookFiles(e, after, e.Return):
 		c.report(KeepsUsed, "a committed file is gone: %v", e)
+	}
+}
+
+// checkStored requires that no read finds shards that were sealed from wrong bytes. The client is told to try
+// again, but no repair can bring the right bytes back. Faults on hosts cannot cause this, since hosts cannot seal.
+func (c *checker) checkStored(e Event) {
+	if strings.Contains(e.Error, shardio.ErrWrongBytes.Error()) {
+		c.report(Recovers, "wrong bytes were sealed and stored: %v", e)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"granary/internal/dev/hubclient"
+	"granary/internal/shardio"
 )
 
 func TestCheck(t *testing.T) {
@@ -48,6 +49,7 @@ func TestCheck(t *testing.T) {
 		"half a commit":                  {[]Event{{Kind: Head, Outcome: OK, Marker: "a", Files: map[string]string{markerPath: "a"}}}, []Promise{AllOrNone}},
 		"wrong bytes":                    {[]Event{{Kind: Fetch, Outcome: Wrong}}, []Promise{RightBytes}},
 		"a retryable failure":            {[]Event{{Kind: Fetch, Outcome: Unknown, Commit: "id of a"}}, nil},
+		"shards of wrong bytes":          {[]Event{{Kind: Fetch, Outcome: Unknown, Error: "status 503: " + shardio.ErrWrongBytes.Error()}}, []Promise{Recovers}},
 		"a file is gone":                 {[]Event{gone}, []Promise{KeepsUsed}},
 		"a commit is gone":               {[]Event{{Kind: List, Outcome: Refused, Commit: "id of a"}}, []Promise{Survives}},
 		"gone after a possible deletion": {[]Event{{Kind: Delete, Outcome: Unknown}, head("a"), gone}, nil},
@@ -122,5 +124,18 @@ func TestACommitUnderWayMayBeSeenUntilItIsRefused(t *testing.T) {
 	})
 	if len(Check(h.SoFar())) == 0 {
 		t.Error("a commit was seen and then refused, and that passed")
+	}
+}
+
+func TestARunThatSeeksOnePromiseOutlastsTheOthers(t *testing.T) {
+	plain, seeking := &run{}, &run{plan: Plan{Seeks: new(AllOrNone)}}
+	plain.found(violated(RightBytes, "a symptom"))
+	seeking.found(violated(RightBytes, "a symptom"))
+	if !plain.broken() || seeking.broken() {
+		t.Errorf("after another promise, a plain run has ended: %v, and a seeking one: %v", plain.broken(), seeking.broken())
+	}
+	seeking.found(violated(AllOrNone, "the cause"))
+	if !seeking.broken() {
+		t.Error("the run goes on after it has found what it seeks")
 	}
 }

@@ -33,7 +33,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			plan := Plan{Seed: cmp.Or(*soakSeed, 1), Storms: mostFaults / faultsInRound, Only: parts()}
+			plan := Plan{Seed: cmp.Or(*soakSeed, 1), Storms: mostFaults / faultsInRound, Only: parts(), Seeks: &bug.breaks}
 			if bug.restore {
 				plan.Restore, plan.Storms = true, 1
 			}
@@ -44,9 +44,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			cluster.Must(t, err)
 			defer c.Close()
 			result, err := Run(t.Context(), c, plan, func(string, ...any) {})
-			i := slices.IndexFunc(result.Violations, func(v Violation) bool {
-				return v.Promise == bug.breaks || bug.orGone && v.Promise == KeepsUsed
-			})
+			i := slices.IndexFunc(result.Violations, func(v Violation) bool { return v.Promise == bug.breaks })
 			if i < 0 {
 				t.Fatalf("promise %d seems to hold: %.1000v, %v", bug.breaks, result.Violations, err)
 			}

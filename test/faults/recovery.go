@@ -24,6 +24,7 @@ func (r *run) await(ctx context.Context, what string, try func(context.Context) 
 			return
 		case time.Since(began) > cluster.Patience:
 			r.found(violated(Recovers, "waited %v until %s: %v", cluster.Patience, what, err))
+			r.stuck.Store(true)
 		case time.Since(told) > 15*time.Second:
 			told = time.Now()
 			r.logf("still waiting until %s: %v", what, err)
