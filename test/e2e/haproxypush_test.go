@@ -128,25 +128,28 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 		must(t, os.WriteFile(card, []byte("---\nlicense: mit\n---\n"), 0o600))
 		must(t, os.WriteFile(filepath.Join(dir, "model.bin"), []byte(strings.Repeat(version, 1000)), 0o600))
 
-		gateway.loseAnswers(`/validate-yaml|/preupload/|/objects/batch|/xet-write-token/`)
+		gateway.loseAnswers(`/repos/create|/validate-yaml|/branch|/preupload/|/objects/batch|/xet-write-token/`)
 		_, err := client.HF("upload", repo, dir, "--revision", "new")
 		must(t, err)
-		if lost := gateway.loseAnswers("^$"); len(lost) < 3 {
+		lost := gateway.loseAnswers("^$")
+		if len(lost) < 7 {
 			t.Errorf("%s: too few answers were lost: %v", version, lost)
+		}
+		for _, creation := range []string{"POST /api/repos/create", "POST /api/models/" + repo + "/branch/new"} {
+			if lost[creation] != 1 {
+				t.Errorf("%s: %s lost its answer and was sent %d times", version, creation, lost[creation])
+			}
 		}
 
 		gateway.loseAnswers(`/paths-info/`) // a lookup, though it is a POST
 		_, err = client.Python(`import sys, huggingface_hub as h; assert h.get_paths_info(sys.argv[1], "model.bin", revision="new")`, repo)
 		must(t, err)
 
-		for revision, change := range map[string]string{
-			"main": "POST /api/models/" + repo + "/commit/main", "other": "POST /api/models/" + repo + "/branch/other",
-		} {
-			gateway.loseAnswers(change)
-			_, err = client.HF("upload", repo, card, "--revision", revision)
-			if sent := gateway.loseAnswers("^$")[change]; sent != 1 || err == nil {
-				t.Errorf("%s: %s lost its answer and was sent %d times, with the error %v", version, change, sent, err)
-			}
+		commit := "POST /api/models/" + repo + "/commit/main"
+		gateway.loseAnswers(commit)
+		_, err = client.HF("upload", repo, card)
+		if sent := gateway.loseAnswers("^$")[commit]; sent != 1 || err == nil {
+			t.Errorf("%s: a commit lost its answer and was sent %d times, with the error %v", version, sent, err)
 		}
 
 		must(t, os.WriteFile(card, []byte("changed"), 0o600))
@@ -159,6 +162,9 @@ func TestHAProxyHasTheStepsOfAPushRepeatedButNoChange(t *testing.T) {
 
 	_, err := p.stockClient(cluster.Current).Python(`import huggingface_hub as h
 again = h.get_session().post(h.constants.ENDPOINT + "/api/repos/create/again", headers=h.utils.build_hf_headers(), json={"name": "never"})
-assert again.status_code == 404 and not h.repo_exists("admin/never"), again`)
+assert again.status_code == 404 and not h.repo_exists("admin/never"), again
+h.create_tag("resolve/repeated-0", tag="never")
+again = h.get_session().post(h.constants.ENDPOINT + "/api/models/resolve/repeated-0/branch-again/never", headers=h.utils.build_hf_headers(), json={})
+assert again.status_code == 404 and "never" not in [b.name for b in h.list_repo_refs("resolve/repeated-0").branches], again`)
 	must(t, err)
 }

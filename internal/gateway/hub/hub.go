@@ -110,6 +110,7 @@ func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 		{"GET", "/refs", read, (*call).refs},
 		{"GET", "/commits/{rev...}", read, (*call).commits},
 		{"POST", "/branch/{rev...}", write, withBody((*call).createBranch)},
+		{"POST", "/branch-again/{rev...}", write, (*call).createBranchAgain},
 		{"DELETE", "/branch/{rev...}", write, (*call).deleteBranch},
 		{"POST", "/tag/{rev...}", write, withBody((*call).createTag)},
 		{"DELETE", "/tag/{rev...}", write, (*call).deleteTag},
