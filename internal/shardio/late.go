@@ -31,6 +31,16 @@ func (p progress) pace() float64 {
 	return (p.age - p.latency) / float64(p.done)
 }
 
+// gap is how long the transfer may be silent only because its link is slow. Bytes come
+// in bursts, such as TLS records, so this is the time of one at the pace that it had.
+func (p progress) gap() float64 {
+	const burst, longest = 16 << 10, 30
+	if p.done == 0 {
+		return 0
+	}
+	return min((p.age-p.silence-p.latency)*burst/float64(p.done), longest)
+}
+
 // speed is how a host performs, or is expected to.
 type speed struct {
 	latency float64

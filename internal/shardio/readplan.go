@@ -17,6 +17,9 @@ import (
 // maxStrikes is how many failures at one stripe rule a shard out for it. A corrupt block counts as half that many.
 const maxStrikes = 6
 
+// trial is the seconds that a stream gets to show its pace.
+const trial = 2.0
+
 // shardState is what one read knows of one shard.
 type shardState struct {
 	host    remote.Member
@@ -116,7 +119,7 @@ func (r *reading) Plan(ctx context.Context) error {
 				continue
 			}
 			hope |= 1 << i
-			if shard.stream == nil && !now.Before(shard.retryAt) && (best < 0 || shard.before(&r.shards[best])) {
+			if shard.stream == nil && !now.Before(shard.retryAt) && (best < 0 || r.prefers(shard, &r.shards[best])) {
 				best = i
 			}
 		}
@@ -153,8 +156,14 @@ func (r *reading) streamEnd(s int) int {
 	return end
 }
 
-func (s *shardState) before(o *shardState) bool {
-	return cmp.Or(cmp.Compare(s.opened, o.opened), cmp.Compare(s.cost, o.cost)) < 0
+// prefers reports whether a is the better shard to open.
+//
+// A cost counts a host's other transfers at the usual speed, which for a short read is next to nothing. It is
+// also as old as this read. So that reads spread out even if the links have just become slow, each transfer
+// that a host has now adds enough to decide between hosts that are otherwise alike.
+func (r *reading) prefers(a, b *shardState) bool {
+	cost := func(s *shardState) float64 { return s.cost + float64(r.gets.active(s.host.Name))*jitter }
+	return cmp.Or(cmp.Compare(a.opened, b.opened), cmp.Compare(cost(a), cost(b))) < 0
 }
 
 // openHolder opens a data shard that stripe s lacks, if that one has not been tried.
@@ -185,7 +194,11 @@ func (r *reading) breakStalls(now time.Time) {
 		patience = 8 // nobody has answered, so they may all be far away
 	}
 	for _, shard := range r.shards {
-		if shard.stream != nil && shard.stream.progress(now).silence > min(patience*float64(shard.strikes[shard.stream.at]+1), 10) {
+		if shard.stream == nil {
+			continue
+		}
+		t := shard.stream.progress(now)
+		if t.silence > min(patience*float64(shard.strikes[shard.stream.at]+1), 10)+t.gap() {
 			shard.stream.cancel(errStalled)
 		}
 	}
@@ -199,9 +212,14 @@ func (r *reading) Judge() error {
 	now := time.Now()
 	var streams []*stream
 	var all []progress
-	untried := false
+	tried, untried := 0, 0
 	for _, shard := range r.shards {
-		if untried = untried || shard.usable && shard.opened == 0 && !shard.served; shard.stream != nil && !shard.stream.dropped {
+		if shard.opened > 0 || shard.served {
+			tried++
+		} else if shard.usable {
+			untried++
+		}
+		if shard.stream != nil && !shard.stream.dropped {
 			streams, all = append(streams, shard.stream), append(all, shard.stream.progress(now))
 		}
 	}
@@ -213,11 +231,13 @@ func (r *reading) Judge() error {
 			r.slowestAnswer = max(r.slowestAnswer, t.latency)
 		}
 		redo, wasLate := t.total-t.done, s.late
-		behind := pack.late(t, redo) || untried && pack.capped(usual).late(t, redo)
+		// A few hosts may all be slow by chance. If a fair sample of them stays slow, the whole fleet is.
+		unlucky := untried > 0 && (tried < smallestPack || t.age < trial)
+		behind := pack.late(t, redo) || unlucky && pack.capped(usual).late(t, redo)
 		if behind && r.direct { // see rankShards
 			behind = t.age > gain*(usual.time(t.total)+r.shards[s.index].queued) && r.mayWiden()
 		}
-		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency
+		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency+t.gap()
 		if wasLate && !s.late {
 			r.gets.budget.Fine(budgetFine)
 		}
@@ -230,7 +250,37 @@ func (r *reading) Judge() error {
 			s.late = wasLate
 		}
 	}
+	r.dropSurplus(streams, now)
 	return nil
+}
+
+// dropSurplus ends the spares that have had their trial and are not needed, because the streams that they
+// were to replace are on time again. It goes from the newest stream to the oldest, which has come furthest.
+//
+// When the whole fleet slows down, every stream seems late at first and gets a spare, which
+// turns out to be no faster. Left to run, the spares would take two thirds of the links from other reads.
+func (r *reading) dropSurplus(streams []*stream, now time.Time) {
+	slices.SortFunc(streams, func(a, b *stream) int { return b.start.Compare(a.start) })
+	for _, s := range streams {
+		if s.late || s.dropped || r.needs(s) {
+			continue
+		}
+		if now.Sub(s.start).Seconds() < trial {
+			return
+		}
+		s.drop()
+	}
+}
+
+// needs reports whether some stripe of a stream would fall short without it.
+func (r *reading) needs(s *stream) bool {
+	for at := s.at; at < s.end; at++ {
+		st := r.stripe(at)
+		if !st.decodable(r.expected(at)&^(1<<s.index) | st.have) {
+			return true
+		}
+	}
+	return s.at == s.end // it is about to end by itself
 }
 
 // settle handles a stream that has ended. After a failure the shard gets strikes and a pause.

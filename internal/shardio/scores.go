@@ -104,6 +104,16 @@ func (s *scores) queued(host string, bytes int64, now time.Time) float64 {
 	return s.usual.pace * float64(bytes) * float64(s.current(host, now).active)
 }
 
+// active is how many transfers this process has under way with host.
+func (s *scores) active(host string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.hosts[host]; h != nil {
+		return h.active
+	}
+	return 0
+}
+
 func (s *scores) usualSpeed() speed {
 	s.mu.Lock()
 	defer s.mu.Unlock()
