@@ -74,8 +74,16 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 		return err
 	}
 	defer f.Close()
+	var content io.ReadSeeker = f
+	switch {
+	case name.Index == Copy: // staged copies are read in the background only to get them out of staging
+	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway: // by its name, since a gateway may hold the cluster's key
+		defer s.priority.enter()()
+	default:
+		content = &yielding{ReadSeeker: f, ctx: r.Context(), priority: &s.priority}
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(w, r, "", time.Time{}, f)
+	http.ServeContent(w, r, "", time.Time{}, content)
 	return nil
 }
 

@@ -52,6 +52,7 @@ type Store struct {
 	tenant   Tenant
 	capacity int64
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
+	priority priority
 
 	mu       sync.Mutex // also orders renames and removals, so that held is exact
 	boot     uint64

@@ -1,0 +1,82 @@
+package piece
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"granary/internal/clock"
+)
+
+const (
+	// While users are reading, the first usersPart of each priorityPeriod is theirs alone.
+	priorityPeriod = time.Second
+	usersPart      = 750 * time.Millisecond
+	// freeBytes of each background read never wait. They cover the last block of
+	// a shard, which a placement reads back while a push may be waiting for it.
+	freeBytes = 16 << 10
+	// A background read sends steps that take about stepTime, so that it stops soon on a link of any speed.
+	stepTime  = 20 * time.Millisecond
+	leastStep = 256
+)
+
+// priority makes the background reads of a store's shards give way to users' reads. Gateways read for users.
+// Stagers and control nodes read for repair, audits, compaction, backups and kept copies.
+//
+// Only the host sees all who share its link, so the order is kept here. It is not strict: repair
+// keeps a quarter of the time, or a steady stream of pulls, or one frozen gateway, could stop it for good.
+type priority struct {
+	mu    sync.Mutex
+	users int
+	since time.Time // when the first period began
+}
+
+// enter counts a user's read until the returned function is called.
+func (p *priority) enter() (leave func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.users++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.users--
+	}
+}
+
+// reserved reports whether this moment is for users alone.
+func (p *priority) reserved() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.since.IsZero() {
+		p.since = time.Now()
+	}
+	return p.users > 0 && time.Since(p.since)%priorityPeriod < usersPart
+}
+
+// yielding is a shard that is being sent for background work.
+type yielding struct {
+	io.ReadSeeker
+	ctx      context.Context
+	priority *priority
+
+	sent   int64
+	step   int       // the length of the last Read
+	readAt time.Time // when that returned; the time since then went on sending it
+}
+
+func (y *yielding) Read(p []byte) (int, error) {
+	step := 2 * y.step
+	if time.Since(y.readAt) > stepTime {
+		step = y.step / 2
+	}
+	for y.sent >= freeBytes && y.priority.reserved() {
+		if err := clock.Sleep(y.ctx, stepTime); err != nil {
+			return 0, err
+		}
+	}
+	n, err := y.ReadSeeker.Read(p[:min(len(p), max(step, leastStep))])
+	y.sent += int64(n)
+	y.step, y.readAt = n, time.Now()
+	return n, err
+}
