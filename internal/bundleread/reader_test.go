@@ -204,3 +204,15 @@ func TestUnreadableIsNotGone(t *testing.T) {
 		t.Fatalf("an unknown generation gave %v", err)
 	}
 }
+
+func TestSlowCopiesHaveNotStalled(t *testing.T) {
+	c := &race{target: &target{}, stall: stallAlone, moved: time.Now().Add(-time.Hour)}
+	c.arriving.Store(true)
+	if err := c.Judge(); err != nil {
+		t.Errorf("while bytes arrive: %v", err)
+	}
+	c.moved = time.Now().Add(-time.Hour)
+	if c.Judge() == nil {
+		t.Error("an hour of silence passed")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog/storage"
@@ -48,8 +49,9 @@ type race struct {
 	running  int
 	complete bool
 	failure  error
-	last     int64     // the position at the last tick
-	moved    time.Time // when the position last changed
+	last     int64       // the position at the last tick
+	moved    time.Time   // when the read last made progress
+	arriving atomic.Bool // bytes have arrived since the last tick
 
 	mu     sync.Mutex // guards the target's bytes and position
 	target *target
@@ -69,6 +71,10 @@ func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target
 		untried: r.copiesOf(g), wanted: 1, failure: errNoStager, last: t.checked, moved: time.Now()}
 	if g.Placed {
 		c.stall = min(stall, stallWithShards)
+	}
+	// With nowhere else to turn, a read goes on while any bytes arrive, however long a whole batch takes.
+	if c.stall == stallAlone {
+		ctx = piece.WithProgress(ctx, func(int) { c.arriving.Store(true) })
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.runners.Wait()
@@ -120,7 +126,7 @@ func (c *race) Handle(_ context.Context, result error) (replan bool, _ error) {
 // Judge asks for one more runner if the read is slow, and fails it if it has stalled.
 func (c *race) Judge() error {
 	position := c.position()
-	if position > c.last {
+	if c.arriving.Swap(false) || position > c.last {
 		c.moved = time.Now()
 	} else if time.Since(c.moved) > c.stall {
 		return errors.New("its stagers have stalled")

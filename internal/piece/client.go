@@ -49,7 +49,7 @@ func (c Client) Get(ctx context.Context, peer rpc.Peer, name Name, off, n int64)
 		resp.Body.Close()
 		return nil, fmt.Errorf("%s offers %d bytes of %v for %d: %w", peer.Name, resp.ContentLength, name, n, ErrShort)
 	}
-	return resp.Body, nil
+	return watchedBody{resp.Body, ctx}, nil
 }
 
 // Delete removes pieces, in as many requests as it takes.

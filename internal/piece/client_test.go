@@ -154,3 +154,17 @@ func TestClientRefusesLies(t *testing.T) {
 		t.Error("took a receipt for a piece that was not read")
 	}
 }
+
+func TestEveryWatcherHearsOfArrivingBytes(t *testing.T) {
+	_, c, peer := serveStore(t, 0)
+	name, data := Name{1, 2, 3}, make([]byte, 1000)
+	must.Get(c.Put(t.Context(), peer, Put{Name: name, Len: 1000}, writeAll(data), nil))
+	var outer, inner int
+	ctx := WithProgress(t.Context(), func(n int) { outer += n })
+	body := must.Get(c.Get(WithProgress(ctx, func(n int) { inner += n }), peer, name, 0, 1000))
+	defer body.Close()
+	must.Get(io.ReadFull(body, data[:10]))
+	if outer != 10 || inner != 10 {
+		t.Errorf("after 10 bytes, the watchers have heard of %d and %d", outer, inner)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,12 +17,15 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
+	"granary/internal/piece"
 	"granary/internal/rpc"
 )
 
 // A gateway answers a pagesRequest with a stream of records. Each starts with
 // three little-endian words: the length of the bytes that follow, and the two edges
 // of the page they belong to. With a length of zero, the second word is a signal.
+// The third word of a signalWaiting is the bytes that have arrived for the page's fill so far, which
+// lets the caller wait for as long as that makes progress. Earlier releases send zero, and ignore it.
 //
 // Gateways of the first release ask at summedPagesPath, and get the page's checksum in
 // place of its edges. We never ask them, since their pages cannot be checked.
@@ -102,7 +106,10 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	s, out := req.Span, newRecordWriter(w, r.URL.Path == summedPagesPath)
+	s := req.Span
+	var awaited atomic.Int64 // the index of the page that is to be sent next
+	awaited.Store(int64(s.First))
+	out := newRecordWriter(w, r.URL.Path == summedPagesPath, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
 	reader.summing, reader.atOnce = out.summed, req.AtOnce
@@ -110,6 +117,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 		reader.end, reader.heldOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
+		awaited.Store(int64(i))
 		if err = reader.visit(r.Context(), i, 0, reader.len(i), out.writePart); err == nil {
 			c.count(toPeer, reader.len(i))
 		}
@@ -130,11 +138,11 @@ type recordWriter struct {
 	closed bool
 }
 
-func newRecordWriter(w http.ResponseWriter, summed bool) *recordWriter {
+func newRecordWriter(w http.ResponseWriter, summed bool, arrived func() int64) *recordWriter {
 	out := &recordWriter{w: w, summed: summed}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, 0) }) // if this fails, so does the next page's write
+	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, uint32(arrived())) }) // if this fails, so does the next page's write
 	return out
 }
 
@@ -200,8 +208,15 @@ func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCh
 	}
 	defer resp.Body.Close()
 	in := &watched{resp.Body, func() { silence.Reset(p.silence) }}
+	var reported uint32
+	waiting := func(arrived uint32) {
+		if arrived > reported {
+			piece.ReportProgress(ctx, int(arrived-reported))
+		}
+		reported = arrived
+	}
 	for _, page := range pages {
-		edges, err := readPage(in, page.data)
+		edges, err := readPage(in, page.data, waiting)
 		if err == nil {
 			err = check.run(page, edges)
 		}
@@ -226,7 +241,8 @@ func (w *watched) Read(b []byte) (int, error) {
 	return w.Reader.Read(b)
 }
 
-func readPage(in io.Reader, dst []byte) (edges bundle.Edges, err error) {
+// readPage fills dst from records, and passes the third word of each signalWaiting to waiting.
+func readPage(in io.Reader, dst []byte, waiting func(arrived uint32)) (edges bundle.Edges, err error) {
 	var head [recordLen]byte
 	for rest := dst; len(rest) > 0; {
 		if _, err := io.ReadFull(in, head[:]); err != nil {
@@ -235,6 +251,7 @@ func readPage(in io.Reader, dst []byte) (edges bundle.Edges, err error) {
 		n, word := int64(binary.LittleEndian.Uint32(head[:])), binary.LittleEndian.Uint32(head[4:])
 		switch {
 		case n == 0 && word == signalWaiting:
+			waiting(binary.LittleEndian.Uint32(head[8:]))
 			continue
 		case n == 0 && signals[word] != nil:
 			return edges, signals[word]

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
 	"granary/internal/format/bundle"
+	"granary/internal/piece"
 )
 
 // fill fetches consecutive pages of one bundle for all who wait for them. It
@@ -22,11 +24,14 @@ type fill struct {
 	from  []lender // to try before the origin
 	pages []*page  // still to load; the fill has a pin on each
 
+	arrived *atomic.Int64 // the bytes that have come from any source, checked or not
+
 	atOnce bool // as in reader
 }
 
 const (
-	// giveUpAfter is how long another gateway or the origin may take over one page.
+	// giveUpAfter is how long another gateway or the origin may bring neither a page nor one more block's worth
+	// of bytes. A page comes from ten hosts at once, so on slow links none of it is ready until nearly all is.
 	giveUpAfter = time.Minute
 	// keepUnread is how long pages that were read ahead wait for their reader.
 	keepUnread = 3 * time.Second
@@ -83,6 +88,11 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	defer cancel()
 	stalled := time.AfterFunc(giveUpAfter, cancel)
 	defer stalled.Stop()
+	ctx = piece.WithProgress(ctx, func(n int) {
+		if total := f.arrived.Add(int64(n)); total%blockLen < int64(n) {
+			stalled.Reset(giveUpAfter)
+		}
+	})
 	err := read(ctx, func(edges bundle.Edges) {
 		stalled.Reset(giveUpAfter)
 		p := f.pages[0]
@@ -121,6 +131,16 @@ func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
 		dst[i] = p.data
 	}
 	return f.origin.Read(ctx, f.ref, f.check.table, f.check.start(first.index), dst, done)
+}
+
+// arrivedFor is how many bytes have come for the fill that is loading a page, or 0 if there is none.
+func (c *Cache) arrivedFor(k key) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.memory.pages[k]; p != nil && p.filling {
+		return p.arrived.Load()
+	}
+	return 0
 }
 
 // loaded releases a page to its readers.

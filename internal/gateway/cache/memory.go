@@ -3,6 +3,7 @@ package cache
 import (
 	"cmp"
 	"container/list"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/format/bundle"
@@ -24,6 +25,7 @@ type page struct {
 
 	claim   claim
 	filling bool          // it is on its way from another node
+	arrived *atomic.Int64 // the count of its fill, while it is filling
 	pins    int           // it cannot be evicted while there are any
 	sends   int           // how often expose has been asked about it
 	lends   int           // how many of the pins belong to readers' callbacks, which may be slow

@@ -229,7 +229,7 @@ func FuzzReadPage(f *testing.F) {
 	f.Add(append([]byte{12: 4, 23: 0}, frame...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		p := &page{data: make([]byte, len(frame))}
-		edges, err := readPage(bytes.NewReader(stream), p.data)
+		edges, err := readPage(bytes.NewReader(stream), p.data, func(uint32) {})
 		if err == nil && edges.Start == 0 && (pageCheck{table: table}).run(p, edges) == nil && !bytes.Equal(p.data, frame) {
 			t.Fatal("a wrong page was accepted")
 		}

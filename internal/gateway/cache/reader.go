@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/bundleread"
@@ -220,13 +221,13 @@ func (r *reader) readAhead(i int) {
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
 	first, claim := r.share(i), r.claimTo(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder)}
+	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder), arrived: new(atomic.Int64)}
 	for room := n * PageLen; room > 0 && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
 		if s := r.share(i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break
 		}
 		p := r.memory.create(r.grid, i, claim)
-		p.filling, p.unread = true, true
+		p.filling, p.unread, p.arrived = true, true, f.arrived
 		r.memory.pin(p)
 		f.pages, room = append(f.pages, p), room-p.len
 	}

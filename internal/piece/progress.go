@@ -1,0 +1,37 @@
+package piece
+
+import (
+	"context"
+	"io"
+)
+
+type progressKey struct{}
+
+// WithProgress returns a context under which every Get tells watch how many bytes have just arrived, as well
+// as any earlier watcher. So whoever limits the time of a read can tell a slow one from one that has stopped,
+// long before any of its bytes can be checked. Several goroutines may call watch at once, and it must not block.
+func WithProgress(ctx context.Context, watch func(n int)) context.Context {
+	return context.WithValue(ctx, progressKey{}, func(n int) {
+		watch(n)
+		ReportProgress(ctx, n)
+	})
+}
+
+// ReportProgress tells the watchers of ctx that n more bytes have arrived.
+func ReportProgress(ctx context.Context, n int) {
+	if watch, ok := ctx.Value(progressKey{}).(func(int)); ok && n > 0 {
+		watch(n)
+	}
+}
+
+// watchedBody reports what is read from it.
+type watchedBody struct {
+	io.ReadCloser
+	ctx context.Context
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	ReportProgress(b.ctx, n)
+	return n, err
+}
