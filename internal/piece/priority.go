@@ -2,7 +2,9 @@ package piece
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -13,9 +15,9 @@ const (
 	// While users are reading, the first usersPart of each priorityPeriod is theirs alone.
 	priorityPeriod = time.Second
 	usersPart      = 750 * time.Millisecond
-	// freeBytes of each background read never wait. They cover the last block of
+	// A read of at most shortRead bytes never waits. That covers the last block of
 	// a shard, which a placement reads back while a push may be waiting for it.
-	freeBytes = 16 << 10
+	shortRead = 16 << 10
 	// A background read sends steps that take about stepTime, so that it stops soon on a link of any speed.
 	stepTime  = 20 * time.Millisecond
 	leastStep = 256
@@ -54,13 +56,19 @@ func (p *priority) reserved() bool {
 	return p.users > 0 && time.Since(p.since)%priorityPeriod < usersPart
 }
 
+// isShort reports whether a GET asks for at most shortRead bytes.
+func isShort(r *http.Request) bool {
+	var first, last int64
+	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	return err == nil && last-first < shortRead
+}
+
 // yielding is a shard that is being sent for background work.
 type yielding struct {
 	io.ReadSeeker
 	ctx      context.Context
 	priority *priority
 
-	sent   int64
 	step   int       // the length of the last Read
 	readAt time.Time // when that returned; the time since then went on sending it
 }
@@ -70,13 +78,12 @@ func (y *yielding) Read(p []byte) (int, error) {
 	if time.Since(y.readAt) > stepTime {
 		step = y.step / 2
 	}
-	for y.sent >= freeBytes && y.priority.reserved() {
+	for y.priority.reserved() {
 		if err := clock.Sleep(y.ctx, stepTime); err != nil {
 			return 0, err
 		}
 	}
 	n, err := y.ReadSeeker.Read(p[:min(len(p), max(step, leastStep))])
-	y.sent += int64(n)
 	y.step, y.readAt = n, time.Now()
 	return n, err
 }

@@ -66,6 +66,13 @@ func TestUsersReadBeforeBackgroundWork(t *testing.T) {
 	if crowded["gateway-0"] > alone*3/2 {
 		t.Errorf("a user's read takes %v alone, and %v beside four others", alone, crowded["gateway-0"])
 	}
+	audits := map[string]int{"gateway-0": 64 << 10}
+	for i := range 4 {
+		audits[fmt.Sprint("stager-", i)] = 64 << 10
+	}
+	if took := timeReads(t, audits)["gateway-0"]; took > alone/16*3/2 {
+		t.Errorf("a user's read of one block takes %v beside four others", took)
+	}
 	if took := timeReads(t, map[string]int{"stager-0": size})["stager-0"]; took != alone {
 		t.Errorf("with no user about, a background read takes %v and not %v", took, alone)
 	}

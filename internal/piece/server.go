@@ -79,7 +79,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 	case name.Index == Copy: // staged copies are read in the background only to get them out of staging
 	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway: // by its name, since a gateway may hold the cluster's key
 		defer s.priority.enter()()
-	default:
+	case !isShort(r):
 		content = &yielding{ReadSeeker: f, ctx: r.Context(), priority: &s.priority}
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")

@@ -91,6 +91,7 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	ctx = piece.WithProgress(ctx, func(n int) {
 		if total := f.arrived.Add(int64(n)); total%blockLen < int64(n) {
 			stalled.Reset(giveUpAfter)
+			f.reads.Add(1) // or the leader would take a hub whose readers all wait for idle, and start audits
 		}
 	})
 	err := read(ctx, func(edges bundle.Edges) {

@@ -35,6 +35,9 @@ func TestAFillLastsWhileBytesArrive(t *testing.T) {
 			if err := n.readRange(t.Context(), s, 0, len(s.body)); !errors.Is(err, want) {
 				t.Errorf("at %d bytes a second: got %v, want %v", bytesPerSecond, err, want)
 			}
+			if load := n.reads.Load(); want == nil && load < 2*PageLen/blockLen {
+				t.Errorf("the load rose only to %d, so the leader would take the hub for idle", load)
+			}
 			time.Sleep(keepUnread)
 		})
 	}
