@@ -82,6 +82,8 @@ On `6c8467d`, with real clocks, every scene passed: both undos, the three backup
 Every change to an existing test or to the fault harness from `9540311` to `73836b0` was read, and none hides a failure. A storm plays as many mishaps as before, and draws differently only after 1,000 skips in a row;
 one that `-only` narrows to drawn faults and the hosts' mishaps can still spin. Three tests ask less in one place, each for a stated reason: a push through the proxy need no longer outlive a lost answer to a new
 branch (it must now fail, with one request sent), an inventory lists a bucket with a piece of the wrong size twice, and the manual may name `useradd`'s `--system`.
+All three have since been made as strict as they were. The branch's repeat goes to [a path that only looks](silent-gateways.md), the inventory reads the
+other rows against the listing that it has, and `--system` is excused only after `useradd`.
 
 ## Not checked
 

@@ -212,3 +212,22 @@ On machines of 8 cores, one cluster to each:
 | `02e17df` | `make planted` | | All 25 caught |
 | `73836b0` | Soak 9000 to 9003; 9004 with restores | 450 each; 400 | Passed. Each cluster's slowest repair took 58 to 89 s, where two on `02e17df` had none over 34 s. These were other machines, and we did not look further |
 | `73836b0` | `make planted` | | **Failed, with 24 of 25.** The commit in two steps was reported as wrong bytes, and the run ended before it had also been seen as half a commit, which the test requires. It was not run again |
+
+## Verdicts that do not depend on luck
+
+A run ended at its first violation. But one bug breaks several promises, and which of them a client meets first is a matter of timing. So the commit in two
+steps once failed its test, and two other bugs had been allowed to pass on promise 5 as well as their own. That allowance is gone.
+
+- **A planted bug's run goes on until the promise that it names is broken,** or until a wait for the hub runs out. Other violations neither end it nor count.
+  This also covers the bugs that had the same weakness and had been lucky: a swept folder or a retired bundle is promise 1 or 5 by how many pieces
+  are left at the moment of looking, and a ref that moves early is promise 2 or 4.
+- **Half a commit is looked for in the history,** where it stays. At the head it lasts for milliseconds. Every run now begins by pushing, and listing each ancestor.
+- **Shards of wrong bytes are reported when a read meets them.** The hub answers with a retryable error, so the only verdict used to be a wait of five minutes that ran out.
+
+Whether a storm sets a bug off within 240 faults is still chance. One run each, at a load average of 50 to 480:
+
+| Bug | Promise | Faults until caught, with seeds 1, 2 and 3 |
+|---|---|---|
+| A commit is applied in two steps | 4 | 0, 0, 0 |
+| A manifest does not save retired chunks | 2 | 16, 16, 16 |
+| Bytes that flip before they are sealed are stored | Recovery | 71, 71, 52 |

@@ -42,7 +42,7 @@ From the source of huggingface_hub 0.36, 1.32 and 2.9:
 | Bundles, manifests, LFS parts | All | |
 | Check a card | None | The proxy redirects to the same URL |
 | Create a repository | None | The proxy redirects to a path that only looks whether it exists |
-| Create a branch | None | Still fails: see below |
+| Create a branch | None | The same |
 | Preupload, LFS batch, write token | 1.32 and 2.9 | The same, for 0.36 |
 | A folder's commit | 1.32 and 2.9, with Xet | Still fails in 0.36, or without Xet |
 | Any other commit, as of one file | None | Still fails: a second copy could undo another's commit |
@@ -55,5 +55,6 @@ HAProxy's own retries were no use here: they do not follow a close that it made 
 A checker then showed that the repeat is a second change: it can bring back what somebody deleted in between, and a caller
 that does not accept 409 is told that its own creation failed. With creations not repeated at all, 3 of 24 pushes failed when a gateway was lost,
 since every push begins with one. So the repeat now goes to a path that creates nothing, and whose 409 says that the repository may be from this request.
+A branch's creation is repeated in the same way. Either still fails if its first copy never reached the catalog.
 The table's "0 of 12" was measured with creations repeated in full. The same check found that a commit to an owner named `resolve` matched the pattern for downloads, and was sent twice.
 Lookups now go by method as well as path.
