@@ -51,6 +51,9 @@ pause for three quarters of each second. On a simulated link, a user's read besi
 - A placement reads back its shard's last block, and must not wait. At first the opening 16 KiB of every read were free. Audits that timed out and tried
   again then seem to have taken nearly half of all bytes, so now only a read that is short as a whole is free.
 
+Ten `hf download`s at once, on a cluster, took 141 s and 19.5 MB from the hosts before that change and before a waiting read counted as load.
+With both they took 119 s and 9.5 MB. All ten succeeded each time.
+
 ## What is left
 
 - A fill still ends if less than 64 KiB arrives in a minute.
