@@ -60,11 +60,15 @@ func (r *run) deleteAll(ctx context.Context) error {
 			return nil
 		})
 	}
-	r.await(ctx, "the disks are empty", func(context.Context) error {
+	r.await(ctx, "the disks are empty", func(ctx context.Context) error {
 		if _, err := r.cluster.Granary("gc"); err != nil {
 			return err
 		}
-		if left := r.nemesis.disks.leftovers(); len(left) > 0 {
+		trials, err := r.runningTrials(ctx)
+		if err != nil {
+			return err
+		}
+		if left := r.nemesis.disks.leftovers(trials); len(left) > 0 {
 			return fmt.Errorf("%d files are left, such as %v", len(left), left[:min(len(left), 3)])
 		}
 		return nil
