@@ -226,8 +226,8 @@ steps once failed its test, and two other bugs had been allowed to pass on promi
 
 Whether a storm sets a bug off within 240 faults is still chance. One run each, at a load average of 50 to 480:
 
-| Bug | Promise | Faults until caught, with seeds 1, 2 and 3 |
+| Bug | Promise | Faults until caught, with seeds 1 to 4 |
 |---|---|---|
-| A commit is applied in two steps | 4 | 0, 0, 0 |
-| A manifest does not save retired chunks | 2 | 16, 16, 16 |
-| Bytes that flip before they are sealed are stored | Recovery | 71, 71, 52 |
+| A commit is applied in two steps | 4 | 0, 0, 0, 0 |
+| A manifest does not save retired chunks | 2 | 16, 16, 16, 17 |
+| Bytes that flip before they are sealed are stored | Recovery | 71, 71, 52, 71 |
