@@ -9,7 +9,6 @@ package repos
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
 
 	"granary/internal/catalog"
@@ -138,9 +137,6 @@ func (h *pushFinder) addFile(p *push, c Commit, e TreeEntry) {
 	p.largest = max(p.largest, e.Size)
 	p.bytes += e.Size
 }
-
-// partSuffix is what the stock client appends to the summary of every commit of an upload but the first.
-var partSuffix = regexp.MustCompile(` \(part \d+\)$`)
 
 // continues reports whether a commit says that it goes on with the upload of the one before, which was therefore not whole.
 func continues(summary, before string) bool {
