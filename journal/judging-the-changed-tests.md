@@ -1,0 +1,31 @@
+# Judging the changed tests
+
+A test that is wrong may only be replaced by one as strict. A model that wrote none of the changes read every changed test between
+`258acbeb` and `6f8c345`. It ran no cluster, so each judgement is from reading unless it gives a number. *New rule* means that the product was asked to change.
+
+| Test | Change | Judgement |
+|---|---|---|
+| Faults: restore | Runs `gc` before it waits for "nothing is degraded" | **Looser.** The run showed a false "degraded", and the test was changed. A restored hub that needs an operator's pass now passes |
+| Faults: restore | A grace of a second, and compaction round the backup | Stricter |
+| Faults: trials | "Keep losing shards" takes the fourth storm's turn | **Looser.** The quorum is lost once where it was lost twice |
+| Faults: "drop writes" | Half of the hosts lose shards later, and `fsck --deep` follows | **Looser.** At most 10 hosts drop writes, where 20 did, and the hub need not find the losses itself |
+| Faults: excuses | Dropped writes excuse nothing, and a later loss only its own file | Stricter |
+| Faults: empty disks; e2e `tight` | Leave out the test pieces of running trials | New rule |
+| Faults: local folders | Cleared between repositories | New rule |
+| Faults: housekept server | New. After `rm`, files may be missing if a ref named the commit | **Too wide.** It also excuses an `rm` that failed, or that named another commit |
+| Planted bugs | `Seeks`, and no `orGone` | Stricter: only the named promise counts |
+| Planted bugs | The upload bug spares compaction, which gets its own | Stricter |
+| Generated trainers | New, with 200 seeds | **Too narrow.** Seeds 1083 and 2834 of 3,000 lose a whole checkpoint. The job that is left out fails 1 more. With shuffled uploads 294 fail, 16 of them with no crash |
+| Retention table, dry runs | Keep more | New rule |
+| Random clones | New. A good clone may be refused after a byte order mark | Excuses no bad clone. The excuse outlasts the mark, and a pulled clone is not compared |
+| Clones, e2e | Compare contents; a bad old tag needs `--single-branch` | Stricter; new rule |
+| `moving.py`, cookies | A process that read a part must be refused once before it reopens | New rule. Listings under many cookies no longer have their headers counted after a change |
+| Rescue | Ends the hosts' trials first | New rule. Passing the first check should be enough |
+| Held shards, undo, backups, sickness, releases, proxy, pulls | Expect the new answers | New rule, or stricter |
+| Old control disks | Replaced | Stricter |
+| Upgrade | Both releases; a push during a cut may no longer fail | Stricter |
+
+## Commands at versions 1 and 2
+
+One change was found. `IsCondemned` reads the node's row at every version, and reads are charged. At version 2, one late outcome in `RecordPieces` costs 127 units on
+`258acbeb` and 164 on `6f8c345`. With 16 outcomes and the smallest allowance, one applies the entry and the other refuses it. Every caller sends one outcome, so no cluster would have forked.
