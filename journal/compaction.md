@@ -49,6 +49,7 @@ falls due only when that backup has expired. So a backup outlasts such a compact
 
 One run compacted 18 bundles before its backup and 47 after. One file is halved after the backup, so the restore always needs a generation that has been replaced.
 The first run showed that a restored catalog lists retired bundles whose shards are gone, as degraded, until its first pass.
+The run at first called `gc` to get past that, which a reading of the test caught. A pass is now due at once after a restore.
 
 ## What failed
 

@@ -29,3 +29,9 @@ A test that is wrong may only be replaced by one as strict. A model that wrote n
 
 One change was found. `IsCondemned` reads the node's row at every version, and reads are charged. At version 2, one late outcome in `RecordPieces` costs 127 units on
 `258acbeb` and 164 on `6f8c345`. With 16 outcomes and the smallest allowance, one applies the entry and the other refuses it. Every caller sends one outcome, so no cluster would have forked.
+
+## What was done about it
+
+The restore run has no `gc`, because a restore now makes a pass due. "Drop writes" is as it was, and losing shards is a mishap of its own. That makes five storms, which lose the quorum twice.
+The housekept server excuses only an `rm` that succeeded and named the repository or the commit. `IsCondemned` reads the row only from version 3.
+[The retention rule](retention-and-quotas.md) was mended for the generator's failures. The smaller remarks on the clones, cookies and rescue tests are left as they are.

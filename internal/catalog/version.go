@@ -20,7 +20,8 @@ import (
 //  2. A new field of a command, query, result or row is tagged `since:"N"` and
 //     `cbor:",omitzero"`, and stays zero until the cluster is at version N.
 //  3. Any other change to what a command writes or returns, if only to the text of a
-//     refusal, is made under `if tx.Version() >= VN`.
+//     refusal, or to what it reads, which counts against its budget, is made under
+//     `if tx.Version() >= VN`.
 //
 // wire_test.go checks the first two against what was released. The upgrade test in
 // test/upgrade runs both releases on one log and compares their replicas.

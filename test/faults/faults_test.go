@@ -20,10 +20,10 @@ var (
 
 func parts() []string { return strings.FieldsFunc(*only, func(r rune) bool { return r == ',' }) }
 
-// Four storms have every mishap and trial.
+// These storms have every mishap and trial.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	survive(t, Plan{Seed: 1, Storms: len(allMishaps) / mishapsInStorm})
+	survive(t, Plan{Seed: 1, Storms: (len(allMishaps) + mishapsInStorm - 1) / mishapsInStorm})
 }
 
 func TestRestoreBringsBackWhatTheBackupHeld(t *testing.T) {

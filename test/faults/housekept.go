@@ -64,15 +64,17 @@ func (h *housekept) pull(ctx context.Context, repo, revision string) (commit, ma
 		return "", "", err
 	}
 	chore := chores[h.turn%len(chores)]
-	refsBefore, choreRan := h.interrupt(cmd, h.choreCommand(ctx, chore, repo), repo)
+	command := h.choreCommand(ctx, chore, repo)
+	refsBefore, choreRan := h.interrupt(cmd, command, repo)
 	var result pull.Result
 	if !cmd.ProcessState.Success() || json.Unmarshal(stdout.Bytes(), &result) != nil {
 		return "", "", pullFailure(cmd.ProcessState, stderr.String())
 	}
 	h.pulled = append(h.pulled, result.Commit)
 	marker, err := tunedOnDisk(result.Path)
+	removed := choreRan && chore == "rm" && (slices.Contains(command.Args, result.Commit) || slices.Contains(command.Args, "model/"+repo))
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && chore == "rm" && slices.Contains(refsBefore, result.Commit):
+	case errors.Is(err, fs.ErrNotExist) && removed && slices.Contains(refsBefore, result.Commit):
 		// The pull may have made its last check already, and then the files were the user's to delete.
 	case err != nil:
 		h.judge(fmt.Errorf("the pull succeeded beside hf's %s, but %w", chore, err))

@@ -25,7 +25,8 @@ const fillDisk = "fill the disk"
 var allMishaps = []mishap{
 	{"flip memory", "stager", []int{1, 2, 5}, false, (*nemesis).flipMemory},
 	{"flip memory", "gateway", []int{1, 3}, false, (*nemesis).flipMemory},
-	{"drop writes", "host", []int{1, 8, 20}, true, (*nemesis).dropSoonerOrLater},
+	{"drop writes", "host", []int{1, 8, 20}, true, (*nemesis).dropWrites},
+	{"lose shards", "host", []int{1, 8, 20}, true, (*nemesis).dropWritesLater},
 	{"flap", "host", []int{1, 3, 11}, false, (*nemesis).flap},
 	{"swap folders", "host", []int{2, 20, 40, 40}, false, (*nemesis).swapFolders},
 	{"swap folders", "stager", []int{2, 4, 4}, false, (*nemesis).swapFullStagers},
@@ -84,16 +85,10 @@ func (n *nemesis) dropWrites(hosts []string) (func() error, error) {
 	return n.set(hosts, "--drop-writes=1")
 }
 
-// dropSoonerOrLater has some hosts drop writes at once, and the others just after they have been read back.
-func (n *nemesis) dropSoonerOrLater(hosts []string) (undo func() error, err error) {
-	sooner, later := hosts[:len(hosts)/2], hosts[len(hosts)/2:]
-	losing := n.loseShards(later)
+// dropWritesLater has hosts delete each shard just after it has been read back.
+func (n *nemesis) dropWritesLater(hosts []string) (undo func() error, err error) {
 	defer time.Sleep(toTakeEffect)
-	if len(sooner) == 0 {
-		return losing.stop, nil
-	}
-	reset, err := n.dropWrites(sooner)
-	return func() error { return errors.Join(reset(), losing.stop()) }, err
+	return n.loseShards(hosts).stop, nil
 }
 
 // flap has hosts restart again and again, and mostly die before the hub has their inventory.

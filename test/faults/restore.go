@@ -171,11 +171,6 @@ func (r *run) restore(ctx context.Context) error {
 	r.await(ctx, "every node is ready", r.ready)
 	r.checkCompactedStayed(ctx)
 	r.found(r.watcher.checkDurable(ctx)...)
-	// The backup lists retired bundles that have been deleted since. They count as degraded until a pass deletes them again.
-	r.await(ctx, "a cleanup pass works", func(context.Context) error {
-		_, err := c.Granary("gc")
-		return err
-	})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 func init() {
 	catalog.RegisterCommand(catalog.V1, "FinishCleanup", FinishCleanup{})
+	catalog.RegisterCommand(catalog.V3, "ForgetCleanup", ForgetCleanup{})
 	catalog.RegisterCommand(catalog.V1, "Sweep", Sweep{})
 	catalog.RegisterQuery(catalog.V2, "GetLastCleanup", GetLastCleanup{})
 }
@@ -123,6 +124,16 @@ type FinishCleanup struct {
 func (c FinishCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
 	tx.Meta().DeadBytes = c.DeadBytes
 	lastCleanup.Put(tx, nil, tx.Now)
+	return struct{}{}, nil
+}
+
+// ForgetCleanup makes a pass due at once. A restored catalog needs one: it lists retired bundles whose
+// shards have been deleted since its backup, and those count as degraded until a pass deletes them again.
+type ForgetCleanup struct{}
+
+// Apply implements Command.
+func (ForgetCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
+	lastCleanup.Delete(tx, nil)
 	return struct{}{}, nil
 }
 

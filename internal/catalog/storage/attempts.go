@@ -58,7 +58,10 @@ func Attempts(v *catalog.View) iter.Seq[Attempt] {
 // IsCondemned reports whether a piece may be deleted. A yes holds for ever, so it
 // is safe even from an old view.
 func IsCondemned(v *catalog.View, at Location) bool {
-	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) || NodeByID(v, at.Node).Trial.Uses(at) {
+	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) {
+		return false
+	}
+	if v.Version() >= catalog.V3 && NodeByID(v, at.Node).Trial.Uses(at) {
 		return false
 	}
 	g, _ := GenerationByID(v, at.Gen)

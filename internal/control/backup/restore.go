@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -71,6 +72,9 @@ func (r Restore) amend(db *pebble.DB, b storage.Backup, hosts []storage.Node, fl
 		return err
 	}
 	if _, err := Apply(db, storage.MarkRestored{Backup: b, Floor: max(floor, catalog.NewView(db).Meta().LastCommand+idGap)}); err != nil {
+		return err
+	}
+	if _, err := Apply(db, files.ForgetCleanup{}); err != nil {
 		return err
 	}
 	var add storage.AddNodes
