@@ -18,10 +18,10 @@ import (
 
 // closed lists the operations that need the cluster's key on purpose.
 var closed = strings.Fields(`
-	Expire RetireChunks DescribeFile NoteControls RestoreAdmin LapseGroupRoles
+	Expire RetireChunks DescribeFile NoteControls RestoreAdmin LapseGroupRoles OpenTrials AdvanceTrial ForgetCleanup
 	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards
-	BeginBackup FinishBackup AbandonBackup AdoptBackups GetBackups SkipIDs MarkRestored AdoptPieces LeaveGap InheritGenerations`)
+	BeginBackup FinishBackup AbandonBackup AdoptBackups AdoptLateBackups GiveUpLostCommands GetBackups SkipIDs MarkRestored AdoptPieces LeaveGap InheritGenerations`)
 
 // A command of forUsers that named no user would be open to every token.
 func TestEachCommandForUsersNamesOne(t *testing.T) {

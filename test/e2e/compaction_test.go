@@ -306,11 +306,13 @@ func TestRestoreFromBeforeACompaction(t *testing.T) {
 	if must(t, c.JSON(&r, "gc", "--json")); r.CompactedBundles != 1 || r.BytesForBackups == 0 {
 		t.Fatalf("the pass did %+v", r)
 	}
+	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // or the pass that follows a restore would compact it again
 	restoreCatalog(t, c, c.Nodes("host")[0])
 	await(t, c, cluster.Whole)
 
 	file, data := chunks.File(1, 3) // which only the old generation has
 	must(t, admin.CommitFile(t.Context(), repo, "more.bin", file))
+	must(t, c.Heal())
 	granary(t, c, "gc")
 	granary(t, c, "fsck", "--deep")
 	must(t, c.Sim("drop-caches"))

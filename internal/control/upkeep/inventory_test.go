@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -117,6 +120,9 @@ func TestInventoryOverManyWindows(t *testing.T) {
 			}
 		}
 	}
+	// The hosts are on trial already, or the inventory would start trials, which use up the numbers that are to lie in the future.
+	lapses := storage.OpenTrials{Lost: slices.Collect(maps.Keys(good)), ForgiveEvery: time.Hour}
+	must.Get(remote.Do(r.ctx, r.Cluster, lapses))
 	// Neither a piece of an open attempt nor one from the catalog's future may be touched.
 	open := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
 	r.put(storage.Location{Node: 4, Gen: open, Attempt: open}, 3)
