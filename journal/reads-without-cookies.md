@@ -52,6 +52,36 @@ whose token a newer process shares. After that the two cannot be told apart. If 
 
 The first run on a cluster failed although every unit test passed: a gateway's key opens only listed operations, and the tests' catalog has no keys.
 
+## A worker that lists for itself
+
+A parent read 5,000 bytes of a file, the file was replaced, the parent called `invalidate_cache()`, and a forked worker read on in the new version.
+In 2.9 and 1.32 an open file calls `isdir` before each block, which lists the folder if the cache is empty. In 2.9 writing any other file empties it too.
+0.36 builds the URL without asking, so it has no listing to show and is refused.
+
+These are all the requests of two workers with 2.9, on a file of 60,000 bytes that was replaced by another of that size. Those of 1.32 are the same.
+
+```
+Reads on in the parent's file, and mixes            Opens the file afresh, seeks to 9096, and is right
+GET /api/models/R                    no cookies     GET /api/models/R                    no cookies
+GET /api/models/R/tree/main/d                       GET /api/models/R/tree/main/d
+GET /R/resolve/main/d/x  bytes=9096-59999           GET /R/resolve/main/d/x  bytes=9096-59999
+```
+
+`invalidate_cache()` and closing a file send nothing, so the token's past is the same too: the left is a parent that still has the file open, and the right
+is a job that was run again after its data was corrected. An error in the listing does separate them, since `isdir` swallows it, but it is the right one that fails.
+
+| Evidence | Result |
+|---|---|
+| The first read does not start at 0 | A new reader starts anywhere. pyarrow began at 939,149 of 1,004,685 bytes, `zipfile` at 60,078 of 60,100, and a worker with an index begins at its record. Not built |
+| The token has read parts of the replaced version | So has every job that is run again. Its workers die of the first 412, and cannot retry. Not built |
+| The read starts where the token's last one stopped | Costs a command for each block that is read, misses a worker that seeks, and refuses one that resumes at a saved offset. Not built |
+| The first read ends exactly where the replaced version did, and the new one does not | Chosen. An open file keeps its size, and a new one has the new size. It needs one cached query and stores nothing |
+
+That also stops a file that was opened but not yet read from being cut off at its old size. A new reader can end there by chance, as when both sizes are
+multiples of its block. So the rule holds for the same 15 minutes, and a refusal followed by a listing lifts it.
+
+**The case above still mixes** if the sizes are equal, or if the worker's first read stops short of the old end. The manual says so.
+
 ## hf_xet 1.2
 
 It asks for reconstructions with no `/v1`. We added the route, and killed a download of 300 MB while its first request was held. The next

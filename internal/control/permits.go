@@ -21,7 +21,7 @@ var permits = map[rpc.Role][]string{
 		RecordFiles PrepareFiles IndexFiles PromiseTerms GetFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing LastReadable
-		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt LastReassigned Diff
+		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt GetReplaced LastReassigned Diff
 		Stat GetPaths ListTree GetBlob HeadFiles History LastCommits ListHeads ReadPages AddedFiles FindFiles FindChunk MayUseSingles
 		ListLargeFiles GetLargeFiles ListDiscussions GetDiscussion
 		ReadTrail ListUndoable AbandonUndo ListProtections HistoryRoots GetRule GetQuota ListQuotas GetRemovals FirstRemoved FilterGone GetLastCleanup

@@ -15,6 +15,7 @@ const replacedDepth = 100
 func init() {
 	catalog.RegisterQuery(catalog.V2, "ReplacedAt", ReplacedAt{})
 	catalog.RegisterQuery(catalog.V2, "LastReassigned", LastReassigned{})
+	catalog.RegisterQuery(catalog.V3, "GetReplaced", GetReplaced{})
 }
 
 // ReplacedAt says when a file took the place of another at its path. It may be cached for ever.
@@ -29,14 +30,29 @@ type ReplacedAt struct {
 // Run answers with the zero time if the path had no other file. A squash removes the evidence, so
 // a large file from before one counts as having replaced another when it was pushed.
 func (q ReplacedAt) Run(v *catalog.View) (time.Time, error) {
+	old, err := GetReplaced(q).Run(v)
+	return old.Time, err
+}
+
+// GetReplaced is ReplacedAt with the size of the file that was replaced. It may be cached for ever.
+type GetReplaced ReplacedAt
+
+// Replaced describes a file whose place another took.
+type Replaced struct {
+	Time time.Time
+	Size int64 // zero if a squash has removed the file
+}
+
+// Run answers with the zero value if the path had no other file.
+func (q GetReplaced) Run(v *catalog.View) (Replaced, error) {
 	if q.Seq < q.FirstSeq {
 		f, _ := largeFiles.Get(v, files.Key(q.Repo, q.SHA256))
-		return f.Pushed, nil
+		return Replaced{Time: f.Pushed}, nil
 	}
 	id, _ := commitSeqs.Get(v, catalog.IDKey(q.Repo).U64(q.Seq))
 	c, ok := commitByID(v, q.Repo, id)
 	if !ok {
-		return time.Time{}, errRevisionRemoved
+		return Replaced{}, errRevisionRemoved
 	}
 	f := newForest(v, q.Repo)
 	for range replacedDepth {
@@ -45,11 +61,11 @@ func (q ReplacedAt) Run(v *catalog.View) (time.Time, error) {
 			break
 		}
 		if old := f.file(parent.Root, q.Path); old.Kind != NoEntry && old.SHA256 != q.SHA256 {
-			return c.Time, nil
+			return Replaced{Time: c.Time, Size: old.Size}, nil
 		}
 		c = parent
 	}
-	return time.Time{}, nil
+	return Replaced{}, nil
 }
 
 // Reassigned says when a name lost its meaning other than by a commit: a repository's name was

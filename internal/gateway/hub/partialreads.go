@@ -10,12 +10,17 @@ package hub
 //
 // A forked child starts with no cookies, as does a process whose connection has failed, and each thread
 // of 0.36. Its reads are judged by when the file was replaced: see checkSettled.
+//
+// An open file lists its folder again by itself if the cache was emptied, and then looks like one that
+// was just opened. Only the size that it remembers can give it away: see checkKnowsSize.
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
@@ -60,9 +65,15 @@ func (c *call) checkRead(at repos.Commit, e repos.TreeEntry) error {
 		if err := c.checkReopened(at, e, resumes || slices.ContainsFunc(others, c.mayBeOpen)); err != nil {
 			return err
 		}
+		if err := c.checkKnowsSize(at, e, part); err != nil {
+			return err
+		}
 		c.deleteCookies(others...)
 	case c.lacksCookie(this):
 		if err := c.checkSettled(at, e); err != nil {
+			return err
+		}
+		if err := c.checkKnowsSize(at, e, part); err != nil {
 			return err
 		}
 	}
@@ -125,7 +136,7 @@ func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 	outdated := listed != none && !listed.Includes(e.Seq, names)
 	var replaced time.Time
 	if outdated || isRecent(at.Time) {
-		replaced, err = api.Forever(c.Lookup, repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256})
+		replaced, err = api.Forever(c.Lookup, c.replacedAt(at, e))
 		if err != nil {
 			return err
 		}
@@ -139,6 +150,25 @@ func (c *call) checkSettled(at repos.Commit, e repos.TreeEntry) error {
 		return c.refuseRead(at, reopen)
 	}
 	return nil
+}
+
+// checkKnowsSize refuses a process's first read of a version if it ends exactly where the replaced one did,
+// since the reader probably still has that one open. A new reader can end there by chance. So the refusal
+// holds only while the change is recent, and until the process has been refused and has listed the file again.
+func (c *call) checkKnowsSize(at repos.Commit, e repos.TreeEntry, part string) error {
+	_, end, _ := api.ParseRange(strings.TrimPrefix(part, "bytes="), math.MaxInt64)
+	if end == e.Size || !isRecent(at.Time) || c.Cluster.Version() < catalog.V3 {
+		return nil
+	}
+	old, err := api.Forever(c.Lookup, repos.GetReplaced(c.replacedAt(at, e)))
+	if err != nil || old.Size != end || !isRecent(old.Time) {
+		return err
+	}
+	return c.checkReopened(at, e, true)
+}
+
+func (c *call) replacedAt(at repos.Commit, e repos.TreeEntry) repos.ReplacedAt {
+	return repos.ReplacedAt{Repo: c.repo.ID, FirstSeq: at.FirstSeq, Path: e.Name, Seq: e.Seq, SHA256: e.SHA256}
 }
 
 func isRecent(t time.Time) bool { return clock.Now().Sub(t) < justReplaced }

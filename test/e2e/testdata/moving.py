@@ -3,6 +3,7 @@
 Arguments: the repository, and "xet" or "plain".
 """
 
+import functools
 import hashlib
 import multiprocessing
 import os
@@ -216,3 +217,22 @@ for elsewhere in (in_child, in_thread, after_failed_connection):
     assert elsewhere(lambda f=still: f.read(8) == bytes(range(8, 16)))
     # This thread has read a part too, so it must be refused before it can open the new version.
     assert refused(lambda f=moving: f.read(8))
+
+
+def opens_afresh(path, start, expected):
+    fs.invalidate_cache()
+    return fs.read_bytes(path, start, len(expected)) == expected[start:]
+
+
+# Once the cache is emptied, an open file lists its folder again by itself. Only its old size gives it away.
+for size in (40_000, 80_000):
+    name, data = f"resized-{size}.bin", os.urandom(size)
+    api.upload_file(path_or_fileobj=os.urandom(60_000), path_in_repo=name, repo_id=repo)
+    fs.invalidate_cache()
+    begun, unread = (fs.open(f"{repo}/{name}", block_size=block) for block in (4096, None))
+    begun.read(5000)
+    api.upload_file(path_or_fileobj=data, path_in_repo=name, repo_id=repo)
+    fs.invalidate_cache()
+    assert in_child(lambda f=begun: refused(f.read)), "a worker went on in a version of another size"
+    assert in_child(lambda f=unread: refused(lambda: f.read(8))), "a worker read a version as far as another's size"
+    assert in_child(functools.partial(opens_afresh, f"{repo}/{name}", 9096, data)), "a new reader was refused"
