@@ -123,6 +123,9 @@ func (j *Job) checkImported(ctx context.Context, source string) error {
 	return err
 }
 
+// summaryStart and the source's id make the summary of each commit of an import.
+func (j *Job) summaryStart() string { return "Import " + j.From.Repo + " at " }
+
 // copyCommit makes the work branch list what a commit of the source does, and tags it.
 func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 	if have.branches[workBranch] == "" {
@@ -146,7 +149,7 @@ func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
 		} else if changed {
 			return fmt.Errorf("%q is not what the source lists, although it was just committed", changes[0].Path)
 		}
-		summary := fmt.Sprintf("Import %s at %s", j.From.Repo, source)
+		summary := j.summaryStart() + source
 		if have.branches[workBranch], err = j.apply(ctx, source, have.branches[workBranch], summary, changes); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func change(ctx context.Context, hub *hubcall.Client, method, path string, body 
 	return hub.Send(ctx, hubcall.Long, hubcall.WithJSON(method, hub.HubPath(path), body), nil)
 }
 
-// tag creates a tag. If it exists and names another commit, tag leaves it and fails.
+// tag creates a tag. If it exists and has other files, tag leaves it and fails.
 func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 	if have.tags[name] == "" {
 		err := change(ctx, j.To, http.MethodPost, "/tag/"+commit, map[string]string{"tag": name})
@@ -46,10 +46,19 @@ func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 			return fmt.Errorf("tag %q: %w", name, err)
 		}
 	}
-	if have.tags[name] != commit {
+	if have.tags[name] == commit {
+		return nil
+	}
+	// A commit whose imported/ tag was deleted has been copied again, and has a new id here.
+	present, err := j.To.List(ctx, have.tags[name])
+	if err != nil {
+		return err
+	}
+	wanted, err := j.To.List(ctx, commit)
+	if err == nil && len(differences(present, wanted)) > 0 {
 		return fmt.Errorf("tag %q names another commit here, and was left so: delete it to import it", name)
 	}
-	return nil
+	return err
 }
 
 // setBranch puts a branch at a commit, if it is still at expected. If that is empty, the branch must not exist.
@@ -70,6 +79,11 @@ func leftAlone(branch, commit string) error {
 	return fmt.Errorf("branch %q has commits of its own here, and was left so: the source's files are at commit %s", branch, commit)
 }
 
+func (j *Job) isImportSummary(summary string) bool {
+	source, ok := strings.CutPrefix(summary, j.summaryStart())
+	return ok && repos.IsCommitID(source)
+}
+
 // moveBranch moves only a branch that has never had files, or is where an import put it.
 func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) error {
 	head, err := j.To.Commit(ctx, repos.BranchPrefix+name) // the copying may have taken hours
@@ -87,9 +101,12 @@ func (j *Job) moveBranch(ctx context.Context, name, commit string, have refs) er
 	if err != nil {
 		return err
 	}
-	var history []struct{}
+	var history []struct{ Title string }
 	if err := j.To.Call(ctx, hubcall.Long, j.To.HubPath("/commits/"+head+"?limit=2"), nil, hubcall.Decode(&history)); err != nil {
 		return err
+	}
+	if len(history) > 0 && j.isImportSummary(history[0].Title) { // its imported/ tag has been deleted
+		return j.setBranch(ctx, name, head, commit)
 	}
 	if len(history) > 1 || slices.ContainsFunc(files, func(e hubcall.Entry) bool { return e.Path != ".gitattributes" }) {
 		return leftAlone(name, commit)

@@ -223,3 +223,47 @@ print(open(hub.hf_hub_download(sys.argv[1], "note.txt", revision=sys.argv[2])).r
 	_, err = m.run(ctx, "admin/absent")
 	refused(t, err, "404")
 }
+
+func TestImportingAgainAfterDeletions(t *testing.T) {
+	const copied = "admin/copy"
+	c := start(t)
+	cp := newCheckpoint(t, 2*mib, 1)
+	push(t, c, repo, cp)
+	// One process does it all, since the client keeps its Xet tokens in memory.
+	_, err := c.Client(cluster.Current).Python(`import os, subprocess, sys, tempfile, huggingface_hub as hub
+program, source, copy, weights = sys.argv[1:]
+def run_import():
+    subprocess.run([program, "import", source, "--from", os.environ["HF_ENDPOINT"], "--to", copy],
+        env={**os.environ, "HF_TOKEN": hub.get_token(), "GRANARY_SOURCE_TOKEN": hub.get_token()}, check=True)
+def read(repo, name, revision):
+    with tempfile.TemporaryDirectory() as cache:
+        return open(os.path.join(hub.snapshot_download(repo, revision=revision, cache_dir=cache), name), "rb").read()
+def note(text):
+    return hub.upload_file(repo_id=source, path_in_repo="note.txt", path_or_fileobj=text).oid
+
+tagged = note(b"first")
+hub.create_tag(source, tag="v0")
+head = note(b"second")
+run_import()
+for commit in tagged, head:
+    hub.delete_tag(copy, tag="imported/" + commit)
+head = note(b"third")
+run_import()
+assert [read(copy, "note.txt", rev) for rev in ("v0", tagged, "main")] == [b"first", b"first", b"third"]
+
+want = read(source, weights, head)
+assert read(copy, weights, head) == want
+hub.delete_repo(copy)
+run_import()
+assert read(copy, weights, head) == want
+
+hub.delete_tag(copy, tag="v0")
+hub.create_tag(copy, tag="v0")
+try:
+    run_import()
+except subprocess.CalledProcessError:
+    assert read(copy, "note.txt", "v0") == b"third"
+else:
+    sys.exit("the import took a tag with other files for the source's")`, c.Program(), repo, copied, cp.Files[0].Name)
+	must(t, err)
+}
