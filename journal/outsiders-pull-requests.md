@@ -17,6 +17,10 @@ base was the other way, but reopening would then succeed with the changes silent
 
 The count ends when the files have been released, and not at the close. In between, 2,000 files of a closed pull request would have blocked the owner.
 
+An owner could pass its quota by copying a file from such a pull request, or by branching from it: 4.5 MB stayed under a quota of 3 MB. Now a writer's commit pays for
+each file that it takes, for which a row says which pull request brought it. A writer's branch, tag or pull request pays for whole pull requests in its history, as a merge does.
+Charging a copy for the whole would have refused a small file beside large ones. A file that one outsider's pull request takes from another's stays in the count of the first.
+
 Refs had the same fault: 50,000 empty pull requests left the owner no branch or tag. The last 5,000 are now the writers'.
 
 ## Merging nothing

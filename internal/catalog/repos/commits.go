@@ -143,6 +143,11 @@ func (c MakeCommit) Apply(tx *catalog.Tx) (out Committed, _ error) {
 		if head.ID != ref.Commit {
 			noteRefsChanged(tx, &repo)
 		}
+		if tx.Version() >= catalog.V3 && mayWrite(tx.View, c.User, repo) {
+			if err := acceptHistory(tx, repo, head); err != nil {
+				return out, err
+			}
+		}
 		d, err := openDiscussion(tx, &repo, c.User, c.Summary, c.Description, ref.Name, head.ID)
 		if err != nil {
 			return out, err
@@ -193,11 +198,12 @@ func findReplayed(v *catalog.View, repo catalog.RepoID, c Commit, request catalo
 // repository's row. If the changes change nothing, it returns head instead.
 func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, head, next Commit, changes []Change, cardData []byte, cover *covering) (Commit, error) {
 	before, f := tx.Meta().LogicalBytes, newForest(tx.View, repo.ID)
-	root, err := (&editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref, cover: cover}).apply(head.Root, changes)
+	e := &editor{forest: f, tx: tx, base: head.Root, user: user, seq: repo.Commits + 1, ref: ref, cover: cover}
+	root, err := e.apply(head.Root, changes)
 	if err != nil {
 		return next, err
 	}
-	if err := admitCommitted(tx, *repo, user, ref, tx.Meta().LogicalBytes-before); err != nil {
+	if err := admitCommitted(tx, *repo, user, ref, tx.Meta().LogicalBytes-before, e.named); err != nil {
 		return next, err
 	}
 	if repo.Bytes += tx.Meta().LogicalBytes - before; root.Page == head.Root {

@@ -140,6 +140,7 @@ func (c ContinueDuplicate) Apply(tx *catalog.Tx) (out Duplicated, _ error) {
 	if tx.Version() >= catalog.V2 {
 		inheritKeepAll(tx, src, job.Repo.ID)
 	}
+	addForebear(tx, copyForebears, catalog.IDKey(c.Repo), src)
 	publish(tx, job.Repo)
 	return Duplicated{Done: true, Repo: job.Repo}, nil
 }

@@ -83,6 +83,7 @@ type editor struct {
 	ref     string
 	folders int                      // how many folders have changes so far
 	judged  map[claim]files.FileInfo // the files that files.Commit has accepted
+	named   []namedFile              // the same files, in order
 	cover   *covering                // nil if the commit adds no rules
 }
 
@@ -226,11 +227,13 @@ func (e *editor) admit(c *Change) (TreeEntry, error) {
 		if claimed.copied && finderFor(e.v, e.user).IsCopy(e.repo, c.SHA256) {
 			origin = files.Copied
 		}
+		before := e.tx.Meta().LogicalBytes
 		var err error
 		if info, err = files.Commit(e.tx, e.user, e.repo, c.SHA256, origin); err != nil {
 			return TreeEntry{}, catalog.Refuse(catalog.CodeOf(err), "%s: %v", c.Path, err)
 		}
 		e.judged[claimed] = info
+		e.named = append(e.named, namedFile{info.SHA256, info.Size, e.tx.Meta().LogicalBytes > before})
 	}
 	entry := TreeEntry{Kind: c.Kind, Oid: c.Oid, Size: info.Size, SHA256: info.SHA256, Xet: info.Hash}
 	if c.Kind == Large {

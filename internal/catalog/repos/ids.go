@@ -10,9 +10,12 @@ package repos
 // An id of the hub's own is remembered for the whole hub. An imported one is remembered for the repository and for its
 // owner, which covers a repository that is deleted and made again. It binds nobody else, since a stranger could
 // otherwise make an import impossible by claiming the id first.
+//
+// The rows outlive their repository, since forebears.go reads them.
 
 import (
 	"encoding/hex"
+	"iter"
 	"strings"
 
 	"granary/internal/catalog"
@@ -29,12 +32,19 @@ type contents struct {
 
 func (c Commit) contents() contents { return contents{Tree: c.Tree, Size: c.Size} }
 
+// A knownID is what an id means in one repository.
+type knownID struct {
+	_     struct{} `cbor:",toarray"`
+	Means contents
+	Since uint64 // the command that brought it, or zero if it may be from before version 3
+}
+
 // wholeHub stands in sharedIDs where an owner would.
 const wholeHub catalog.UserID = 0
 
 var (
-	repoIDs   = catalog.NewTable[contents](0xd4).AddedIn(catalog.V3).ByRepo() // repository, id
-	sharedIDs = catalog.NewTable[contents](0xd5).AddedIn(catalog.V3)          // owner or wholeHub, id
+	repoIDs   = catalog.NewTable[knownID](0xd4).AddedIn(catalog.V3).ByRepo() // repository, id
+	sharedIDs = catalog.NewTable[contents](0xd5).AddedIn(catalog.V3)         // owner or wholeHub, id
 )
 
 func idKey[Scope ~uint64](scope Scope, id gitobj.Oid) catalog.Key {
@@ -71,8 +81,23 @@ func rememberOwn(tx *catalog.Tx, repo catalog.RepoID, c Commit) {
 	if tx.Version() < catalog.V3 {
 		return
 	}
-	repoIDs.Put(tx, idKey(repo, c.ID), c.contents())
+	know(tx, repo, c.ID, c.contents())
 	share(tx, wholeHub, c.ID, c.contents())
+}
+
+// know notes what an id means in a repository.
+func know(tx *catalog.Tx, repo catalog.RepoID, id gitobj.Oid, meaning contents) {
+	row, known := repoIDs.Get(tx.View, idKey(repo, id))
+	if !known && !isLearningOldIDs(tx.View) {
+		row.Since = tx.Meta().LastCommand
+	}
+	row.Means = meaning
+	repoIDs.Put(tx, idKey(repo, id), row)
+}
+
+func meaningIn(v *catalog.View, repo catalog.RepoID, id gitobj.Oid) (contents, bool) {
+	row, known := repoIDs.Get(v, idKey(repo, id))
+	return row.Means, known
 }
 
 // share notes what an id means for an owner, unless it means something already.
@@ -86,7 +111,7 @@ func share(tx *catalog.Tx, owner catalog.UserID, id gitobj.Oid, meaning contents
 func rememberImported(tx *catalog.Tx, repo Repo, id gitobj.Oid, claimed contents) contents {
 	meaning, known := sharedIDs.Get(tx.View, idKey(wholeHub, id))
 	if !known {
-		meaning, known = repoIDs.Get(tx.View, idKey(repo.ID, id))
+		meaning, known = meaningIn(tx.View, repo.ID, id)
 	}
 	if !known {
 		meaning, known = sharedIDs.Get(tx.View, idKey(repo.Owner, id))
@@ -94,7 +119,7 @@ func rememberImported(tx *catalog.Tx, repo Repo, id gitobj.Oid, claimed contents
 	if !known {
 		meaning = claimed
 	}
-	repoIDs.Put(tx, idKey(repo.ID, id), meaning)
+	know(tx, repo.ID, id, meaning)
 	if repo.Owner != wholeHub { // a repository that is deleted or still being copied is given without its owner
 		share(tx, repo.Owner, id, meaning)
 	}
@@ -107,7 +132,7 @@ func copyImported(tx *catalog.Tx, source catalog.RepoID, duplicate Repo, ref Ref
 	if !imported || tx.Version() < catalog.V3 {
 		return
 	}
-	if meaning, known := repoIDs.Get(tx.View, idKey(source, id)); known {
+	if meaning, known := meaningIn(tx.View, source, id); known {
 		rememberImported(tx, duplicate, id, meaning)
 	}
 }
@@ -142,14 +167,24 @@ func otherMeaning(v *catalog.View, repo catalog.RepoID, rev string, c Commit) (g
 	if v.Version() < catalog.V3 || !hexPattern.MatchString(rev) {
 		return gitobj.Oid{}, false
 	}
-	prefix, _ := hex.DecodeString(rev[:len(rev)&^1])
-	for k, meaning := range repoIDs.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
-		id := gitobj.Oid(k[8:])
-		if strings.HasPrefix(id.String(), strings.ToLower(rev)) && meaning != c.contents() {
+	for id, known := range idsStartingWith(v, repo, rev) {
+		if known.Means != c.contents() {
 			return id, true
 		}
 	}
 	return gitobj.Oid{}, false
+}
+
+func idsStartingWith(v *catalog.View, repo catalog.RepoID, digits string) iter.Seq2[gitobj.Oid, knownID] {
+	prefix, _ := hex.DecodeString(digits[:len(digits)&^1])
+	return func(yield func(gitobj.Oid, knownID) bool) {
+		for k, known := range repoIDs.Scan(v, catalog.IDKey(repo).Bytes(prefix), nil) {
+			id := gitobj.Oid(k[8:])
+			if strings.HasPrefix(id.String(), strings.ToLower(digits)) && !yield(id, known) {
+				return
+			}
+		}
+	}
 }
 
 // wouldRedefine reports whether a new commit's id has meant other files. A writer can foresee an id, and import it first.

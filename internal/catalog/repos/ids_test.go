@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/catalogtest"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
@@ -227,4 +228,104 @@ func TestABranchIsMovedOnlyFromWhereItIsExpected(t *testing.T) {
 	p.gives("main", "1")
 	move.Name = "absent"
 	catalogtest.Refuses(r, repos.StaleParent, move)
+}
+
+// nameMain makes each name a tag of main, and checks what it then gives.
+func (p pinned) nameMain(user catalog.UserID, content string, names ...string) {
+	p.T.Helper()
+	repo, _ := repos.ByID(p.View(), p.id)
+	for _, name := range names {
+		catalogtest.Do(p.Rig, repos.CreateRef{User: user, Repo: p.id, Tag: true, Name: name, Purges: repo.Purges})
+		p.gives(name, content)
+	}
+}
+
+func TestTheStartOfAnIDKeepsItsMeaningInALaterRepository(t *testing.T) {
+	remake := func(p pinned) pinned {
+		catalogtest.Do(p.Rig, repos.DeleteRepo{User: p.Admin, Repo: p.id})
+		p.forget()
+		return newPinned(p.Rig, "admin/m")
+	}
+	for name, succeed := range map[string]func(pinned) pinned{
+		"made again": remake,
+		"made twice": func(p pinned) pinned { return remake(remake(p)) },
+		"made again before the upgrade": func(p pinned) pinned {
+			p = remake(p)
+			catalogtest.Do(p.Rig, catalog.RaiseVersion{To: catalog.V3})
+			releaseAll(p.Rig)
+			return p
+		},
+		"copied twice": func(p pinned) pinned {
+			p.squash()
+			return p.duplicate(p.Admin, "admin/copy").duplicate(p.Admin, "admin/copy2")
+		},
+		"moved away": func(p pinned) pinned {
+			catalogtest.Do(p.Rig, accounts.AddAccount{By: p.Admin, Name: "lab", Kind: accounts.Organisation})
+			catalogtest.Do(p.Rig, repos.MoveRepo{User: p.Admin, Repo: p.id, To: "lab/m"})
+			return newPinned(p.Rig, "admin/m")
+		},
+		"swapped": func(p pinned) pinned {
+			next := newPinned(p.Rig, "admin/next")
+			catalogtest.Do(p.Rig, repos.MoveRepo{User: p.Admin, Repo: p.id, To: "admin/old"})
+			catalogtest.Do(p.Rig, repos.MoveRepo{User: p.Admin, Repo: next.id, To: "admin/m"})
+			return next
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			version := catalog.V3
+			if strings.HasSuffix(name, "upgrade") {
+				version = catalog.V2
+			}
+			r := catalogtest.NewAt(t, version)
+			p := newPinned(r, "admin/m")
+			old := p.write("1")
+			p.write("22")
+			unrelated := newPinned(r, "admin/unrelated").write("333")
+			p = succeed(p)
+			p.write("4444")
+			p.nameMain(r.Admin, "", old[:7], strings.ToUpper(old[:12]), old[:39])
+			p.nameMain(r.Admin, "4444", "1000000", "20270105", unrelated[:7], unrelated[:12])
+			if version == catalog.V3 {
+				p.write("1")
+				p.nameMain(r.Admin, "1", old[:8])
+			}
+		})
+	}
+}
+
+func TestAnIDThatWasMadeThroughAFormerNameKeepsItsMeaningThere(t *testing.T) {
+	r := catalogtest.New(t)
+	p := newPinned(r, "admin/m")
+	catalogtest.Do(r, repos.MoveRepo{User: r.Admin, Repo: p.id, To: "admin/renamed"})
+	redirected := p.write("1")
+	next := newPinned(r, "admin/m")
+	later := p.write("22")
+	next.write("333")
+	next.nameMain(r.Admin, "", redirected[:12])
+	next.nameMain(r.Admin, "333", later[:12])
+}
+
+func TestNamesRevealNoPrivateIDs(t *testing.T) {
+	r := catalogtest.New(t)
+	ann := r.NewUser("ann")
+	p := newPinned(r, "admin/m")
+	catalogtest.Do(r, repos.SetPrivate{User: r.Admin, Repo: p.id, Private: true})
+	secret := p.write("1")
+	p.write("22")
+	p.squash()
+	published := p.duplicate(r.Admin, "admin/published")
+	published.nameMain(r.Admin, "", secret[:12])
+	_, err := repos.Resolve{Repo: published.id, Rev: secret[:12]}.Run(r.View())
+	if strings.Contains(fmt.Sprint(err), secret[:13]) {
+		t.Errorf("the refusal tells more of the id: %v", err)
+	}
+	// A right guess at the next digit must look like a wrong one.
+	for _, digit := range "0123456789abcdef" {
+		published.nameMain(r.Admin, "", secret[:7]+string(digit))
+	}
+
+	hers := published.duplicate(ann, "ann/copy")
+	catalogtest.Do(r, repos.SetPrivate{User: r.Admin, Repo: published.id, Private: true})
+	later := published.write("333")
+	hers.nameMain(ann, "22", secret[:7], later[:7])
 }

@@ -7,6 +7,7 @@ package repos
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -61,13 +62,8 @@ func scanning[V any](t catalog.Table[V], visit func(*catalog.Tx, catalog.RepoID,
 	}
 }
 
-// isErased reports whether a repository's rows are gone, so that nothing would ever delete a new one.
-func isErased(v *catalog.View, repo catalog.RepoID) bool {
-	return !refs.Has(v, refKey(repo, MainRef))
-}
-
 func learnFromScrap(tx *catalog.Tx, repo catalog.RepoID, s scrap) {
-	if s.Commit != nil && !isErased(tx.View, repo) {
+	if s.Commit != nil {
 		rememberOwn(tx, repo, *s.Commit)
 	}
 }
@@ -112,12 +108,13 @@ func learnFromAct(tx *catalog.Tx, act catalog.Act) {
 	if !actionWithIDs.MatchString(act.Action) {
 		return
 	}
+	learnForebear(tx, act)
 	var named gitobj.Oid
 	for _, match := range idInDetail.FindAllStringSubmatch(act.Detail, -1) {
 		named, _ = parseID(match[1])
 		share(tx, wholeHub, named, contents{})
-		if k := idKey(act.Repo, named); !repoIDs.Has(tx.View, k) && !isErased(tx.View, act.Repo) {
-			repoIDs.Put(tx, k, contents{})
+		if !repoIDs.Has(tx.View, idKey(act.Repo, named)) {
+			know(tx, act.Repo, named, contents{})
 		}
 	}
 	tag, _, _ := strings.Cut(act.Detail, " ")
@@ -128,8 +125,22 @@ func learnFromAct(tx *catalog.Tx, act catalog.Act) {
 	// An older entry overwrites a newer one, so the id keeps its first meaning that can still be told.
 	if meaning, _ := sharedIDs.Get(tx.View, idKey(wholeHub, named)); meaning != (contents{}) {
 		sharedIDs.Put(tx, idKey(act.Owner, id), meaning)
-		if !isErased(tx.View, act.Repo) {
-			repoIDs.Put(tx, idKey(act.Repo, id), meaning)
+		know(tx, act.Repo, id, meaning)
+	}
+}
+
+// learnForebear notes that a repository had a name which it has lost. The entry does not say whether it was private,
+// so it is taken to be. One that went to another owner is left out, since its later ids cannot be told from the earlier.
+func learnForebear(tx *catalog.Tx, act catalog.Act) {
+	kind, name, _ := strings.Cut(act.RepoName, "/")
+	k := repoNameKey(RepoType(kind), name)
+	if holder, _ := repoNames.Get(tx.View, k); holder == act.Repo {
+		return
+	}
+	if last := catalog.Acts(tx.View, 0, 1, catalog.OfRepo(act.Repo)); len(last) > 0 && last[0].Owner == act.Owner {
+		known, _ := nameForebears.Get(tx.View, k)
+		if !slices.ContainsFunc(known, func(f forebear) bool { return f.Repo == act.Repo }) {
+			addForebear(tx, nameForebears, k, Repo{ID: act.Repo, Owner: act.Owner, Private: true})
 		}
 	}
 }

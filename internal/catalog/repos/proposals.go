@@ -3,11 +3,11 @@ package repos
 // This file counts the bytes that outsiders, who may read a repository but not write to it, bring in pull requests.
 //
 // They are in Repo.Bytes like any others, but a quota leaves them out when it judges the owner's own changes, so
-// no outsider can block those. An outsider's commit needs room with them counted. Merging makes them the owner's, and
-// closing gives them up.
+// no outsider can block those. An outsider's commit needs room with them counted. Merging makes them the owner's, as
+// does taking them in another way (taking.go), and closing gives them up.
 //
-// The count is by pull request and not by file. It stays too high if a file is purged or squashed away, and a file stays
-// in it although a branch takes it too. Both favour the owner, by at most the quota, and end with the pull request.
+// The count is by pull request and not by file. It stays too high if a file is purged or squashed away. That favours
+// the owner, by at most the quota, and ends with the pull request.
 
 import (
 	"slices"
@@ -19,7 +19,7 @@ import (
 )
 
 // Repositories and accounts draw their ids from one counter, so they can share the table.
-var proposals = catalog.NewTable[int64](0xd7).AddedIn(catalog.V3) // one of the keys below: bytes
+var proposals = catalog.NewTable[int64](0xd7).AddedIn(catalog.V3) // one of the keys below: bytes. See also broughtKey
 
 // proposalKey is for one open pull request, proposedKey for all that a repository counts, and closedKey for the
 // part of that which is closed and waits to be released.
@@ -71,9 +71,15 @@ func addProposed(tx *catalog.Tx, repo Repo, bytes int64) {
 }
 
 // admitCommitted refuses the bytes that a commit to ref brings, unless there is room for them.
-func admitCommitted(tx *catalog.Tx, repo Repo, user catalog.UserID, ref string, more int64) error {
-	if tx.Version() < catalog.V3 || more <= 0 || pullNumber(ref) == 0 || mayWrite(tx.View, user, repo) {
-		return checkQuota(tx.View, repo.Owner, more)
+func admitCommitted(tx *catalog.Tx, repo Repo, user catalog.UserID, ref string, more int64, named []namedFile) error {
+	if tx.Version() < catalog.V3 || pullNumber(ref) == 0 || mayWrite(tx.View, user, repo) {
+		taken := takeFiles(tx, repo.ID, ref, named)
+		err := checkQuota(tx.View, repo.Owner, more+taken)
+		addProposed(tx, repo, -taken)
+		return err
+	}
+	if more <= 0 {
+		return nil
 	}
 	owners, _ := quotas.Get(tx.View, catalog.IDKey(repo.Owner))
 	if owners.Limit != 0 && max(owners.Used, owners.Proposed)+more > owners.Limit {
@@ -88,6 +94,7 @@ func admitCommitted(tx *catalog.Tx, repo Repo, user catalog.UserID, ref string, 
 	}
 	addBytes(tx, proposalKey(author, repo.ID, pullNumber(ref)), more)
 	addProposed(tx, repo, more)
+	noteBrought(tx, repo.ID, pullNumber(ref), named)
 	return nil
 }
 

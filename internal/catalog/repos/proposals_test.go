@@ -201,3 +201,59 @@ func TestTheTrailHasOnlyWhatHappened(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAWriterTakesFromAPullRequestNeedsRoom(t *testing.T) {
+	for _, way := range []string{"copy", "copy to a pull request", "branch", "tag", "moved branch", "pull request on top", "branch of one on top"} {
+		t.Run(way, func(t *testing.T) {
+			r := catalogtest.New(t)
+			l := newOpenLab(r)
+			proposal := l.upload(l.eve, "", 70)
+			made := catalogtest.Do(r, proposal)
+			catalogtest.Do(r, l.upload(r.Admin, "main", 60))
+			from := repos.PullRef(made.Pull)
+			onTop := repos.MakeCommit{User: r.Admin, Repo: l.repo, NewPull: true, Parent: made.ID.String(), Summary: "s",
+				Changes: []repos.Change{r.Put(l.repo, "f", repos.Inline, "text")}}
+			switch way {
+			case "copy", "copy to a pull request":
+				takeOnceThereIsRoom(l, repos.MakeCommit{User: r.Admin, Repo: l.repo, NewPull: way != "copy", Summary: "s", Changes: proposal.Changes})
+			case "branch", "tag":
+				takeOnceThereIsRoom(l, repos.CreateRef{User: r.Admin, Repo: l.repo, Tag: way == "tag", Name: "taken", From: from})
+			case "moved branch":
+				catalogtest.Do(r, repos.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken"})
+				takeOnceThereIsRoom(l, repos.SetBranch{User: r.Admin, Repo: l.repo, Name: "taken", From: from, Overwrite: true})
+			case "pull request on top":
+				takeOnceThereIsRoom(l, onTop)
+			default:
+				onTop.User = l.eve
+				takeOnceThereIsRoom(l, repos.CreateRef{User: r.Admin, Repo: l.repo, Name: "taken", From: catalogtest.Do(r, onTop).ID.String()})
+			}
+			l.wantProposed(130, 0)
+			catalogtest.Do(r, l.status(made.Pull, repos.Closed))
+			l.wantProposed(130, 0)
+		})
+	}
+}
+
+func takeOnceThereIsRoom[R any](l openLab, take catalog.Command[R]) {
+	l.T.Helper()
+	catalogtest.Refuses(l.Rig, repos.OverQuota, take)
+	catalogtest.Do(l.Rig, repos.SetQuota{By: l.Admin, Owner: "lab", Limit: 130})
+	catalogtest.Do(l.Rig, take)
+}
+
+func TestACopyFromAPullRequestPaysOnceAndOnlyForItsFile(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	small := l.upload(l.eve, "", 10)
+	small.Changes[0].Kind = repos.Stored
+	pull := catalogtest.Do(r, small).Pull
+	catalogtest.Do(r, l.upload(l.eve, repos.PullRef(pull), 70))
+	catalogtest.Do(r, l.upload(r.Admin, "main", 60))
+	catalogtest.Do(r, repos.Squash{User: r.Admin, Repo: l.repo, Branch: repos.PullRef(pull), Summary: "s"})
+	l.wantProposed(140, 80)
+	for _, path := range []string{"a", "b"} {
+		small.Changes[0].Path = path
+		catalogtest.Do(r, repos.MakeCommit{User: r.Admin, Repo: l.repo, Summary: "s", Changes: small.Changes})
+		l.wantProposed(140, 70)
+	}
+}

@@ -106,6 +106,10 @@ func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ 
 	if id, redefined := otherMeaning(v, repo, rev, found); redefined {
 		return found, catalog.Refuse(RevisionNotFound, "%s once meant the commit %s, whose files are not those of %s", rev, id, found.ID)
 	}
+	if meantOtherFilesBefore(v, repo, rev, found) {
+		return found, catalog.Refuse(RevisionNotFound, "%s starts like a commit id that had other files, in a repository that had this name or that "+
+			"this one was copied from: use %s", rev, found.ID)
+	}
 	return found, nil
 }
 
@@ -203,7 +207,7 @@ func (c CreateRef) Apply(tx *catalog.Tx) (gitobj.Oid, error) {
 		err = errStaleCheck
 	default:
 		noteRefsChanged(tx, &repo)
-		err = cmp.Or(checkUsable(tx.View, c.Repo, c.Name), addRef(tx, &repo, Ref{own, from.ID, c.Message}))
+		err = cmp.Or(checkUsable(tx.View, c.Repo, c.Name), addRef(tx, &repo, Ref{own, from.ID, c.Message}), acceptHistory(tx, repo, from))
 		putRepo(tx, repo)
 	}
 	return from.ID, err
@@ -250,6 +254,9 @@ func (c SetBranch) set(tx *catalog.Tx) (gitobj.Oid, error) {
 	}
 	head, err := resolve(tx.View, c.Repo, cmp.Or(c.From, ref))
 	if err != nil || c.From == "" {
+		return head.ID, err
+	}
+	if err := acceptHistory(tx, repo, head); err != nil {
 		return head.ID, err
 	}
 	setRef(tx, c.Repo, Ref{Name: ref, Commit: head.ID})

@@ -63,7 +63,7 @@ func eraseRepo(tx *catalog.Tx, repo catalog.RepoID) (more bool) {
 		largeFiles.Raw(), discussions.Raw(), events.Raw(), uncopied.Raw(), removals.Raw(), rules.Raw(), protectionRows.Raw(),
 	}
 	if tx.Version() >= catalog.V3 {
-		tables = append(tables, repoIDs.Raw(), receipts.Raw(), proposals.Raw())
+		tables = append(tables, copyForebears.Raw(), receipts.Raw(), proposals.Raw())
 	}
 	for _, t := range tables {
 		for k := range t.Scan(tx.View, catalog.IDKey(repo), nil) {
@@ -135,6 +135,7 @@ func removeObject(tx *catalog.Tx, repo catalog.RepoID, o object, freed *Freed) (
 		blobs.Delete(tx, k)
 	case fileObject:
 		largeFiles.Delete(tx, k)
+		forgetBrought(tx, repo, catalog.SHA256(o[1:]))
 		if removals.Has(tx.View, k) {
 			removals.Delete(tx, k)
 		}

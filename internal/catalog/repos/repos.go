@@ -141,6 +141,8 @@ func publish(tx *catalog.Tx, repo Repo) {
 	k := repoNameKey(repo.Type, repo.Name)
 	if id, taken := repoNames.Get(tx.View, k); taken && id != repo.ID {
 		noteReassigned(tx, k)
+		former, _ := ByID(tx.View, id)
+		bequeathIDs(tx, former, repo.Name)
 	}
 	repoNames.Put(tx, k, repo.ID)
 }
@@ -150,6 +152,7 @@ func forgetName(tx *catalog.Tx, repo Repo, name string) {
 		repoNames.Delete(tx, repoNameKey(repo.Type, name))
 		noteReassigned(tx, repoNameKey(repo.Type, name))
 		noteFreed(tx, repo, name)
+		bequeathIDs(tx, repo, name)
 	}
 }
 
@@ -234,6 +237,11 @@ func (c MoveRepo) Apply(tx *catalog.Tx) (Repo, error) {
 func move(tx *catalog.Tx, user catalog.UserID, repo Repo, to string) (Repo, error) {
 	former, owner := append(repo.Former, repo.Name), repo.Owner
 	noteFreed(tx, repo, repo.Name)
+	for _, name := range former {
+		if holder, _ := repoNames.Get(tx.View, repoNameKey(repo.Type, name)); holder == repo.ID {
+			bequeathIDs(tx, repo, name)
+		}
+	}
 	if err := nameRepo(tx.View, user, &repo, to); err != nil {
 		return repo, err
 	}

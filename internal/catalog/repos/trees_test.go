@@ -371,8 +371,8 @@ func TestTreesAndCountsMatchAPlainModel(t *testing.T) {
 			defer it.Close()
 			const reassignments, changes = 0x78, 0x9a // their rows belong to no repository, and their number is bounded
 			for it.First(); it.Valid(); it.Next() {
-				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb || table == 0xd5 {
-					continue // the audit trail outlives repositories, and so does what a commit id means
+				if table := it.Key()[0]; table >= 0xb8 && table <= 0xbb || table == 0xd4 || table == 0xd5 || table == 0xe4 {
+					continue // the audit trail outlives repositories, and so do what a commit id means and which repositories had a name
 				}
 				if table := it.Key()[0]; table == 0xd0 || table == 0xd2 {
 					continue // so does the record of freed names, and sign-ins concern no repository
