@@ -32,6 +32,20 @@ be joined to old bytes.
 If the file no longer uses the bundle and the bundle cannot be read, the download fails. Serving the chunks from the
 file's new terms would need each range's places in the file, and it takes a lost or purged file to get there.
 
+## A token that outlives its repository
+
+Client 2.9 keeps a read token in memory for most of its hour, by repository name and commit id. After a repository was deleted and imported again, the same process
+sent the old token and got a 404.
+
+| Option | Why not, or cost |
+|---|---|
+| Answer 401 | The client fails without asking for a new token |
+| State an expiry within a minute, which Python does not keep | One more request for every file of every download |
+| **A read token names its repository, and a reconstruction that it no longer opens is checked against what has that name now** | One lookup, only after a refusal |
+
+That is what the client would get by renewing its token, with the same checks. Each reconstruction is whole in itself and is found by the file's hash, and URLs stay bound to
+their repository and never answer 403, so no list of URLs is swapped.
+
 ## One path for every caller
 
 A caching proxy keys on the path and the range. With the bundle's hash as the path, two encodings of one bundle shared a key, and

@@ -55,11 +55,11 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	var offered *offer
 	offerHead := func(repo catalog.RepoID) bool {
-		offered = s.openOffer(offerID{g.Pass.Target(g.Rev), clientID(r, g), repo})
+		offered = s.openOffer(offerID{g.target(), clientID(r, g), repo})
 		return offered != nil
 	}
 	size := 0
-	err = s.files.Dedup.Answer(r.Context(), g.Pass.Target(g.Rev), chunk, offerHead, func(answer net.Buffers) error {
+	err = s.files.Dedup.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
 		// A miss reveals nothing and so skips this check. Failing the check must therefore look like a
 		// miss.
 		if _, err := g.Pass.Check(r, s.cluster); err != nil {

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/upload"
 )
 
 const (
@@ -30,25 +31,52 @@ const (
 	maxRevHint = 256
 )
 
-// grant is the content of a Xet token. It opens one repository's files, and
+// grant is the content of a Xet token. It opens one repository's files (but see renew), and
 // only for as long as the Hub token that it came from would.
 type grant struct {
-	_       struct{} `cbor:",toarray"`
-	Pass    api.Pass
-	Rev     string
+	_    struct{} `cbor:",toarray"`
+	Pass api.Pass
+	// Hint is a write token's revision, and a read token's repository by name. They share a field because
+	// released gateways accept no further one.
+	Hint    string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
+}
+
+// target says where the holder's uploads go.
+func (g grant) target() upload.Target {
+	if !g.Write {
+		return g.Pass.Target("")
+	}
+	return g.Pass.Target(g.Hint)
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.
 func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
 		r, err := g.Pass.Check(r, s.cluster)
+		if catalog.CodeOf(err) == repos.RepoNotFound && !g.Write && g.Hint != "" {
+			g.Pass, err = s.renew(r, g)
+		}
 		if err != nil {
 			return err
 		}
 		return serve(w, r, g)
 	})
+}
+
+// renew gives the pass that a read token's holder would get by asking for a new token. The client keeps a token for
+// a name and a commit id, and no answer makes it ask again, so it may still have that of a deleted repository.
+func (s *Server) renew(r *http.Request, g grant) (api.Pass, error) {
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	kind, name := repos.SplitPath(g.Hint)
+	repo, err := remote.Fresh(ctx, s.cluster, repos.GetRepo{Type: kind, Name: name})
+	if err != nil {
+		return g.Pass, err
+	}
+	g.Pass.Repo = repo.ID
+	return g.Pass, g.Pass.Holds(ctx, s.cluster)
 }
 
 var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
@@ -73,7 +101,7 @@ func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter
 
 // ReadToken answers xet-read-token for a caller who may read the repository.
 func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, _ string) error {
-	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo)}, readTokenLife)
+	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
 	if err != nil {
 		return err
 	}
@@ -92,7 +120,7 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	}
 	t.setHeaders(w.Header().Set)
 	stop := keepAlive(w, "application/json", " ")
-	s.files.AwaitRoom(r.Context(), g.Pass.Target(g.Rev))
+	s.files.AwaitRoom(r.Context(), g.target())
 	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
@@ -113,7 +141,7 @@ func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string)
 	if len(rev) > maxRevHint {
 		rev = ""
 	}
-	return grant{Pass: api.NewPass(r, caller, repo), Rev: strings.ToValidUTF8(rev, ""), Write: true}
+	return grant{Pass: api.NewPass(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
 }
 
 // token is the reply. Python reads it from the headers, and Rust from the body.
