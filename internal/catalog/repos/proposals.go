@@ -131,11 +131,12 @@ func closeProposal(tx *catalog.Tx, repo Repo, user catalog.UserID, d Discussion)
 	}
 }
 
-// bringsFiles reports whether any commit of a pull request has added a file that is kept in bundles. Those from before
-// version 3 are in no count. A pull request that is too long to search is taken to have one.
+// bringsFiles reports whether any commit of a pull request, or of one that it started from, has added a file that is kept
+// in bundles. Those from before version 3 are in no count. A pull request that is too long to search is taken to have one.
 func bringsFiles(tx *catalog.Tx, repo catalog.RepoID, ref Ref, d Discussion) bool {
 	f := newForest(tx.View, repo)
-	for c, ok := commitByID(tx.View, repo, ref.Commit); ok && c.ID != d.Base; {
+	base, _ := commitByID(tx.View, repo, d.Base)
+	for c, ok := commitByID(tx.View, repo, ref.Commit); ok && (c.Seq > base.Seq || c.Pull != 0); {
 		var parent Commit
 		parent, ok = commitByID(tx.View, repo, c.Parent)
 		if tx.Spent() || slices.ContainsFunc(f.diff(nil, "", parent.Root, c.Root), func(d Difference) bool { return d.New.Kind.InBundles() }) {

@@ -257,3 +257,14 @@ func TestACopyFromAPullRequestPaysOnceAndOnlyForItsFile(t *testing.T) {
 		l.wantProposed(140, 70)
 	}
 }
+
+func TestClosingFreesWhatAPullRequestHoldsOfAnother(t *testing.T) {
+	r := catalogtest.New(t)
+	l := newOpenLab(r)
+	first := catalogtest.Do(r, l.upload(l.eve, "", 100))
+	onTop := catalogtest.Do(r, repos.MakeCommit{User: l.eve, Repo: l.repo, NewPull: true, Parent: first.ID.String(), Summary: "s",
+		Changes: []repos.Change{r.Put(l.repo, "f", repos.Inline, "text")}})
+	catalogtest.Do(r, l.status(first.Pull, repos.Closed))
+	catalogtest.Do(r, l.status(onTop.Pull, repos.Closed))
+	l.wantProposed(0, 0)
+}
