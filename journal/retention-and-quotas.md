@@ -16,10 +16,10 @@ with N from 1 to 3 and a pass after every commit. *Kept* is the bytes left at th
 | The last N pushes (the first rule, without its wait) | 537 | 1.0 | 2.0 |
 | The last N versions of each path | 256 | 9.2 | 18.0 |
 | A commit stays until each of its paths has been overwritten N times | 60 | 10.0 | 22.8 |
-| A push stays until each of its files has been replaced N times, also at new paths (built) | 0 | 1.9 | 5.5 |
+| A push stays until each of its files has been replaced N times, also at new paths | 0 | 1.9 | 5.5 |
 
 Versions of each path keep the right files of the wrong checkpoints: after a crash loop the last shard is old, and the first ones new. Both rules by path never free a step folder.
-The built rule rests on one fact: an upload that dies never sends the last file, so what replaces all of a whole checkpoint is whole.
+The last rule rests on one fact: an upload that dies never sends the last file, so what replaces all of a whole checkpoint is whole.
 It reads only history, so it covers what earlier releases recorded, and applies as soon as a new node leads.
 
 The generator found what the first draft missed, in 16 of 400 jobs, then 5 of 3,000, then 1 of the 1,000 above, so its zero is after that last fix. Each is now a condition in `lastpushes.go`:
@@ -36,8 +36,43 @@ Some histories have two readings, and the rule takes the one that keeps more:
 - After `a b a b`, the state after the second `a` is whole if the job sends `b` first. It stays, unless the next commit's summary ends in `(part 2)`, as the stock client's does.
   That mark only drops a revision within a push, since a person may number whole checkpoints in the same way.
 
-Two cannot be read safely without keeping everything: dying uploads that overwrite in changing orders, and several half checkpoints in one flat folder.
-The generator leaves them out, and the manual names them.
+### Dying uploads that look whole
+
+An independent check still lost checkpoints: to ranks that died in turn, to a job that gained a rank and then never reached it, and to one that
+died before its index, which is a regular file. A review lost more with 3,000 seeds, and by shuffling the uploads of jobs that never die.
+`DrawDeceptive` makes all four kinds, and flat windows with crashes too. Again there were 1,000 jobs of each draw, with 30 uploads.
+
+| Rule | Ordinary jobs: lost | Kept: median, 90th percentile | Deceptive jobs: lost | Kept |
+|---|---|---|---|---|
+| The last rule above | 0 | 2.0, 5.5 | 350, before shuffles were added | 2.5, 6.7 |
+| The same, and a part of an earlier upload does not count against it (built) | 0 | 2.7, 7.4 | 0 | 4.0, 8.0 |
+
+- **A lesser push does not count,** against the greater one or, while that stays, against any before it. This covers the added rank.
+- **History is read twice:** as runs of commits, and as single commits with their numbered parts. In the second reading each dying rank is a lesser push.
+  We did not build "keep the last N commits that replaced all weights at once": no commit does that beside a second job, and it does not help a flat window.
+  Pieces of one step's folder are left out of this reading. With them, an unevenly split job kept 8 checkpoints for `--last 2`.
+- **Regular files belong to the only push that has used their folder.** "The push that created the folder" would let a `run/config.json` above the steps pin the first of them.
+- **A tiny file that is sent before its weights** was taken for a log of the upload before. The next run now waits for it too. That lost 4 of 1,200 shuffled jobs that never died, and then none of 1,500.
+
+The price is paid by jobs whose whole uploads are lesser ones. These are the versions left of 50 uploads that each change 5% of the tensors, as the median of 9 seeds:
+
+| Tensors | Files | `--last 1`: before | after | `--last 3`: before | after |
+|---|---|---|---|---|---|
+| 320 | 4 | 1 | 1 | 3 | 3 |
+| 320 | 16 | 4 | 5 | 7 | 9 |
+| 64 | 4 | 3 | 6 | 6 | 20 |
+| 64 | 16 | 13 | 15 | 29 | 33 |
+
+An adapter of 2% of its frozen base is taken for a log until five of them have been replaced, so those stay. The later ones go as usual.
+
+These pairs of histories are the same commit for commit. Keeping the first of each would keep every checkpoint of the second, so the generator leaves them out:
+
+| A job that loses a checkpoint | A healthy job |
+|---|---|
+| Commits `a` and `b` separately, and then dies after `a`, after `b`, and so on | Commits `a` and `b` separately |
+| Does the same with `a_1`, `b_1`, then `a_2`, `a_3`, in one folder | Keeps a window of one-file checkpoints there |
+| Gains rank `c`, and dies after `a b` before it has ever sent `c` | Has two ranks |
+| Overwrites its weights, and dies before the commit of a regular file | Overwrites its weights, and stops editing that file |
 
 ## Moving a repository
 

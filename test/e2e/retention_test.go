@@ -53,6 +53,23 @@ func TestRetentionKeepsWholeCheckpoints(t *testing.T) {
 		expect(repo, wholes[:1], wholes[1:])
 	}
 
+	// In each of these crash loops, the dying uploads look like checkpoints.
+	for i, job := range []string{`
+for _ in range(4): print(commit(add("a.safetensors"), add("b.safetensors")))
+for rank in "abababab": commit(add(rank + ".safetensors"))`, `
+for ranks in ["ab", "ab", "ab", "abc"]: print(commit(*[add(rank + ".pt") for rank in ranks]))
+for _ in range(4): commit(add("a.pt"), add("b.pt"))`, `
+for step in range(8):
+    rotation = [CommitOperationDelete(f"step-{step-1}/")] if step else []
+    commit(*rotation, add(f"step-{step}/model.safetensors"))
+    if step < 4: print(commit(CommitOperationAdd(f"step-{step}/index.json", b"%d" % step)))`,
+	} {
+		repo := fmt.Sprint("admin/loop", i)
+		wholes := train(stockClients[i], repo, job)
+		granary(t, c, "retain", repo, "--last", "2")
+		expect(repo, wholes[:2], wholes[2:])
+	}
+
 	// A move to an owner with a default takes nothing, and a dry run names all that its own rule then takes.
 	granary(t, c, "org", "add", "lab")
 	granary(t, c, "retain", "lab", "--last", "1")

@@ -12,12 +12,15 @@ import (
 	"strings"
 )
 
-// File is a large file. Two files have the same bytes if they have the same Seed.
+// File is a large file, unless it is an index. Two files have the same bytes if they have the same Seed.
 type File struct {
 	Path string
 	Seed uint64
 	Size int
 }
+
+// IsIndex reports whether it is the regular file that lists a checkpoint's shards.
+func (f File) IsIndex() bool { return path.Base(f.Path) == indexName }
 
 // Bytes is the file's content.
 func (f File) Bytes() []byte {
@@ -75,6 +78,11 @@ type Job struct {
 	Renames   bool // a whole checkpoint is moved away and back
 	Reshards  bool // the number of shards changes once
 	Reverts   bool // an earlier checkpoint is uploaded again
+
+	Scatters bool // a dying upload commits any of its files in any order, while a whole one is one commit or has Parts
+	Shuffles bool // each upload sends its files in another order
+	Grows    bool // the shards are named after ranks, and one whole commit adds a rank
+	Index    bool // each step's folder gets a regular file, in a commit after the others
 }
 
 // Draw picks a job at random.
@@ -87,13 +95,37 @@ func Draw(rng *rand.Rand) Job {
 		Logs: sometimes(), Samples: sometimes(), Renames: sometimes(), Reshards: sometimes(), Reverts: sometimes(),
 	}
 	if j.Layout == StepNames && j.Crashes {
-		// In a flat window, several half checkpoints cannot be told from a whole one: see docs/space.md.
+		// In a flat window, several half checkpoints look like a whole one that a script has split: see docs/space.md.
+		j.Window = 1
+	}
+	return j
+}
+
+// DrawDeceptive picks a job whose dying uploads look like checkpoints: taken together, or beside older and
+// smaller ones, or but for their index. Or else none dies, but the pieces of two uploads look like one.
+func DrawDeceptive(rng *rand.Rand) Job {
+	j := Draw(rng)
+	j.Crashes, j.Split = true, true
+	switch rng.IntN(4) {
+	case 0:
+		j.Scatters, j.Window = true, 1+rng.IntN(3)
+		j.Reverts = false // The rest of a checkpoint that was half sent before looks like one more dying upload.
+	case 1:
+		j.Grows, j.Reshards = true, false
+		j.Reverts = false // So does a return to fewer ranks.
+	case 2:
+		j.Shuffles, j.Crashes = true, false
+	default:
+		j.Index, j.Layout = true, []Layout{StepFolders, RankFolders}[rng.IntN(2)]
+	}
+	if j.Layout == StepNames && !j.Scatters {
 		j.Window = 1
 	}
 	return j
 }
 
 const (
+	indexName   = "index.json"
 	weightsSize = 240_000
 	tinySize    = 100
 )
@@ -122,6 +154,12 @@ func (j Job) Run(rng *rand.Rand, uploads int) []Commit {
 			doomed = 1 + rng.IntN(6)
 			diesAfter = rng.IntN(3) // Zero stands for a different commit each time.
 		}
+		r.Split = j.Split
+		if r.Grows && step == uploads/2 {
+			// If this upload came in pieces or died, it would look just like a whole one of the old size.
+			r.Shards++
+			r.Split, doomed = false, 0
+		}
 		switch {
 		case doomed == 0:
 			r.upload(step, -1)
@@ -146,7 +184,11 @@ func (r *run) checkpoint(step int) (files []File) {
 		files = append(files, r.newFile(fmt.Sprintf(string(r.Layout), fmt.Sprint(100*step), part), size))
 	}
 	for i := range r.Shards {
-		add(fmt.Sprintf("model-%d-of-%d", i+1, r.Shards), weightsSize/r.Shards)
+		if r.Grows {
+			add(fmt.Sprint("rank", i), weightsSize/4)
+		} else {
+			add(fmt.Sprintf("model-%d-of-%d", i+1, r.Shards), weightsSize/r.Shards)
+		}
 	}
 	if r.Frozen && r.Shards > 1 {
 		files[r.Shards-1].Seed = r.frozen + uint64(r.Shards)
@@ -154,6 +196,10 @@ func (r *run) checkpoint(step int) (files []File) {
 	if r.Optimizer {
 		add("optimizer", 2*weightsSize)
 		add("rng", tinySize)
+	}
+	if r.Index {
+		folder, _, _ := strings.Cut(files[0].Path, "/")
+		files = append(files, r.newFile(path.Join(folder, indexName), tinySize))
 	}
 	return files
 }
@@ -164,6 +210,9 @@ func (r *run) upload(step, diesAfter int) {
 	unsent := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return r.branch[f.Path] == f })
 	if len(unsent) == 0 {
 		return
+	}
+	if r.Shuffles || r.Scatters && diesAfter > 0 {
+		r.rng.Shuffle(len(unsent), func(i, j int) { unsent[i], unsent[j] = unsent[j], unsent[i] })
 	}
 	r.steps = append(r.steps, files)
 	next := Commit{Summary: "Upload"}
@@ -177,17 +226,14 @@ func (r *run) upload(step, diesAfter int) {
 		next.Add = []File{r.newFile(fmt.Sprintf("samples/%d.npy", step), tinySize+r.rng.IntN(tinySize))}
 	}
 	for part := 1; len(unsent) > 0; part++ {
-		n := len(unsent)
-		if r.Split {
-			n = 1 + r.rng.IntN(min(n, 2))
-		}
+		n := r.nextCommitSize(unsent, diesAfter > 0)
 		next.Add, unsent = append(next.Add, unsent[:n]...), unsent[n:]
 		if len(unsent) == 0 {
 			next.Whole = files
 		}
 		r.commit(next)
 		r.log()
-		if part == diesAfter && len(unsent) > 0 {
+		if len(unsent) > 0 && (part == diesAfter || r.Scatters && diesAfter > 0 && len(unsent) == 1) {
 			r.crashes++
 			return
 		}
@@ -203,6 +249,18 @@ func (r *run) upload(step, diesAfter int) {
 	if r.Renames && r.rng.IntN(3) == 0 {
 		r.rename(files)
 	}
+}
+
+// nextCommitSize says how many of the unsent files go into the next commit.
+func (r *run) nextCommitSize(unsent []File, dying bool) int {
+	most := len(unsent)
+	if most > 1 && (r.Index || r.Scatters && dying) {
+		most-- // The last file comes alone, or never.
+	}
+	if !r.Split || r.Scatters && !dying && !r.Parts {
+		return most
+	}
+	return 1 + r.rng.IntN(min(most, 2))
 }
 
 // rotate lists the paths of the steps that have left the window, except those that the newest step writes again.
@@ -236,6 +294,9 @@ func (r *run) rename(files []File) {
 	away, back := Commit{Summary: "Rename"}, Commit{Summary: "Rename", Add: files}
 	for _, f := range files {
 		moved := File{path.Join("best", strings.ReplaceAll(f.Path, "/", "-")), f.Seed, f.Size}
+		if f.IsIndex() {
+			moved.Path = path.Join("best", indexName)
+		}
 		away.Delete, away.Add = append(away.Delete, f.Path), append(away.Add, moved)
 		back.Delete = append(back.Delete, moved.Path)
 	}

@@ -27,7 +27,7 @@ func (x Expiry) Plan(ctx context.Context, v *catalog.View, repo Repo) (doomed []
 		return nil, nil
 	}
 	s := survivors{ctx: ctx, v: v, repo: repo, walked: map[PageID]bool{{}: true}, kept: map[catalog.SHA256]bool{},
-		changes: map[gitobj.Oid]largeChanges{}}
+		changes: map[gitobj.Oid]fileChanges{}}
 	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(repo.ID), nil) {
 		if strings.HasPrefix(ref.Name, PullPrefix) {
@@ -80,8 +80,8 @@ type survivors struct {
 	repo    Repo
 	walked  map[PageID]bool
 	kept    map[catalog.SHA256]bool
-	onMain  map[gitobj.Oid]bool         // main's history, once it is needed
-	changes map[gitobj.Oid]largeChanges // by commit, since branches share most of their history
+	onMain  map[gitobj.Oid]bool        // main's history, once it is needed
+	changes map[gitobj.Oid]fileChanges // by commit, since branches share most of their history
 }
 
 func (s *survivors) keep(id PageID) {
@@ -149,12 +149,14 @@ func (s *survivors) keepLast(last int, head Commit) {
 		finder.add(c, changed)
 		parent = c.Root
 	}
-	for p := range lastPushes(finder.pushes, last) {
-		if s.ctx.Err() != nil {
-			return
-		}
-		for _, root := range p.revisions {
-			s.keep(root)
+	for _, pushes := range finder.readings() {
+		for p := range lastPushes(pushes, last) {
+			if s.ctx.Err() != nil {
+				return
+			}
+			for _, root := range p.revisions {
+				s.keep(root)
+			}
 		}
 	}
 }

@@ -6,6 +6,9 @@ package repos
 // the last file of a checkpoint. So whatever has replaced all of a whole checkpoint is whole itself, and a job that dies
 // again and again replaces nothing. Neither does a log, or a rename.
 //
+// An upload that dies may still replace some files, and several of them may replace all. So a push that is strictly less
+// than an earlier one counts neither against that one nor, if that one stays, against those before it.
+//
 // A file that never changes looks just like one that a dying job never reaches. So it keeps the push that brought it.
 
 import (
@@ -23,34 +26,32 @@ const mostCompared = 200
 
 // lastPushes yields the pushes that stay, the newest first. Only those count as replacements, so the
 // same ones stay when the others have been purged.
-func lastPushes(all []*push, last int) iter.Seq[*push] {
+func lastPushes(pushes []*push, last int) iter.Seq[*push] {
 	return func(yield func(*push) bool) {
 		var later []replacement
-		overwritten := map[string]int{} // how many of the later pushes wrote to each path
 		counted := map[catalog.SHA256]bool{}
-		for _, p := range slices.Backward(all) {
-			if p.isReplaced(last, overwritten, later) {
+		for _, p := range slices.Backward(pushes) {
+			all := p.sortedFiles()
+			credible := slices.DeleteFunc(slices.Clone(later), func(r replacement) bool { return r.mayBeAttemptAt(p, all) })
+			if p.isReplaced(last, all, credible) {
 				continue
 			}
 			if !yield(p) {
 				return
 			}
+			later = credible
 			var distinct int64
-			for _, f := range p.sortedFiles() {
-				if !counted[f.sum] {
+			for _, f := range all {
+				if !counted[f.sum] && !f.borrowed {
 					distinct += f.size
+					counted[f.sum] = true
 				}
-				counted[f.sum] = true
 			}
 			if !p.isSubstantial(distinct) {
 				continue // A later push has brought the same checkpoint back, and it counts only once.
 			}
-			r := replacementOf(p)
-			for _, f := range r.newest {
-				overwritten[f.path]++
-			}
-			if len(later) < mostCompared {
-				later = append(later, r)
+			if len(later)-last < mostCompared {
+				later = append(later, replacementOf(p))
 			}
 		}
 	}
@@ -58,8 +59,15 @@ func lastPushes(all []*push, last int) iter.Seq[*push] {
 
 // isReplaced reports whether each of the push's files has been replaced so many times. Files that keep their paths may
 // have been overwritten by different pushes. Otherwise it takes pushes that each replace them all.
-func (p *push) isReplaced(times int, overwritten map[string]int, later []replacement) bool {
-	all := p.sortedFiles()
+func (p *push) isReplaced(times int, all []pushedFile, later []replacement) bool {
+	overwritten := map[string]int{}
+	for _, r := range later {
+		for _, f := range all {
+			if r.paths[f.path] {
+				overwritten[f.path]++
+			}
+		}
+	}
 	rest := slices.DeleteFunc(slices.Clone(all), func(f pushedFile) bool { return overwritten[f.path] >= times })
 	if len(rest) == 0 && !p.precedesDeletion {
 		return true
@@ -94,13 +102,32 @@ type replacement struct {
 
 func replacementOf(p *push) replacement {
 	r := replacement{paths: map[string]bool{}, peak: p.peak}
-	r.newest = slices.DeleteFunc(p.sortedFiles(), func(f pushedFile) bool { return f.removed })
+	r.newest = slices.DeleteFunc(p.sortedFiles(), func(f pushedFile) bool { return f.removed || f.borrowed })
 	slices.SortFunc(r.newest, func(a, b pushedFile) int { return cmp.Compare(b.use.since, a.use.since) })
 	for _, f := range r.newest {
 		r.paths[f.path] = true
 	}
 	return r
 }
+
+// mayBeAttemptAt reports whether this is strictly less than an earlier push with all these files: it
+// leaves some of them without a successor, and has no weights that the earlier push has no match for.
+func (r replacement) mayBeAttemptAt(earlier *push, all []pushedFile) bool {
+	var elsewhere int64
+	for _, f := range r.newest {
+		if earlier.hasPath(f.path) || !earlier.isSubstantial(f.size) {
+			continue
+		}
+		elsewhere += f.size
+		if f.use.since < earlier.start || elsewhere > earlier.bytes+earlier.slack() {
+			return false
+		}
+	}
+	return !r.replaces(earlier, all)
+}
+
+// slack is by how many bytes two checkpoints may differ and still be alike. The size of a pickle or a picture varies a little.
+func (p *push) slack() int64 { return p.bytes / 100 }
 
 // replaces reports whether these files of an earlier push all have successors. A file at the same path is one. Where paths
 // change, as with a folder for each step, the files at new paths must amount to as much as those that are left over.
@@ -112,7 +139,7 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 			wanted[kind] = wanted[kind].with(f)
 		}
 	}
-	slack := earlier.bytes / 100 // The size of a pickle or a picture varies a little.
+	slack := earlier.slack()
 	// A checkpoint also consists of the files that its push did not have to change, and those may have been deleted.
 	if earlier.precedesDeletion && r.peak < earlier.peak-slack {
 		return false
@@ -121,7 +148,7 @@ func (r replacement) replaces(earlier *push, these []pushedFile) bool {
 		if f.use.since < earlier.start || len(wanted) == 0 {
 			break
 		}
-		if _, old := earlier.files[f.path]; old {
+		if earlier.hasPath(f.path) {
 			continue
 		}
 		kind := earlier.kindOf(f)

@@ -36,7 +36,11 @@ func (w *trained) commit(branch string, c trainer.Commit) {
 		cmd.Changes = append(cmd.Changes, repos.Change{Path: path})
 	}
 	for _, f := range c.Add {
-		change := w.Put(w.repo, f.Path, repos.Large, string(f.Bytes()))
+		kind := repos.Large
+		if f.IsIndex() {
+			kind = repos.Inline
+		}
+		change := w.Put(w.repo, f.Path, kind, string(f.Bytes()))
 		cmd.Changes, w.sums[f.Seed] = append(cmd.Changes, change), change.SHA256
 	}
 	catalogtest.Do(w.Rig, cmd)
@@ -52,7 +56,7 @@ func (w *trained) commit(branch string, c trainer.Commit) {
 }
 
 func (w *trained) isRemoved(f trainer.File) bool {
-	return !files.IsCommitted(w.View(), w.repo, w.sums[f.Seed])
+	return !f.IsIndex() && !files.IsCommitted(w.View(), w.repo, w.sums[f.Seed])
 }
 
 // hasLastCheckpoints reports whether the rule's promise holds for a branch.
@@ -62,11 +66,22 @@ func (w *trained) hasLastCheckpoints(branch string) bool {
 }
 
 func TestGeneratedTrainersKeepTheirLastWholeCheckpoints(t *testing.T) {
+	checkTrainers(t, trainer.Draw, 1083, 2834) // These two reshard in the middle of a crash loop.
+}
+
+func TestDeceptiveTrainersKeepTheirLastWholeCheckpoints(t *testing.T) {
+	checkTrainers(t, trainer.DrawDeceptive)
+}
+
+func checkTrainers(t *testing.T, draw func(*rand.Rand) trainer.Job, seeds ...uint64) {
 	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 0))
-			job, w := trainer.Draw(rng), newTrained(t, 1+rng.IntN(3))
+			job, w := draw(rng), newTrained(t, 1+rng.IntN(3))
 			commits := job.Run(rng, 16)
 			// In half the runs the job moves to a branch of its own, and another job takes main over.
 			branch, fork := "main", rng.IntN(2*len(commits))
@@ -90,6 +105,36 @@ func TestGeneratedTrainersKeepTheirLastWholeCheckpoints(t *testing.T) {
 	}
 }
 
+func TestJobsThatChangeLittleGiveTheirSpaceBack(t *testing.T) {
+	rng := func() *rand.Rand { return rand.New(rand.NewPCG(1, 0)) }
+	base := trainer.File{Path: "base.safetensors", Seed: 1000, Size: 500_000}
+	adapters := []trainer.Commit{{Summary: "Upload", Add: []trainer.File{base}}}
+	for seed := range uint64(50) {
+		adapter := trainer.File{Path: "adapter.safetensors", Seed: seed, Size: base.Size / 50}
+		adapters = append(adapters, trainer.Commit{Summary: "Upload", Add: []trainer.File{adapter}, Whole: []trainer.File{base, adapter}})
+	}
+	for name, c := range map[string]struct {
+		commits []trainer.Commit
+		most    int
+	}{
+		"some of 4 shards":  {trainer.FineTune(rng(), 4, 320, 50), 2},
+		"some of 16 shards": {trainer.FineTune(rng(), 16, 320, 50), 5},
+		"an adapter":        {adapters, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTrained(t, 1)
+			for _, commit := range c.commits {
+				w.commit("main", commit)
+			}
+			left := slices.DeleteFunc(w.wholes["main"], func(files []trainer.File) bool { return slices.ContainsFunc(files, w.isRemoved) })
+			if len(left) < 1 || len(left) > c.most {
+				t.Errorf("%d checkpoints are left, want 1 to %d", len(left), c.most)
+			}
+		})
+	}
+}
+
 func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		job        trainer.Job
@@ -98,12 +143,12 @@ func TestSteadyTrainersGiveTheirSpaceBack(t *testing.T) {
 		"one commit each":            {trainer.Job{Layout: trainer.InPlace, Shards: 3}, 1, 1},
 		"with logs and samples":      {trainer.Job{Layout: trainer.InPlace, Shards: 3, Optimizer: true, Logs: true, Samples: true, Renames: true}, 2, 2},
 		"split by the stock client":  {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Parts: true}, 1, 1},
-		"split by a script":          {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true}, 1, 2},
+		"split by a script":          {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true}, 1, 3},
 		"a frozen shard":             {trainer.Job{Layout: trainer.InPlace, Shards: 3, Frozen: true}, 1, 2},
 		"a folder for each step":     {trainer.Job{Layout: trainer.StepFolders, Window: 1, Shards: 3, Split: true}, 2, 2},
 		"a name for each step":       {trainer.Job{Layout: trainer.StepNames, Window: 1, Shards: 1}, 2, 2},
 		"a window of three steps":    {trainer.Job{Layout: trainer.StepFolders, Window: 3, Shards: 2}, 2, 10},
-		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Crashes: true}, 2, 4},
+		"a crash now and then":       {trainer.Job{Layout: trainer.InPlace, Shards: 4, Split: true, Crashes: true}, 2, 8},
 		"a change in the shard size": {trainer.Job{Layout: trainer.InPlace, Shards: 2, Reshards: true}, 2, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
