@@ -58,7 +58,7 @@ var plantedBugs = []struct {
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
 		{"s.keepLast(x.Rule.Last, head)", "s.keepLast(x.Rule.Last-1, head)"}}},
 	{name: "retention counts an upload that died half way", breaks: KeepsUsed, edits: []edit{
-		{"if p.isReplaced(last, overwritten, later) {", "if len(later) >= last {"}}},
+		{"if p.isReplaced(last, all, credible) {", "if len(later) >= last {"}}},
 	{name: "retention takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
 		{"if strings.HasPrefix(ref.Name, PullPrefix) {\n\t\t\tif d, _ := pullByRef(v, repo.ID,", "if !strings.HasPrefix(ref.Name, BranchPrefix) {\nif d, _ := pullByRef(v, repo.ID,"}}},
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
