@@ -14,8 +14,8 @@ type folderOwners map[string]*push
 func ownersAmong(pushes []*push) folderOwners {
 	owners := folderOwners{}
 	for _, p := range pushes {
-		for name := range p.files {
-			for folder := path.Dir(name); folder != "."; folder = path.Dir(folder) {
+		for _, f := range p.sortedFiles() {
+			for folder := path.Dir(f.path); folder != "."; folder = path.Dir(folder) {
 				if owner, known := owners[folder]; known && owner != p {
 					owners[folder] = nil
 				} else {
@@ -52,10 +52,10 @@ func borrowSmall(runs []*push) {
 	for i, p := range slices.Backward(runs) { // In this order nothing is passed on twice.
 		for _, before := range slices.Backward(runs[:i]) {
 			hasWeights := p.isSubstantial(before.largest)
-			for name, f := range before.files {
-				if !p.hasPath(name) && !p.isSubstantial(f.size) && (f.isInPlace() || !hasWeights) {
+			for _, f := range before.sortedFiles() {
+				if !p.hasPath(f.path) && !p.isSubstantial(f.size) && (f.isInPlace() || !hasWeights) {
 					f.borrowed = true
-					p.files[name] = f
+					p.files[f.path] = f
 				}
 			}
 			if hasWeights {

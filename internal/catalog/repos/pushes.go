@@ -133,8 +133,8 @@ func (p *push) isLog() bool { return len(p.files) < 2 && 10*p.bytes <= p.peak }
 
 // isPiece reports whether a single commit filled only a part of a step's folder, and so was plainly no whole checkpoint.
 func (p *push) isPiece(ofRuns, ofSingles folderOwners) bool {
-	for name, f := range p.files {
-		if step := ofRuns.around(name); step != "" && ofSingles[step] != p && p.isSubstantial(f.size) {
+	for _, f := range p.sortedFiles() {
+		if step := ofRuns.around(f.path); step != "" && ofSingles[step] != p && p.isSubstantial(f.size) {
 			return true
 		}
 	}
