@@ -49,6 +49,8 @@ type Cluster struct {
 	temp   bool
 	up     *exec.Cmd
 	exited chan struct{}
+	ports  []*int
+	held   up.Reservation // see holdPorts
 
 	ownDisks sync.Map // the names of the nodes whose folder is a mount
 }
@@ -112,6 +114,7 @@ func (c *Cluster) Restart() error {
 	for deadline := time.After(Patience); ; {
 		if info, err := up.ReadInfo(c.Dir); err == nil {
 			c.Endpoint, c.User, c.Token = info.Endpoint, info.User, info.Token
+			c.notePorts(info)
 			return nil
 		}
 		select {
@@ -135,6 +138,7 @@ func (c *Cluster) Stop() error {
 	c.up = nil
 	_ = cmd.Process.Signal(os.Interrupt) // it may have ended already
 	<-c.exited
+	c.holdPorts()
 	if !cmd.ProcessState.Success() {
 		return fmt.Errorf("granary up: %v", cmd.ProcessState)
 	}
@@ -145,12 +149,15 @@ func (c *Cluster) Stop() error {
 func (c *Cluster) Crash() {
 	_ = c.up.Process.Kill() // it may have ended already
 	<-c.exited
+	c.holdPorts()
 	c.up = nil
 }
 
 // Close stops the cluster and removes its folder, unless Options named one.
 func (c *Cluster) Close() error {
 	err := c.Stop()
+	c.held.Release()
+	c.held = nil
 	for name := range c.ownDisks.Range {
 		err = errors.Join(err, c.leaveOwnDisk(name.(string)))
 	}
