@@ -20,7 +20,10 @@ var errDisturbed = errors.New("has been deleted or changed by another program")
 func disturbed(name string) error { return fmt.Errorf("%q %w", name, errDisturbed) }
 
 // Disturbed reports whether err means that another program has changed the folder under a pull, which can then start again.
-func Disturbed(err error) bool { return errors.Is(err, errDisturbed) || errors.Is(err, fs.ErrNotExist) }
+// MkdirAll gives ErrExist if a folder is deleted just after it has found that the folder exists.
+func Disturbed(err error) bool {
+	return errors.Is(err, errDisturbed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
+}
 
 // Published is a revision as a pull left it.
 type Published struct {
