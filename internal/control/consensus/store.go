@@ -21,12 +21,14 @@ import (
 
 // A snapshot replaces every key from keyApplied on.
 var (
-	keyVersion = []byte{0x00} // the version of the machine's state
-	keyTerm    = []byte{0x01}
-	keyApplied = []byte{0x02}
-	keyBase    = []byte{0x03} // the entry before the first one in the log
-	keyRoster  = []byte{0x04}
-	keyMachine = []byte{0x10}
+	keyVersion  = []byte{0x00}       // the version of the machine's state
+	keyFirst    = []byte{0x00, 0x01} // in the first write of a store, unless an earlier release made that
+	keyHadFirst = []byte{0x00, 0x02} // in each write of keyVersion, if the store has keyFirst
+	keyTerm     = []byte{0x01}
+	keyApplied  = []byte{0x02}
+	keyBase     = []byte{0x03} // the entry before the first one in the log
+	keyRoster   = []byte{0x04}
+	keyMachine  = []byte{0x10}
 )
 
 const (
@@ -55,6 +57,8 @@ func (p position) before(q position) bool {
 // Pebble checks every block, but takes a bad record in its MANIFEST for the end of the file. It can then drop a
 // flushed table and replay newer writes on top, which leaves a hole in the middle of the writes. To detect that,
 // each write adds a marker and deletes the one before. A store with a hole has two markers.
+// A hole at the very start leaves one marker. It shows by the lack of keyVersion, or, if a later write
+// has raised the version, by keyHadFirst without keyFirst.
 type store struct {
 	db   *pebble.DB
 	opts *pebble.Options
@@ -66,6 +70,7 @@ type store struct {
 	closed  bool
 
 	version    atomic.Int64 // the value of keyVersion
+	hasFirst   bool         // whether it has keyFirst
 	tableBytes atomic.Int64 // as of the last scrub
 
 	writing sync.Mutex
@@ -155,22 +160,24 @@ func loadStore(fs vfs.FS, dir string, cacheSize int64) (*store, error) {
 
 func (s *store) load() error {
 	var version, markers int
+	var hadFirst bool
 	err := scan(s.db, []byte{prefixMarker}, []byte{prefixMarker + 1}, func(key, _ []byte) error {
 		s.marker = binary.BigEndian.Uint64(key[1:])
 		markers++
 		return nil
 	})
-	if err = errors.Join(err, get(s.db, keyVersion, &version)); err != nil {
+	if err = errors.Join(err, get(s.db, keyVersion, &version), get(s.db, keyFirst, &s.hasFirst), get(s.db, keyHadFirst, &hadFirst)); err != nil {
 		return err
 	}
 	s.version.Store(int64(version))
 	switch {
 	case version == 0 && markers == 0:
+		s.hasFirst = true
 		return s.raiseVersion(1)
 	case version > rpc.Supported:
 		return fmt.Errorf("%w: it is at version %d, and this release supports %d", errFormat, version, rpc.Supported)
-	case version == 0 || markers != 1:
-		return errors.New("some writes are missing from the middle")
+	case version == 0 || markers != 1 || hadFirst && !s.hasFirst:
+		return errors.New("some writes are missing from the start or the middle")
 	}
 	return errors.Join(get(s.db, keyTerm, &s.term), get(s.db, keyApplied, &s.applied),
 		get(s.db, keyBase, &s.base), get(s.db, keyRoster, &s.roster), s.loadLog())
@@ -183,6 +190,10 @@ func (s *store) raiseVersion(version int) error {
 	}
 	b := s.db.NewBatch()
 	put(b, keyVersion, version)
+	put(b, keyHadFirst, s.hasFirst)
+	if s.version.Load() == 0 {
+		put(b, keyFirst, true)
+	}
 	s.version.Store(int64(version))
 	return errors.Join(s.commit(b), s.sync())
 }
