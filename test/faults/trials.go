@@ -120,7 +120,22 @@ func (r *run) sealWithBadMemory(ctx context.Context) error {
 			return u.History.pull(ctx, u.anyGateway(e.Repo), e.ref(), e.Commit, false, nil).failure()
 		})
 	}
-	return nil
+	return r.rebuildWithBadMemory(ctx, pushes)
+}
+
+// rebuildWithBadMemory reads placed files from the hosts while bits flip in every gateway. In a
+// storm, that fault meets such a read only by luck.
+func (r *run) rebuildWithBadMemory(ctx context.Context, pushes []Event) error {
+	u := r.nemesis.user
+	undo, err := r.nemesis.flipMemory(r.cluster.Names("gateway"))
+	if err != nil {
+		return err
+	}
+	r.watcher.dropCaches(ctx)
+	for _, e := range pushes {
+		u.History.pull(ctx, u.anyGateway(e.Repo), e.ref(), e.Commit, true, nil) // it may fail, and Check judges its bytes
+	}
+	return undo()
 }
 
 // loseQuorum kills three control nodes for longer than a stock client waits for the answer to a HEAD.
