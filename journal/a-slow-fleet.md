@@ -59,4 +59,15 @@ With both they took 119 s and 9.5 MB. All ten succeeded each time.
 - A fill still ends if less than 64 KiB arrives in a minute.
 - Audits, repair and salvage keep their deadlines, so they fail on links this slow and are tried again later.
 - The host's priority was tried only on simulated links. Bytes that are already in a socket's buffer do not pause.
-- What the new ranking does to a healthy fleet's speed was not measured.
+- A stager's reads for a top-up or a kept copy also give way, although a push may be waiting for them. That was not timed beside a cold crowd.
+
+## On a healthy fleet
+
+`258acbeb` and `15fcc36` ran in turn on an idle 32-core machine, three times each, by `PUSHES=32 bench/measure.sh rough` and `bench/measure.sh download`. No difference is outside the spread.
+
+| Seconds | `258acbeb` | `15fcc36` |
+|---|---|---|
+| The slowest of 32 pushes, calm | 2.32, 1.51, 1.53 | 1.65, 2.08, 1.52 |
+| The same, rough | 1.75, 1.50, 1.51 | 1.48, 1.67, 1.63 |
+| A cold pull of 1 GB | 2.41, 2.19, 2.17 | 2.09, 2.18, 2.19 |
+| The same with slow hosts | 2.75, 2.57, 2.50 | 2.12, 2.91, 2.28 |

@@ -59,6 +59,12 @@ and 100 reads of checkpoints that retention had purged. Afterwards they saw only
 Each showed in all four runs of the scenes. On `a62e410` only their scenes (seed 31, also upgraded), all of retention's and one storm of 20 faults (seed 32) were run.
 Retention also keeps too much: it purged nothing from step folders that shrink a little each time.
 
+## The whole check again, on `290c78c`
+
+The lead ran the unchanged driver with seed 31: 338 scenes, 339 across an upgrade, the operators' scenes, and two storms with 113 faults, 1,238 pushes and 6,081 reads.
+The storms broke no promise. Seven checks failed. Six are finding 3. In the seventh, `hf cache prune` ran in a loop beside ten pulls, and one pull's files were incomplete 0.3 s after it ended.
+That was not traced. Prune reads the refs, then lists the snapshots, then deletes, all with no lock, so one that pauses after its first step misses a pin. It is [a stated limit](../docs/pull.md#sharing-a-cache).
+
 ## Not checked
 
 - Periods of 15 minutes, a day or 30 days, the later trials of sick hosts, and sign-in across an upgrade.
