@@ -61,7 +61,7 @@ Retention also keeps too much: it purged nothing from step folders that shrink a
 
 ## The whole check again, on `290c78c`
 
-The lead ran the unchanged driver with seed 31: 338 scenes, 339 across an upgrade, the operators' scenes, and two storms with 113 faults, 1,238 pushes and 6,081 reads.
+The unchanged driver ran again with seed 31: 338 scenes, 339 across an upgrade, the operators' scenes, and two storms with 113 faults, 1,238 pushes and 6,081 reads.
 The storms broke no promise. Seven checks failed. Six are finding 3. In the seventh, `hf cache prune` ran in a loop beside ten pulls, and one pull's files were incomplete 0.3 s after it ended.
 That was not traced. Prune reads the refs, then lists the snapshots, then deletes, all with no lock, so one that pauses after its first step misses a pin. It is [a stated limit](../docs/pull.md#sharing-a-cache).
 

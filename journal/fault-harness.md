@@ -231,3 +231,21 @@ Whether a storm sets a bug off within 240 faults is still chance. One run each, 
 | A commit is applied in two steps | 4 | 0, 0, 0, 0 |
 | A manifest does not save retired chunks | 2 | 16, 16, 16, 17 |
 | Bytes that flip before they are sealed are stored | Recovery | 71, 71, 52, 71 |
+
+## The third version
+
+It adds trainers under retention, pulls beside the stock cache commands, hosts that lose shards, and compaction in the runs that end in a restore. Each cluster had a machine of 8 cores.
+
+| Product | Run | Faults | Result |
+|---|---|---|---|
+| `6f8c345` | Soak 12000, 12001 and 12003; 12004 with restores | 450 each; 400 | Passed |
+| `6f8c345` | Soak 12002 | 450 | **[One replica differed](a-replica-that-differed.md)**, for a reason not found |
+| `6f8c345` | Every planted bug | | All 27 caught, within 71 faults |
+| `290c78c` | Soak 13004, in its second run (13009) | 96 | **A pull failed for good** when `hf cache rm` fell between two calls of `MkdirAll`. It now starts again |
+| `290c78c` | Every planted bug | | **26 of 27.** No cold read met a gateway's bad memory in 216 faults. The trial of bad memory now makes such reads, and seeds 1 to 4 then caught the bug within 71 |
+| `290c78c`, and `31af9f2` for the nodes that restarted late in the run | Soak 13000 to 13003 | 450 each | Passed. Two recoveries of the cluster with failure domains took 118 and 176 s, and were not traced |
+| `31af9f2` | Soak 13004 with restores | 400 | Passed |
+| `31af9f2`, with the new trial | Every planted bug | | All 27 caught, within 71 faults |
+
+Three of the longest recoveries on `6f8c345` were traced. In two, of 85 and 100 s, the harness's own `fsck --deep` took 54 and 74 s after a long absence of hosts, where it usually takes 4.
+In the third, of 70 s, 640 bundles stayed degraded for over 30 s on the cluster with failure domains. Hosts on trial are the likely cause, which was not confirmed.
