@@ -89,7 +89,8 @@ func (m *meter) observe(try hubclient.Try) {
 	m.sent += try.Sent
 	m.received += try.Received
 	if try.Err != nil && hubclient.Retryable(try.Err) {
-		if m.failedTries++; m.failedTries <= 10 {
+		m.failedTries++
+		if m.failedTries <= 10 {
 			fmt.Printf("a %s request failed: %v\n", try.Step, try.Err)
 		}
 	}

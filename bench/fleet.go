@@ -108,14 +108,16 @@ func (f *fleetCmd) Run(ctx context.Context, out *figures) error {
 			return err
 		}
 		calm, err := measure("calm", f.specs(rng, 0), func() {})
-		if out.set("calm_over_alone", calm/alone); err != nil || !f.Disturb {
+		out.set("calm_over_alone", calm/alone)
+		if err != nil || !f.Disturb {
 			return err
 		}
 		span, death := time.Duration(alone*float64(time.Second)), make(chan error, 1)
 		disturbed, err := measure("disturbed", f.specs(rng, span), func() {
 			time.AfterFunc(span/4, func() { death <- killTracker(hub) })
 		})
-		if out.set("disturbed_over_calm", disturbed/calm); err != nil {
+		out.set("disturbed_over_calm", disturbed/calm)
+		if err != nil {
 			return err
 		}
 		return <-death

@@ -261,7 +261,8 @@ func (s *memorySet) FromHub(ctx context.Context, i int) (received int64, _ error
 	err := s.hub.Call(ctx, hubcall.Long, fmt.Sprint(memoryPath, i), nil, func(resp *http.Response) error {
 		wire := make([]byte, s.Size(i))
 		n, err := io.ReadFull(resp.Body, wire)
-		if received += int64(n); err != nil {
+		received += int64(n)
+		if err != nil {
 			return err
 		}
 		return s.Put(i, wire)

@@ -42,7 +42,8 @@ func (p pace) write(w io.Writer, b []byte) (total int, _ error) {
 		next := p.slice(b[total:])
 		p.wait(len(next))
 		n, err := w.Write(next)
-		if total += n; err != nil {
+		total += n
+		if err != nil {
 			return total, err
 		}
 	}
@@ -110,7 +111,8 @@ func (c *cappedConn) Close() error {
 
 func (c *cappedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(c.link.down.slice(b))
-	if c.link.down.wait(n); c.count != nil {
+	c.link.down.wait(n)
+	if c.count != nil {
 		c.count.Add(int64(n))
 	}
 	return n, err

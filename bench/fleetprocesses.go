@@ -171,7 +171,8 @@ func (p *processFleet) run(ctx context.Context, specs []serverSpec, started func
 				return errors.Join(clock.Sleep(ctx, s.Death-s.Start), workers[i].cmd.Process.Kill())
 			}
 			line, err := workers[i].line()
-			if seconds[i] = time.Since(start).Seconds(); err != nil {
+			seconds[i] = time.Since(start).Seconds()
+			if err != nil {
 				return err
 			}
 			return json.Unmarshal(line, &pulled[i])
@@ -180,7 +181,8 @@ func (p *processFleet) run(ctx context.Context, specs []serverSpec, started func
 	err := g.Wait()
 	var folders []string
 	for i, s := range specs {
-		if cpu += workers[i].stop(); s.Flaw != killed {
+		cpu += workers[i].stop()
+		if s.Flaw != killed {
 			results = append(results, served{Index: i, Seconds: seconds[i], Received: pulled[i].Bytes.Hub + pulled[i].Bytes.Peers})
 			folders = append(folders, pulled[i].Path)
 		}

@@ -65,7 +65,8 @@ func (t *target) behindHAProxy(ctx context.Context, program string, job func() e
 		if err != nil {
 			return err
 		}
-		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
 			return errors.New(resp.Status)
 		}
 		return nil

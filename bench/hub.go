@@ -58,7 +58,8 @@ func (h *hubCmd) Run(ctx context.Context, out *figures) error {
 func (r *hubRun) time(name string, job func() error) {
 	if r.err == nil {
 		seconds, err := timed(job)
-		if r.add(name+"_ms", 1000*seconds); err != nil {
+		r.add(name+"_ms", 1000*seconds)
+		if err != nil {
 			r.err = fmt.Errorf("%s: %w", name, err)
 		}
 	}

@@ -50,7 +50,8 @@ func (c *ingestCmd) Run(ctx context.Context, out *figures) error {
 				last, err = c.upload(ctx, t, m, rng)
 				pushed = time.Since(start).Seconds()
 				stop()
-				if backlog = <-watched; err == nil {
+				backlog = <-watched
+				if err == nil {
 					_, err = t.drain()
 				}
 				drained = time.Since(start).Seconds()

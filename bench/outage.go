@@ -109,7 +109,8 @@ func (c *outageCmd) measure(ctx context.Context, l *lab, rng *rand.Rand, event s
 func (c *outageCmd) pushAround(ctx context.Context, l *lab, event func() error) (longest float64, refusals int, _ error) {
 	group := make([]checkpoint.Push, c.AtOnce)
 	for i := range group {
-		if group[i] = (checkpoint.Push{Repo: i, Change: checkpoint.Tensors, EmptyCache: i%2 == 0}); i%4 == 3 {
+		group[i] = (checkpoint.Push{Repo: i, Change: checkpoint.Tensors, EmptyCache: i%2 == 0})
+		if i%4 == 3 {
 			group[i].Change = checkpoint.Everything
 		}
 	}

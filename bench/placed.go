@@ -51,10 +51,12 @@ func (t *target) watchPlacement(ctx context.Context, s *samples) {
 			if gen == 0 {
 				continue
 			}
-			if highest = max(highest, gen); since[gen].IsZero() {
+			highest = max(highest, gen)
+			if since[gen].IsZero() {
 				since[gen] = time.Now()
 			}
-			if placed[gen] = g.Placed; g.Placed {
+			placed[gen] = g.Placed
+			if g.Placed {
 				s.add("staged_s", time.Since(since[gen]).Seconds())
 				delete(since, gen)
 			}

@@ -144,7 +144,8 @@ func (c *releaseCmd) besideCrowd(ctx context.Context, t *target, repo string, ou
 		seconds, err = timed(job)
 		return err
 	})
-	if _, _ = crowd.Process.Kill(), crowd.Wait(); crowd.ProcessState.Exited() {
+	_, _ = crowd.Process.Kill(), crowd.Wait()
+	if crowd.ProcessState.Exited() {
 		return errors.New("the crowd ended too soon")
 	}
 	out.set("gateway_cores_busy", spent.cpu["gateway"]/seconds)

@@ -223,7 +223,8 @@ func (r *race) load(ctx context.Context, client *hubclient.Client, base string, 
 				err = client.Do(ctx, hubclient.Request{Method: http.MethodGet, URL: base + b.path, Range: b.ranges}, func(resp *http.Response) error {
 					sum := crc32.New(castagnoli)
 					n, err := io.CopyBuffer(sum, resp.Body, buf)
-					if total.Add(n); err == nil && sum.Sum32() != b.sum {
+					total.Add(n)
+					if err == nil && sum.Sum32() != b.sum {
 						return hubclient.ErrWrongBytes
 					}
 					return err

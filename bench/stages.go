@@ -209,10 +209,12 @@ func measurePush(ctx context.Context, s *samples, name string, r *researcher, f 
 			err = r.target.cluster.Pause(paused...)
 		}
 		seconds, failed := r.upload(ctx, 0, f)
-		if err = errors.Join(err, failed); paused != nil {
+		err = errors.Join(err, failed)
+		if paused != nil {
 			err = errors.Join(err, r.target.cluster.Resume(paused...))
 		}
-		if s.add(name, seconds); err == nil {
+		s.add(name, seconds)
+		if err == nil {
 			_, err = r.target.drain()
 		}
 		return err

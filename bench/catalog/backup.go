@@ -62,7 +62,8 @@ func (c *runCmd) restore(ctx context.Context, note *notes) error {
 	note.lap("restore")
 	note.add("restore_memory_gb=%.2f", float64(peakMemory(cmd))/1e9)
 	rows, err := compareCatalogs(c.expectedDir(), c.controls.nodeDir(0))
-	if note.add("equal_rows=%d", rows); err != nil {
+	note.add("equal_rows=%d", rows)
+	if err != nil {
 		return err
 	}
 

@@ -30,7 +30,8 @@ func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 		}
 	}
 	first, err := remote.CallLong(ctx, c.catalog, leaderapi.GCMethod, struct{}{})
-	if note.lap("first_pass"); err != nil {
+	note.lap("first_pass")
+	if err != nil {
 		return err
 	}
 	var second leaderapi.GCReport
@@ -44,7 +45,8 @@ func (c *runCmd) cleanUp(ctx context.Context, note *notes) error {
 		return err
 	})
 	g.Go(func() (err error) {
-		if compacting, err = c.stage(staging); staging.Err() != nil {
+		compacting, err = c.stage(staging)
+		if staging.Err() != nil {
 			return nil
 		}
 		return err

@@ -164,7 +164,8 @@ func (h *standIn) addedIn(r piece.Range) []piece.Info {
 
 // digests takes ranges that split no bucket's loaded shards, as the leader's do.
 func (h *standIn) digests(ctx context.Context, ranges []piece.Range) (d piece.Digests, err error) {
-	if d.Sums = make([]piece.Digest, len(ranges)); h.number == 0 {
+	d.Sums = make([]piece.Digest, len(ranges))
+	if h.number == 0 {
 		if d, err = h.disk.Digests(ctx, ranges); err != nil {
 			return d, err
 		}

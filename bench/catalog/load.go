@@ -154,7 +154,8 @@ func (s shape) merge(parts []string, dir string) error {
 				}
 			}
 			if !it.Next() {
-				if iters = iters[1:]; it.Error() != nil {
+				iters = iters[1:]
+				if it.Error() != nil {
 					return it.Error()
 				}
 				continue

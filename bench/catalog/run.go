@@ -130,7 +130,8 @@ func (c *runCmd) write(ctx context.Context, bundles int) error {
 	var uploads errgroup.Group
 	uploads.SetLimit(16)
 	for j := range hashes {
-		if hashes[j] = bundleHash(uint64(from + j)); j%20 == 19 {
+		hashes[j] = bundleHash(uint64(from + j))
+		if j%20 == 19 {
 			hashes[j] = digest('n', rand.Uint64())
 			uploads.Go(func() error { return c.upload(ctx, hashes[j]) })
 		}

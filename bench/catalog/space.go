@@ -20,7 +20,8 @@ func (c *runCmd) space(ctx context.Context, note *notes) (err error) {
 	for counted.Counted.IsZero() && err == nil {
 		counted, err = remote.CallLong(ctx, c.catalog, leaderapi.FreeableMethod, struct{}{})
 	}
-	if note.lap("count"); err != nil {
+	note.lap("count")
+	if err != nil {
 		return err
 	}
 	plan, err := remote.CallLong(ctx, c.catalog, leaderapi.DryRunMethod, repos.SetRule{User: admin, Owner: admin, Rule: &repos.Rule{Last: 2}})

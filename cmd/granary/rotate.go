@@ -107,7 +107,8 @@ func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Cl
 	// With a backup under the new secret, a restore needs nothing of the old one.
 	stop := waiting(func() string { return "Backing up" })
 	_, err = remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "Going on without a new backup, since the earlier ones still open: %v\n", err)
 	}
 	return key, ctx.Err()

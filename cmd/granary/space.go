@@ -46,7 +46,8 @@ func (c *spaceCmd) Run(ctx context.Context) error {
 		for _, u := range s.Repos {
 			t.row(u.Name, size(u.LogicalBytes), freed(u))
 		}
-		if t.row(); s.Counted.IsZero() {
+		t.row()
+		if s.Counted.IsZero() {
 			t.row("What deleting frees is still being counted. Ask again in a few minutes.")
 		} else {
 			t.row("What deleting frees is as of " + when(s.Counted) + ", before erasure coding.")
@@ -72,7 +73,8 @@ func (*retainCmd) Help() string {
 
 func (c *retainCmd) request() (admin.Retain, error) {
 	in, rule := admin.Retain{Remove: c.Remove, DryRun: c.DryRun}, repos.Rule{}
-	if in.Type, in.Repo = c.split(c.Repo); !strings.Contains(c.Repo, "/") {
+	in.Type, in.Repo = c.split(c.Repo)
+	if !strings.Contains(c.Repo, "/") {
 		in.Repo, in.Owner = "", c.Repo
 	}
 	if c.Last != nil {

@@ -110,7 +110,8 @@ func printNodes(t *table, st admin.Status) {
 			if n.Role != r.role {
 				continue
 			}
-			if all++; n.State == leaderapi.Unknown {
+			all++
+			if n.State == leaderapi.Unknown {
 				unknown++
 			} else if n.State != leaderapi.Down && n.State != leaderapi.Lost {
 				up, used, capacity = up+1, used+n.Used, capacity+n.Capacity

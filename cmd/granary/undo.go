@@ -29,7 +29,8 @@ func init() {
 func listUndoable(ctx context.Context, c admin.Client, kind repos.RepoType, name string) ([]repos.Undoable, error) {
 	for all, filter := []repos.Undoable{}, (admin.UndoFilter{Type: kind, Repo: name}); ; {
 		page, err := admin.ListUndoableRoute.Call(ctx, c, filter)
-		if all, filter.Before = append(all, page.Changes...), page.Next; page.Next == 0 {
+		all, filter.Before = append(all, page.Changes...), page.Next
+		if page.Next == 0 {
 			return all, err
 		}
 	}

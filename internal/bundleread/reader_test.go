@@ -169,7 +169,8 @@ func TestReadFollowsTheBundleFromStagingToHosts(t *testing.T) {
 	must.Do(r.holders[staged.Copies[0].Node].Set(sim.Change{Stall: new(1.0)}))
 	r.records.Add(r.ref.Gen, staged)
 	began := time.Now()
-	if must.Do(r.read(0, len(r.body))); time.Since(began) >= stallAlone {
+	must.Do(r.read(0, len(r.body)))
+	if time.Since(began) >= stallAlone {
 		t.Error("the read waited for a silent stager whose copy had been freed")
 	}
 }

@@ -89,7 +89,8 @@ func (r *Reader) checkOrSalvage(ctx context.Context, g storage.Generation, t *ta
 		err := r.fleet.Salvage(ctx, g, off, frame, func() error { return t.put(off, frame) })
 		slog.Warn("a chunk came out of its shards wrong, so others were tried", "generation", g.Ref.Gen, "offset", off, "error", err)
 		// Only the whole bundle shows which shards are wrong, so a stager compares them all with it.
-		if r.report(shardio.Locations(g)); err != nil {
+		r.report(shardio.Locations(g))
+		if err != nil {
 			return err
 		}
 	}

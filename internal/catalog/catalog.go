@@ -178,7 +178,8 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	if meta.LastCommand >= e.After+remembered {
 		return Marshal(tx.Reply(nil, Refuse(Expired, "the request is too old to tell whether it already ran")))
 	}
-	if meta.LastCommand++; tx.Version() >= V2 {
+	meta.LastCommand++
+	if tx.Version() >= V2 {
 		meta.Timeline.note(e)
 	}
 	before := *meta

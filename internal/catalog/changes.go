@@ -32,7 +32,8 @@ func (s *Scope) add(row Key) {
 	if len(row) < 1+8 {
 		*s = Scope{}
 	} else if repo := RepoID(row.U64At(1)); s.Narrow && !slices.Contains(s.Repos, repo) {
-		if s.Repos = append(s.Repos, repo); len(s.Repos) > widestScope {
+		s.Repos = append(s.Repos, repo)
+		if len(s.Repos) > widestScope {
 			*s = Scope{}
 		}
 	}

@@ -61,7 +61,8 @@ func TestLargestFileFitsEveryStep(t *testing.T) {
 		}
 		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: u.RepoID})
 	}
-	if cleanUp(r); r.View().Meta().Bundles != 0 || r.View().Meta().LogicalBytes != 0 {
+	cleanUp(r)
+	if r.View().Meta().Bundles != 0 || r.View().Meta().LogicalBytes != 0 {
 		t.Errorf("cleanup left %+v", r.View().Meta())
 	}
 }
@@ -96,7 +97,8 @@ func TestLargeHonestCommitsFit(t *testing.T) {
 	for _, id := range []catalog.RepoID{duplicate(r, repo, "admin/copy"), repo} {
 		catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: id})
 	}
-	if cleanUp(r); r.View().Meta().Bundles != 0 {
+	cleanUp(r)
+	if r.View().Meta().Bundles != 0 {
 		t.Errorf("cleanup left %+v", r.View().Meta())
 	}
 }

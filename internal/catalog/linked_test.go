@@ -21,7 +21,8 @@ func TestControlNodesAndTheWireTestHaveEveryOperation(t *testing.T) {
 			if !strings.Contains(string(must.Get(os.ReadFile(file))), "catalog.Register") {
 				continue
 			}
-			if found++; !slices.Contains(linked, "granary/internal/catalog/"+filepath.Dir(file)) {
+			found++
+			if !slices.Contains(linked, "granary/internal/catalog/"+filepath.Dir(file)) {
 				t.Errorf("%v lacks the operations in %s", program, file)
 			}
 		}

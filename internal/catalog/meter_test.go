@@ -24,7 +24,8 @@ func TestNoBudgetBeforeVersion2(t *testing.T) {
 			}
 			return nil, nil
 		})
-		if must.Do(b.Close()); CodeOf(err) != want {
+		must.Do(b.Close())
+		if CodeOf(err) != want {
 			t.Errorf("version %d gave %v", version, err)
 		}
 	}

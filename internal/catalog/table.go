@@ -160,7 +160,8 @@ func (t Table[V]) First(v *View, prefix Key) (Key, bool) {
 func after(prefix []byte) []byte {
 	end := slices.Clone(prefix)
 	for len(end) > 0 {
-		if end[len(end)-1]++; end[len(end)-1] != 0 {
+		end[len(end)-1]++
+		if end[len(end)-1] != 0 {
 			return end
 		}
 		end = end[:len(end)-1]

@@ -53,7 +53,8 @@ func trail(r *catalogtest.Rig, q repos.ReadTrail) (lines []string) {
 		for _, e := range page.Entries {
 			lines = append(lines, strings.TrimSpace(fmt.Sprint(e.User, " ", e.Action, " ", e.Repo)))
 		}
-		if q.Before = page.Next; page.Next == 0 {
+		q.Before = page.Next
+		if page.Next == 0 {
 			slices.Reverse(lines)
 			return lines
 		}

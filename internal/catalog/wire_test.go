@@ -39,7 +39,8 @@ func describe(t *testing.T, lines map[string]Version, path string, typ reflect.T
 		array := false
 		for field := range typ.Fields() {
 			name, options, _ := strings.Cut(field.Tag.Get("cbor"), ",")
-			if array = array || options == "toarray"; !field.IsExported() && !field.Anonymous || name == "-" {
+			array = array || options == "toarray"
+			if !field.IsExported() && !field.Anonymous || name == "-" {
 				continue
 			}
 			if array {

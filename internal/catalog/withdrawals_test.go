@@ -17,7 +17,8 @@ func TestOnlyWithdrawalsMakeGatewaysCheckRightsAgain(t *testing.T) {
 	withdraws := func(what string, want bool, step func()) {
 		t.Helper()
 		before := r.View().Meta().Withdrawn
-		if step(); (r.View().Meta().Withdrawn > before) != want {
+		step()
+		if (r.View().Meta().Withdrawn > before) != want {
 			t.Errorf("%s: a withdrawal is %v, want %v", what, !want, want)
 		}
 	}

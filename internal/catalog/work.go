@@ -54,7 +54,8 @@ type outOfWork struct{}
 
 // Charge counts work, in bytes, and stops the request if that takes it over its budget.
 func (m *meter) Charge(bytes int) {
-	if m.used += int64(bytes); m.limit != 0 && m.used > m.limit {
+	m.used += int64(bytes)
+	if m.limit != 0 && m.used > m.limit {
 		panic(outOfWork{})
 	}
 }

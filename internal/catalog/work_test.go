@@ -149,7 +149,8 @@ func TestAPreparedCommitOnlyConfirms(t *testing.T) {
 		}
 	}
 	catalogtest.Do(r, repos.DeleteRepo{User: r.Admin, Repo: repo})
-	if cleanUp(r); r.View().Meta().Bundles != 0 {
+	cleanUp(r)
+	if r.View().Meta().Bundles != 0 {
 		t.Errorf("%d bundles are left", r.View().Meta().Bundles)
 	}
 }
@@ -169,7 +170,8 @@ func TestEventsBetweenTheStepsOfAPreparation(t *testing.T) {
 			repo, hashes := r.NewRepo("admin/model"), storeBundles(r, 500)
 			change, steps := record(r, repo, "a", hashes), 0
 			prepare(r, repo, []catalog.SHA256{change.SHA256}, func(files.PrepareFiles) {
-				if steps++; steps == 3 {
+				steps++
+				if steps == 3 {
 					g := storage.CurrentGeneration(r.View(), hashes[0])
 					catalogtest.Do(r, storage.MarkPieces{Missing: []storage.Location{{Node: g.Copies[0].Node, Gen: g.Ref.Gen, Attempt: g.Ref.Gen, Index: storage.CopyIndex}}})
 					event(r, repo, hashes)
@@ -177,7 +179,8 @@ func TestEventsBetweenTheStepsOfAPreparation(t *testing.T) {
 			})
 			catalogtest.Refuses(r, storage.NotDurable, repos.MakeCommit{User: r.Admin, Repo: repo, Summary: "a", Changes: []repos.Change{change}})
 			cleanUp(r)
-			if cleanUp(r); r.View().Meta().Bundles != 0 {
+			cleanUp(r)
+			if r.View().Meta().Bundles != 0 {
 				t.Errorf("%d bundles are left", r.View().Meta().Bundles)
 			}
 		})
@@ -281,11 +284,13 @@ func TestFailedDuplicateLetsGoOfDeletedData(t *testing.T) {
 			r.Now = r.Now.Add(abandonIdle)
 			r.Commit(repo, repos.Change{Path: "a"}, repos.Change{Path: "b"})
 			catalogtest.Do(r, repos.Squash{User: r.Admin, Repo: repo, Branch: "main", Summary: "squash"})
-			if cleanUp(r); r.View().Meta().Bundles != catalog.StepWrites {
+			cleanUp(r)
+			if r.View().Meta().Bundles != catalog.StepWrites {
 				t.Fatalf("a copy under way holds %d bundles", r.View().Meta().Bundles)
 			}
 			end(r, repo, copied)
-			if cleanUp(r); r.View().Meta().Bundles != 0 {
+			cleanUp(r)
+			if r.View().Meta().Bundles != 0 {
 				t.Errorf("%d bundles are left", r.View().Meta().Bundles)
 			}
 		})

@@ -99,7 +99,8 @@ func (t *turns) command(ctx context.Context, e catalog.Entry, propose runner) (r
 		if reply.Err != nil && reply.Err.Code.AtFence() && t.keep(id, now) {
 			return reply, err
 		}
-		if now.release(time.Since(began)); !overAllowance(reply) {
+		now.release(time.Since(began))
+		if !overAllowance(reply) {
 			return reply, err
 		}
 	}

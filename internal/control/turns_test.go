@@ -151,7 +151,8 @@ func TestAFloodOfQueriesLeavesCoresForOthers(t *testing.T) {
 		synctest.Wait()
 		flood := len(running)
 		go ask(2)
-		if synctest.Wait(); int64(flood) != turns.queries.Share() || len(running) != flood+1 {
+		synctest.Wait()
+		if int64(flood) != turns.queries.Share() || len(running) != flood+1 {
 			t.Errorf("%d of the flood run, and %d others", flood, len(running)-flood)
 		}
 	})

@@ -50,7 +50,8 @@ func (n *Node) upgrade(context.Context, struct{}) (out remote.Upgrade, err error
 		}
 	}
 	err = n.view(func(v *catalog.View) error {
-		if out.Version = v.Version(); out.Version == catalog.Latest {
+		out.Version = v.Version()
+		if out.Version == catalog.Latest {
 			return nil
 		}
 		for _, m := range status.Members {

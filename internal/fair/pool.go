@@ -119,7 +119,8 @@ func (p *Pool) Release(owner uint64, amount int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.free += amount
-	if p.held[owner] -= amount; p.held[owner] == 0 {
+	p.held[owner] -= amount
+	if p.held[owner] == 0 {
 		delete(p.held, owner)
 	}
 	p.sendToBack(owner)
@@ -173,7 +174,8 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 		// Extensions do not yield to other owners, since they give nothing back until they have finished.
 		room, candidates = min(p.free, p.Share()-held), q.waiters[:q.urgent]
 	} else if held > 0 {
-		if room = (p.free - held) / 2; held > least {
+		room = (p.free - held) / 2
+		if held > least {
 			room = min(room, p.size/16-held)
 		}
 	}
@@ -181,7 +183,8 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 }
 
 func (p *Pool) remove(q *queue, i int) {
-	if q.waiters = slices.Delete(q.waiters, i, i+1); i < q.urgent {
+	q.waiters = slices.Delete(q.waiters, i, i+1)
+	if i < q.urgent {
 		q.urgent--
 	}
 	if len(q.waiters) == 0 {

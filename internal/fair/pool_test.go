@@ -69,7 +69,8 @@ func TestSmallRequestsDoNotStarveALargeOne(t *testing.T) {
 		if another := ask(t, p.Acquire, ann, 5); another() || large() {
 			t.Fatal("ann took more while bob waits, or bob got what is not there")
 		}
-		if p.Release(ann, 15); !large() {
+		p.Release(ann, 15)
+		if !large() {
 			t.Error("bob still waits")
 		}
 	})
@@ -81,7 +82,8 @@ func TestARequestThatHoldsSomethingGoesFirst(t *testing.T) {
 		ask(t, p.Acquire, ann, 70)
 		more := ask(t, p.Extend, ann, 20)
 		fresh := ask(t, p.Acquire, ann, 10)
-		if p.Release(ann, 10); !more() || fresh() {
+		p.Release(ann, 10)
+		if !more() || fresh() {
 			t.Errorf("the extension is granted: %t; the new request: %t", more(), fresh())
 		}
 	})
@@ -101,7 +103,8 @@ func TestWaitingIsBoundedAndGivingUpLeavesNothing(t *testing.T) {
 		}
 		cancel()
 		synctest.Wait()
-		if p.Release(bob, 1); p.free != 1 || len(p.held)+len(p.waiting) != 0 {
+		p.Release(bob, 1)
+		if p.free != 1 || len(p.held)+len(p.waiting) != 0 {
 			t.Errorf("left %+v", p)
 		}
 	})

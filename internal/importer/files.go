@@ -41,7 +41,8 @@ func differences(present, wanted []hubcall.Entry) (out []difference) {
 		stays[e.Path] = true
 	}
 	for _, e := range present {
-		if tags[e.Path] = e.ETag(); !stays[e.Path] {
+		tags[e.Path] = e.ETag()
+		if !stays[e.Path] {
 			out = append(out, difference{e, true})
 		}
 	}

@@ -39,7 +39,8 @@ func change(ctx context.Context, hub *hubcall.Client, method, path string, body 
 func (j *Job) tag(ctx context.Context, name, commit string, have refs) error {
 	if have.tags[name] == "" {
 		err := change(ctx, j.To, http.MethodPost, "/tag/"+commit, map[string]string{"tag": name})
-		if have.tags[name] = commit; hubcall.Status(err) == http.StatusConflict { // an earlier try may have made it
+		have.tags[name] = commit
+		if hubcall.Status(err) == http.StatusConflict { // an earlier try may have made it
 			have.tags[name], err = j.To.Commit(ctx, repos.TagPrefix+name)
 		}
 		if err != nil {

@@ -66,7 +66,8 @@ func (j *Job) survey(ctx context.Context) (selection, error) {
 			return out, err
 		}
 		tag, branch := strings.TrimPrefix(rev, repos.TagPrefix), strings.TrimPrefix(rev, repos.BranchPrefix)
-		if made[d.SHA] = d.LastModified; all.tags[tag] != "" {
+		made[d.SHA] = d.LastModified
+		if all.tags[tag] != "" {
 			out.tags[tag] = d.SHA
 		} else if all.branches[branch] != "" && branch != "main" && branch != workBranch {
 			out.branches[branch] = d.SHA

@@ -221,7 +221,8 @@ func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, o
 		if rpc.Status(err) != http.StatusInsufficientStorage {
 			c.settle(ctx, k, err)
 		}
-		if off += len(part); err != nil {
+		off += len(part)
+		if err != nil {
 			return
 		}
 	}

@@ -135,7 +135,8 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 
 func (p *policy) want(e *entry, now time.Time) {
 	e.queue.Remove(e.place)
-	if e.queue = &p.again; e.displaced {
+	e.queue = &p.again
+	if e.displaced {
 		e.queue = &p.back
 	}
 	e.used, e.place = now, e.queue.PushBack(e)

@@ -113,7 +113,8 @@ func (s *Shelf) advise(advice []Advice) error {
 				continue
 			}
 			e := s.policy.add(a.Gen, now) // a push's new bundles are wanted before they are placed
-			if s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted)); a.Wanted != (Pages{}) {
+			s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted))
+			if a.Wanted != (Pages{}) {
 				s.policy.want(e, now)
 				_ = os.Chtimes(s.path(a.Gen), now, now) // this only orders the copies after a restart
 			}

@@ -149,10 +149,12 @@ func TestFolderWhoseHolesWereFilledIsTrimmedAtTheStart(t *testing.T) {
 	}
 	copied := t.TempDir()
 	must.Do(os.CopyFS(copied, os.DirFS(r.dir)))
-	if r.dir = copied; r.folderSize() <= capacity {
+	r.dir = copied
+	if r.folderSize() <= capacity {
 		t.Skip("this file system kept the holes")
 	}
-	if r.restart(); r.folderSize() > capacity {
+	r.restart()
+	if r.folderSize() > capacity {
 		t.Errorf("the folder holds %d bytes, over its capacity of %d", r.folderSize(), capacity)
 	}
 }
@@ -165,7 +167,8 @@ func TestUploadsTakeSparePagesThenOneOffsThenWantedCopies(t *testing.T) {
 	must.Do(errors.Join(r.read(2, 0, uploadLen), r.read(4, 0, uploadLen))) // reads change no rank
 
 	r.stage(101)
-	if r.expect(1, 2, 3, 4); r.Held(t.Context(), refOf(3)) != pages(3, 4) {
+	r.expect(1, 2, 3, 4)
+	if r.Held(t.Context(), refOf(3)) != pages(3, 4) {
 		t.Error("the spare pages are still there")
 	}
 	must.Do(r.read(3, 3*PageLen, uploadLen))

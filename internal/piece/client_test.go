@@ -114,7 +114,8 @@ func TestListPagesThroughARange(t *testing.T) {
 		var got []Info
 		for {
 			page := must.Get(c.List(t.Context(), peer, r))
-			if got = append(got, page.Pieces...); !page.More {
+			got = append(got, page.Pieces...)
+			if !page.More {
 				break
 			}
 			r.After = &got[len(got)-1].Name

@@ -37,7 +37,8 @@ func (s *Store) sameBytes(a, b string) bool {
 		}
 		h := sha256.New()
 		_, err = io.Copy(h, f)
-		if f.Close(); err != nil {
+		f.Close()
+		if err != nil {
 			return false
 		}
 		sums[i] = h.Sum(nil)

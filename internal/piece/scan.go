@@ -141,7 +141,8 @@ func (s *Store) List(r Range) (page ListPage, _ error) {
 			if err != nil {
 				return err
 			}
-			if page.Pieces = append(page.Pieces, pieces...); len(page.Pieces) > r.limit() {
+			page.Pieces = append(page.Pieces, pieces...)
+			if len(page.Pieces) > r.limit() {
 				page.Pieces, page.More = page.Pieces[:r.limit()], true
 				break
 			}

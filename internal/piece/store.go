@@ -214,7 +214,8 @@ type writeBehind struct {
 func (w *writeBehind) Write(p []byte) (int, error) {
 	const batch = 2 << 20
 	n, err := w.file.Write(p)
-	if w.written += int64(n); w.written-w.started >= batch {
+	w.written += int64(n)
+	if w.written-w.started >= batch {
 		_ = linux.StartWriting(int(w.file.Fd()), w.started, batch) // the sync reports any failure
 		w.started += batch
 	}

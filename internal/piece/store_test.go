@@ -70,13 +70,15 @@ func TestPowerCutKeepsEveryReceiptAndNoHalfPiece(t *testing.T) {
 	for i := range 20 {
 		n := Name{Gen: rng.Uint64N(5 << bucketBits), Attempt: rng.Uint64(), Index: uint8(i)}
 		must.Do(put(s, n))
-		if acknowledged = append(acknowledged, n); i%4 == 3 {
+		acknowledged = append(acknowledged, n)
+		if i%4 == 3 {
 			gone := acknowledged[0]
 			acknowledged = acknowledged[1:]
 			must.Do(s.Delete(gone))
 		}
 	}
-	if cut(errorfs.Op{}); cuts < 300 {
+	cut(errorfs.Op{})
+	if cuts < 300 {
 		t.Fatalf("only %d cuts", cuts)
 	}
 }
@@ -86,7 +88,8 @@ func TestFullDiskAtAnyStepIsAnErrorAndLeaksNothing(t *testing.T) {
 		left := math.MaxInt
 		s := must.Get(open(roomyFS{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					return syscall.ENOSPC
 				}
 			}

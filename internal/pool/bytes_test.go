@@ -25,7 +25,8 @@ func TestBuffersAreReusedOnAnyProcessor(t *testing.T) {
 			}
 		})
 	}
-	if users.Wait(); len(seen) != 1 {
+	users.Wait()
+	if len(seen) != 1 {
 		t.Errorf("one user at a time took %d buffers", len(seen))
 	}
 }
@@ -34,7 +35,8 @@ func TestIdleBuffersAreCollected(t *testing.T) {
 	buf, release := Bytes(3 << 20)
 	first := weak.Make(&buf[0])
 	release()
-	if runtime.GC(); first.Value() != nil {
+	runtime.GC()
+	if first.Value() != nil {
 		t.Error("an idle buffer outlived a collection")
 	}
 	if again, _ := Bytes(3 << 20); len(again) != 3<<20 {

@@ -30,7 +30,8 @@ func FuzzGlobsAgreeWithPython(f *testing.F) {
 		}
 		var want bool
 		must.Do(json.NewEncoder(in).Encode([]string{path, glob}))
-		if must.Do(out.Decode(&want)); matcher([]string{glob})(path) != want {
+		must.Do(out.Decode(&want))
+		if matcher([]string{glob})(path) != want {
 			t.Fatalf("Python says %t of %q for %q", want, path, glob)
 		}
 	})

@@ -221,7 +221,8 @@ func (j *job) makeWhole(ctx context.Context, indexes []int, source func(context.
 	return parallel.For(ctx, len(indexes), atOnce, func(ctx context.Context, n int) error {
 		e := j.targets[indexes[n]].Entry
 		needed, err := j.files[indexes[n]].Whole(ctx, func() (io.ReadCloser, error) { return source(ctx, e) })
-		if j.progress.Done.Add(e.Size); !needed {
+		j.progress.Done.Add(e.Size)
+		if !needed {
 			j.local.Add(e.Size)
 		}
 		return err

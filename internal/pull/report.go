@@ -128,8 +128,10 @@ func (r *reporter) run(ctx context.Context) {
 		case <-time.After(pause*3/4 + rand.N(pause/2)):
 		}
 		report := r.current()
-		if pause = progress.Every; ctx.Err() == nil && r.send(ctx, report) {
-			if told = report; report.State != progress.Pulling {
+		pause = progress.Every
+		if ctx.Err() == nil && r.send(ctx, report) {
+			told = report
+			if report.State != progress.Pulling {
 				pause = progress.IdleEvery
 			}
 		}

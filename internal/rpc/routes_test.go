@@ -41,7 +41,8 @@ func TestEveryRouteStatesItsRoles(t *testing.T) {
 	for _, p := range permits {
 		for _, route := range p.routes {
 			path := route[strings.Index(route, "/"):]
-			if stated = append(stated, path); slices.Contains(closed, path) {
+			stated = append(stated, path)
+			if slices.Contains(closed, path) {
 				t.Errorf("%s is both open and closed", path)
 			}
 		}
@@ -86,7 +87,8 @@ func TestAPassOpensOneNodeToOneRole(t *testing.T) {
 		w, r := httptest.NewRecorder(), httptest.NewRequest(method, path, nil)
 		r.Header.Set("Authorization", c.header)
 		r.Header.Set(callerHeader, c.caller)
-		if guard.ServeHTTP(w, r); w.Code != c.want {
+		guard.ServeHTTP(w, r)
+		if w.Code != c.want {
 			t.Errorf("%s: got %d, want %d", c.why, w.Code, c.want)
 		}
 	}

@@ -64,7 +64,8 @@ func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 	var stagers, rank uint64
 	for _, m := range roster.Members {
 		if m.Role == storage.Stager && m.Up {
-			if stagers++; f.Self != nil && m.ID == f.Self() {
+			stagers++
+			if f.Self != nil && m.ID == f.Self() {
 				rank = stagers
 			}
 		}

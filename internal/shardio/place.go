@@ -112,7 +112,8 @@ func (p *placing) Handle(ctx context.Context, s *put) (replan bool, _ error) {
 	if ctx.Err() != nil {
 		s.drop()
 	}
-	if p.settle(s); s.spoilt {
+	p.settle(s)
+	if s.spoilt {
 		return false, erasure.ErrMemory
 	}
 	return true, nil
@@ -139,8 +140,10 @@ func (p *placing) Plan(ctx context.Context) error {
 		host, later := cheapest(p.hosts, now, func(c *candidate) bool {
 			return (c.slot < 0 || c.slot == index) && p.domainHasRoom(c.Domain, index)
 		})
-		if pending = pending || later; host != nil && (hopeless || p.puts.budget.Spend()) {
-			if p.send(ctx, index, host); racing == maxRacing {
+		pending = pending || later
+		if host != nil && (hopeless || p.puts.budget.Spend()) {
+			p.send(ctx, index, host)
+			if racing == maxRacing {
 				worst.drop()
 			}
 		}
@@ -185,7 +188,8 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 			t.acknowledge()
 			err = p.readLastBlock(ctx, p.coder, host.Peer(), request.Name)
 		}
-		if s.err = err; err == nil {
+		s.err = err
+		if err == nil {
 			t.complete()
 		}
 		p.results <- s
@@ -212,7 +216,8 @@ func (p *placing) Judge() error {
 			continue
 		}
 		s.hopeless = pack.hopeless(all[i])
-		if s.late = pack.late(all[i], p.size); !s.late {
+		s.late = pack.late(all[i], p.size)
+		if !s.late {
 			lead[s.index] = max(lead[s.index], all[i].done)
 		}
 	}

@@ -50,7 +50,8 @@ func TestPlaceObeysTheRoster(t *testing.T) {
 	g, _ := r.placeNew(testBody)
 	inDomain := map[string]int{}
 	for _, p := range g.Shards {
-		if inDomain[r.members[p.Node-1].Domain]++; p.Node > 54 {
+		inDomain[r.members[p.Node-1].Domain]++
+		if p.Node > 54 {
 			t.Errorf("%+v has a shard", r.members[p.Node-1])
 		}
 	}

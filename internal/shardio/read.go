@@ -181,7 +181,8 @@ func (r *reading) open(ctx context.Context, index, at, end int) {
 // take keeps a block, and decodes its stripe if that is now possible.
 func (r *reading) take(s *stream, block *erasure.Block) error {
 	number, st, bit := s.at, r.stripe(s.at), shardSet(1)<<s.index
-	if s.at++; st.decoded() || st.have&bit != 0 {
+	s.at++
+	if st.decoded() || st.have&bit != 0 {
 		block.Free()
 		return nil
 	}

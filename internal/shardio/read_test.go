@@ -138,7 +138,8 @@ func TestShortReadsRoundASlowishHostStayWithinABudget(t *testing.T) {
 			read := &reading{Fleet: r.Fleet, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), end: 1,
 				stripes: []stripe{{holders: 1}}, direct: true, widening: erasure.Data - 1}
 			r.widenings.Earn(1)
-			if read.rankShards(); !read.direct {
+			read.rankShards()
+			if !read.direct {
 				widened++
 			}
 		}

@@ -48,7 +48,8 @@ func (r *reading) rankShards() {
 	var costs []float64
 	for i := range r.shards {
 		shard := &r.shards[i]
-		if shard.host, shard.usable = holder(roster, r.gen, i); !shard.usable {
+		shard.host, shard.usable = holder(roster, r.gen, i)
+		if !shard.usable {
 			continue
 		}
 		shard.cost = (r.gets.expect(shard.host.Name, size, now) + jitter) * (1 + rand.Float64()/4)
@@ -61,7 +62,8 @@ func (r *reading) rankShards() {
 		}
 		costs = append(costs, shard.cost)
 	}
-	if slices.Sort(costs); len(costs) >= erasure.Data {
+	slices.Sort(costs)
+	if len(costs) >= erasure.Data {
 		for _, st := range r.stripes {
 			for i, shard := range r.shards[:erasure.Data] {
 				usual := costs[erasure.Data-1] + shard.queued
@@ -244,7 +246,8 @@ func (r *reading) Judge() error {
 	}
 	for _, s := range streams {
 		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() {
-			if s.late = true; wasLate || r.firstGap(r.next) == r.end {
+			s.late = true
+			if wasLate || r.firstGap(r.next) == r.end {
 				s.drop()
 			}
 			s.late = wasLate

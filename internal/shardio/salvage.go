@@ -71,7 +71,8 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 			if held.blocks != nil {
 				have = append(have, held)
 			}
-			if waiting--; waiting > 0 {
+			waiting--
+			if waiting > 0 {
 				continue
 			}
 		case <-ticker.C:
@@ -108,7 +109,8 @@ func likelySets(g storage.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] 
 		for _, spare := range all[erasure.Data:] {
 			for i := range erasure.Data {
 				ten := slices.Clone(all[:erasure.Data])
-				if ten[i] = spare; !yield(ten) {
+				ten[i] = spare
+				if !yield(ten) {
 					return
 				}
 			}

@@ -144,7 +144,8 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 		h.blamed = now
 		h.penalty = min(max(2*h.penalty, failurePenalty), maxPenalty)
 	case t.finished:
-		if h.penalty /= 2; h.relapses == 0 {
+		h.penalty /= 2
+		if h.relapses == 0 {
 			h.blamed = time.Time{}
 		}
 		h.relapses = max(h.relapses-1, 0)

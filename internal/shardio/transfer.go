@@ -104,7 +104,8 @@ func (t *transfer) progress(now time.Time) progress {
 		p.silence = now.Sub(t.last).Seconds()
 	}
 	p.age = now.Sub(t.start).Seconds()
-	if p.latency = p.age; p.answered {
+	p.latency = p.age
+	if p.answered {
 		p.latency = min(t.first.Sub(t.start).Seconds(), p.age)
 	}
 	return p

@@ -42,7 +42,8 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 			case err != nil:
 				result.Silent = append(result.Silent, at)
 			default:
-				if result.Good = append(result.Good, at); at.Index != storage.CopyIndex {
+				result.Good = append(result.Good, at)
+				if at.Index != storage.CopyIndex {
 					shards[at] = got
 				}
 			}
@@ -87,7 +88,8 @@ func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, r
 // compare judges each shard by the bundle, which is checked against its table.
 func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, shards map[storage.Location]erasure.Fingerprints, result *leaderapi.Result) error {
 	want, err := s.expect(ctx, job, stored, result.Good)
-	if result.Broken = errors.Is(err, shardio.ErrWrongBytes); result.Broken {
+	result.Broken = errors.Is(err, shardio.ErrWrongBytes)
+	if result.Broken {
 		result.Wrong = append(result.Wrong, shardio.Locations(job.Generation)...)
 	}
 	if err != nil {
@@ -109,7 +111,8 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Locati
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
 		if got, err = s.readPiece(ctx, job, at, stored); shardio.Damaged(err) {
-			if bad++; bad == 2 {
+			bad++
+			if bad == 2 {
 				return got, err
 			}
 		} else if m, _ := s.Cluster.Roster().Member(at.Node); err == nil || !m.Up || try > 0 && errors.Is(err, context.DeadlineExceeded) {

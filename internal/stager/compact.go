@@ -26,7 +26,8 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	defer cancel()
 	swap := storage.RecordCompaction{Compaction: *job.Compaction}
 	wrote, err := s.writeCompacted(writing, job.Generation, open.Gen, &swap, result)
-	if result.Unkept = wrote.Unkept; errors.Is(err, erasure.ErrMemory) {
+	result.Unkept = wrote.Unkept
+	if errors.Is(err, erasure.ErrMemory) {
 		memoryFaults.Inc()
 	}
 

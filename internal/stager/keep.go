@@ -94,7 +94,8 @@ func (s *Stager) forgetGone(ctx context.Context) error {
 		found, err := remote.ReadEach(asking, s.Cluster, gens, func(some []uint64) catalog.Query[[]storage.Generation] {
 			return storage.GetGenerations{Gens: some}
 		})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		for i, g := range found {

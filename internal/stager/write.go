@@ -155,7 +155,8 @@ func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64,
 			return h.Index == i && m.Up && m.Counts(h.Piece)
 		})
 		wrote, err := s.fleet.Copy(ctx, from, attempt, int(i))
-		if failure = errors.Join(failure, err); shardio.Damaged(err) {
+		failure = errors.Join(failure, err)
+		if shardio.Damaged(err) {
 			result.Bad = append(result.Bad, shardio.Location(from, int(i)))
 		}
 		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)

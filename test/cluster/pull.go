@@ -12,7 +12,8 @@ func (cl *Client) PullCommand(ctx context.Context, args ...string) *exec.Cmd {
 		binary, err = Binary()
 	}
 	cmd := exec.CommandContext(ctx, binary, append([]string{"pull"}, args...)...)
-	if cmd.Env = cl.Command(ctx, "hf").Env; err != nil {
+	cmd.Env = cl.Command(ctx, "hf").Env
+	if err != nil {
 		cmd.Err = err
 	}
 	return cmd

@@ -149,7 +149,8 @@ func TestDisablingAUserEndsEverythingOnEveryGateway(t *testing.T) {
 		t.Fatal(moved)
 	}
 	got, head, err := bob.Read(ctx, "bob/alice-private", "main", "weights.bin", 0, 0)
-	if must(t, err); !bytes.Equal(got, data) || head != snapshot.Commit {
+	must(t, err)
+	if !bytes.Equal(got, data) || head != snapshot.Commit {
 		t.Errorf("Bob has %d bytes at %s, and she left %s", len(got), head, snapshot.Commit)
 	}
 

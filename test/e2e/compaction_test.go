@@ -73,7 +73,8 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 			}
 			compact(t, c)
 			after, st := hostsHold(t, c), status(t, c)
-			if t.Logf("stored over live: %.2f, then %.2f", before/live, after/live); after > 1.3*live || st.DeadBytes > st.UniqueBytes/4 {
+			t.Logf("stored over live: %.2f, then %.2f", before/live, after/live)
+			if after > 1.3*live || st.DeadBytes > st.UniqueBytes/4 {
 				t.Fatalf("the hosts hold %.2f times the live bytes, and %d are dead", after/live, st.DeadBytes)
 			}
 			pull(t, c, repo, cp)
@@ -288,7 +289,8 @@ func TestACompactedBundleIsRepairedToppedUpAndAudited(t *testing.T) {
 	await(t, c, cluster.Whole)
 	granary(t, c, "fsck", "--deep")
 	lose(hostsOf()[:6]) // which leaves too few for 30 shards
-	if commit("staged-again.bin", 6, 4); restaged(t, c) == 0 {
+	commit("staged-again.bin", 6, 4)
+	if restaged(t, c) == 0 {
 		t.Fatal("nothing was staged again")
 	}
 	must(t, c.Sim("drop-caches"))
@@ -303,7 +305,8 @@ func TestRestoreFromBeforeACompaction(t *testing.T) {
 	time.Sleep(grace)
 	takeBackup(t, c)
 	var r leaderapi.GCReport
-	if must(t, c.JSON(&r, "gc", "--json")); r.CompactedBundles != 1 || r.BytesForBackups == 0 {
+	must(t, c.JSON(&r, "gc", "--json"))
+	if r.CompactedBundles != 1 || r.BytesForBackups == 0 {
 		t.Fatalf("the pass did %+v", r)
 	}
 	must(t, c.Partition(c.Names("stager"), c.Names("host"), false)) // or the pass that follows a restore would compact it again
@@ -374,7 +377,8 @@ func TestACompactionSurvivesACrashAtEachStep(t *testing.T) {
 				pass.Wait()
 				await(t, c, cluster.Whole)
 				newPuller(t, c, cluster.Current).pull(want, anyAmount, repo)
-				if collect(t, c); status(t, c).UniqueBytes > before-64<<10 {
+				collect(t, c)
+				if status(t, c).UniqueBytes > before-64<<10 {
 					t.Fatalf("the compaction that was killed at %q is never finished", step)
 				}
 			}

@@ -199,7 +199,8 @@ func clone(t *testing.T, c *cluster.Cluster, name, dir string, flags ...string) 
 	at := func(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 	cmd := exec.Command(binary, "node", role, "--config", filepath.Join(c.Dir, "config", name+".json"),
 		"--dir", dir, "--listen", at(port), "--ops-listen", at(ops))
-	if cmd.Args = append(cmd.Args, flags...); role == "gateway" {
+	cmd.Args = append(cmd.Args, flags...)
+	if role == "gateway" {
 		cmd.Args = append(cmd.Args, "--public-listen", at(public))
 	}
 	out, err := os.Create(filepath.Join(t.TempDir(), "log"))

@@ -128,7 +128,8 @@ func TestGitClonesAndPullsWhatHFUploaded(t *testing.T) {
 		_, err := client.HF(slices.Concat([]string{"repos"}, args, []string{"--repo-type", "dataset"})...)
 		must(t, err)
 	}
-	if g.run(".", "clone", "--branch", "v1", url, "release"); g.run("release", "rev-parse", "HEAD") != g.run("copy", "rev-parse", "HEAD") {
+	g.run(".", "clone", "--branch", "v1", url, "release")
+	if g.run("release", "rev-parse", "HEAD") != g.run("copy", "rev-parse", "HEAD") {
 		t.Error("git cloned the branch, and not the tag")
 	}
 

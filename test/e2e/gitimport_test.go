@@ -29,7 +29,8 @@ func TestGitFollowsRemovalsSquashesAndUndos(t *testing.T) {
 			return err
 		}
 		got, err := os.ReadFile(filepath.Join(g.home, dir, "w.safetensors"))
-		if must(t, err); string(got) != weights[i] {
+		must(t, err)
+		if string(got) != weights[i] {
 			t.Fatalf("commit %d has other bytes: %.100q", i, got)
 		}
 		return nil
@@ -60,7 +61,8 @@ func TestGitFollowsRemovalsSquashesAndUndos(t *testing.T) {
 		t.Error("git is still given the squashed history")
 	}
 	undo("branch.squash")
-	if g.run("follower", "fetch"); g.run("follower", "rev-parse", "origin/main") != commits[3] {
+	g.run("follower", "fetch")
+	if g.run("follower", "rev-parse", "origin/main") != commits[3] {
 		t.Error("a fetch does not follow the undo")
 	}
 
@@ -84,7 +86,8 @@ func TestImportUnderQuotasProtectionRetentionAndPurges(t *testing.T) {
 	granary(t, c, "protect", "add", "admin", "--branch", "*")
 	granary(t, c, "quota", "admin", "500kB")
 	_, err := m.run(ctx, repo)
-	if refused(t, err, "quota of 500 kB has no room"); status(t, c).UniqueBytes != 0 {
+	refused(t, err, "quota of 500 kB has no room")
+	if status(t, c).UniqueBytes != 0 {
 		t.Error("a refused import sent bytes")
 	}
 	granary(t, c, "quota", "admin", "--remove")
@@ -110,7 +113,8 @@ func TestImportUnderQuotasProtectionRetentionAndPurges(t *testing.T) {
 	deleteRepo(t, c, repo)
 	granary(t, c, "undelete", repo)
 	results, err := m.run(ctx, repo)
-	if must(t, err); results[0].CopiedBytes != 0 {
+	must(t, err)
+	if results[0].CopiedBytes != 0 {
 		t.Errorf("after an undelete, the import gives %+v", results)
 	}
 	servesNoise(t, c, repo, second, secondWeights)

@@ -76,7 +76,8 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 	folder := files.with(contents{".gitattributes": []byte(own)})
 	folder.publish(t, c, repo)
 	before := head()
-	if folder.publish(t, c, repo); head() != before {
+	folder.publish(t, c, repo)
+	if head() != before {
 		t.Error("uploading the same folder again made a commit")
 	}
 	g.cleanClone(url, files)
@@ -92,7 +93,8 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 	must(t, parallel.For(ctx, pulls+commits, pulls+commits, func(ctx context.Context, i int) error {
 		name, commit := fmt.Sprint("raced-", i), hubclient.Commit{Summary: "race"}
 		added, err := hub.Upload(ctx, repo, []hubclient.Source{hubclient.Bytes(name, files[name])})
-		if commit.Add = added; i < pulls {
+		commit.Add = added
+		if i < pulls {
 			commit.Branch = fmt.Sprint("refs/pr/", i+1)
 		}
 		if err == nil {
@@ -116,7 +118,8 @@ func TestEveryLargeFileClonesWithItsBytes(t *testing.T) {
 	files.publish(t, c, repo)
 	g.cleanClone(url, files)
 	rules, _, err := hub.Read(ctx, repo, "main", ".gitattributes", 0, 0)
-	if must(t, err); !strings.HasPrefix(string(rules), own+"\n") || len(rules) > 72<<10 || len(rules) <= 4<<10 {
+	must(t, err)
+	if !strings.HasPrefix(string(rules), own+"\n") || len(rules) > 72<<10 || len(rules) <= 4<<10 {
 		t.Errorf("the rules have %d bytes: %.200s", len(rules), rules)
 	}
 	dir := t.TempDir()

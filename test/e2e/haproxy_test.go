@@ -101,7 +101,8 @@ func (p proxied) connect(ctx context.Context, statuses ...int) (get func() error
 		if err != nil {
 			return err
 		}
-		if resp.Body.Close(); !slices.Contains(statuses, resp.StatusCode) {
+		resp.Body.Close()
+		if !slices.Contains(statuses, resp.StatusCode) {
 			return errors.New(resp.Status)
 		}
 		return nil

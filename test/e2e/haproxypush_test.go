@@ -111,7 +111,8 @@ func TestHAProxyKeepsThePushesOfASlowGateway(t *testing.T) {
 	must(t, err)
 	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	must(t, err)
-	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+	resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
 		t.Errorf("the request under way got %s", resp.Status)
 	}
 	must(t, upload(p.stockClient(cluster.Current), repo, newCheckpoint(t, mib, 1)))

@@ -101,12 +101,14 @@ hub.create_commit("lab/rows", repo_type="dataset", commit_message="rows", operat
 	id, err := goClient(m.new).Revision(ctx, repo, "main")
 	must(t, err)
 	files, err := goClient(m.new).Tree(ctx, repo, id)
-	if must(t, err); len(files) > 1 {
+	must(t, err)
+	if len(files) > 1 {
 		t.Errorf("an unfinished import shows %d files on main", len(files))
 	}
 	m.meddle.Store(nil)
 	results, err := m.run(ctx, "lab")
-	if must(t, err); len(results) != 2 || results[0].Tags != 1 || results[0].CopiedBytes > second.Size() {
+	must(t, err)
+	if len(results) != 2 || results[0].Tags != 1 || results[0].CopiedBytes > second.Size() {
 		t.Errorf("the resumed import gives %+v", results)
 	}
 	pull(t, m.new, repo, second)
@@ -135,7 +137,8 @@ print(hub.snapshot_download("lab/model", revision=sys.argv[1]))`
 		}
 	}
 	dir, err := m.new.Client(cluster.Current).Pull(repo, "--revision", pinned, "--no-peers")
-	if must(t, err); !strings.HasSuffix(dir, pinned) {
+	must(t, err)
+	if !strings.HasSuffix(dir, pinned) {
 		t.Errorf("granary pull filled %s", dir)
 	}
 	must(t, first.Check(dir))
@@ -207,13 +210,15 @@ print(open(hub.hf_hub_download(sys.argv[1], "note.txt", revision=sys.argv[2])).r
 	must(t, err)
 	note(m.old, "main", "second")
 	results, err := m.run(ctx, repo, "--revision", "exp/lora")
-	if must(t, err); text("main") != "second" || text("exp/lora") != "first" || results[0].CopiedBytes != int64(len("second")) {
+	must(t, err)
+	if text("main") != "second" || text("exp/lora") != "first" || results[0].CopiedBytes != int64(len("second")) {
 		t.Errorf("the second import gives %+v", results)
 	}
 	note(m.new, "main", "ours")
 	note(m.old, "main", "third")
 	_, err = m.run(ctx, repo)
-	if refused(t, err, "has commits of its own"); text("main") != "ours" || text(m.head(repo, "main")) != "third" {
+	refused(t, err, "has commits of its own")
+	if text("main") != "ours" || text(m.head(repo, "main")) != "third" {
 		t.Error("the import moved a branch that it should have left, or did not bring the commit")
 	}
 

@@ -105,7 +105,8 @@ func TestABackupsShardsDoNotComeBackWithEmptiedHosts(t *testing.T) {
 	go func() { revived <- c.Revive(emptied...) }()
 	for after := 0; after < 20; after += len(revived) { // while they start, and 20 times more
 		var s cluster.Status
-		if must(t, c.JSON(&s, "status", "--json")); s.Backups[0].Shards > 9 {
+		must(t, c.JSON(&s, "status", "--json"))
+		if s.Backups[0].Shards > 9 {
 			t.Errorf("the status counts %d shards, and the hosts have 9", s.Backups[0].Shards)
 			break
 		}

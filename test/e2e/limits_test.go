@@ -47,7 +47,8 @@ func (s sender) send(request, body string) (status int, _ string, _ error) {
 	if s.token != "" {
 		req.Header.Set("Authorization", "Bearer "+s.token)
 	}
-	if req.Header.Set("Content-Type", "application/x-www-form-urlencoded"); strings.HasPrefix(body, "{") {
+	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	if strings.HasPrefix(body, "{") {
 		req.Header.Set("Content-Type", "application/json")
 	}
 	resp, err := http.DefaultClient.Do(req)
@@ -305,7 +306,8 @@ api, repo = HfApi(), "ann/model"
 copies = [CommitOperationCopy("weights-0.bin", f"copies/{i}.bin") for i in range(10_000)]
 made = api.create_commit(repo, copies, commit_message="copies", create_pr=True)
 print(len(list(api.get_repo_discussions(repo))), len(api.list_repo_files(repo, revision=made.pr_revision)))`)
-	if must(t, err); out != "1 13001" {
+	must(t, err)
+	if out != "1 13001" {
 		t.Errorf("got %q pull requests and files", out)
 	}
 }

@@ -68,7 +68,8 @@ func TestEverythingWorksUnderAPathPrefix(t *testing.T) {
 	for _, link := range append(links, []string{"", strings.TrimPrefix(printed, proxy.URL)}) {
 		resp, err := browser.Get(proxy.URL + link[1])
 		must(t, err)
-		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
 			t.Errorf("%s gives %s", link[1], resp.Status)
 		}
 	}

@@ -74,7 +74,8 @@ func TestAPullFetchesOnlyChanges(t *testing.T) {
 		if made = metric(t, c.Nodes("gateway"), "granary_gateway_recipes_made_total") - made; made > float64(len(files)) {
 			t.Errorf("%v recipes were made for %d files", made, len(files))
 		}
-		if held = files; kind == checkpoint.Tensors {
+		held = files
+		if kind == checkpoint.Tensors {
 			servers = servers[:2] // from here on, all hold what `granary pull` wrote
 		}
 	}
@@ -214,7 +215,8 @@ func TestThePullAPIOpensOnlyWhatTheCallerCanRead(t *testing.T) {
 		}
 	}
 	all, err := ask(alice, "alice/public", true, sumOf(secret))
-	if must(t, err); all.Size() != 2*mib {
+	must(t, err)
+	if all.Size() != 2*mib {
 		t.Fatalf("the owner's recipe has %d bytes", all.Size())
 	}
 	_, err = ask(bob, alice.repo, false, sumOf(secret))

@@ -113,12 +113,14 @@ func (files contents) areIn(t *testing.T, dir string) {
 			return err
 		}
 		data, err := os.ReadFile(filepath.Join(dir, name))
-		if found = append(found, name); sha256.Sum256(data) != sha256.Sum256(files[name]) {
+		found = append(found, name)
+		if sha256.Sum256(data) != sha256.Sum256(files[name]) {
 			t.Errorf("%s has the wrong bytes", name)
 		}
 		return err
 	}))
-	if slices.Sort(found); !slices.Equal(found, slices.Sorted(maps.Keys(files))) {
+	slices.Sort(found)
+	if !slices.Equal(found, slices.Sorted(maps.Keys(files))) {
 		t.Errorf("%s holds %.20q, want %.20q", dir, found, slices.Sorted(maps.Keys(files)))
 	}
 }

@@ -54,7 +54,8 @@ func TestStockClientsFindWhatWasPulled(t *testing.T) {
 				for _, offline := range []string{"0", "1"} {
 					watched.Env = []string{"HF_HUB_OFFLINE=" + offline}
 					out, err := watched.HF(append([]string{"download", "--quiet"}, args...)...)
-					if must(t, err); !strings.HasSuffix(out, r.Path) {
+					must(t, err)
+					if !strings.HasSuffix(out, r.Path) {
 						t.Errorf("hf download printed %q, want %s", out, r.Path)
 					}
 				}
@@ -112,7 +113,8 @@ func stopAfter(n int64) (see func(http.ResponseWriter, *http.Request, http.Handl
 			case <-r.Context().Done():
 			}
 		}
-		if hub.ServeHTTP(w, r); isPart(r) && ended.Add(1) == n {
+		hub.ServeHTTP(w, r)
+		if isPart(r) && ended.Add(1) == n {
 			close(full)
 		}
 	}, full, sync.OnceFunc(func() { close(released) })
@@ -149,7 +151,8 @@ func TestAKilledPullShowsNothingAndResumes(t *testing.T) {
 		old.areIn(t, first[i].Path)
 		p.Env = []string{"HF_HUB_OFFLINE=1"}
 		out, err := p.HF(append([]string{"download", "--quiet"}, args[i]...)...)
-		if must(t, err); !strings.HasSuffix(out, first[i].Path) {
+		must(t, err)
+		if !strings.HasSuffix(out, first[i].Path) {
 			t.Errorf("the stock client now finds %s", out)
 		}
 		// A power cut may lose any of the writes, so spoil one part. The kill may have cut another short.
@@ -206,7 +209,8 @@ func TestARefusedPullHarmsNothing(t *testing.T) {
 		ref, err := os.ReadFile(filepath.Join(cached.Path, "../../refs/main"))
 		snapshots, _ := os.ReadDir(filepath.Dir(cached.Path))
 		beside, _ := os.ReadDir(parent)
-		if must(t, err); string(ref) != cached.Commit || len(snapshots) != 1 || len(beside) != 1 {
+		must(t, err)
+		if string(ref) != cached.Commit || len(snapshots) != 1 || len(beside) != 1 {
 			t.Errorf("after %q, main is %s, the snapshots are %v, and the folder has the neighbours %v", why, ref, snapshots, beside)
 		}
 	}
@@ -280,7 +284,8 @@ func TestAPullOntoAFullDiskHarmsNothing(t *testing.T) {
 		contents{"a.bin": next}.publish(t, c, repo)
 		for _, args := range [][]string{{repo}, {repo, "--local-dir", local.Path}} {
 			_, err := p.try(args...)
-			if refused(t, err, "the disk is too full"); stagedBytes(disk) != 0 {
+			refused(t, err, "the disk is too full")
+			if stagedBytes(disk) != 0 {
 				t.Error("the pull left the disk full")
 			}
 		}
@@ -297,7 +302,8 @@ func TestAPullRidesOutARestartAndAnElection(t *testing.T) {
 	var spoiled atomic.Bool
 	p := newPuller(t, c, cluster.Current).through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
 		answer := httptest.NewRecorder()
-		if see(answer, r, hub); isPart(r) && answer.Code == http.StatusOK && !spoiled.Swap(true) {
+		see(answer, r, hub)
+		if isPart(r) && answer.Code == http.StatusOK && !spoiled.Swap(true) {
 			answer.Body.Bytes()[1000] ^= 1
 		}
 		w.WriteHeader(answer.Code)
@@ -381,7 +387,8 @@ h.create_tag(sys.argv[1], tag="prod")`, repo, fmt.Sprint(moved))
 	second := first.with(contents{"b.bin": noise(2, mib)})
 	release(second, true)
 	r := next()
-	if second.areIn(t, r.Path); r.Bytes.Hub > mib+onlyLists {
+	second.areIn(t, r.Path)
+	if r.Bytes.Hub > mib+onlyLists {
 		t.Errorf("the second pull fetched %d bytes", r.Bytes.Hub)
 	}
 	must(t, cmd.Process.Signal(syscall.SIGTERM))

@@ -144,7 +144,8 @@ func TestAPullFallsBackFromPatches(t *testing.T) {
 	must(t, os.Chmod(overwrittenBase, 0o644))
 	must(t, os.WriteFile(overwrittenBase, w.tuned(3).saved(t, 1)[onlyShard], 0))
 	p, patches := overwritten.counting(isLargePatch)
-	if p.pull(files, files.size(), repo); patches.Load() != 0 {
+	p.pull(files, files.size(), repo)
+	if patches.Load() != 0 {
 		t.Errorf("%d patches were fetched for a base that is not there", patches.Load())
 	}
 

@@ -91,7 +91,8 @@ func TestServersThatStartTogetherShareParts(t *testing.T) {
 	var servers []puller
 	for i := range 10 {
 		servers = append(servers, newPuller(t, c, cluster.Current))
-		if servers[i].Endpoint = c.Gateways()[i%2]; i%3 == 0 {
+		servers[i].Endpoint = c.Gateways()[i%2]
+		if i%3 == 0 {
 			servers[i].pull(old, anyAmount, repo, "--no-peers")
 		}
 	}
@@ -251,13 +252,15 @@ func TestASwarmOutlivesItsTracker(t *testing.T) {
 	balanced().stay().hasFromPeers(files)
 
 	name, servers, err := c.Tracker()
-	if must(t, err); servers != 2 {
+	must(t, err)
+	if servers != 2 {
 		t.Fatalf("%s tracks %d servers", name, servers)
 	}
 	must(t, c.Kill(name))
 	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(100 * time.Millisecond) {
 		_, servers, err = c.Tracker()
-		if must(t, err); servers == 2 {
+		must(t, err)
+		if servers == 2 {
 			break
 		} else if time.Now().After(deadline) {
 			t.Fatal("no other gateway took the swarm over")

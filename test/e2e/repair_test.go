@@ -87,7 +87,8 @@ func nodesIn(st leaderapi.Status, state leaderapi.NodeState) (names []string) {
 func sound(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
 	var r leaderapi.FsckReport
-	if must(t, c.JSON(&r, "fsck", "--deep", "--json")); r.Files == 0 || r.BadPieces+r.AtRisk+r.Lost != 0 {
+	must(t, c.JSON(&r, "fsck", "--deep", "--json"))
+	if r.Files == 0 || r.BadPieces+r.AtRisk+r.Lost != 0 {
 		t.Fatalf("fsck --deep: %+v", r)
 	}
 }

@@ -178,7 +178,8 @@ func TestEachRolesKeyOpensOnlyItsOwnWork(t *testing.T) {
 	}
 	refused(t, errOf(node.OpenKeyring(keyOf("gateway-0"), "stager-0")), "is not the key of stager-0")
 
-	if read(backupHost, backupPiece); !bytes.Equal(read(host, shard), shardBefore) {
+	read(backupHost, backupPiece)
+	if !bytes.Equal(read(host, shard), shardBefore) {
 		t.Error("the shard has changed")
 	}
 	await(t, c, cluster.Whole)

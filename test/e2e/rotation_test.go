@@ -118,7 +118,8 @@ func TestTheKeyIsRotatedUnderLoad(t *testing.T) {
 			for i := half; i < len(names); i += 2 {
 				s.installKey(names[i])
 			}
-			if settle(); half == 0 {
+			settle()
+			if half == 0 {
 				between()
 			}
 		}
@@ -281,7 +282,8 @@ func TestWhatTheOldKeySignedHoldsUntilItIsRetired(t *testing.T) {
 	ask := func(method, url, token string, header http.Header, out any) (int, http.Header) {
 		req, err := http.NewRequestWithContext(context.Background(), method, url, nil)
 		must(t, err)
-		if req.Header = header; token != "" {
+		req.Header = header
+		if token != "" {
 			header.Set("Authorization", "Bearer "+token)
 		}
 		resp, err := http.DefaultTransport.RoundTrip(req)
@@ -331,7 +333,8 @@ func TestWhatTheOldKeySignedHoldsUntilItIsRetired(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	rotate(t, c, "retire", "--quiet=6s")
 	expect(http.StatusUnauthorized, http.StatusUnauthorized)
-	if newToken(); !strings.HasPrefix(planURL, token.CasURL) {
+	newToken()
+	if !strings.HasPrefix(planURL, token.CasURL) {
 		t.Errorf("%s is new, so clients lose their caches", token.CasURL)
 	}
 }

@@ -170,7 +170,8 @@ func TestAScopedTokenReachesNothingElse(t *testing.T) {
 	}
 	for who, found := range map[tenant]bool{u: false, full: true} {
 		object, err := who.LFSBatch(ctx, who.repo, "upload", pending[0].SHA256, pending[0].Size)
-		if must(t, err); (object.Actions["upload"].Href == "") != found {
+		must(t, err)
+		if (object.Actions["upload"].Href == "") != found {
 			t.Errorf("in %s, the user's uncommitted upload is found: %v", who.repo, !found)
 		}
 		_, err = who.call(http.MethodGet, fmt.Sprintf("/api/pull/model/lab/own/patch/%s?%s", own.LFS.OID, patch.Request{{Len: 1000, Width: 1, Base: secrets[0].LFS.OID}}.Query()), nil)

@@ -90,12 +90,14 @@ func TestRetentionKeepsTheLastPushesAndFreesWhatItsDryRunSaid(t *testing.T) {
 	granary(t, c, "retain", "lab", "--last", "2")
 	granary(t, c, "retain", "lab/run", "--keep-all")
 	before := status(t, c).UniqueBytes
-	if collect(t, c); status(t, c).UniqueBytes != before {
+	collect(t, c)
+	if status(t, c).UniqueBytes != before {
 		t.Fatal("a repository that keeps everything lost files")
 	}
 
 	mentions(t, granary(t, c, "retain", "lab/run", "--remove"), "keeps the last 2 pushes, by its owner's default")
-	if collect(t, c); before-status(t, c).UniqueBytes != tried.DryRun.FreedBytes || tried.DryRun.FreedBytes < 4*mib {
+	collect(t, c)
+	if before-status(t, c).UniqueBytes != tried.DryRun.FreedBytes || tried.DryRun.FreedBytes < 4*mib {
 		t.Fatalf("cleanup freed %d bytes, and the dry run said %d", before-status(t, c).UniqueBytes, tried.DryRun.FreedBytes)
 	}
 	must(t, c.Sim("drop-caches"))
@@ -164,14 +166,16 @@ api.create_branch(%[1]q, branch="old", revision=%[3]q)`, repo, name, removed))
 		local := filepath.Join(client.Home, "local")
 		for _, args := range [][]string{{"--revision", removed}, {"--revision", "old", "--local-dir", local}, {name, "--revision", removed, "--local-dir", local}} {
 			_, err := client.HF(append([]string{"download", repo}, args...)...)
-			if refused(t, err, why); client.Version != cluster.V036 && strings.Contains(err.Error(), "Traceback (") {
+			refused(t, err, why)
+			if client.Version != cluster.V036 && strings.Contains(err.Error(), "Traceback (") {
 				t.Errorf("%s %v %v printed a traceback: %v", client.Version, client.Env, args, err)
 			}
 		}
 	}
 	for _, client := range listed {
 		_, err := client.HF("download", repo, "--revision", removed)
-		if refused(t, err, why); strings.Contains(err.Error(), "Traceback (") {
+		refused(t, err, why)
+		if strings.Contains(err.Error(), "Traceback (") {
 			t.Errorf("%s printed a traceback: %v", client.Version, err)
 		}
 		// With another large file left, the reason comes as a warning, and that file can be had.
@@ -198,7 +202,8 @@ func TestSpaceSaysWhatDeletingFreesToThoseWhoMayKnow(t *testing.T) {
 		must(t, err)
 		logical, freed = map[string]int64{}, map[string]int64{}
 		for _, u := range slices.Concat(s.Owners, s.Repos) {
-			if logical[u.Name] = u.LogicalBytes; u.FreedBytes != nil {
+			logical[u.Name] = u.LogicalBytes
+			if u.FreedBytes != nil {
 				freed[u.Name] = *u.FreedBytes
 			}
 		}
@@ -249,7 +254,8 @@ func TestQuotaRefusesUploadsBeforeTheirBytesAndHoldsAtTheCommit(t *testing.T) {
 	batch := fmt.Sprintf(`from huggingface_hub.lfs import UploadInfo, post_lfs_batch_info
 post_lfs_batch_info([UploadInfo.from_bytes(bytes(2 << 20))], token=None, repo_type="model", repo_id=%q)`, repo)
 	_, err := client.Python(batch)
-	if refused(t, err, why); status(t, c).UniqueBytes != stored {
+	refused(t, err, why)
+	if status(t, c).UniqueBytes != stored {
 		t.Fatal("a refused upload sent bytes")
 	}
 
@@ -299,7 +305,8 @@ func TestDryRunForeseesWhatCompactionFrees(t *testing.T) {
 		collect(t, c)
 	}
 	freed, foreseen := before-status(t, c).UniqueBytes, tried.DryRun.FreedBytes
-	if t.Logf("freed %d, foreseen %d", freed, foreseen); freed < 15*mib || foreseen < freed*9/10 || foreseen > freed*11/10 {
+	t.Logf("freed %d, foreseen %d", freed, foreseen)
+	if freed < 15*mib || foreseen < freed*9/10 || foreseen > freed*11/10 {
 		t.Fatal("the dry run was off by more than a tenth")
 	}
 }

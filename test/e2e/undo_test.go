@@ -64,7 +64,8 @@ func servesNoise(t *testing.T, c *cluster.Cluster, repo, revision, want string) 
 	client := c.Client(cluster.Current)
 	client.Endpoint = c.Gateways()[len(c.Gateways())-1]
 	got, err := os.ReadFile(hubCall(t, client, fmt.Sprintf(`print(hf_hub_download(%q, "w.safetensors", revision=%q))`, repo, revision)))
-	if must(t, err); string(got) != want {
+	must(t, err)
+	if string(got) != want {
 		t.Fatalf("%s at %s has other bytes", repo, revision)
 	}
 }
@@ -154,7 +155,8 @@ func TestUndeleteEndsWithTheGraceAndDelaysNoSpace(t *testing.T) {
 	servesNoise(t, c, repo, "main", weights)
 
 	deleteRepo(t, c, repo)
-	if collect(t, c); status(t, c).UniqueBytes != 0 {
+	collect(t, c)
+	if status(t, c).UniqueBytes != 0 {
 		t.Errorf("two passes left %d bytes", status(t, c).UniqueBytes)
 	}
 	_, err := c.Granary("undelete", repo)

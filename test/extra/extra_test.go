@@ -79,13 +79,15 @@ func TestFromPretrainedAfterAPull(t *testing.T) {
 			server.Endpoint = proxy.URL
 			for _, offline := range []bool{true, false} {
 				server.Env = append(researcher.Env, fmt.Sprint("HF_HUB_OFFLINE=", offline))
-				if run(t, server, "model.py", "load", repo); offline != (len(asked) == 0) {
+				run(t, server, "model.py", "load", repo)
+				if offline != (len(asked) == 0) {
 					t.Errorf("with offline=%v it made %d requests", offline, len(asked))
 				}
 			}
 			for len(asked) > 0 {
 				request := <-asked
-				if t.Log(request); !regexp.MustCompile(`^HEAD |^GET /api/models/`).MatchString(request) || strings.Contains(request, "xet-read-token") {
+				t.Log(request)
+				if !regexp.MustCompile(`^HEAD |^GET /api/models/`).MatchString(request) || strings.Contains(request, "xet-read-token") {
 					t.Errorf("it asked for more than names: %s", request)
 				}
 			}

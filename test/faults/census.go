@@ -66,7 +66,8 @@ func (c census) countWithHeld(gen uint64) (copies, shards int) {
 			if stagers[p.index] == nil {
 				stagers[p.index] = map[string]bool{}
 			}
-			if stagers[p.index][p.node] = true; len(stagers[p.index]) >= wantCopies {
+			stagers[p.index][p.node] = true
+			if len(stagers[p.index]) >= wantCopies {
 				held[p.index] = true
 			}
 		}
@@ -94,7 +95,8 @@ func (c census) countWithout(gen uint64, ignored map[uint8]bool) (copies, shards
 	match = func(index uint8, tried map[string]bool) bool {
 		for _, host := range holders[index] {
 			if other, taken := matched[host]; !tried[host] {
-				if tried[host] = true; !taken || match(other, tried) {
+				tried[host] = true
+				if !taken || match(other, tried) {
 					matched[host] = index
 					return true
 				}

@@ -61,7 +61,8 @@ func (n *nemesis) injectMishap() error {
 	place := len(rest)
 	if errors.Is(err, errSkipped) {
 		// A long absence can hold the nodes that all of the next few mishaps need.
-		if n.skips++; n.skips < 1000 {
+		n.skips++
+		if n.skips < 1000 {
 			place = min(place, 1+n.rng.IntN(3))
 		}
 	} else {

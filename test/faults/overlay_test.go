@@ -42,7 +42,8 @@ func newOverlay(t *testing.T, edits []edit) overlay {
 		found := 0
 		for path, source := range productSources() {
 			if n := strings.Count(source, e.old); n > 0 {
-				if found += n; edited[path] != "" {
+				found += n
+				if edited[path] != "" {
 					source = edited[path]
 				}
 				edited[path] = strings.Replace(source, e.old, e.new, 1)

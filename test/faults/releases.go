@@ -50,7 +50,8 @@ func (r *releaser) deleteUnwanted(ctx context.Context) {
 // tag also gives up the oldest tag, if there are too many.
 func (r *releaser) tag(ctx context.Context, c *hubclient.Client, tag ref, commit Event) Event {
 	e := r.point(ctx, c, tag, commit, "/tag/"+commit.Commit, object{"tag": tag.name})
-	if r.tags = append(r.tags, e); len(r.tags) > tagsKept {
+	r.tags = append(r.tags, e)
+	if len(r.tags) > tagsKept {
 		r.unwanted, r.tags = append(r.unwanted, refToDelete{r.tags[0].ref(), "tag"}), r.tags[1:]
 	}
 	return e

@@ -19,7 +19,8 @@ func (u user) remove(ctx context.Context, gateway, i int, repo string) {
 	s := &u.slots[i]
 	name := s.deletions / 2
 	// A deletion with no answer would excuse any later loss, so its name is given up.
-	if s.deletions += map[Outcome]int{OK: 1, Unknown: 2}[e.Outcome]; s.deletions/2 != name {
+	s.deletions += map[Outcome]int{OK: 1, Unknown: 2}[e.Outcome]
+	if s.deletions/2 != name {
 		u.givenUp = append(u.givenUp, repo)
 	}
 	n := max(len(u.givenUp)-slots, 0)
@@ -68,7 +69,8 @@ func (u user) makeRoom(ctx context.Context, gateway int) {
 	u.mu.Lock()
 	unused, slot, largest := maps.Clone(u.pushed), 0, u.slotRepo(0)
 	for i := range slots {
-		if delete(unused, u.slotRepo(i)); u.pushed[u.slotRepo(i)] > u.pushed[largest] {
+		delete(unused, u.slotRepo(i))
+		if u.pushed[u.slotRepo(i)] > u.pushed[largest] {
 			slot, largest = i, u.slotRepo(i)
 		}
 	}

@@ -81,7 +81,8 @@ func Run(ctx context.Context, c *cluster.Cluster, plan Plan, logf func(string, .
 	}
 	for _, stage := range stages {
 		err = stage(ctx)
-		if r.check(); err != nil || r.broken() {
+		r.check()
+		if err != nil || r.broken() {
 			break
 		}
 	}
@@ -136,7 +137,8 @@ func (r *run) underLoad(script func(context.Context) error) func(context.Context
 		defer stop()
 		r.startWatching(ctx, &background)
 		r.startClients(ctx, &background)
-		if r.recover(ctx); r.broken() {
+		r.recover(ctx)
+		if r.broken() {
 			return nil
 		}
 		if err := r.nemesis.saveFolders(); err != nil {
@@ -211,7 +213,8 @@ func (r *run) startWatching(ctx context.Context, background *sync.WaitGroup) {
 		}
 	})
 	every(500*time.Millisecond, func() {
-		if r.result.Staged = max(r.result.Staged, r.nemesis.disks.fullestStager()); r.result.Staged > stagingCap {
+		r.result.Staged = max(r.result.Staged, r.nemesis.disks.fullestStager())
+		if r.result.Staged > stagingCap {
 			r.found(violated(AllOrNone, "a stager held %d bytes, over its cap of %d", r.result.Staged, stagingCap))
 		}
 	})

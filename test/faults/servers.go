@@ -115,7 +115,8 @@ func (f *fleet) lie(ctx context.Context, u user) {
 			Fetcher: liar.Fetcher{Fetcher: node, Lies: &f.lies}.For}
 		for ; ctx.Err() == nil && f.mover.isCurrent(repo); u.think(100 * time.Millisecond) {
 			if commit, err := hub.Commit(ctx, "main"); err == nil && commit != last {
-				if last = commit; u.rng.IntN(2) == 0 {
+				last = commit
+				if u.rng.IntN(2) == 0 {
 					_, _ = p.Pull(ctx) // nobody judges a liar
 					node.Release()
 				}
@@ -158,7 +159,8 @@ func (s *server) run(ctx context.Context) {
 			e := mainOf(repo).event(Download)
 			e.Client = s.name
 			e = s.History.record(&hubclient.Client{Endpoint: s.client.Endpoint}, e, func(e *Event) error { return s.pull(ctx, e) })
-			if s.has = ""; e.Outcome == OK {
+			s.has = ""
+			if e.Outcome == OK {
 				s.has, s.filled = e.Commit, true
 			}
 		}

@@ -61,7 +61,8 @@ func (s *stockUser) run(ctx context.Context) {
 			_ = os.RemoveAll(filepath.Join(s.python.client.Home, "hub")) // only to save space
 			last = *repo
 		}
-		if calls++; calls%8 == 2 {
+		calls++
+		if calls%8 == 2 {
 			s.push(ctx, last)
 		} else {
 			s.download(ctx, last, []string{"", markerPath, weightsPath, weightsPath}[s.rng.IntN(4)])

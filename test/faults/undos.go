@@ -45,7 +45,8 @@ func (u user) undoMistake(ctx context.Context, repo string) bool {
 	}
 	var pushes [2]Event
 	for i := range pushes {
-		if pushes[i] = u.pushModel(ctx, c, main); pushes[i].Kind != Commit || pushes[i].Outcome != OK {
+		pushes[i] = u.pushModel(ctx, c, main)
+		if pushes[i].Kind != Commit || pushes[i].Outcome != OK {
 			return false
 		}
 	}

@@ -117,7 +117,8 @@ func (w *watcher) checkDurable(ctx context.Context) []Violation {
 			}
 			// A piece may have been on the move, the generation replaced, or the repository deleted.
 			w.disks.list(true, found)
-			if short[gen] = isShort(gen); !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
+			short[gen] = isShort(gen)
+			if !short[gen] || w.resolve(ctx, f) != nil || !slices.Contains(w.gens[f], gen) || !w.saved()[f] {
 				return nil
 			}
 			copies, shards := found.countWithHeld(gen)

@@ -38,7 +38,8 @@ func TestImportsPointDownTheTable(t *testing.T) {
 			if len(pkg.GoFiles) == 0 || strings.HasSuffix(dir, "test") {
 				return nil
 			}
-			if found++; rank(dir) < 0 {
+			found++
+			if rank(dir) < 0 {
 				t.Errorf("the table lacks %s", dir)
 			}
 			for _, path := range pkg.Imports {

@@ -118,7 +118,8 @@ func (c SetGroup) Apply(tx *catalog.Tx) (org Account, err error) {
 	}
 	count := 0
 	for range groupRoles.Scan(tx.View, nil, nil) {
-		if count++; count > maxGroups {
+		count++
+		if count > maxGroups {
 			return org, catalog.Refuse(catalog.Invalid, "groups can have at most %d roles in all", maxGroups)
 		}
 	}

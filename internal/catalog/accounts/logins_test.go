@@ -77,7 +77,8 @@ func TestGroupsChangeOnlyTheRolesThatTheyGave(t *testing.T) {
 			catalogtest.Do(r, accounts.SetLogin{By: r.Admin, User: "ann"})
 		}, accounts.NoAccess},
 	} {
-		if step.do(); accounts.IdentityOf(r.View(), ann).AccessIn(lab) != step.want {
+		step.do()
+		if accounts.IdentityOf(r.View(), ann).AccessIn(lab) != step.want {
 			t.Fatalf("step %d: she has %v, want %s", i, accounts.IdentityOf(r.View(), ann).Orgs, step.want)
 		}
 	}

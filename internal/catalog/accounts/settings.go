@@ -57,7 +57,8 @@ func (c SetDisabled) Apply(tx *catalog.Tx) (Account, error) {
 	if err != nil {
 		return a, err
 	}
-	if a.Disabled = c.Disabled; c.Disabled {
+	a.Disabled = c.Disabled
+	if c.Disabled {
 		if a.ID == c.By {
 			return a, errOwnAccount
 		}
@@ -92,7 +93,8 @@ func (c SetOperator) Apply(tx *catalog.Tx) (Account, error) {
 	if err != nil {
 		return a, err
 	}
-	if a.Operator = c.Operator; !c.Operator && a.ID == c.By {
+	a.Operator = c.Operator
+	if !c.Operator && a.ID == c.By {
 		return a, errOwnAccount
 	}
 	putAccount(tx, a)

@@ -109,7 +109,8 @@ func (r *Rig) Commit(repo catalog.RepoID, changes ...repos.Change) gitobj.Oid {
 func (r *Rig) List(repo catalog.RepoID, root repos.PageID, limit int) (all []repos.TreeEntry) {
 	for q := (repos.ListTree{Repo: repo, Root: root, Recursive: true, Limit: limit}); ; {
 		page := Ask(r, q)
-		if all, q.After = append(all, page.Entries...), page.Next; page.Next == "" {
+		all, q.After = append(all, page.Entries...), page.Next
+		if page.Next == "" {
 			return all
 		}
 	}

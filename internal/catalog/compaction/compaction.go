@@ -90,7 +90,8 @@ func Survey(ctx context.Context, v *catalog.View, now time.Time, grace time.Dura
 			ref, float64(drop.Len()) / float64(stored.Len()), age >= overdueGraces*grace}
 		switch {
 		case len(drop) > 0 && (due.Overdue || age >= grace && due.Yield >= worthwhile):
-			if p.Due = append(p.Due, due); len(p.Due) == 2*mostPerPass {
+			p.Due = append(p.Due, due)
+			if len(p.Due) == 2*mostPerPass {
 				p.keepBest()
 			}
 		case !bytes.Equal(dead, retired.Chunks) && len(p.Retire) < mostPerPass:

@@ -58,7 +58,8 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 		if len(runs) == 0 || runs[0].holder != staying || runs[0].from > 0 || int(runs[0].to) < ref.Chunks() {
 			var wanted, recorded bundle.ChunkSet
 			for _, r := range runs {
-				if recorded.Add(int(r.from), int(r.to)); r.holder == staying {
+				recorded.Add(int(r.from), int(r.to))
+				if r.holder == staying {
 					wanted.Add(int(r.from), int(r.to))
 				}
 			}
@@ -116,7 +117,8 @@ func (w *window) fill(ctx context.Context, recipes heldRecipes, most int) error 
 
 // shrinkTo leaves the last bundles to a later window, if merging does not free enough.
 func (w *window) shrinkTo(n int) {
-	if w.merge(); len(w.runs) > n {
+	w.merge()
+	if len(w.runs) > n {
 		for w.last = w.runs[n].bundle; n < len(w.runs) && w.runs[n].bundle == w.last; {
 			n++
 		}

@@ -58,7 +58,8 @@ func TestNarrowWindowsFindTheSameChunks(t *testing.T) {
 		f := files.File{FileInfo: files.FileInfo{SHA256: catalog.SHA256{byte(i), byte(i >> 8)}},
 			Recipe: files.Recipe{Bundles: []xet.Hash{hash}, Terms: []files.Term{{Start: uint32(from), End: uint32(to)}}}}
 		catalogtest.Do(r, files.RecordFiles{Repo: repo, User: r.Admin, Files: []files.File{f}})
-		if used[hash][1].Add(from, to); i >= 300 {
+		used[hash][1].Add(from, to)
+		if i >= 300 {
 			used[hash][0].Add(from, to)
 		}
 	}

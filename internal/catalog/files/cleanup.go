@@ -43,7 +43,8 @@ type Swept struct {
 // Apply implements Command.
 func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	if c.Superseded {
-		if out.Condemned, out.BytesForBackups, c.From = storage.SweepSuperseded(tx, c.From, c.Grace); c.From != nil {
+		out.Condemned, out.BytesForBackups, c.From = storage.SweepSuperseded(tx, c.From, c.Grace)
+		if c.From != nil {
 			out.Next = &c
 		}
 		return out, nil
@@ -61,17 +62,20 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	}
 	rows, oldestWindow := 0, OldestWindow(tx.View)
 	for k, mark := range marks.Scan(tx.View, nil, c.From) {
-		if rows++; rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
+		rows++
+		if rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
 			c.From, out.Next = k, &c
 			return out, nil
 		}
 		switch {
 		case !mark.IsRetired():
-			if mark = (storage.Idle{Pass: c.Pass, Retired: tx.Now}); tx.Version() >= catalog.V2 {
+			mark = (storage.Idle{Pass: c.Pass, Retired: tx.Now})
+			if tx.Version() >= catalog.V2 {
 				mark.LastID = tx.Meta().LastID
 			}
 			marks.Put(tx, k, mark)
-			if *retired++; !c.Bundles {
+			*retired++
+			if !c.Bundles {
 				releaseHeld(tx, k) // so that this same pass retires its bundles
 			}
 		case mark.Pass >= c.Pass || tx.Age(mark.Retired, tx.Now) < c.Grace || isSpared(mark, oldestWindow):

@@ -104,7 +104,8 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	}
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
-	if row.Committed = false; tx.Version() >= catalog.V2 {
+	row.Committed = false
+	if tx.Version() >= catalog.V2 {
 		row.Purged = tx.Meta().LastCommand
 	}
 	fileRows.Put(tx, k, row)

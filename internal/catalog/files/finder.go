@@ -118,7 +118,8 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 			b = storage.BundleByHash(f.v, hash)
 			f.bundles[hash] = b
 		}
-		if l.Refs[i] = b.Ref; b.Retired && !f.WithRetired || !b.Health.Readable() {
+		l.Refs[i] = b.Ref
+		if b.Retired && !f.WithRetired || !b.Health.Readable() {
 			return Located{}, false
 		}
 	}

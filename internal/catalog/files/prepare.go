@@ -82,11 +82,13 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 				p.Worst = h
 			}
 		}
-		if p.Judged += len(next); !row.Committed && p.Judged > p.Held {
+		p.Judged += len(next)
+		if !row.Committed && p.Judged > p.Held {
 			storage.RefBundles(tx, recipe.Bundles[p.Held:p.Judged], +1)
 			p.Held = p.Judged
 		}
-		if fileRows.Put(tx, k, row); p.Judged < len(recipe.Bundles) {
+		fileRows.Put(tx, k, row)
+		if p.Judged < len(recipe.Bundles) {
 			return Stepped{out.Done, true}, nil
 		}
 	}
@@ -128,7 +130,8 @@ func (c IndexFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		room, row.Unindexed = room-len(next), row.Unindexed-len(next)
 		prefetchRecipe(tx, c.Repo, Recipe{Samples: next})
 		indexSamples(tx, c.Repo, row.SHA256, next)
-		if fileRows.Put(tx, k, row); row.Unindexed > 0 {
+		fileRows.Put(tx, k, row)
+		if row.Unindexed > 0 {
 			return Stepped{out.Done, true}, nil
 		}
 	}

@@ -31,7 +31,8 @@ func locate(v *catalog.View, repo catalog.RepoID, info FileInfo) (Located, bool)
 	recipe, _ := recipes.Get(v, Key(repo, info.SHA256))
 	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {
-		if l.Refs[i] = storage.CurrentGeneration(v, hash).Ref; l.Refs[i].Gen == 0 {
+		l.Refs[i] = storage.CurrentGeneration(v, hash).Ref
+		if l.Refs[i].Gen == 0 {
 			return Located{}, false
 		}
 	}

@@ -106,7 +106,8 @@ func TestARecordedFileKeepsItsChunksThoughItIsNotWanted(t *testing.T) {
 		w.save(0, "a:0")
 		w.refused(w.recordFile(w.repos[0], "a:12"), "")
 		w.collect()
-		if w.retire(w.plan()); prepare {
+		w.retire(w.plan())
+		if prepare {
 			w.refused(w.prepare(0, "a:12"), "")
 		}
 		w.now = w.now.Add(10 * grace) // with no pass to delete the record
@@ -276,7 +277,8 @@ func TestAPurgedChunkLeavesTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
 			for chunk, since := range purged {
 				took := w.now.Sub(since)
 				w.expect(took <= promised, "seed %d: chunk %d stayed for %.1f days", seed, chunk, float64(took)/float64(day))
-				if longest = max(longest, took); !w.anyDiskHas(chunk) {
+				longest = max(longest, took)
+				if !w.anyDiskHas(chunk) {
 					delete(purged, chunk)
 				}
 			}

@@ -54,7 +54,8 @@ func TestRestartsDoNotSpoilAPreparation(t *testing.T) {
 	losses := w.view.Meta().Losses
 	for i := range 4 {
 		w.restart(host, maps.Clone(w.disks[host].pieces))
-		if w.probe(host); i == 1 {
+		w.probe(host)
+		if i == 1 {
 			w.inventory(host, w.check)
 		}
 	}
@@ -79,7 +80,8 @@ func TestPreparationWithNoCommitDelaysNoCleanup(t *testing.T) {
 func TestCleanupBetweenPreparingAndCommitting(t *testing.T) {
 	for _, again := range []bool{false, true} {
 		w, _ := prepared(t)
-		if w.collect(); again {
+		w.collect()
+		if again {
 			w.refused(w.prepare(0, "ab"), "")
 		}
 		w.refused(w.commit(0, "ab"), "")

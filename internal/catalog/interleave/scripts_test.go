@@ -303,7 +303,8 @@ func TestInventoryOvertakenByAWipe(t *testing.T) {
 		w.probe(host)
 		events := 0
 		w.inventory(host, func() {
-			if events++; events == 2 { // it has listed its shard
+			events++
+			if events == 2 { // it has listed its shard
 				w.restart(host, map[location]bool{})
 				w.probe(host)
 			}

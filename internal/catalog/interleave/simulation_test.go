@@ -187,7 +187,8 @@ func (s *simulation) push(pause func()) {
 	}
 	pause()
 	err := s.recordFile(s.repos[i], f)
-	if s.note("record "+string(catalog.CodeOf(err)), err != nil); err == nil {
+	s.note("record "+string(catalog.CodeOf(err)), err != nil)
+	if err == nil {
 		prepared := false
 		for pause(); s.rng.IntN(2) == 0; pause() {
 			prepared = s.prepare(i, f) == nil
@@ -330,7 +331,8 @@ func (s *simulation) recheck(pause func()) {
 	must(s.world, storage.MarkPieces{Missing: pieces})
 	pause()
 	lives := map[nodeID]uint32{node: storage.NodeByID(s.view, node).Starts}
-	if pause(); s.disks[node].pieces[pieces[0]] {
+	pause()
+	if s.disks[node].pieces[pieces[0]] {
 		pause()
 		must(s.world, storage.RestorePieces{Pieces: pieces, NodeStarts: lives})
 		s.note("restored", true)

@@ -178,7 +178,8 @@ func (w *world) probed(nodes ...nodeID) storage.NodesBooted {
 		c.Disks = map[nodeID]uint64{}
 	}
 	for _, node := range nodes {
-		if c.BootIDs[node] = w.disks[node].boot; c.Disks != nil {
+		c.BootIDs[node] = w.disks[node].boot
+		if c.Disks != nil {
 			c.Disks[node] = w.disks[node].id
 		}
 	}
@@ -198,12 +199,14 @@ func (w *world) inventory(node nodeID, between func()) {
 			}
 		}
 	}
-	if between(); w.disks[node].boot != n.BootID {
+	between()
+	if w.disks[node].boot != n.BootID {
 		return
 	}
 	absent := slices.DeleteFunc(listed, func(at location) bool { return w.disks[node].pieces[at] })
 	back := slices.DeleteFunc(away, func(at location) bool { return !w.disks[node].pieces[at] })
-	if between(); len(back) > 0 {
+	between()
+	if len(back) > 0 {
 		must(w, storage.RecordListing{NodeStarts: n.Starts, Back: back})
 		between()
 	}

@@ -68,7 +68,8 @@ func TestUndoAtEveryStepOfCleanupGetsAllOrNothing(t *testing.T) {
 			step, late := 0, false
 			tried = false
 			between := func() {
-				if step++; step-1 == at {
+				step++
+				if step-1 == at {
 					tried, err = true, w.undo(undo)
 					w.expect(err == nil || late, "refused within the grace: %v", err)
 					outcomes[catalog.CodeOf(err)]++
@@ -80,7 +81,8 @@ func TestUndoAtEveryStepOfCleanupGetsAllOrNothing(t *testing.T) {
 			between()
 			late = true
 			w.erase(append(orders, w.pass(between)...))
-			if w.check(); tried && err == nil {
+			w.check()
+			if tried && err == nil {
 				w.collect()
 				w.collect()
 				w.has('a', 0, 30)

@@ -313,7 +313,8 @@ func (w *world) check() {
 	gens := map[uint64]storage.Generation{}
 	for g := range storage.Generations(w.view, 0) {
 		gens[g.Ref.Gen] = g
-		if w.checkGeneration(g); storage.IsSuperseded(w.view, g.Ref.Gen) {
+		w.checkGeneration(g)
+		if storage.IsSuperseded(w.view, g.Ref.Gen) {
 			continue
 		}
 		sum.Bundles++

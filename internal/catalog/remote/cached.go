@@ -157,7 +157,8 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 	ctx, cancel := context.WithTimeout(context.Background(), sharedFor)
 	defer cancel()
 	reply, err := c.query(ctx, req)
-	if f.err = err; err != nil {
+	f.err = err
+	if err != nil {
 		return
 	}
 	f.value, f.err = catalog.Result[R](reply)

@@ -113,7 +113,8 @@ func TestCachedLookupsFollowEveryChangeThroughAnUpgrade(t *testing.T) {
 		case 0:
 			do(r, repos.SetPrivate{User: r.admin, Repo: r.repos[i], Private: rng.IntN(2) == 0})
 		case 1:
-			if branched[i] = !branched[i]; branched[i] {
+			branched[i] = !branched[i]
+			if branched[i] {
 				do(r, repos.CreateRef{User: r.admin, Repo: r.repos[i], Name: "work"})
 			} else {
 				do(r, repos.DeleteRef{User: r.admin, Repo: r.repos[i], Name: "work"})

@@ -67,7 +67,8 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 		fence.Connected = reply.Versions.LastCommand
 		switch reply.Err.Code {
 		case catalog.Overtaken:
-			if overtaken++; overtaken >= overtakenBeforeReserving {
+			overtaken++
+			if overtaken >= overtakenBeforeReserving {
 				fence.Reserve = min(2*(fence.Reserve+time.Since(began))+100*time.Millisecond, catalog.MaxReserve)
 			}
 		case catalog.Reserved:

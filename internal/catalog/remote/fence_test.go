@@ -122,7 +122,8 @@ func TestAChangeToAnotherRepositoryCostsNoSecondProposal(t *testing.T) {
 		proposals++
 		must.Get(remote.Do(r.connected(), r.quick, elsewhere))
 	}
-	if must.Get(remote.Do(r.connected(), r.slow, r.commit("here"))); proposals != 1 {
+	must.Get(remote.Do(r.connected(), r.slow, r.commit("here")))
+	if proposals != 1 {
 		t.Fatalf("%d proposals", proposals)
 	}
 }
@@ -138,7 +139,8 @@ func TestACommitThatIsAlwaysOvertakenStillSucceeds(t *testing.T) {
 		others.Go(func() {
 			defer signal()
 			must.Get(remote.Do(remote.ForClient(t.Context(), func() bool {
-				if looks++; looks > 1 {
+				looks++
+				if looks > 1 {
 					signal()
 				}
 				return false
@@ -178,7 +180,8 @@ func TestAChangeNeedsItsTokenUntilItRuns(t *testing.T) {
 		revoke := func() {
 			must.Get(remote.Do(t.Context(), r.quick, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{token}}))
 		}
-		if r.beforeProposal = revoke; version == catalog.V1 {
+		r.beforeProposal = revoke
+		if version == catalog.V1 {
 			revoke() // only the gateway can check
 		}
 		if _, err := remote.Do(ctx, r.slow, r.commit("late")); catalog.CodeOf(err) != accounts.TokenEnded || r.head().ID != made.ID {

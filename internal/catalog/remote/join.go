@@ -52,7 +52,8 @@ func (c *Client) awaitName(ctx context.Context, self, holder storage.Node) error
 			return err
 		}
 		m, listed := c.Roster().Member(holder.ID)
-		if silent++; m.Up {
+		silent++
+		if m.Up {
 			silent = 0
 		}
 		if !listed || m.URL == self.URL && !c.answersAsAnother(ctx, self) || m.URL != self.URL && silent == silentBeats {

@@ -39,7 +39,8 @@ func TestQuotasAndRemovalsLeaveOtherRepositoriesCached(t *testing.T) {
 			lookUp(r, repos.GetRemovals{Repo: r.repos[0], SHA256s: []catalog.SHA256{removed}})
 	}
 	pull()
-	if do(r, r.purge(1, r.push(1))); pull() != 0 {
+	do(r, r.purge(1, r.push(1)))
+	if pull() != 0 {
 		t.Error("a push and a purge in another repository caused queries")
 	}
 }

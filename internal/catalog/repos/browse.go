@@ -127,7 +127,8 @@ func (q ListTree) Run(v *catalog.View) (out Listing, _ error) {
 	})
 	if !whole {
 		last := out.Entries[len(out.Entries)-1]
-		if out.Next = strings.TrimPrefix(last.Name, prefix); last.Kind == Folder {
+		out.Next = strings.TrimPrefix(last.Name, prefix)
+		if last.Kind == Folder {
 			out.Next += "/"
 		}
 	}

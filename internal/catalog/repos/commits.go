@@ -206,7 +206,8 @@ func commitChanges(tx *catalog.Tx, repo *Repo, user catalog.UserID, ref string, 
 	if err := admitCommitted(tx, *repo, user, ref, tx.Meta().LogicalBytes-before, e.named); err != nil {
 		return next, err
 	}
-	if repo.Bytes += tx.Meta().LogicalBytes - before; root.Page == head.Root {
+	repo.Bytes += tx.Meta().LogicalBytes - before
+	if root.Page == head.Root {
 		putRepo(tx, *repo)
 		return head, nil
 	}

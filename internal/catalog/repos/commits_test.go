@@ -171,7 +171,8 @@ func TestCommitToALargeFolderWritesLittle(t *testing.T) {
 	repo := r.NewRepo("admin/m")
 	fill(r, repo, 20_000)
 	for i := range 10 {
-		if r.Commit(repo, r.Put(repo, fmt.Sprintf("data/sample-%07d.json", i*1999), repos.Inline, "new")); r.Wrote > 64<<10 {
+		r.Commit(repo, r.Put(repo, fmt.Sprintf("data/sample-%07d.json", i*1999), repos.Inline, "new"))
+		if r.Wrote > 64<<10 {
 			t.Errorf("changing one file wrote %d bytes", r.Wrote)
 		}
 	}

@@ -40,7 +40,8 @@ func (d *descent) add(o object, delta int64) int64 {
 		t, k := o.counter(d.repo)
 		n, _ = t.Get(d.tx.View, k)
 	}
-	if n += delta; n < 0 {
+	n += delta
+	if n < 0 {
 		panic("catalog: released an object that nothing holds")
 	}
 	d.counts[string(o)] = n
@@ -58,7 +59,8 @@ func (d *descent) run(visit func(object) (again bool)) (more bool) {
 		d.waiting.Delete(d.tx, k)
 		for d.stack = append(d.stack, object(k[8:])); len(d.stack) > 0 && !d.spent(); d.visits++ {
 			o := d.stack[len(d.stack)-1]
-			if d.stack = d.stack[:len(d.stack)-1]; visit(o) {
+			d.stack = d.stack[:len(d.stack)-1]
+			if visit(o) {
 				later = append(later, o)
 			}
 		}

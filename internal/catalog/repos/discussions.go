@@ -144,7 +144,8 @@ func growThread(tx *catalog.Tx, d *Discussion, bytes int) error {
 	if tx.Version() < catalog.V2 {
 		return nil
 	}
-	if d.Text = max(d.Text+bytes, 0); d.Text > maxThreadText {
+	d.Text = max(d.Text+bytes, 0)
+	if d.Text > maxThreadText {
 		return catalog.Refuse(catalog.Invalid, "a discussion's comments can have at most %d bytes together: hide some, or open another", maxThreadText)
 	}
 	return nil
@@ -332,7 +333,8 @@ func (c EditComment) Apply(tx *catalog.Tx) (Event, error) {
 	if err != nil {
 		return e, err
 	}
-	if events.Put(tx, k, e); tx.Version() >= catalog.V2 {
+	events.Put(tx, k, e)
+	if tx.Version() >= catalog.V2 {
 		d, _ := discussionByNum(tx.View, c.Repo, c.Num)
 		err = growThread(tx, &d, len(e.Text)-before)
 		discussions.Put(tx, discussionKey(c.Repo, c.Num), d)

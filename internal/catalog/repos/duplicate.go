@@ -215,7 +215,8 @@ func abandonCopy(tx *catalog.Tx, job repoCopy) {
 func abandonCopies(tx *catalog.Tx) {
 	seen := 0
 	for _, job := range repoCopies.Scan(tx.View, nil, nil) {
-		if seen++; seen > copiesPerStep && tx.Version() >= catalog.V2 {
+		seen++
+		if seen > copiesPerStep && tx.Version() >= catalog.V2 {
 			return
 		}
 		if isHopeless(tx, job) && !tx.Spent() {

@@ -132,7 +132,8 @@ func (e *editor) note(root *pendingFolder, c *Change) error {
 	for i := strings.IndexByte(name, '/'); i >= 0; i = strings.IndexByte(name, '/') {
 		folder := name[:i+1]
 		if d.folders[folder] == nil {
-			if e.folders++; e.folders > maxFolders {
+			e.folders++
+			if e.folders > maxFolders {
 				return catalog.Refuse(catalog.Invalid, "a commit can touch at most %d folders", maxFolders)
 			}
 			d.folders[folder] = newPendingFolder(e.find(d.base, folder).Page)
@@ -147,7 +148,8 @@ func (e *editor) note(root *pendingFolder, c *Change) error {
 	if (!fileToo || d.files[name] == nil) && d.folders[name+"/"] == nil && e.stat(root.base, c.Path).Kind == NoEntry {
 		return catalog.Refuse(EntryNotFound, "cannot delete %q: there is no such file or folder", c.Path)
 	}
-	if d.folders[name+"/"] = newPendingFolder(PageID{}); fileToo {
+	d.folders[name+"/"] = newPendingFolder(PageID{})
+	if fileToo {
 		d.files[name] = nil
 	}
 	return nil
@@ -186,7 +188,8 @@ func (e *editor) flush(d *pendingFolder) (_ TreeEntry, err error) {
 		if edit.Kind != NoEntry && twin.Kind != NoEntry {
 			return TreeEntry{}, catalog.Refuse(catalog.Invalid, "%q cannot be both a file and a folder", strings.TrimSuffix(name, "/"))
 		}
-		if edit.Name, edit.Seq = name, e.seq; edit.Oid == old.Oid {
+		edit.Name, edit.Seq = name, e.seq
+		if edit.Oid == old.Oid {
 			edit.Seq = old.Seq
 		}
 		sorted = append(sorted, edit)

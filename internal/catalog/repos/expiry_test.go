@@ -107,7 +107,8 @@ func TestWhatARuleTakes(t *testing.T) {
 			for _, f := range must.Get(c.x.Plan(t.Context(), r.View(), repo)) {
 				taken = append(taken, contents[f.SHA256])
 			}
-			if slices.Sort(taken); strings.Join(taken, " ") != c.takes {
+			slices.Sort(taken)
+			if strings.Join(taken, " ") != c.takes {
 				t.Errorf("it takes %q, want %q", taken, c.takes)
 			}
 		})
@@ -178,7 +179,8 @@ func TestAgeCountsFromWhenABranchWasMovedOrDeleted(t *testing.T) {
 	catalogtest.Do(r, repos.DeleteRef{User: r.Admin, Repo: id, Name: "deleted"})
 	repo, _ := repos.ByID(r.View(), id)
 	for after, want := range map[time.Duration]int{59 * time.Minute: 0, 61 * time.Minute: 2} {
-		if x.Now = r.Now.Add(after); len(must.Get(x.Plan(t.Context(), r.View(), repo))) != want {
+		x.Now = r.Now.Add(after)
+		if len(must.Get(x.Plan(t.Context(), r.View(), repo))) != want {
 			t.Errorf("after %v, the rule does not take %d files", after, want)
 		}
 	}

@@ -79,7 +79,8 @@ func (q ListHeads) Run(v *catalog.View) (Heads, error) {
 	repo, _ := ByID(v, q.Repo)
 	protected := protectionsOf(v, repo)
 	for _, ref := range refs.Scan(v, catalog.IDKey(q.Repo), refKey(q.Repo, q.From)) {
-		if n++; n > maxHeads || text > maxHeadText {
+		n++
+		if n > maxHeads || text > maxHeadText {
 			out.Next = ref.Name
 			break
 		}

@@ -94,7 +94,8 @@ type LargeFiles struct {
 func (q ListLargeFiles) Run(v *catalog.View) (out LargeFiles, _ error) {
 	n := 0
 	for k, f := range largeFiles.Scan(v, catalog.IDKey(q.Repo), files.Key(q.Repo, q.From)) {
-		if n++; n > MaxLargeFiles {
+		n++
+		if n > MaxLargeFiles {
 			out.Next = catalog.SHA256(k[8:])
 			break
 		}
@@ -210,7 +211,8 @@ func (c Purge) step(tx *catalog.Tx, repo Repo, request uint64) (out Purged) {
 	why := Removal{By: accounts.ByID(tx.View, c.User).Name}
 	for _, sum := range c.SHA256s[:min(len(c.SHA256s), MaxLargeFiles)] {
 		out.Add(removeLarge(tx, c.Repo, sum, why))
-		if out.Done++; tx.Spent() {
+		out.Done++
+		if tx.Spent() {
 			break
 		}
 	}

@@ -128,7 +128,8 @@ func (e *editor) paths(out []string, d *pendingFolder, prefix string, untouched 
 		return out
 	}
 	visit := func(entry TreeEntry) bool {
-		if e.v.Charge(catalog.GlancePrice + len(entry.Name)); wanted(entry.Kind) {
+		e.v.Charge(catalog.GlancePrice + len(entry.Name))
+		if wanted(entry.Kind) {
 			out = append(out, entry.Name)
 		}
 		return true

@@ -71,7 +71,8 @@ func TestRulesOutliveAReplacedOrDeletedFile(t *testing.T) {
 	r.commit(r.own("old/* -filter"))
 	r.check("old/* -filter\n")
 	before := r.head().ID
-	if r.commit(r.own("old/* -filter")); r.head().ID != before {
+	r.commit(r.own("old/* -filter"))
+	if r.head().ID != before {
 		t.Error("the same file made another commit")
 	}
 	r.commit(repos.Change{Path: repos.AttributesPath})
@@ -90,7 +91,8 @@ func TestRulesOutliveAReplacedOrDeletedFile(t *testing.T) {
 func TestRulesAreAddedToAFileInBundles(t *testing.T) {
 	r, own := newRuledRepo(t), strings.Repeat("# long\n", 1000)
 	r.Commit(r.id, r.Put(r.id, repos.AttributesPath, repos.Stored, own))
-	if r.commit(r.large("a")); r.head().Covered {
+	r.commit(r.large("a"))
+	if r.head().Covered {
 		t.Error("a commit that could not read the rules claims to have them all")
 	}
 	commit := r.command(r.large("b"))
@@ -133,7 +135,8 @@ func TestRulesOfTheLargestCommitsStaySmall(t *testing.T) {
 	// The tree is now too large to go through, so a new file keeps the old rules.
 	r.commit(r.own("# mine\n"))
 	before := r.head().ID
-	if r.commit(r.own("# mine\n")); r.head().ID != before {
+	r.commit(r.own("# mine\n"))
+	if r.head().ID != before {
 		t.Error("the same file made another commit")
 	}
 	r.commit(r.large("one more"))

@@ -87,7 +87,8 @@ func (f *forest) stat(id PageID, path string) (e TreeEntry) {
 		if e = f.find(id, name+"/"); e.Kind == NoEntry && !isFolder {
 			e = f.find(id, name)
 		}
-		if rest = below; e.Kind == NoEntry {
+		rest = below
+		if e.Kind == NoEntry {
 			return e
 		}
 	}
@@ -185,7 +186,8 @@ func (f *forest) edited(tx *catalog.Tx, id PageID, edits []TreeEntry) treePage {
 			if found {
 				i++
 			}
-			if old.Entries = old.Entries[i:]; edit.Kind != NoEntry {
+			old.Entries = old.Entries[i:]
+			if edit.Kind != NoEntry {
 				out.Entries = append(out.Entries, edit)
 			}
 		}

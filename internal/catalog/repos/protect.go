@@ -112,7 +112,8 @@ func mayRemove(v *catalog.View, user catalog.UserID, repo Repo) error {
 		return nil
 	}
 	for k := range refs.Raw().Scan(v, catalog.IDKey(repo.ID), nil) {
-		if v.Charge(len(all) * catalog.GlancePrice); all.covers(string(k[8:])) {
+		v.Charge(len(all) * catalog.GlancePrice)
+		if all.covers(string(k[8:])) {
 			kind, name := splitRef(string(k[8:]))
 			return catalog.Refuse(catalog.Forbidden, "the %s %s is protected, so only an admin of %s may delete or move %s", kind, name, OwnerName(repo.Name), repo.Name)
 		}

@@ -86,7 +86,8 @@ func (c SetQuota) Apply(tx *catalog.Tx) (Quota, error) {
 		return Quota{}, err
 	}
 	k := catalog.IDKey(owner.ID)
-	if tx.NamesChanged(); c.Limit < 0 {
+	tx.NamesChanged()
+	if c.Limit < 0 {
 		return Quota{}, catalog.Refuse(catalog.Invalid, "a quota cannot be negative")
 	} else if c.Limit == 0 {
 		quotas.Delete(tx, k)

@@ -80,7 +80,8 @@ func TestASquashedPullRequestCanBeUndoneAndMerged(t *testing.T) {
 		repos.Recount(t, r.View(), repo)
 	}
 	squash()
-	if finish(r, undoing(r)); head(pull).ID != before.ID {
+	finish(r, undoing(r))
+	if head(pull).ID != before.ID {
 		t.Fatal("the undo did not bring the commits back")
 	}
 	squash()

@@ -78,7 +78,8 @@ const gitsShortID = 7
 func resolve(v *catalog.View, repo catalog.RepoID, rev string) (found Commit, _ error) {
 	ref, isRef := findRef(v, repo, rev)
 	if isRef {
-		if found, _ = commitByID(v, repo, ref.Commit); len(rev) < gitsShortID || v.Version() < catalog.V2 {
+		found, _ = commitByID(v, repo, ref.Commit)
+		if len(rev) < gitsShortID || v.Version() < catalog.V2 {
 			return found, nil
 		}
 	}
@@ -153,14 +154,16 @@ func setRef(tx *catalog.Tx, repo catalog.RepoID, ref Ref) {
 
 // noteMoved updates what a repository's row says of its newest commit. The caller stores the row.
 func noteMoved(tx *catalog.Tx, repo *Repo, ref string, head Commit) {
-	if repo.Modified = tx.Now; ref == MainRef {
+	repo.Modified = tx.Now
+	if ref == MainRef {
 		repo.Head, repo.Card = head.ID, head.Card
 	}
 }
 
 // addRef and dropRef leave it to the caller to store the repository's row.
 func addRef(tx *catalog.Tx, repo *Repo, ref Ref) error {
-	if repo.Refs++; repo.Refs > maxRefs {
+	repo.Refs++
+	if repo.Refs > maxRefs {
 		return catalog.Refuse(catalog.Invalid, "a repository can have at most %d branches, tags and pull requests", maxRefs)
 	}
 	setRef(tx, repo.ID, ref)

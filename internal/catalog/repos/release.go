@@ -24,7 +24,8 @@ func (Release) Apply(tx *catalog.Tx) (more bool, _ error) {
 	if learnOldIDs(tx) {
 		return true, nil
 	}
-	if abandonCopies(tx); releaseUndone(tx) {
+	abandonCopies(tx)
+	if releaseUndone(tx) {
 		return true, nil
 	}
 	for k := range deadRepos.Scan(tx.View, nil, nil) {

@@ -147,7 +147,8 @@ func (c Expire) Apply(tx *catalog.Tx) (out Purged, _ error) {
 		if f, _ := largeFiles.Get(tx.View, files.Key(c.Repo, sum)); f.LastAdded <= c.Checked {
 			out.Add(removeLarge(tx, c.Repo, sum, Removal{Rule: c.Rule}))
 		}
-		if out.Done++; tx.Spent() {
+		out.Done++
+		if tx.Spent() {
 			break
 		}
 	}

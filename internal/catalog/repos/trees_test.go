@@ -118,7 +118,8 @@ func (w *treeWorld) refName(p *plainRepo, prefixes ...string) string {
 
 func (w *treeWorld) commitSome(p *plainRepo) {
 	cmd := repos.MakeCommit{User: w.Admin, Repo: p.id, Rev: w.refName(p, repos.BranchPrefix, repos.PullPrefix), Summary: fmt.Sprint(w.Sent)}
-	if cmd.NewPull = w.rng.IntN(5) == 0; cmd.NewPull {
+	cmd.NewPull = w.rng.IntN(5) == 0
+	if cmd.NewPull {
 		cmd.Rev = repos.MainRef
 	}
 	head := p.refs[cmd.Rev]
@@ -220,7 +221,8 @@ func (w *treeWorld) create() {
 }
 
 func (w *treeWorld) step() {
-	if w.Now = w.Now.Add(time.Duration(w.rng.IntN(2)) * time.Second); len(w.repos) == 0 {
+	w.Now = w.Now.Add(time.Duration(w.rng.IntN(2)) * time.Second)
+	if len(w.repos) == 0 {
 		w.create()
 	}
 	p := pickOne(w.rng, w.repos)
@@ -290,7 +292,8 @@ func (w *treeWorld) compare(p *plainRepo, ref string) {
 	var size int64
 	for _, e := range entries {
 		if e.IsFile() {
-			if names, size = append(names, e.Name), size+e.Size; e.Oid != want.files[e.Name].oid() {
+			names, size = append(names, e.Name), size+e.Size
+			if e.Oid != want.files[e.Name].oid() {
 				w.T.Fatalf("%s has the wrong content", e.Name)
 			}
 		}

@@ -68,7 +68,8 @@ func nextUnheld(v *catalog.View) (catalog.RepoID, bool) {
 }
 
 func dropJob(tx *catalog.Tx, repo catalog.RepoID) {
-	if undoJobs.Delete(tx, catalog.IDKey(repo)); !repoRows.Has(tx.View, catalog.IDKey(repo)) {
+	undoJobs.Delete(tx, catalog.IDKey(repo))
+	if !repoRows.Has(tx.View, catalog.IDKey(repo)) {
 		emptying.Put(tx, catalog.IDKey(repo), nil)
 	}
 }
@@ -220,11 +221,13 @@ func (u *undoer) undelete() (done bool, _ error) {
 		return false, err
 	}
 	// Once nothing is unheld, fileRefs has all the files.
-	if emptying.Delete(tx, k); reclaim(tx, u.Repo).More {
+	emptying.Delete(tx, k)
+	if reclaim(tx, u.Repo).More {
 		return false, nil
 	}
 	for file := range fileRefs.Scan(tx.View, k, u.From) {
-		if u.From = file; tx.Spent() {
+		u.From = file
+		if tx.Spent() {
 			return false, nil
 		}
 		if err := u.revive(catalog.SHA256(file[8:])); err != nil {
@@ -409,7 +412,8 @@ func (u *undoer) reviveTree(root PageID) (done bool, _ error) {
 				err = u.revive(e.SHA256)
 			}
 		}
-		if u.After = list.Next; list.Next == "" || err != nil || u.tx.Spent() {
+		u.After = list.Next
+		if list.Next == "" || err != nil || u.tx.Spent() {
 			return list.Next == "", err
 		}
 	}

@@ -129,7 +129,8 @@ func TestALongHistoryComesBackInStepsAndShowsOnlyAtTheEnd(t *testing.T) {
 	}
 	partly := r.View().Meta().LogicalBytes
 	r.Now = r.Now.Add(2 * time.Minute)
-	if releaseAll(r); r.View().Meta().LogicalBytes != 4 || partly == 4 {
+	releaseAll(r)
+	if r.View().Meta().LogicalBytes != 4 || partly == 4 {
 		t.Fatalf("%d bytes were committed during the undo, and %d after it was given up", partly, r.View().Meta().LogicalBytes)
 	}
 
@@ -179,7 +180,8 @@ func TestUndoKeepsLaterWorkAndEarlierPurges(t *testing.T) {
 	releaseAll(r)
 	undo = undoing(r)
 	undo.As = "later"
-	if finish(r, undo); catalogtest.Ask(r, repos.Resolve{repo, "later"}).ID != later {
+	finish(r, undo)
+	if catalogtest.Ask(r, repos.Resolve{repo, "later"}).ID != later {
 		t.Error("the commit that --force set aside is lost")
 	}
 }
@@ -234,7 +236,8 @@ func TestUndeleteGoesByPresentRolesAndLeavesANewHolderOfTheNameAlone(t *testing.
 	undo := undoing(r)
 	catalogtest.Do(r, accounts.SetMember{By: r.Admin, Org: "lab", User: "creator"})
 	for _, undo.User = range []catalog.UserID{0, l.writer, l.creator} {
-		if catalogtest.Refuses(r, catalog.NotFound, undo); len(undoable(r, undo.User)) > 0 {
+		catalogtest.Refuses(r, catalog.NotFound, undo)
+		if len(undoable(r, undo.User)) > 0 {
 			t.Errorf("user %d sees the deletion", undo.User)
 		}
 	}
@@ -310,7 +313,8 @@ func TestProtectedRefsRefuseEveryCommandThatWouldHarmThem(t *testing.T) {
 	main.User, main.Lift = l.creator, true
 	catalogtest.Refuses(r, catalog.Forbidden, main)
 	main.User = l.boss
-	if catalogtest.Do(r, main); doomed() != 1 {
+	catalogtest.Do(r, main)
+	if doomed() != 1 {
 		t.Error("retention still spares the branch's history")
 	}
 	catalogtest.Refuses(r, catalog.Forbidden, repos.DeleteRepo{l.creator, id})
@@ -338,13 +342,15 @@ func TestALongUndoOfAPurgeIsRefusedBeforeItBeginsAndLeavesATrailIfCutOff(t *test
 	for err == nil {
 		_, err = catalogtest.Try(r, undo)
 	}
-	if wantUsed(r, r.Admin, 4); catalog.CodeOf(err) != repos.OverQuota {
+	wantUsed(r, r.Admin, 4)
+	if catalog.CodeOf(err) != repos.OverQuota {
 		t.Fatalf("the undo gave %v", err)
 	}
 
 	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 3000 * 4})
 	for before := r.View().Meta().LastAct; r.View().Meta().LogicalBytes == 4; {
-		if catalogtest.Do(r, undo); (r.View().Meta().LastAct > before) != (r.View().Meta().LogicalBytes > 4) {
+		catalogtest.Do(r, undo)
+		if (r.View().Meta().LastAct > before) != (r.View().Meta().LogicalBytes > 4) {
 			t.Fatal("the trail does not say when files began to come back")
 		}
 	}

@@ -163,7 +163,8 @@ func settleRefs(tx *catalog.Tx, user catalog.UserID, id catalog.RepoID, moved st
 		if w.Now != nil {
 			c.Action, c.Left = kind+"."+moved, w.Now.Commit
 		}
-		if made = remember(tx, c); kind == "branch" {
+		made = remember(tx, c)
+		if kind == "branch" {
 			noteLeft(tx, id, w.Old.Commit)
 		}
 	}
@@ -243,7 +244,8 @@ func releaseUndone(tx *catalog.Tx) (spent bool) {
 			}
 			files.Purge(tx, catalog.RepoID(k.U64At(0)), catalog.SHA256(file[8:]))
 		}
-		if emptying.Delete(tx, k); tx.Spent() {
+		emptying.Delete(tx, k)
+		if tx.Spent() {
 			return true
 		}
 	}
@@ -252,7 +254,8 @@ func releaseUndone(tx *catalog.Tx) (spent bool) {
 		if c.ID >= oldest || tx.Spent() {
 			break
 		}
-		if forget(tx, c); c.Deleted != nil {
+		forget(tx, c)
+		if c.Deleted != nil {
 			undoJobs.Delete(tx, catalog.IDKey(c.Repo))
 			deadRepos.Put(tx, catalog.IDKey(c.Repo), struct{}{})
 		}

@@ -101,7 +101,8 @@ func (c BeginBackup) Apply(tx *catalog.Tx) (Backups, error) {
 	if b.Unsearched != 0 {
 		return b, catalog.Refuse(AttemptClosed, "the hosts must first be asked which backups they have")
 	}
-	if b.Latest, b.Abandoned = tx.NewID(), false; tx.Version() >= catalog.V2 {
+	b.Latest, b.Abandoned = tx.NewID(), false
+	if tx.Version() >= catalog.V2 {
 		b.Grace = c.KeepFor
 	}
 	return putBackups(tx, b, c.KeepFor), nil
@@ -156,7 +157,8 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 	own := slices.DeleteFunc(slices.Clone(c.Found), func(k Backup) bool { return k.EarlierIDs != tx.Meta().EarlierIDs })
 	found := Backups{Kept: slices.SortedFunc(slices.Values(own), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
 	for _, k := range found.Kept {
-		if found.Latest = k.ID; k.ID > b.Latest || k.ID == b.Latest && b.Unfinished() {
+		found.Latest = k.ID
+		if k.ID > b.Latest || k.ID == b.Latest && b.Unfinished() {
 			k.Adopted = true
 			b.Kept, b.Latest, b.Abandoned = append(b.Kept, k), k.ID, false
 		}

@@ -104,7 +104,8 @@ func RefBundles(tx *catalog.Tx, hashes []xet.Hash, delta int64) {
 			reviveBundle(tx, hash)
 			IdleBundles.Delete(tx, hash[:])
 		}
-		if b.Refs += delta; b.Refs == 0 {
+		b.Refs += delta
+		if b.Refs == 0 {
 			IdleBundles.Put(tx, hash[:], Idle{})
 		}
 		bundles.Put(tx, hash[:], b)

@@ -38,7 +38,8 @@ func ChunksOf(v *catalog.View, hash xet.Hash) ChunkState {
 // keepChunks takes chunks back from compaction. It reports false if one of them is gone already.
 func keepChunks(tx *catalog.Tx, hash xet.Hash, b bundleRow, chunks bundle.ChunkSet) bool {
 	if retired := &b.Chunks.Retired; retired.Chunks.Meets(chunks) {
-		if retired.Chunks = retired.Chunks.Minus(chunks); len(retired.Chunks) == 0 {
+		retired.Chunks = retired.Chunks.Minus(chunks)
+		if len(retired.Chunks) == 0 {
 			*retired = Retirement{}
 		}
 		bundles.Put(tx, hash[:], b)
@@ -65,7 +66,8 @@ func (c RetireChunks) Apply(tx *catalog.Tx) (struct{}, error) {
 		}
 		was, now := b.Chunks.Retired, Retirement{}
 		if chunks := u.Chunks.Minus(b.Chunks.Dropped); len(chunks) > 0 {
-			if now = (Retirement{tx.NewID(), chunks, was.Since}); was.ID == 0 {
+			now = (Retirement{tx.NewID(), chunks, was.Since})
+			if was.ID == 0 {
 				now.Since = tx.Now
 			}
 		}

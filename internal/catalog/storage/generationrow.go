@@ -29,10 +29,12 @@ func (g generationRow) MarshalBinary() ([]byte, error) {
 	b = append(le.AppendUint64(b, g.Ref.Gen), g.Ref.Hash[:]...)
 	b = le.AppendUint32(le.AppendUint32(b, g.Ref.BodyLen), g.Ref.TableLen)
 	b = append(append(b, g.Ref.TableSum[:]...), g.Key[:]...)
-	if b = append(b, 0); g.Placed {
+	b = append(b, 0)
+	if g.Placed {
 		b[len(b)-1] = rowPlaced
 	}
-	if b = append(le.AppendUint16(b, uint16(len(copies))), copies...); len(g.Held) > 0 {
+	b = append(le.AppendUint16(b, uint16(len(copies))), copies...)
+	if len(g.Held) > 0 {
 		b[96] |= rowHeld
 		held := catalog.Marshal(g.Held)
 		b = append(le.AppendUint32(b, uint32(len(held))), held...)
@@ -50,7 +52,8 @@ func (g *generationRow) UnmarshalBinary(b []byte) error {
 	g.Ref.TableSum, g.Key, g.Placed = [16]byte(b[48:]), [32]byte(b[64:]), b[96]&rowPlaced != 0
 	split := generationRowHead + int(le.Uint16(b[97:]))
 	copies, rest := b[generationRowHead:split], b[split:]
-	if g.Held = nil; b[96]&rowHeld != 0 {
+	g.Held = nil
+	if b[96]&rowHeld != 0 {
 		if len(rest) < 4 || len(rest)-4 < int(le.Uint32(rest)) {
 			return errTruncatedRow
 		}

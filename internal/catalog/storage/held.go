@@ -52,7 +52,8 @@ func (g *Generation) hold(index uint8, p Piece) {
 
 // freeHeld drops the held shards that hosts have proven to have.
 func (g *Generation) freeHeld(v *catalog.View) {
-	if g.Held = slices.DeleteFunc(g.Held, func(h HeldShard) bool { return pieceProves(v, g.Shards[h.Index]) }); len(g.Held) == 0 {
+	g.Held = slices.DeleteFunc(g.Held, func(h HeldShard) bool { return pieceProves(v, g.Shards[h.Index]) })
+	if len(g.Held) == 0 {
 		g.Held = nil
 	}
 }

@@ -16,7 +16,8 @@ func changePieces(tx *catalog.Tx, pieces []Location, change func(*Piece)) {
 		g := old.cloned()
 		if p := g.piece(at); p != nil {
 			before := *p
-			if change(p); *p != before {
+			change(p)
+			if *p != before {
 				changeGeneration(tx, old, g)
 			}
 		}

@@ -76,7 +76,8 @@ func AnySuperseded(v *catalog.View) bool {
 func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (condemned []Location, forBackups int64, next catalog.Key) {
 	kept, rows, dropped, thisPass := ReadBackups(tx.View), 0, 0, tx.Meta().CleanupPass+1
 	for k, s := range superseded.Scan(tx.View, nil, from) {
-		if rows++; rows > SweepRows || dropped == SweepDeletes || tx.Spent() {
+		rows++
+		if rows > SweepRows || dropped == SweepDeletes || tx.Spent() {
 			return condemned, forBackups, k
 		}
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {

@@ -31,7 +31,8 @@ func list(ctx context.Context, c piece.Client, host storage.Node) (pieces []piec
 	pages := 0
 	for page, err := range piece.Pages(allBackups, func(r piece.Range) (piece.ListPage, error) { return c.List(ctx, host.Peer(), r) }) {
 		pieces = append(pieces, page.Pieces...)
-		if pages++; err != nil || pages == maxPages {
+		pages++
+		if err != nil || pages == maxPages {
 			return pieces, err
 		}
 	}

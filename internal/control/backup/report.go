@@ -40,7 +40,8 @@ func (r *Report) next(layouts []layout, hosts []storage.Node, answered map[strin
 		var d Drain
 		for _, l := range layouts {
 			left := l.shardsOn(host.ID, answered[host.Name])
-			if d.Left += left; l.stuck {
+			d.Left += left
+			if l.stuck {
 				d.Stuck += left
 			}
 		}

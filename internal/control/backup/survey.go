@@ -46,7 +46,8 @@ func (s *survey) ask(ctx context.Context, on fanOut, hosts []storage.Node) (answ
 		err := persist(ctx, func() (err error) { pieces, err = list(ctx, s.store, host); return err })
 		mu.Lock()
 		defer mu.Unlock()
-		if s.asked[host.Name] = err == nil; err != nil {
+		s.asked[host.Name] = err == nil
+		if err != nil {
 			s.lastErr = err
 			return err
 		}
@@ -192,7 +193,8 @@ func (s *survey) read(ctx context.Context, hosts segmentReader, x index, segment
 			if err == nil && segment < len(x.Sums) && sha256.Sum256(data) != x.Sums[segment] {
 				err = errors.New("the shards do not make what was backed up")
 			}
-			if s.disbelieve(damaged); err == nil || len(damaged) == 0 {
+			s.disbelieve(damaged)
+			if err == nil || len(damaged) == 0 {
 				return err
 			}
 		}

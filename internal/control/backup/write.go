@@ -248,7 +248,8 @@ func (s *segments) place(data []byte) error {
 // hosts lists all hosts, and those that answer.
 func (w *Writer) hosts() (all, up []storage.Node) {
 	for _, m := range w.cfg.Cluster.Roster().WithRole(storage.Host) {
-		if all = append(all, m.Node); m.Up {
+		all = append(all, m.Node)
+		if m.Up {
 			up = append(up, m.Node)
 		}
 	}

@@ -37,7 +37,8 @@ func (n *Node) TimeGuessed() bool { return !n.timeKnown.Load() }
 
 // readClocks takes in the answer to a call that began at asked.
 func (g *group) readClocks(peer rpc.Peer, face clockFace, asked time.Time) {
-	if g.clocks[peer.Name] = clock.Read(time.UnixMicro(face.Wall), asked); face.Wall == 0 {
+	g.clocks[peer.Name] = clock.Read(time.UnixMicro(face.Wall), asked)
+	if face.Wall == 0 {
 		g.clocks[peer.Name] = clock.ReadWall()
 	}
 	leader, _ := g.peer(g.leader())

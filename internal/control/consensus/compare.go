@@ -93,7 +93,8 @@ func hashRange(r pebble.Reader, order digestOrder) (digest, error) {
 		size += len(key) + len(value)
 		return nil
 	})
-	if sum.Write(d.Next); errors.Is(err, full) {
+	sum.Write(d.Next)
+	if errors.Is(err, full) {
 		err = nil
 	}
 	d.Sum = [32]byte(sum.Sum(nil))
@@ -145,7 +146,8 @@ func (n *Node) compareRange(ctx context.Context, from []byte) (Comparison, error
 	if len(c.Agree) == 0 {
 		return c, rpc.Errorf(http.StatusServiceUnavailable, "no control node hashed its state in time")
 	}
-	if replicasDiffer.Set(float64(len(c.Differ))); len(c.Differ) == 0 {
+	replicasDiffer.Set(float64(len(c.Differ)))
+	if len(c.Differ) == 0 {
 		return c, nil
 	}
 	slog.Error("control nodes hold different states", "agree", c.Agree, "differ", c.Differ)
@@ -165,7 +167,8 @@ func compare(members []rpc.Peer, digests []digest) (c Comparison) {
 	votes := map[[32]byte]int{}
 	for _, d := range digests {
 		if d.Round != 0 {
-			if votes[d.Sum]++; votes[d.Sum] > votes[most.Sum] {
+			votes[d.Sum]++
+			if votes[d.Sum] > votes[most.Sum] {
 				most = d
 			}
 		}

@@ -259,7 +259,8 @@ func (g *group) apply(e *pb.Entry, skip bool) (err error) {
 		return err
 	}
 	s.mu.Lock()
-	if s.applied = at; next != nil {
+	s.applied = at
+	if next != nil {
 		s.roster = next.roster()
 	}
 	s.mu.Unlock()
@@ -276,7 +277,8 @@ func (g *group) apply(e *pb.Entry, skip bool) (err error) {
 			g.answer(e, result)
 		}
 	})
-	if g.node.applied.fire(); directed {
+	g.node.applied.fire()
+	if directed {
 		return g.obey(d)
 	}
 	return nil

@@ -274,7 +274,8 @@ func (c *testCluster) onLeader(what string, f func(context.Context, *Node) error
 			if n := c.node(i); n != nil {
 				ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 				err := f(ctx, n)
-				if cancel(); err == nil {
+				cancel()
+				if err == nil {
 					return true
 				}
 			}

@@ -157,7 +157,8 @@ func (s *store) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size += uint64(proto.Size(e)); size > maxSize && len(entries) > 0 {
+		size += uint64(proto.Size(e))
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, e)

@@ -50,7 +50,8 @@ func (b *mailbox) take(limit int) []*pb.Message {
 		}
 	}
 	taken, rest := b.msgs[:n], b.msgs[n:]
-	if b.msgs = append([]*pb.Message(nil), rest...); len(rest) > 0 {
+	b.msgs = append([]*pb.Message(nil), rest...)
+	if len(rest) > 0 {
 		b.wake()
 	}
 	return taken

@@ -176,7 +176,8 @@ func (n *modelNode) askOne() {
 		}
 		conf, wait := n.asked.decide()
 		first := n.decided
-		if n.decided = nil; wait == "" && first != nil && first.Era == conf.Era {
+		n.decided = nil
+		if wait == "" && first != nil && first.Era == conf.Era {
 			n.rollCalls++
 			n.start(conf)
 		} else if wait == "" && first == nil {
@@ -243,7 +244,8 @@ func (n *modelNode) receive(m modelMessage) {
 			n.incoming = &m
 			queued := len(n.appends)
 			_ = n.raft.Step(m.raft)
-			if n.flush(); !slices.ContainsFunc(n.appends[queued:], func(a *pb.Message) bool { return a.GetSnapshot() != nil }) {
+			n.flush()
+			if !slices.ContainsFunc(n.appends[queued:], func(a *pb.Message) bool { return a.GetSnapshot() != nil }) {
 				n.incoming = nil
 			}
 		}
@@ -372,7 +374,8 @@ func (n *modelNode) watch(deadlocked bool) {
 		if !ok {
 			continue
 		}
-		if c.reports[other.peer] = r; other.leads != 0 {
+		c.reports[other.peer] = r
+		if other.leads != 0 {
 			if r.Conf.shutsOut(n.id, n.conf) {
 				n.wait()
 			}

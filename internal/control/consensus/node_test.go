@@ -176,7 +176,8 @@ func TestFlippedBytesLeaveAPrefix(t *testing.T) {
 		next := byte(0)
 		err = s.view(func(r pebble.Reader) error {
 			return scan(r, keyMachine, nil, func(key, _ []byte) error {
-				if next++; key[1] != next-1 {
+				next++
+				if key[1] != next-1 {
 					return fmt.Errorf("write %d is missing", next-1)
 				}
 				return nil
@@ -198,7 +199,8 @@ func FuzzReadState(f *testing.F) {
 		}
 		rows := 0
 		_ = readState(&stream, func(key, _ []byte) error {
-			if rows++; rows > 1 && key[0] < keyMachine[0] { // the first is the version
+			rows++
+			if rows > 1 && key[0] < keyMachine[0] { // the first is the version
 				t.Fatalf("accepted key %x", key)
 			}
 			return nil

@@ -78,7 +78,8 @@ func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough fun
 	}
 	for range peers {
 		if a := <-answers; a.err == nil {
-			if c.reports[a.peer] = a.report; enough(a.report) {
+			c.reports[a.peer] = a.report
+			if enough(a.report) {
 				return c, &a.report
 			}
 		}
@@ -167,7 +168,8 @@ func (n *Node) watch(ctx context.Context, g *group) {
 			if lead == g.id || time.Since(last.at) < silence {
 				continue
 			}
-			if n.checkLeader(ctx, g, lead, last.peer); time.Since(last.at) < electionTicks*tick {
+			n.checkLeader(ctx, g, lead, last.peer)
+			if time.Since(last.at) < electionTicks*tick {
 				continue
 			}
 			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner would otherwise wait for it for ever

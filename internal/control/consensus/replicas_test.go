@@ -112,7 +112,8 @@ func (c *testCluster) skip(index uint64) error {
 	for i := range c.members {
 		if n := c.node(i); n != nil {
 			_, err := n.orderSkip(c.t.Context(), index)
-			if errs = append(errs, err); err == nil {
+			errs = append(errs, err)
+			if err == nil {
 				return nil
 			}
 		}

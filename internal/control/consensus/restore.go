@@ -23,7 +23,8 @@ func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.
 		return err
 	}
 	_, _, last := s.progress()
-	if s.close(); last.Index > 0 {
+	s.close()
+	if last.Index > 0 {
 		return fmt.Errorf("%s holds a catalog; restore into an empty folder", dir)
 	}
 
@@ -35,7 +36,8 @@ func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.
 	if err = s.restore(state, position{from, from}, amend); err == nil {
 		err = s.raiseVersion(m.Version(s.db))
 	}
-	if s.close(); err != nil {
+	s.close()
+	if err != nil {
 		return err
 	}
 	if err := fs.RemoveAll(fs.PathJoin(dir, "db")); err != nil {

@@ -46,7 +46,8 @@ func newModel(seed uint64, bug string) *model {
 
 func (m *model) post(msg modelMessage) {
 	const most = 200
-	if m.network = append(m.network, msg); len(m.network) > most {
+	m.network = append(m.network, msg)
+	if len(m.network) > most {
 		m.take()
 	}
 }
@@ -112,7 +113,8 @@ func (m *model) leading(n *modelNode) bool {
 func (m *model) lead(n *modelNode) {
 	switch {
 	case m.oneIn(4):
-		if n.raft.Tick(); n.leads != 0 {
+		n.raft.Tick()
+		if n.leads != 0 {
 			n.tendMembers()
 		}
 	case n.leads != 0 && m.oneIn(8):
@@ -190,7 +192,8 @@ func (m *model) recover() {
 	m.revive(true)
 	goal := uint64(len(m.committed)) + 5
 	for steps := 0; slices.ContainsFunc(m.nodes, func(n *modelNode) bool { return !n.current || n.disk.applied < goal }); steps++ {
-		if m.step(true); steps == 300_000 {
+		m.step(true)
+		if steps == 300_000 {
 			panic("the nodes do not recover")
 		}
 		if steps == 5000 {
@@ -218,7 +221,8 @@ func (m *model) run() (_ *model, violation any) {
 	for range 4 {
 		gap := 10 << m.rng.IntN(6)
 		for range 5000 {
-			if m.step(false); m.oneIn(gap) {
+			m.step(false)
+			if m.oneIn(gap) {
 				m.fault()
 			}
 		}

@@ -78,7 +78,8 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 		}
 		// Another member may only have read the order to skip a moment sooner, so it takes five rounds to give up.
 		if name := g.whoApplied(f.index); name != "" {
-			if passed++; passed == 5 {
+			passed++
+			if passed == 5 {
 				return fmt.Errorf("%w, although %s has applied it. If that happens again, start this node on an empty folder", f, name)
 			}
 		}

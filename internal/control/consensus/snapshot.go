@@ -166,7 +166,8 @@ func (g *group) receiveSnapshot(body io.Reader) error {
 // install puts the snapshot that Raft accepted in place of the state and the log.
 func (g *group) install() error {
 	var in *incoming
-	if g.do(func() { in = g.incoming }); in == nil {
+	g.do(func() { in = g.incoming })
+	if in == nil {
 		return nil // stopped
 	}
 	g.applying.Lock()

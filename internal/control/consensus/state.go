@@ -168,7 +168,8 @@ func (t *tables) add(key, value []byte) error {
 	if err := t.w.Set(key, value); err != nil {
 		return err
 	}
-	if t.size += len(key) + len(value); t.size >= tableSize {
+	t.size += len(key) + len(value)
+	if t.size >= tableSize {
 		return t.finish()
 	}
 	return nil
@@ -177,7 +178,8 @@ func (t *tables) add(key, value []byte) error {
 // finish syncs and closes the current file.
 func (t *tables) finish() error {
 	w := t.w
-	if t.w = nil; w == nil {
+	t.w = nil
+	if w == nil {
 		return nil
 	}
 	return w.Close()

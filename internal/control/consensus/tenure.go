@@ -59,7 +59,8 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 	default:
 		ticket := binary.BigEndian.Uint64(e.GetData())
 		ten.proposals[ticket] <- result
-		if delete(ten.proposals, ticket); ticket == ten.opening {
+		delete(ten.proposals, ticket)
+		if ticket == ten.opening {
 			close(ten.opened)
 		}
 	}

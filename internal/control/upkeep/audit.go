@@ -83,7 +83,8 @@ func (l *leader) auditor() func() error {
 		now, p := time.Now(), l.picture.Load()
 		if err := l.read(func(v *catalog.View) {
 			m, age = *v.Meta(), unauditedAge(v, clock.Now())
-			if stored, _ = storage.AuditProgress(v); m.Version >= catalog.V2 && at.Round == 0 {
+			stored, _ = storage.AuditProgress(v)
+			if m.Version >= catalog.V2 && at.Round == 0 {
 				at = cmp.Or(stored, storage.AuditPosition{Round: 1, Next: 1})
 			} else if at.Next == 0 {
 				at.Next = max(storage.IssuedID(v, rand.Float64()), 1)
@@ -98,7 +99,8 @@ func (l *leader) auditor() func() error {
 			noted = now
 		}
 		owed = min(owed+auditPace(m.Bundles, l.auditPeriod(now), age)*now.Sub(last).Seconds(), auditBatch)
-		if last = now; owed < 1 {
+		last = now
+		if owed < 1 {
 			return nil
 		}
 		var tasks []*task
@@ -115,7 +117,8 @@ func (l *leader) auditor() func() error {
 		if l.ctx.Err() != nil || l.picture.Load().cutOff {
 			return nil // the batch may not have been read
 		}
-		if owed, at.Next = owed-float64(due), max(next, 1); next == 0 && at.Round > 0 {
+		owed, at.Next = owed-float64(due), max(next, 1)
+		if next == 0 && at.Round > 0 {
 			at.Round++
 		}
 		return nil
@@ -235,7 +238,8 @@ func (l *leader) searchHost(id catalog.NodeID, start uint64) error {
 					return err
 				}
 				l.auditAll(l.ctx, tasks, forSickHost, func(_ *task, r leaderapi.Result) {
-					if good++; len(r.Bad) > 0 {
+					good++
+					if len(r.Bad) > 0 {
 						good = 0
 					}
 				})

@@ -27,7 +27,8 @@ func (r *rig) check(t *testing.T, bad func(storage.Location) bool) (read func() 
 			for _, job := range jobs {
 				result := leaderapi.Result{Stager: 1, ID: job.ID}
 				for _, at := range job.Check {
-					if reads[at]++; bad(at) {
+					reads[at]++
+					if bad(at) {
 						result.Bad = append(result.Bad, at)
 					} else {
 						result.Good = append(result.Good, at)
@@ -66,7 +67,8 @@ func TestRoutineAuditsReachEveryShardButYieldToUsers(t *testing.T) {
 	read := r.check(t, func(at storage.Location) bool { return at == shards[11] })
 	r.AuditEvery = time.Nanosecond
 	step := r.auditor()
-	if r.noteBusy(); step() != nil || r.audited.Load() != 0 {
+	r.noteBusy()
+	if step() != nil || r.audited.Load() != 0 {
 		t.Error("audits ran at full pace beside users")
 	}
 	r.mu.Lock()

@@ -125,7 +125,8 @@ func (c *tally) countDraining(g *storage.Generation) (found bool) {
 }
 
 func (c *tally) addRepair(job leaderapi.Job) {
-	if c.repairs = append(c.repairs, c.p.task(job)); len(c.repairs) == 2*maxWaiting {
+	c.repairs = append(c.repairs, c.p.task(job))
+	if len(c.repairs) == 2*maxWaiting {
 		c.trim()
 	}
 }
@@ -145,7 +146,8 @@ const walkGens = 1 << 14
 func (l *leader) walk(from uint64, limit int, visit func(*catalog.View, *storage.Generation)) (next uint64, err error) {
 	err = l.read(func(v *catalog.View) {
 		for g := range storage.Generations(v, from) {
-			if limit--; limit < 0 {
+			limit--
+			if limit < 0 {
 				next = g.Ref.Gen
 				return
 			}

@@ -180,7 +180,8 @@ func (w *world) setUp(id catalog.NodeID, up bool) {
 	if n.up == up {
 		return
 	}
-	if h.absences++; !up {
+	h.absences++
+	if !up {
 		absence := h.absences
 		change = -1
 		w.after(w.HostLostAfter, func() {
@@ -370,7 +371,8 @@ func (w *world) rebuild(b *modelBundle) {
 			w.write(b, int(index))
 		}
 	}
-	if w.assess(b); b.gone < before {
+	w.assess(b)
+	if b.gone < before {
 		w.mended[before]++
 	}
 }

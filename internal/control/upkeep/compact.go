@@ -103,7 +103,8 @@ func (l *leader) startCompactions(due []compaction.Due) *compactor {
 	go l.runAll(ctx, tasks, 0, func(t *task, r leaderapi.Result) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.left, c.active = c.left-1, time.Now(); r.Stored > 0 {
+		c.left, c.active = c.left-1, time.Now()
+		if r.Stored > 0 {
 			c.compacted, c.freed = c.compacted+1, c.freed+r.Freed
 			c.estimated += int64(float64(t.due.Ref.BodyLen) * t.due.Yield)
 		}

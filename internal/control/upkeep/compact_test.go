@@ -20,7 +20,8 @@ func TestCompactionWaitsForRepairsAndForTheBudget(t *testing.T) {
 		for id := range q.workers {
 			q.arrive(leaderapi.Poll{Stager: id, Memory: 100}, at(seconds))
 		}
-		if q.assign(lim, at(seconds)); q.running[leaderapi.Compact] != running {
+		q.assign(lim, at(seconds))
+		if q.running[leaderapi.Compact] != running {
 			t.Fatalf("%d compactions run, though %s", q.running[leaderapi.Compact], why)
 		}
 	}

@@ -57,7 +57,8 @@ func (l *leader) confirmPieces(ctx context.Context, cmd resting) error {
 			return nil
 		}
 		lacks, err := l.lacking(asking, n.Node, doubtful[id])
-		if answered.Store(id, err == nil); err == nil && answers.Add(1) == int64(len(doubtful)/2+1) {
+		answered.Store(id, err == nil)
+		if err == nil && answers.Add(1) == int64(len(doubtful)/2+1) {
 			time.AfterFunc(hubPatience, cancel) // a few slow nodes must not hold up every push
 		}
 		return locate(id, lacks...)
@@ -149,7 +150,8 @@ func (l *leader) lacking(ctx context.Context, n storage.Node, want []expected) (
 		}
 		var d difference
 		want, d = mergePage(want, page)
-		if lacks = append(lacks, d.lacks...); page.More {
+		lacks = append(lacks, d.lacks...)
+		if page.More {
 			after = &page.Pieces[len(page.Pieces)-1].Name
 		}
 	}

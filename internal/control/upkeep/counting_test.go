@@ -17,7 +17,8 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 			w := newWatch(40, 0)
 			w.pass(1)
 			host := &w.records[0]
-			if host.Starts, host.Verified = 2, false; sameDisk {
+			host.Starts, host.Verified = 2, false
+			if sameDisk {
 				host.Carried = 2
 			}
 			placed, staged := placedOn(1, 1), placedOn(1, 1)
@@ -25,7 +26,8 @@ func TestRepairReplacesWhatCommitsRefuse(t *testing.T) {
 			if _, early := w.picture().plan(placed, leaderapi.Repair); early {
 				t.Errorf("same disk %v: repair does not wait for an inventory that is under way", sameDisk)
 			}
-			if w.silent[1] = fate == "dies"; !w.silent[1] {
+			w.silent[1] = fate == "dies"
+			if !w.silent[1] {
 				w.nodes[1].unlistable = w.now
 			}
 			w.pass(12)

@@ -88,7 +88,8 @@ func TestOnlyLongWorkWaitsForASpareCore(t *testing.T) {
 	} {
 		briefly, cancel := context.WithTimeout(r.ctx, 200*time.Millisecond)
 		err := long(briefly)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the %s did not wait: %v", name, err)
 		}
 	}

@@ -67,7 +67,8 @@ func (l *leader) watchStaged() {
 		fresh := false
 		l.failed("reading the staged bundles", l.read(func(v *catalog.View) {
 			for gen := range storage.StagedSince(v, 0) {
-				if now[gen] = true; seen[gen] && !all {
+				now[gen] = true
+				if seen[gen] && !all {
 					continue
 				}
 				fresh = fresh || !seen[gen]
@@ -82,7 +83,8 @@ func (l *leader) watchStaged() {
 				}
 			}
 		}))
-		if seen = now; fresh {
+		seen = now
+		if fresh {
 			l.noteBusy()
 		}
 		if len(tasks) > 0 {
@@ -164,10 +166,12 @@ func (l *leader) handOut(w *worker, wake chan struct{}) (jobs []leaderapi.Job, d
 				}
 			}
 			if !ok {
-				if l.queue.end(t, t.ID); t.lane() == leaderapi.Repair || t.due != nil {
+				l.queue.end(t, t.ID)
+				if t.lane() == leaderapi.Repair || t.due != nil {
 					l.queue.credit += float64(t.traffic) // it has moved nothing
 				}
-				if dropped = true; t.report != nil {
+				dropped = true
+				if t.report != nil {
 					t.report(leaderapi.Result{})
 				}
 				continue

@@ -24,7 +24,8 @@ func TestPlacementGoesOnSoonAfterTheLeaderWasFrozen(t *testing.T) {
 				}
 				return nil
 			}}).watchStaged()
-		if time.Sleep(frozen + 5*time.Second); looks.Load() < 2 {
+		time.Sleep(frozen + 5*time.Second)
+		if looks.Load() < 2 {
 			t.Error("the leader has not looked for staged bundles again")
 		}
 	})

@@ -29,7 +29,8 @@ func (p *picture) lopsided() bool { return p.largestShare > storage.Shards-stora
 func (p *picture) mostInOneDomain() (most int) {
 	hosts, shards := map[string]int{}, map[string]int{}
 	for _, n := range p.nodes {
-		if hosts[n.Domain]++; n.site != "" && hosts[n.Domain] <= p.domainCap {
+		hosts[n.Domain]++
+		if n.site != "" && hosts[n.Domain] <= p.domainCap {
 			shards[n.site]++
 			most = max(most, shards[n.site])
 		}
@@ -53,7 +54,8 @@ func (p *picture) vitalDomain(g *storage.Generation, near storage.Health, crowde
 		}
 		total++
 		if site := p.node(piece.Node).site; site != "" {
-			if inDomain[site]++; inDomain[site] > most {
+			inDomain[site]++
+			if inDomain[site] > most {
 				vital, most = site, inDomain[site]
 			}
 		}

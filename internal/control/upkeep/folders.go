@@ -158,7 +158,8 @@ func (l *leader) sample(ctx context.Context, n storage.Node) (e evidence, _ erro
 			})
 		}
 		pages++
-		if e.whole = !page.More; err != nil || pages == samplePages || e.own+e.replaced+len(e.elsewhere)+e.alien >= samplePieces {
+		e.whole = !page.More
+		if err != nil || pages == samplePages || e.own+e.replaced+len(e.elsewhere)+e.alien >= samplePieces {
 			return e, err
 		}
 	}
@@ -197,7 +198,8 @@ func (l *leader) noteWrongFolder(n storage.Node, why string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if v := l.live.nodes[n.ID]; v != nil && v.Starts == n.Starts && v.whyWrong != why {
-		if v.whyWrong = why; why != "" {
+		v.whyWrong = why
+		if why != "" {
 			slog.Warn("a node's folder does not match the catalog, and is left alone", "name", n.Name, "why", why)
 		}
 	}

@@ -141,7 +141,8 @@ func TestPiecesOfUnknownOriginOutliveLaterWrites(t *testing.T) {
 	later := must.Get(remote.Do(r.ctx, r.Cluster, storage.OpenUpload{})).Gen
 	must.Get(remote.Do(r.ctx, r.Cluster, storage.CloseAttempts{IDs: []uint64{later}}))
 	r.put(storage.Location{Node: 4, Gen: later, Attempt: later}, 9)
-	if r.takeStock(4); r.held(4) != 2*convincing+1 {
+	r.takeStock(4)
+	if r.held(4) != 2*convincing+1 {
 		t.Fatalf("it holds %d pieces, want its shards and the unknown one", r.held(4))
 	}
 }
@@ -184,10 +185,12 @@ func TestUnlistedShardGoesOnlyWhileItsBundleCanDoWithoutIt(t *testing.T) {
 		}
 		write(listed.Node)
 		must.Get(remote.Do(r.ctx, r.Cluster, storage.NodesLost{IDs: hosts[9:]}))
-		if must.Do(r.refresh()); sweep() != 0 {
+		must.Do(r.refresh())
+		if sweep() != 0 {
 			t.Fatal("a shard of a lost bundle was swept")
 		}
-		if r.takeStock(hosts[9:]...); sweep() != 1 || len(r.live.folderWarnings()) != 0 {
+		r.takeStock(hosts[9:]...)
+		if sweep() != 1 || len(r.live.folderWarnings()) != 0 {
 			t.Fatal("a spare was kept for a bundle that is whole")
 		}
 	})

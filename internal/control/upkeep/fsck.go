@@ -82,7 +82,8 @@ func (l *leader) auditDeeply(ctx context.Context, tasks []*task, c checkup) erro
 	for range tries {
 		var again []*task
 		l.auditAll(ctx, tasks, forOperator, func(t *task, r leaderapi.Result) {
-			if c.note(t, r); r.Error != "" && !r.Broken && len(r.Good) >= storage.ShardsNeeded {
+			c.note(t, r)
+			if r.Error != "" && !r.Broken && len(r.Good) >= storage.ShardsNeeded {
 				t.failedOn = append(t.failedOn, r.Stager)
 				again, failure = append(again, t), r.Error
 			}
@@ -149,7 +150,8 @@ func (l *leader) judgeFiles(ctx context.Context, c checkup, r *leaderapi.FsckRep
 			return err
 		}
 		for _, f := range batch {
-			if r.Files++; f.Lost {
+			r.Files++
+			if f.Lost {
 				weak, r.Lost = append(weak, f), r.Lost+1
 			} else if f.Bundle != "" {
 				weak, r.AtRisk = append(weak, f), r.AtRisk+1
@@ -171,7 +173,8 @@ func committedFrom(v *catalog.View, from weakFile) (batch []weakFile, next *weak
 	rows := 0
 	for id, info := range files.ListCommitted(v, 0, from.repo, from.sum) {
 		f := weakFile{repo: id, sum: info.SHA256}
-		if rows++; rows > walkFiles {
+		rows++
+		if rows > walkFiles {
 			return batch, &f
 		}
 		if _, exists := repos.ByID(v, id); exists { // otherwise it is deleted, and not yet released

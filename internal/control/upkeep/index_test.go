@@ -67,7 +67,8 @@ func (h history) pieces() (some []storage.Location) {
 }
 
 func (h history) label(n storage.Node) storage.Node {
-	if n.BootID = 0; h.domains > 0 {
+	n.BootID = 0
+	if h.domains > 0 {
 		n.Domain = fmt.Sprint(h.IntN(h.domains))
 	}
 	return n
@@ -136,7 +137,8 @@ func (h history) someSilent() *picture {
 	for id := range catalog.NodeID(4 + h.hosts) {
 		down, failing := h.Float64() < silent, h.IntN(2) == 0
 		h.withVitals(id, func(n *vitals) {
-			if n.probed, n.failures, n.unlistable = true, 0, (time.Time{}); down {
+			n.probed, n.failures, n.unlistable = true, 0, (time.Time{})
+			if down {
 				n.failures = probeTries
 			} else if failing {
 				n.unlistable = time.Now().Add(-time.Minute)
@@ -187,7 +189,8 @@ func (r *rig) checkIndex(t *testing.T, p *picture) {
 			walked.add(v, &g)
 			for at, listed := range g.Pieces() {
 				if k := (place{at.Node, firstInBucket(at.Gen)}); at.Index != storage.CopyIndex {
-					if gens[k] = append(gens[k], at.Gen); !listed.Missing {
+					gens[k] = append(gens[k], at.Gen)
+					if !listed.Missing {
 						digests[k] += piece.Info{Name: piece.NameAt(at), Size: pieceLen(g.Ref, at)}.Digest()
 					}
 				}

@@ -71,7 +71,8 @@ func (l *leader) inventory(ctx context.Context, role storage.Role, nodes []stora
 		found, err := l.inventoryOne(ctx, nodes[i], windowsOf(ctx, nodes[i]))
 		mu.Lock()
 		defer mu.Unlock()
-		if out.add(found); err != nil {
+		out.add(found)
+		if err != nil {
 			out.failed[nodes[i].ID] = err
 		}
 		return nil
@@ -92,7 +93,8 @@ func (l *leader) inventoryOne(ctx context.Context, n storage.Node, windows iter.
 			return all, err
 		}
 		found, err := l.compare(ctx, n, w)
-		if all.add(found); err != nil {
+		all.add(found)
+		if err != nil {
 			return all, err
 		}
 	}

@@ -124,7 +124,8 @@ func handle[Req, Resp any](k *Service, mux *http.ServeMux, m rpc.Method[Req, Res
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(l.ctx, cancel)()
-		if out, err = serve(l, ctx, in); l.ctx.Err() != nil {
+		out, err = serve(l, ctx, in)
+		if l.ctx.Err() != nil {
 			err = remote.ErrNotLeader
 		}
 		return out, err

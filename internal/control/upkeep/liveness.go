@@ -154,7 +154,8 @@ func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint
 		return
 	}
 	n.err = err.Error()
-	if n.failures++; n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
+	n.failures++
+	if n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
 		n.failures = max(n.failures, probeTries)
 	}
 	if n.failures < probeTries {

@@ -121,7 +121,8 @@ func TestInheritedSilenceWaitsForTheFirstProbes(t *testing.T) {
 		w.pass(35)
 		w.elect(0)
 	}
-	if w.pass(1); len(w.doubts(w.now)) != 40 {
+	w.pass(1)
+	if len(w.doubts(w.now)) != 40 {
 		t.Fatal("the shards of hosts that have long been silent still count")
 	}
 	w.silence(11, 40, false)
@@ -163,7 +164,8 @@ func TestCutOffHubLosesNoHost(t *testing.T) {
 	}
 	// The hosts come back over half a minute, all but one.
 	for id := catalog.NodeID(2); id <= 40; id++ {
-		if w.silent[id] = false; len(w.pass(1)) != 0 {
+		w.silent[id] = false
+		if len(w.pass(1)) != 0 {
 			t.Fatal("a host was lost while the network healed")
 		}
 	}
@@ -193,7 +195,8 @@ func TestHostThatWillNotListIsLostForAWhile(t *testing.T) {
 func TestHostThatIsAlwaysNewIsLost(t *testing.T) {
 	w := newWatch(40, 0)
 	for range 70 {
-		if w.pass(1); !w.records[8].Lost {
+		w.pass(1)
+		if !w.records[8].Lost {
 			w.records[8].Starts, w.records[8].Verified = w.records[8].Starts+1, false
 		}
 	}
@@ -225,7 +228,8 @@ func TestSickHostTakesNoShardsUnlessItIsNeeded(t *testing.T) {
 		if p := w.picture(); p.hosts != want || p.node(2).state() != leaderapi.Sick {
 			t.Fatalf("%d of %d hosts take shards, and the bad one is %s", p.hosts, hosts, p.node(2).state())
 		}
-		if w.pass(121); w.picture().hosts != hosts {
+		w.pass(121)
+		if w.picture().hosts != hosts {
 			t.Fatal("the host is never tried again")
 		}
 	}

@@ -134,7 +134,8 @@ func (l *leader) welcomeBack(ctx context.Context, n storage.Node, pieces []stora
 				}
 			}
 		})
-		if l.offer(reads...); err == nil && len(back) > 0 {
+		l.offer(reads...)
+		if err == nil && len(back) > 0 {
 			_, err = remote.Do(ctx, l.Cluster, storage.RecordListing{NodeStarts: n.Starts, Back: back})
 			l.marks.Add(1)
 		}

@@ -107,7 +107,8 @@ func (l *leader) searchForOrphans(role storage.Role) error {
 	var due, fresh []storage.Node
 	var done storage.NodesSearched
 	if err := l.read(func(v *catalog.View) {
-		if done.Gap = storage.SearchRound(v); done.Gap != 0 {
+		done.Gap = storage.SearchRound(v)
+		if done.Gap != 0 {
 			due = slices.DeleteFunc(l.picture.Load().reachable(role), func(n storage.Node) bool { return storage.IsSearched(v, n.ID) })
 		}
 	}); err != nil {
@@ -159,12 +160,14 @@ func (l *leader) adoptOrphans(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if cmd.Found = l.goodOrphans(ctx, wanted, cmd.NodeStarts, failures); len(cmd.Found)+len(cmd.Spare) == 0 {
+		cmd.Found = l.goodOrphans(ctx, wanted, cmd.NodeStarts, failures)
+		if len(cmd.Found)+len(cmd.Spare) == 0 {
 			continue
 		}
 		adopted, err := remote.Do(ctx, l.Cluster, cmd)
 		l.marks.Add(1)
-		if total += adopted; err != nil {
+		total += adopted
+		if err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,8 @@ func (l *liveness) otherCatalogWarnings() (all []string) {
 	holders, newest := map[uint64]int{}, map[uint64]storage.Backup{}
 	for _, n := range l.nodes {
 		for _, b := range n.others.newest {
-			if holders[b.ID]++; b.ID > newest[b.EarlierIDs].ID {
+			holders[b.ID]++
+			if b.ID > newest[b.EarlierIDs].ID {
 				newest[b.EarlierIDs] = b
 			}
 		}

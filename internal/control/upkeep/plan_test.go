@@ -80,7 +80,8 @@ func TestPlans(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWatch(40, c.domains)
-			if w.pass(1); c.event != nil {
+			w.pass(1)
+			if c.event != nil {
 				c.event(w, c.g)
 			}
 			jobs := map[leaderapi.Kind]want{}
@@ -108,7 +109,8 @@ func TestSurveyKeepsTheRepairsNearestToLoss(t *testing.T) {
 		if gen%1000 == 999 {
 			first = 1
 		}
-		if c.add(v, placedOn(uint64(gen+1), first)); len(c.repairs) > 2*maxWaiting {
+		c.add(v, placedOn(uint64(gen+1), first))
+		if len(c.repairs) > 2*maxWaiting {
 			t.Fatal("the survey's memory has no bound")
 		}
 	}

@@ -24,7 +24,8 @@ func (l *leader) refresh() error {
 	var noted map[catalog.NodeID]storage.Silence
 	first := l.picture.Load() == nil
 	if err := l.View(func(v *catalog.View) (err error) {
-		if meta = *v.Meta(); first {
+		meta = *v.Meta()
+		if first {
 			noted = storage.Silences(v)
 		}
 		records, err = storage.ListNodes{}.Run(v)
@@ -41,7 +42,8 @@ func (l *leader) refresh() error {
 	p := l.live.look(records, meta, now)
 	l.mu.Unlock()
 	if old := l.picture.Load(); old != nil {
-		if p.version = old.version; !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
+		p.version = old.version
+		if !slices.Equal(p.nodes, old.nodes) || p.domainCap != old.domainCap {
 			p.version++
 		}
 		if p.cutOff && !old.cutOff {

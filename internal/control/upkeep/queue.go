@@ -240,7 +240,8 @@ func (q *queue) arrive(p leaderapi.Poll, now time.Time) *worker {
 		}
 	}
 	w.memory, w.lapses, w.hungUp = p.Memory, now.Add(pollLapse), false
-	if w.cutOff = p.CutOff; w.cutOff {
+	w.cutOff = p.CutOff
+	if w.cutOff {
 		w.cutOffAt = now
 	}
 	running := make(map[uint64]bool, len(p.Running))

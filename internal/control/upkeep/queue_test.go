@@ -50,7 +50,8 @@ func TestPlacementsSpreadOverTheHoldersAndThenOverflow(t *testing.T) {
 	}
 	// Placements that hang leave room for a lost copy to be replaced, though not by a holder.
 	q.offer(newTask(leaderapi.Copy, 99, 1, 3))
-	if q.assign(roomy(), epoch); !slices.Contains(q.gens(2), 99) {
+	q.assign(roomy(), epoch)
+	if !slices.Contains(q.gens(2), 99) {
 		t.Fatalf("stager 2 has %v", q.gens(2))
 	}
 }
@@ -62,10 +63,12 @@ func TestSilentStagerLosesItsJobs(t *testing.T) {
 	q.assign(roomy(), epoch)
 	first := job.Ticket
 	q.arrive(leaderapi.Poll{Stager: 2, Memory: 100}, at(2))
-	if q.assign(roomy(), at(2)); job.worker.id != 1 {
+	q.assign(roomy(), at(2))
+	if job.worker.id != 1 {
 		t.Fatal("the job moved early")
 	}
-	if q.assign(roomy(), at(3)); job.worker.id != 2 {
+	q.assign(roomy(), at(3))
+	if job.worker.id != 2 {
 		t.Fatal("the job did not move")
 	}
 	// The first stager wakes, and neither its poll nor its result disturbs the second.
@@ -82,7 +85,8 @@ func TestStagerCutOffFromTheHostsKeepsItsJobsOnlyIfAllAre(t *testing.T) {
 	for second := 1.0; second < 20; second++ {
 		q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, CutOff: true}, at(second))
 		q.arrive(leaderapi.Poll{Stager: 2, Memory: 100, CutOff: second <= 10}, at(second))
-		if q.assign(roomy(), at(second)); (job.worker.id == 2) != (second >= 13) {
+		q.assign(roomy(), at(second))
+		if (job.worker.id == 2) != (second >= 13) {
 			t.Fatalf("after %v s stager %d has the job", second, job.worker.id)
 		}
 	}
@@ -94,10 +98,12 @@ func TestJobWhoseAnswerWasLostIsHandedOutAgain(t *testing.T) {
 	q.offer(job)
 	q.assign(roomy(), epoch)
 	job.sent = true
-	if q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, Running: []leaderapi.Ticket{job.Ticket}}, epoch); job.worker == nil {
+	q.arrive(leaderapi.Poll{Stager: 1, Memory: 100, Running: []leaderapi.Ticket{job.Ticket}}, epoch)
+	if job.worker == nil {
 		t.Fatal("a running job was taken back")
 	}
-	if q.arrive(leaderapi.Poll{Stager: 1, Memory: 100}, epoch); len(q.waiting[leaderapi.Place]) != 1 {
+	q.arrive(leaderapi.Poll{Stager: 1, Memory: 100}, epoch)
+	if len(q.waiting[leaderapi.Place]) != 1 {
 		t.Fatal("the job does not wait")
 	}
 }
@@ -107,7 +113,8 @@ func TestNewLeaderAdoptsRunningJobs(t *testing.T) {
 	q.offer(newTask(leaderapi.Place, 7))
 	q.arrive(leaderapi.Poll{Stager: 2, Memory: 100, Running: []leaderapi.Ticket{{ID: 5, Kind: leaderapi.Place, Gen: 7, Memory: 10}}}, epoch)
 	q.offer(newTask(leaderapi.Place, 7))
-	if q.assign(roomy(), epoch); len(q.gens(1)) != 0 || q.running[leaderapi.Place] != 1 {
+	q.assign(roomy(), epoch)
+	if len(q.gens(1)) != 0 || q.running[leaderapi.Place] != 1 {
 		t.Fatalf("%d jobs run", q.running[leaderapi.Place])
 	}
 }
@@ -120,7 +127,8 @@ func TestFailedJobBacksOffAndGoesElsewhere(t *testing.T) {
 	for now := epoch; now.Before(at(600)); now = now.Add(tick) {
 		q.arrive(leaderapi.Poll{Stager: 1, Memory: 100}, now)
 		q.arrive(leaderapi.Poll{Stager: 2, Memory: 100}, now)
-		if q.assign(roomy(), now); job.worker != nil {
+		q.assign(roomy(), now)
+		if job.worker != nil {
 			last := job
 			ran, job = append(ran, job.worker.id), newTask(leaderapi.Repair, 7, 1)
 			q.end(last, last.ID)
@@ -164,7 +172,8 @@ func TestUrgentRepairsDisplaceAFullQueue(t *testing.T) {
 		t.Fatal("the queue has no bound")
 	}
 	q.replace(leaderapi.Repair, []*task{urgent, newTask(leaderapi.Repair, 3)})
-	if q.assign(roomy(), epoch); !slices.Equal(q.gens(1), []uint64{3, 1 << 40}) || len(q.unique) != 2 {
+	q.assign(roomy(), epoch)
+	if !slices.Equal(q.gens(1), []uint64{3, 1 << 40}) || len(q.unique) != 2 {
 		t.Fatalf("%v run, of %d", q.gens(1), len(q.unique))
 	}
 }
@@ -188,7 +197,8 @@ func TestQueueNeverLosesATaskOrOverfillsAStager(t *testing.T) {
 					break
 				}
 				for id, job := range w.tasks {
-					if job.sent = true; job.Gen%2 == 0 {
+					job.sent = true
+					if job.Gen%2 == 0 {
 						q.end(job, id)
 						delete(open, taskKey{job.Kind, job.Gen})
 					}

@@ -31,7 +31,8 @@ func TestLostBundleIsRescuedFromDisplacedShards(t *testing.T) {
 			g := r.sealOn(thirty, table.Ref(0, xet.ChunkHash(frame)), stored)
 			r.displace(g, c.displaced)
 			for i, at := range shardio.Locations(g)[:c.gone+c.wrong] {
-				if must.Do(r.disks[at.Node].Delete(piece.NameAt(at))); i >= c.gone {
+				must.Do(r.disks[at.Node].Delete(piece.NameAt(at)))
+				if i >= c.gone {
 					shard := erasuretest.Flipped(g.Ref, g.Key, stored, 0)[i]
 					must.Get(r.disks[at.Node].Put(piece.Put{Name: piece.NameAt(at), Len: int64(len(shard))}, bytes.NewReader(shard)))
 				}

@@ -45,7 +45,8 @@ func (r *recentWrites) takeOlder(than time.Time) map[uint64][]storage.Location {
 	for host, writes := range r.hosts {
 		if first := writes[0]; first.at.Before(than) {
 			due[first.shard.Gen] = append(due[first.shard.Gen], first.shard)
-			if r.hosts[host] = writes[1:]; len(writes) == 1 {
+			r.hosts[host] = writes[1:]
+			if len(writes) == 1 {
 				delete(r.hosts, host)
 			}
 		}

@@ -79,7 +79,8 @@ func (l *leader) describe() (leaderapi.Status, error) {
 				continue
 			}
 			out.Staging.BacklogAgeSeconds = max(out.Staging.BacklogAgeSeconds, v.Age(since, clock.Now()).Seconds())
-			if n++; n == walkGens { // generations are in order of age, so the oldest has been seen
+			n++
+			if n == walkGens { // generations are in order of age, so the oldest has been seen
 				break
 			}
 		}

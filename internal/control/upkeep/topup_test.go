@@ -41,7 +41,8 @@ func TestASmallPushPassesALargeOne(t *testing.T) {
 	for _, running := range q.workers[1].tasks {
 		q.end(running, running.ID)
 	}
-	if q.assign(roomy(), epoch); !slices.Equal(q.gens(1), []uint64{8, 9, 10, 11, 201, 202, 203}) {
+	q.assign(roomy(), epoch)
+	if !slices.Equal(q.gens(1), []uint64{8, 9, 10, 11, 201, 202, 203}) {
 		t.Fatalf("%v run", q.gens(1))
 	}
 }
@@ -102,12 +103,14 @@ func TestLeaderTopsUpWhatAPushLacksAndRemembersTheRest(t *testing.T) {
 	r.hear(0)
 	lose(5, 5)
 	got := must.Get(r.topUp(r.ctx, leaderapi.TopUp{User: 1, Gens: []uint64{weak, whole}}))
-	if must.Do(early()); !slices.Equal(got.Pending, []uint64{weak}) || got.Stuck != nil || len(r.queue.waiting[topUps]) != 1 || len(r.queue.unique) != 1 {
+	must.Do(early())
+	if !slices.Equal(got.Pending, []uint64{weak}) || got.Stuck != nil || len(r.queue.waiting[topUps]) != 1 || len(r.queue.unique) != 1 {
 		t.Fatalf("the answer is %+v, and %d tasks wait", got, len(r.queue.unique))
 	}
 
 	lose(35, 35)
-	if must.Do(early()); r.queue.unique[taskKey{leaderapi.Repair, whole}] == nil || r.queue.unique[taskKey{leaderapi.Repair, cold}] != nil {
+	must.Do(early())
+	if r.queue.unique[taskKey{leaderapi.Repair, whole}] == nil || r.queue.unique[taskKey{leaderapi.Repair, cold}] != nil {
 		t.Error("only the pushed bundle should be queued before a census")
 	}
 

@@ -99,13 +99,15 @@ func TestAHostIsNotBlamedForWhatLostCommandsMayHaveDeleted(t *testing.T) {
 	r := newRig(t, 30, 1)
 	first, second := r.place(inOrder)[0], r.place(inOrder)[0]
 	must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
-	if r.loseUnseen(first); r.host().sick {
+	r.loseUnseen(first)
+	if r.host().sick {
 		t.Fatal("the first inventory after a gap made the host sick")
 	}
 	for range 2 { // one round lists the host, and the next records that
 		must.Do(r.searchForOrphans(storage.Host))
 	}
-	if r.loseUnseen(second); !r.host().sick {
+	r.loseUnseen(second)
+	if !r.host().sick {
 		t.Fatal("a later loss did not")
 	}
 }
@@ -132,10 +134,12 @@ func TestTheCatalogTakesNoShardFromAHostUntilItsFirstCheck(t *testing.T) {
 	}
 	early := open()
 	r.loseUnseen(shard)
-	if r.advanceTrials(storage.PiecesGiven); r.host().target || taken(open()) {
+	r.advanceTrials(storage.PiecesGiven)
+	if r.host().target || taken(open()) {
 		t.Fatal("the host was used before it had kept anything")
 	}
-	if r.advanceTrials(storage.PiecesChecked); taken(early) {
+	r.advanceTrials(storage.PiecesChecked)
+	if taken(early) {
 		t.Fatal("a shard from before the trial was taken")
 	}
 	if !r.host().target || !taken(open()) {

@@ -44,7 +44,8 @@ func TestHostThatDropsShardsLaterIsFoundOut(t *testing.T) {
 		shards = append(shards, r.place(inOrder)...)
 		must.Do(r.recordFindings(r.ctx, leaderapi.Result{Written: shards[len(shards)-1:]}, nil))
 	}
-	if must.Do(r.spotCheck(time.Now())); len(r.queue.waiting[leaderapi.Audit]) > 0 {
+	must.Do(r.spotCheck(time.Now()))
+	if len(r.queue.waiting[leaderapi.Audit]) > 0 {
 		t.Fatal("a shard was checked before its host could have dropped it")
 	}
 	read := r.check(t, func(at storage.Location) bool { return slices.Contains(shards[4:], at) })

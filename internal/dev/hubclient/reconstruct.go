@@ -134,7 +134,8 @@ func (win window) download(ctx context.Context, w, trace io.Writer) error {
 			}
 			reached++
 		}
-		if <-f.done; f.err != nil {
+		<-f.done
+		if f.err != nil {
 			return f.err
 		}
 		fmt.Fprintln(trace, t, f.chunks, f.bytes, f.crc)
@@ -144,7 +145,8 @@ func (win window) download(ctx context.Context, w, trace io.Writer) error {
 		if err := f.decode(&decoder, t.Range, t.Length, out); err != nil {
 			return err
 		}
-		if f.uses--; f.uses == 0 {
+		f.uses--
+		if f.uses == 0 {
 			buffers.Put(new(f.data))
 			f.data = nil
 		}
@@ -173,7 +175,8 @@ func (win window) fetch(ctx context.Context, f *fetch, keep bool) {
 		buf, sum := skimBuffers.Get().(*[128 << 10]byte), crc32.New(castagnoli)
 		defer skimBuffers.Put(buf)
 		got, err := io.CopyBuffer(sum, resp.Body, buf[:])
-		if f.crc = sum.Sum32(); err == nil && got != n {
+		f.crc = sum.Sum32()
+		if err == nil && got != n {
 			return io.ErrUnexpectedEOF
 		}
 		return err
@@ -182,7 +185,8 @@ func (win window) fetch(ctx context.Context, f *fetch, keep bool) {
 	url := f.url
 	for range maxTries {
 		r := Request{Step: StepFetch, Method: http.MethodGet, URL: url, Range: byteRange(f.bytes.Start, f.bytes.End+1), retry: rust}
-		if f.err = win.client.Do(ctx, r, read); Status(f.err) != http.StatusForbidden {
+		f.err = win.client.Do(ctx, r, read)
+		if Status(f.err) != http.StatusForbidden {
 			return
 		}
 		plan, err := win.plan(ctx)

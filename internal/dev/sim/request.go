@@ -203,7 +203,8 @@ func (w *replyWriter) Write(p []byte) (sent int, err error) {
 			part[flip] ^= 0xff
 		}
 		n, err := w.ResponseWriter.Write(part)
-		if sent += n; err != nil {
+		sent += n
+		if err != nil {
 			return sent, err
 		}
 	}
@@ -231,7 +232,8 @@ func (w *replyWriter) ReadFrom(r io.Reader) (sent int64, err error) {
 			src = bytes.NewReader(part)
 		}
 		n, err := io.CopyN(w.ResponseWriter, src, step)
-		if sent, file.N = sent+n, file.N-n; err != nil {
+		sent, file.N = sent+n, file.N-n
+		if err != nil {
 			return sent, err
 		}
 	}

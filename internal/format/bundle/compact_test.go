@@ -28,7 +28,8 @@ func TestChunkSetsAgreeWithListsOfFlags(t *testing.T) {
 		var want ChunkSet
 		n, meets := 0, false
 		for i := range inA {
-			if meets = meets || inA[i] && inB[i]; inA[i] && !inB[i] {
+			meets = meets || inA[i] && inB[i]
+			if inA[i] && !inB[i] {
 				want.Add(i, i+1)
 				n++
 			}

@@ -20,7 +20,8 @@ func FuzzCompact(f *testing.F) {
 			return
 		}
 		for i, frame := range frames {
-			if table = table.Append(xet.Hash{byte(i)}, frame, frame); !ChunkSet(drop).Has(i) {
+			table = table.Append(xet.Hash{byte(i)}, frame, frame)
+			if !ChunkSet(drop).Has(i) {
 				kept = append(kept, frame...)
 			}
 		}
@@ -43,7 +44,8 @@ func FuzzCompact(f *testing.F) {
 			t.Fatalf("the body fails its check when it is cut at %d", cut)
 		}
 		if rest := slices.Clone(kept[cut:]); len(rest) > 0 {
-			if rest[0] ^= 1; now.CheckRun(cut, rest, Edges{Start: edge}) == nil {
+			rest[0] ^= 1
+			if now.CheckRun(cut, rest, Edges{Start: edge}) == nil {
 				t.Fatalf("a flip at %d passes", cut)
 			}
 		}

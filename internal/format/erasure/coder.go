@@ -87,7 +87,8 @@ func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) 
 		sealed := c.sealerOf(attempt).seal(out[:0], from.Index, s, b.plain(st))
 		// What was just sealed is what was received only if it still gives the same bytes under the old key.
 		same := bytes.Equal(c.openerOf(from, original.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), original.Bytes())
-		if b.Free(); !same {
+		b.Free()
+		if !same {
 			return ErrMemory
 		}
 		if _, err := w.Write(sealed); err != nil {
@@ -111,7 +112,8 @@ func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) 
 	from, to := c.Holders(stripe, off, int64(len(dst)))
 	var missing [Data]bool
 	for i := from; i < to; i++ {
-		if missing[i] = have[i] == nil; missing[i] {
+		missing[i] = have[i] == nil
+		if missing[i] {
 			b := blocks.Get()
 			defer b.Free()
 			shards[i] = b.plain(st)[:0]

@@ -55,7 +55,8 @@ func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encod
 		if i < 0 || i >= Shards || e.wanted[i] {
 			return nil, fmt.Errorf("shard index %d is out of range or repeated", i)
 		}
-		if e.wanted[i] = true; i >= Data {
+		e.wanted[i] = true
+		if i >= Data {
 			parities++
 		}
 	}
@@ -178,7 +179,8 @@ var (
 func splitCode(n int) (codes []reedsolomon.Encoder) {
 	rows := make([][]byte, Shards)
 	for i := range rows {
-		if rows[i] = make([]byte, Data); i < Data {
+		rows[i] = make([]byte, Data)
+		if i < Data {
 			rows[i][i] = 1
 		}
 	}

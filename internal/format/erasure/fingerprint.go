@@ -107,7 +107,8 @@ func (c *Coder) Gather(stored []byte, r io.Reader, shard Shard) (Fingerprints, e
 			return nil, err
 		}
 		st := c.Stripe(s)
-		if got[s] = fingerprint(b.plain(st)); stored != nil && shard.Index < Data {
+		got[s] = fingerprint(b.plain(st))
+		if stored != nil && shard.Index < Data {
 			copy(st.block(stored, shard.Index), b.plain(st))
 		}
 		b.Free()

@@ -94,7 +94,8 @@ func attributeLines(text string) iter.Seq[attributeLine] {
 			glob, rest := cutPattern(line.text)
 			line.glob, line.attributes = glob, fields(rest)
 			if name, ok := strings.CutPrefix(glob, "[attr]"); ok && name != "" {
-				if line.macro = append(fields(name), "")[0]; !validName(line.macro) {
+				line.macro = append(fields(name), "")[0]
+				if !validName(line.macro) {
 					continue
 				}
 			}

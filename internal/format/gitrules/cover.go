@@ -137,7 +137,8 @@ func WithoutAdded(text string) string {
 func Carry(text, older string) string {
 	has := map[string]bool{}
 	for _, rule := range LFSRules(text) {
-		if has[rule.Glob] = true; rule.Negated {
+		has[rule.Glob] = true
+		if rule.Negated {
 			clear(has) // it may undo any rule before it
 		}
 	}

@@ -101,7 +101,8 @@ func Encode(r Request, base, data []byte) []byte {
 	c.fill(r, base, data)
 	wire := le.AppendUint64(nil, xxhash.Sum64(base))
 	for _, stream := range c.streams {
-		if wire = binary.AppendUvarint(wire, uint64(len(stream))); len(stream) > 0 {
+		wire = binary.AppendUvarint(wire, uint64(len(stream)))
+		if len(stream) > 0 {
 			packed := c.pack(stream)
 			wire = append(binary.AppendUvarint(wire, uint64(len(packed))), packed...)
 		}
@@ -152,7 +153,8 @@ func (c *coder) subtract(base, data []byte, width int) {
 		old := le.Uint16(base[i:])
 		steps := int16(rank(le.Uint16(data[i:])) - rank(old))
 		code := min(uint16(steps<<1^steps>>15), far) // 0, -1, 1, -2 and so on become 0, 1, 2, 3
-		if put(int(exponent(old)), byte(code)); code == far {
+		put(int(exponent(old)), byte(code))
+		if code == far {
 			put(farHigh, data[i+1])
 			put(farLow, data[i])
 		}
@@ -190,7 +192,8 @@ func Decode(r Request, base, data, wire []byte) error {
 		if err != nil || n > uint64(cap(room)) || n < uint64(cap(room)) && i != farHigh && i != farLow {
 			return malformed("a stream has the wrong length")
 		}
-		if c.streams[i] = room[:n]; n > 0 {
+		c.streams[i] = room[:n]
+		if n > 0 {
 			if err := c.unpack(c.streams[i], rest); err != nil {
 				return err
 			}

@@ -79,7 +79,8 @@ func endsInLiterals(block []byte) bool {
 		token := block[at]
 		at++
 		literals := length(token >> 4)
-		if at += literals; at == len(block) {
+		at += literals
+		if at == len(block) {
 			return true
 		}
 		at += 2 // the offset

@@ -120,7 +120,8 @@ func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]Fi
 	files := r.files()
 	listed := map[Hash]bool{}
 	r.listings(func(l Listing) {
-		if r.hold(0, 1); r.err == nil { // a listed bundle is charged as a term, which is larger
+		r.hold(0, 1)
+		if r.err == nil { // a listed bundle is charged as a term, which is larger
 			listed[l.Bundle] = true
 		}
 	})
@@ -167,7 +168,8 @@ func (r *recordReader) fail(err error) {
 }
 
 func (r *recordReader) next() record {
-	if r.left--; r.left < 0 {
+	r.left--
+	if r.left < 0 {
 		r.fail(malformed("a manifest may have at most %d bytes", MaxManifestLen))
 	}
 	if r.err != nil {
@@ -198,7 +200,8 @@ func (r *recordReader) files() (files []File) {
 		} else if terms > r.left/2 {
 			r.fail(malformed("a manifest may have at most %d bytes", MaxManifestLen))
 		}
-		if r.hold(1, terms); r.admit != nil && r.err == nil && terms > 0 {
+		r.hold(1, terms)
+		if r.admit != nil && r.err == nil && terms > 0 {
 			f.Terms = make([]Term, 0, terms)
 		}
 		for len(f.Terms) < terms && r.err == nil {

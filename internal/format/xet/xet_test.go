@@ -224,7 +224,8 @@ func TestVectorGroupingMatchesPlain(t *testing.T) {
 			t.Fatalf("differs at length %d", n)
 		}
 		clear(back)
-		if ungroupPlain(back[:n], Planes(want), 0); !bytes.Equal(back[:n], chunk) {
+		ungroupPlain(back[:n], Planes(want), 0)
+		if !bytes.Equal(back[:n], chunk) {
 			t.Fatalf("plain ungrouping is wrong at length %d", n)
 		}
 	}

@@ -49,7 +49,8 @@ func (s *Server) retain(r *http.Request, c api.Caller, in Retain) (out Retention
 		}
 	}
 	now, err := api.Read(l, repos.GetRule{Repo: repo, Owner: owner})
-	if out.Rule, out.Own = now.Rule, now.Own; err != nil || !in.DryRun {
+	out.Rule, out.Own = now.Rule, now.Own
+	if err != nil || !in.DryRun {
 		return out, err
 	}
 	if !changes {

@@ -93,7 +93,8 @@ func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (Audit
 	q := repos.ReadTrail{User: c.ID, Type: in.Type, Repo: in.Repo, Actor: in.User, Since: in.Since, Until: in.Until, Before: in.Before}
 	for passed := 0; ; passed++ {
 		page, err := remote.Read(ctx, s.cluster, q)
-		if q.Before = page.Next; len(page.Entries) > 0 || page.Next == 0 || passed == mostPassedOver {
+		q.Before = page.Next
+		if len(page.Entries) > 0 || page.Next == 0 || passed == mostPassedOver {
 			return AuditPage(page), err
 		}
 	}

@@ -94,7 +94,8 @@ func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _
 		if freed, counted := freeable.Repos[repo.ID]; counted && inside(repo.Owner) {
 			u.FreedBytes, owner.FreedBytes = &freed, new(freeable.Owners[repo.Owner])
 		}
-		if owners[repo.Owner] = owner; readable {
+		owners[repo.Owner] = owner
+		if readable {
 			out.Repos = append(out.Repos, u)
 		}
 	})

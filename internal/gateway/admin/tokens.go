@@ -68,7 +68,8 @@ func (s *Server) ListTokens(r *http.Request, c api.Caller, user string) ([]Token
 	var scoped []*Token
 	var ids []catalog.UserID
 	for i, t := range tokens {
-		if out[i] = describeToken(user, t); t.ScopedID != 0 {
+		out[i] = describeToken(user, t)
+		if t.ScopedID != 0 {
 			scoped, ids = append(scoped, &out[i]), append(ids, t.ScopedID)
 		}
 	}

@@ -81,7 +81,8 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 				out.Files = append(out.Files, Slice{in.Type, in.Repo, e.SHA256, 0, e.Size})
 			}
 		}
-		if page.After = list.Next; err != nil || list.Next == "" {
+		page.After = list.Next
+		if err != nil || list.Next == "" {
 			return out, err
 		}
 	}

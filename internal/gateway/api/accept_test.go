@@ -109,10 +109,12 @@ func TestAClientThatTakesNoAnswerGivesItsMemoryBack(t *testing.T) {
 			return JSON(w, http.StatusOK, strings.Repeat("x", 1<<20))
 		})
 		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: hub\r\n\r\n")
-		if synctest.Wait(); budget.TryAcquire(1, 7<<20) {
+		synctest.Wait()
+		if budget.TryAcquire(1, 7<<20) {
 			t.Fatal("the answer holds no memory")
 		}
-		if time.Sleep(stallLimit + time.Second); !budget.TryAcquire(1, 8<<20) {
+		time.Sleep(stallLimit + time.Second)
+		if !budget.TryAcquire(1, 8<<20) {
 			t.Error("the answer still holds memory")
 		}
 	})

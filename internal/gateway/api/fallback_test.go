@@ -87,7 +87,8 @@ func TestAnOldClientsHeadIsEndedAfterAMinute(t *testing.T) {
 		cookie, began := "", time.Now()
 		for range 100 {
 			got := serveOnce(refusing(remote.ErrUnavailable), "HEAD /a/b/resolve/main/x", append([]string{"Cookie", cookie}, oldClient...)...)
-			if cookie, _, _ = strings.Cut(got.Header.Get("Set-Cookie"), ";"); got.Header.Get("Location") == "" {
+			cookie, _, _ = strings.Cut(got.Header.Get("Set-Cookie"), ";")
+			if got.Header.Get("Location") == "" {
 				break
 			}
 		}

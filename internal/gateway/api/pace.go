@@ -58,7 +58,8 @@ func (b *movingBody) Read(p []byte) (int, error) {
 	default:
 		b.setDeadline(start, true)
 	}
-	if b.read, b.waited = b.read+n, b.waited+time.Since(start); b.read >= bodyStretch {
+	b.read, b.waited = b.read+n, b.waited+time.Since(start)
+	if b.read >= bodyStretch {
 		b.read, b.waited = 0, 0
 	}
 	return n, err
@@ -111,13 +112,15 @@ func (w *pacedWriter) WriteHeader(status int) {
 }
 
 func (w *pacedWriter) Write(p []byte) (written int, _ error) {
-	if w.start(); !w.paced {
+	w.start()
+	if !w.paced {
 		return w.ResponseWriter.Write(p)
 	}
 	for stretch := range slices.Chunk(p, bodyStretch) {
 		_ = w.body.control.SetWriteDeadline(time.Now().Add(stallLimit)) // fails only where there is no socket
 		n, err := w.ResponseWriter.Write(stretch)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -23,7 +23,8 @@ import (
 func serve(t *testing.T, secure bool, h http.HandlerFunc) *httptest.Server {
 	s := httptest.NewUnstartedServer(h)
 	s.Listener, s.Config.ConnContext = Listener{s.Listener}, ConnContext
-	if t.Cleanup(s.Close); secure {
+	t.Cleanup(s.Close)
+	if secure {
 		s.StartTLS()
 	} else {
 		s.Start()

@@ -80,7 +80,8 @@ func TestFillStreamsAndOutlivesItsCaller(t *testing.T) {
 	}
 	close(gate)
 	readers.Wait()
-	if n.settle(); r.sent.Load() != int64(len(s.body)) {
+	n.settle()
+	if r.sent.Load() != int64(len(s.body)) {
 		t.Fatalf("the origin sent %d bytes of %d", r.sent.Load(), len(s.body))
 	}
 }
@@ -99,7 +100,8 @@ func TestFailureIsNotCached(t *testing.T) {
 	}
 	n.settle()
 	r.before.Store(nil)
-	if n.pull(s); r.sent.Load() != int64(len(s.body)) {
+	n.pull(s)
+	if r.sent.Load() != int64(len(s.body)) {
 		t.Fatalf("the origin sent %d bytes of %d", r.sent.Load(), len(s.body))
 	}
 }
@@ -135,7 +137,8 @@ func TestRestartKeepsGoodFilesAndServesNoBadOnes(t *testing.T) {
 	n = r.restart(n, 64*mib)
 	must.Do(os.Remove(files[3]))
 	r.sent.Store(0)
-	if n.pullSlowly(s); r.sent.Load() != 4*PageLen || len(n.files()) != 11 {
+	n.pullSlowly(s)
+	if r.sent.Load() != 4*PageLen || len(n.files()) != 11 {
 		t.Fatalf("the origin sent %d bytes for 4 bad pages, and there are %d files", r.sent.Load(), len(n.files()))
 	}
 }
@@ -180,14 +183,16 @@ func TestDropForgetsEverything(t *testing.T) {
 	body := bytes.Clone(s.body)
 	n.Add(s.ref, s.table, body)
 	clear(body)
-	if n.pullSlowly(s); r.sent.Load() != 0 {
+	n.pullSlowly(s)
+	if r.sent.Load() != 0 {
 		t.Fatal("a pushed bundle was read from the origin")
 	}
 	n.Drop()
 	if stats := n.Stats(); stats.Memory != 0 || stats.Disk != 0 || len(n.files()) != 0 {
 		t.Fatalf("after Drop: %+v and %d files", stats, len(n.files()))
 	}
-	if n.pull(s); r.sent.Load() != int64(len(s.body)) {
+	n.pull(s)
+	if r.sent.Load() != int64(len(s.body)) {
 		t.Fatalf("the origin sent %d bytes", r.sent.Load())
 	}
 }
@@ -204,7 +209,8 @@ func TestStuckReadersPinBoundedMemory(t *testing.T) {
 			readers.Go(func() {
 				must.Do(n.Bytes(r.ctx, s.ref, off, off+1000, func(b []byte) error {
 					stuck.Add(1)
-					if <-wake; !bytes.Equal(b, s.body[off:off+1000]) {
+					<-wake
+					if !bytes.Equal(b, s.body[off:off+1000]) {
 						t.Error("a stuck reader's bytes changed")
 					}
 					return nil
@@ -227,12 +233,14 @@ func TestBrokenDiskCostsOnlyHits(t *testing.T) {
 	folder := filepath.Join(n.dir, diskFolder)
 	must.Do(errors.Join(os.Remove(folder), os.WriteFile(folder, nil, 0o600)))
 	all, _ := r.storeMany(3, 4*PageLen)
-	if n.pullSlowly(all...); n.Stats().Disk != 0 {
+	n.pullSlowly(all...)
+	if n.Stats().Disk != 0 {
 		t.Fatal("pages that could not be written count as saved")
 	}
 	must.Do(os.Remove(folder))
 	n.pullSlowly(r.store(PageLen))
-	if n.pullSlowly(r.store(4 * PageLen)); len(n.files()) < 4 {
+	n.pullSlowly(r.store(4 * PageLen))
+	if len(n.files()) < 4 {
 		t.Fatalf("%d files after the disk came back", len(n.files()))
 	}
 }
@@ -303,7 +311,8 @@ func TestEvictionLeavesSentBytesAlone(t *testing.T) {
 	n.Drop()
 	n.pull(r.store(8 * PageLen))
 	got := make([]byte, length)
-	if must.Get(io.ReadFull(client, got)); !bytes.Equal(got, s.body[off:off+length]) {
+	must.Get(io.ReadFull(client, got))
+	if !bytes.Equal(got, s.body[off:off+length]) {
 		t.Fatal("the bytes changed while they waited in the socket")
 	}
 }

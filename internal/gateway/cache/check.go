@@ -20,7 +20,8 @@ type pageCheck struct {
 
 // checkFor returns the check for page i. For a page of the body, it loads the table.
 func (c *Cache) checkFor(ctx context.Context, ref bundle.Ref, i int) (check pageCheck, err error) {
-	if check.ref = ref; i != tableIndex {
+	check.ref = ref
+	if i != tableIndex {
 		check.table, err = c.Table(ctx, ref)
 	}
 	return check, err

@@ -92,7 +92,8 @@ func TestGatewayOfTheFirstReleaseGetsPagesWithChecksums(t *testing.T) {
 			must.Do(binary.Read(resp.Body, binary.LittleEndian, &head))
 		}
 		got := make([]byte, head.Len)
-		if must.Get(io.ReadFull(resp.Body, got)); !bytes.Equal(got, page) || head.Sum != bundle.Checksum(page) {
+		must.Get(io.ReadFull(resp.Body, got))
+		if !bytes.Equal(got, page) || head.Sum != bundle.Checksum(page) {
 			t.Fatal("the record is not as the first release expects")
 		}
 	}

@@ -111,7 +111,8 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 }
 
 func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
-	if f.cutFrames(ctx, done); len(f.pages) == 0 {
+	f.cutFrames(ctx, done)
+	if len(f.pages) == 0 {
 		return nil
 	}
 	first := f.pages[0]

@@ -27,7 +27,8 @@ func (n *node) pullScraps(s stored) (total int64) {
 			got = append(got, b...)
 			return nil
 		})
-		if total += int64(end - off); err != nil || !bytes.Equal(got, s.body[off:end]) {
+		total += int64(end - off)
+		if err != nil || !bytes.Equal(got, s.body[off:end]) {
 			n.rig.Errorf("%s: bytes %d to %d are wrong or missing: %v", n.self.Name, off, end, err)
 		}
 	}

@@ -103,7 +103,8 @@ func (m *memory) queueOf(p *page) *queue[*page] {
 }
 
 func (m *memory) pin(p *page) {
-	if p.pins++; p.pins > 1 {
+	p.pins++
+	if p.pins > 1 {
 		return
 	}
 	m.pinned += p.cost()
@@ -114,7 +115,8 @@ func (m *memory) pin(p *page) {
 }
 
 func (m *memory) unpin(p *page) {
-	if p.pins--; p.pins > 0 {
+	p.pins--
+	if p.pins > 0 {
 		return
 	}
 	m.pinned -= p.cost()
@@ -142,7 +144,8 @@ func (m *memory) lend(p *page) bool {
 // saves a copy at each send, but the slot needs new memory once the page is evicted.
 func (m *memory) expose(p *page) (_ bulksend.Extent) {
 	const breakEven = 8
-	if p.sends++; !p.inSlot() || !p.slot.exposed && p.sends < breakEven && m.used > m.budget*7/8 {
+	p.sends++
+	if !p.inSlot() || !p.slot.exposed && p.sends < breakEven && m.used > m.budget*7/8 {
 		return
 	}
 	p.slot.exposed = true
@@ -151,7 +154,8 @@ func (m *memory) expose(p *page) (_ bulksend.Extent) {
 
 // takeBack undoes lend.
 func (m *memory) takeBack(p *page) {
-	if p.lends--; p.lends == 0 {
+	p.lends--
+	if p.lends == 0 {
 		m.lent -= p.cost()
 	}
 }

@@ -87,7 +87,8 @@ type spoiler struct {
 func (s *spoiler) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 
 func (s *spoiler) Write(b []byte) (int, error) {
-	if s.good -= len(b); s.good < 0 && len(b) > recordLen {
+	s.good -= len(b)
+	if s.good < 0 && len(b) > recordLen {
 		b = s.spoil(bytes.Clone(b))
 	}
 	return s.ResponseWriter.Write(b)
@@ -181,7 +182,8 @@ func TestOwnersAreEvenAndStable(t *testing.T) {
 	nodes = append(nodes, r.join(MinSize))
 	shares := map[int]int{}
 	for gen, owner := range owners() {
-		if shares[owner]++; owner != before[gen] && owner != 5 {
+		shares[owner]++
+		if owner != before[gen] && owner != 5 {
 			t.Fatalf("share %d moved from %d to %d", gen, before[gen], owner)
 		}
 	}

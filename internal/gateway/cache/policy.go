@@ -75,7 +75,8 @@ func (p *policy) use(k key, c claim, now time.Time) bool {
 		return false
 	}
 	e.used = now
-	if e.claim = c; c != owned {
+	e.claim = c
+	if c != owned {
 		e.move(p.entrance(c))
 		return true
 	}

@@ -131,7 +131,8 @@ func (p *policy) touch(page int, now time.Time) bool {
 func TestPolicyOnTraces(t *testing.T) {
 	for _, traffic := range traffics {
 		got := misses(newTrace(traffic.add), policyOf(tracePages-memoryPages))
-		if t.Logf("%s: %d misses", traffic.name, got); got > traffic.most {
+		t.Logf("%s: %d misses", traffic.name, got)
+		if got > traffic.most {
 			t.Errorf("%s: more than %d misses", traffic.name, traffic.most)
 		}
 	}

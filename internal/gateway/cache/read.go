@@ -61,7 +61,8 @@ func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 	if len(j.split) > 0 {
 		whole := t.Offset(j.chunk+1) - t.Offset(j.chunk)
 		n := min(whole-len(j.split), len(b))
-		if j.split, b = append(j.split, b[:n]...), b[n:]; len(j.split) < whole {
+		j.split, b = append(j.split, b[:n]...), b[n:]
+		if len(j.split) < whole {
 			return nil
 		}
 		if err := fn(j.split); err != nil {
@@ -72,7 +73,8 @@ func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 	start := t.Offset(j.chunk)
 	j.chunk = t.ChunkAt(start + len(b))
 	n := t.Offset(j.chunk) - start
-	if j.split = append(j.split[:0], b[n:]...); n == 0 {
+	j.split = append(j.split[:0], b[n:]...)
+	if n == 0 {
 		return nil
 	}
 	return fn(b[:n])

@@ -46,7 +46,8 @@ func (c *Cache) save(p *page) {
 	m := c.memory
 	m.pin(p)
 	defer m.unpin(p)
-	if p.queued = false; p.unsaved {
+	p.queued = false
+	if p.unsaved {
 		p.unsaved = false
 		m.unsaved -= p.cost()
 		m.unpin(p)

@@ -60,7 +60,8 @@ func (s *Hasher) compare(ctx context.Context, head []files.Located, pushed []fil
 	}
 	var rest []files.Located
 	for _, f := range others {
-		if sizes[f.Size]--; sizes[f.Size] < 0 {
+		sizes[f.Size]--
+		if sizes[f.Size] < 0 {
 			rest = append(rest, f)
 		} else if err := replaced.addFile(ctx, s, f); err != nil {
 			return nil, err

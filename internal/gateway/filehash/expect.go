@@ -114,7 +114,8 @@ func predecessors(head []files.Located, sizes []int64) (picked []files.Located) 
 	}
 	var others []files.Located
 	for _, f := range head {
-		if wanted[f.Size]--; wanted[f.Size] >= 0 {
+		wanted[f.Size]--
+		if wanted[f.Size] >= 0 {
 			picked, left = append(picked, f), left-f.Size
 		} else {
 			others = append(others, f)

@@ -85,7 +85,8 @@ func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous f
 		if table, err = s.Cache.Table(ctx, ref); err != nil || !p.addNew(ref, table) {
 			continue
 		}
-		if f.guess = p.guess; f.digest == nil {
+		f.guess = p.guess
+		if f.digest == nil {
 			trail, _ := s.trails.Get(id.previous)
 			f.digest = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
 		}
@@ -97,7 +98,8 @@ func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous f
 // stop ends the follower, and returns its guess and the marks that it left while hashing that.
 func (f *follower) stop() (fileread.Layout, []mark) {
 	f.cancel()
-	if <-f.done; f.digest == nil {
+	<-f.done
+	if f.digest == nil {
 		return fileread.Layout{}, nil
 	}
 	f.digest.mark()

@@ -54,7 +54,8 @@ func resume(trail []mark, shared, size int64) *digest {
 		if m.offset > shared {
 			break
 		}
-		if h.offset = m.offset; m.offset >= h.next {
+		h.offset = m.offset
+		if m.offset >= h.next {
 			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
 		}
 		must.Do(h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state))
@@ -65,7 +66,8 @@ func resume(trail []mark, shared, size int64) *digest {
 
 func (h *digest) Write(p []byte) (int, error) {
 	h.sha.Write(p)
-	if h.offset += int64(len(p)); h.offset >= h.next {
+	h.offset += int64(len(p))
+	if h.offset >= h.next {
 		h.mark()
 	}
 	return len(p), nil
@@ -114,7 +116,8 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	if err := s.advance(ctx, req.Flow, h, req.File, "after"); err != nil {
 		return sum, err
 	}
-	if sum = catalog.SHA256(h.sha.Sum(nil)); size >= largeFile {
+	sum = catalog.SHA256(h.sha.Sum(nil))
+	if size >= largeFile {
 		s.trails.Add(sum, slices.Clip(h.trail))
 	}
 	return sum, nil
@@ -151,7 +154,8 @@ type cursor struct {
 
 // next moves to the next chunk. It reports false at the end, and if a table cannot be read.
 func (c *cursor) next(ctx context.Context, s *Hasher) bool {
-	if c.chunk++; c.chunk < c.end {
+	c.chunk++
+	if c.chunk < c.end {
 		return true
 	}
 	if len(c.Terms) == 0 {

@@ -75,7 +75,8 @@ func (s *splicer) addNew(ref bundle.Ref, table bundle.Table) bool {
 	for start := first; start < all.end && !s.lost; {
 		// A bundle may end with other files' chunks, but only once this file has no more.
 		run, anchor := newRun{ref, table, start, s.nextAnchor(newRun{ref, table, start + 1, all.end})}, s.anchor(table, start)
-		if s.lost = !s.onBoundary(s.at) || anchor < s.at; !s.lost {
+		s.lost = !s.onBoundary(s.at) || anchor < s.at
+		if !s.lost {
 			s.keepOld(anchor)
 			s.appendNew(run)
 		}
@@ -105,7 +106,8 @@ func (s *splicer) onBoundary(offset int64) bool {
 // is fine unless a run is open.
 func (s *splicer) endRun(last newRun, limit int64) {
 	unplaced := s.unplaced
-	if s.unplaced = nil; last.start == last.end && s.onBoundary(s.at) {
+	s.unplaced = nil
+	if last.start == last.end && s.onBoundary(s.at) {
 		return
 	}
 	for subset := range 1 << len(unplaced) {

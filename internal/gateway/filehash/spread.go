@@ -41,7 +41,8 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 			return err
 		}
 		for i, d := range batch {
-			if d.SHA256, d.Home = sums[i], s.Cluster.Self().ID; d.SHA256 == (catalog.SHA256{}) {
+			d.SHA256, d.Home = sums[i], s.Cluster.Self().ID
+			if d.SHA256 == (catalog.SHA256{}) {
 				unknown = append(unknown, d)
 			}
 		}
@@ -98,10 +99,12 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 	requests := make([]sumRequest, len(files))
 	turn, count, bytes := 0, 0, int64(0)
 	for i, d := range files {
-		if requests[i] = (sumRequest{Flow: to.Flow(), File: fileread.Layout{Refs: d.Refs, Terms: d.Terms}}); d.Size < largeFile {
+		requests[i] = (sumRequest{Flow: to.Flow(), File: fileread.Layout{Refs: d.Refs, Terms: d.Terms}})
+		if d.Size < largeFile {
 			continue
 		}
-		if requests[i].Previous, d.Home = earlier.closest(d); slices.Contains(turns, d.Home) {
+		requests[i].Previous, d.Home = earlier.closest(d)
+		if slices.Contains(turns, d.Home) {
 			continue
 		}
 		if count > 0 && (count >= runtime.GOMAXPROCS(0)/2 || bytes+d.Size > s.CacheSize/2) {

@@ -103,7 +103,8 @@ func (c *scan) pass(ctx context.Context, p part, fn func([]byte) error) error {
 		scannedBytes.WithLabelValues("cache").Add(float64(p.end - p.off))
 		return c.files.cache.Bytes(ctx, p.ref, p.off, p.end, fn)
 	}
-	if <-p.fetch.ready; p.fetch.err != nil {
+	<-p.fetch.ready
+	if p.fetch.err != nil {
 		return p.fetch.err
 	}
 	return fn(p.fetch.data[p.off-p.fetch.off : p.end-p.fetch.off])
@@ -152,7 +153,8 @@ func (c *scan) fetch(ctx context.Context, f *fetch, consumed <-chan struct{}) {
 		c.doubts.Add(1)
 	}
 	f.err = c.load(ctx, f.ref, off, buf)
-	if close(f.ready); f.err == nil {
+	close(f.ready)
+	if f.err == nil {
 		scannedBytes.WithLabelValues("elsewhere").Add(float64(len(buf)))
 		c.copies.Fill(context.WithoutCancel(ctx), f.ref, f.table, off, buf)
 	}

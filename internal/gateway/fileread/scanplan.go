@@ -77,7 +77,8 @@ func (b *batch) far() bool {
 func (b *batch) memory() (n int64) {
 	for _, f := range b.fetches {
 		off, end := f.pages()
-		if n += int64(end - off); f.source == elsewhere {
+		n += int64(end - off)
+		if f.source == elsewhere {
 			n += int64(end - off)
 		}
 	}
@@ -88,7 +89,8 @@ func (b *batch) memory() (n int64) {
 // split between two terms is read once.
 func (b *batch) add(s stretch) {
 	p, wanted := part{stretch: s}, s
-	if wanted.off, wanted.end = s.pages(); s.source == atKeeper {
+	wanted.off, wanted.end = s.pages()
+	if s.source == atKeeper {
 		wanted.off, wanted.end = s.frames()
 	}
 	for _, f := range b.fetches {
@@ -119,10 +121,12 @@ func (c *scan) plan(ctx context.Context, l Layout, start func(*batch) error) err
 		for off, end := table.Offset(int(t.Start)), table.Offset(int(t.End)); off < end; {
 			s := stretch{ref: ref, table: table, off: off, end: min(end, (off/farLen+1)*farLen)}
 			length, most := farLen, 3*farLen
-			if s.source = locate(s); s.source != elsewhere {
+			s.source = locate(s)
+			if s.source != elsewhere {
 				length, s.end = nearLen, min(end, (off/nearLen+1)*nearLen)
 			}
-			if b.add(s); !b.far() {
+			b.add(s)
+			if !b.far() {
 				most = 2 * nearLen
 			}
 			if off = s.end; off%length == 0 || b.memory() >= int64(most) || len(b.parts) == partsPerBatch {

@@ -23,7 +23,8 @@ type termListID struct {
 // Layout returns the file's terms, reading the list from its bundles if it is not in the catalog.
 // Callers share the terms and must not modify them.
 func (r *Reader) Layout(ctx context.Context, f files.Located) (l Layout, err error) {
-	if l = (Layout{f.Refs, f.Terms}); f.Indirect {
+	l = (Layout{f.Refs, f.Terms})
+	if f.Indirect {
 		l.Terms, err = r.storedTerms(ctx, f)
 	}
 	return l, err

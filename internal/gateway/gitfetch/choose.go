@@ -57,7 +57,8 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 		}
 		w.endsAt = w.whenParent(h.ancestryOf([]*repos.Commit{&head}, nil).has)
 	case packp.DepthCommits:
-		if w.endsAt = owned.has; depth > 0 {
+		w.endsAt = owned.has
+		if depth > 0 {
 			w.endsAt = func(*repos.Commit) (bool, error) { return false, nil }
 			w.depth, w.relative = min(int(depth), unlimited), req.Capabilities.Supports(capability.DeepenRelative)
 		}
@@ -121,13 +122,15 @@ func (w *walk) from(id gitobj.Oid) error {
 		} else if w.left[id] == 0 {
 			w.reached = append(w.reached, c)
 		}
-		if w.left[id] = left; left == 1 || c.Parent == (gitobj.Oid{}) {
+		w.left[id] = left
+		if left == 1 || c.Parent == (gitobj.Oid{}) {
 			return nil
 		}
 		if ends, err := w.endsAt(c); ends || err != nil {
 			return err
 		}
-		if w.passed[id], id = true, c.Parent; left != unlimited {
+		w.passed[id], id = true, c.Parent
+		if left != unlimited {
 			left--
 		}
 	}

@@ -58,7 +58,8 @@ func Advertise(w io.Writer, refs []repos.Ref) error {
 	}
 	must.Do(out.Capabilities.Add(capability.SymRef, "HEAD:"+repos.MainRef))
 	for _, ref := range refs {
-		if out.References[ref.Name] = plumbing.Hash(ref.Commit); ref.Name == repos.MainRef {
+		out.References[ref.Name] = plumbing.Hash(ref.Commit)
+		if ref.Name == repos.MainRef {
 			out.Head = new(plumbing.Hash(ref.Commit))
 		}
 	}
@@ -132,7 +133,8 @@ type packBand struct{ *sideband.Muxer }
 func (b packBand) Write(p []byte) (written int, _ error) {
 	for data := range slices.Chunk(p, pktline.MaxPayloadSize-1) {
 		n, err := b.Muxer.Write(data)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -97,7 +97,8 @@ func (a arriving) Read(p []byte) (int, error) {
 	n, err := a.Reader.Read(p[:min(len(p), 64<<10)])
 	b := a.body
 	b.unread += n
-	if b.longest = max(b.longest, b.unread); b.memory() > b.reserved {
+	b.longest = max(b.longest, b.unread)
+	if b.memory() > b.reserved {
 		if err := b.reserve(b.memory() / 4); err != nil {
 			return 0, err
 		}
@@ -187,7 +188,8 @@ func (b *commitBody) change(line commitLine) (err error) {
 	}
 	v := line.Value
 	c, path := repos.Change{Path: v.Path}, v.Path
-	if b.paths += len(path); b.paths > maxCommitPaths {
+	b.paths += len(path)
+	if b.paths > maxCommitPaths {
 		return api.Errorf(http.StatusRequestEntityTooLarge, "a commit's paths can have at most %d bytes together: split it", maxCommitPaths)
 	}
 	switch line.Key {
@@ -200,12 +202,15 @@ func (b *commitBody) change(line commitLine) (err error) {
 		if v.Algo != "" && v.Algo != "sha256" {
 			return api.Invalid("%.1024q: a large file must be named by its sha256", path)
 		}
-		if c.Kind, c.Size = repos.Large, -1; v.Size != nil {
-			if c.Size = *v.Size; c.Size < 0 {
+		c.Kind, c.Size = repos.Large, -1
+		if v.Size != nil {
+			c.Size = *v.Size
+			if c.Size < 0 {
 				return api.Invalid("%.1024q has a negative size", path)
 			}
 		}
-		if c.SHA256, err = api.ParseSHA256(v.Oid); path == repos.CardPath {
+		c.SHA256, err = api.ParseSHA256(v.Oid)
+		if path == repos.CardPath {
 			b.metadata = ""
 		}
 	case "file":
@@ -219,7 +224,8 @@ func (b *commitBody) change(line commitLine) (err error) {
 	if err == nil {
 		err = repos.CheckPath(path)
 	}
-	if b.cmd.Changes = append(b.cmd.Changes, c); err == nil && (b.waitingBytes >= storeEvery || len(b.waiting) >= storeEveryFiles) {
+	b.cmd.Changes = append(b.cmd.Changes, c)
+	if err == nil && (b.waitingBytes >= storeEvery || len(b.waiting) >= storeEveryFiles) {
 		err = b.flush()
 	}
 	return err

@@ -45,7 +45,8 @@ func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
 		if len(step.Weak) == 0 {
 			continue
 		}
-		if tries++; step.Weak[0] != lastWeak {
+		tries++
+		if step.Weak[0] != lastWeak {
 			tries, lastWeak = 0, step.Weak[0]
 		} else if tries == commitTries {
 			return step.Repo, api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)

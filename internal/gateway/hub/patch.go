@@ -77,7 +77,8 @@ func (c Contents) compare(out *Comparison) (err error) {
 		}
 		text := texts[side]
 		lines := strings.Count(text, "\n")
-		if out.Binary, out.TooLarge = !utf8.ValidString(text) || strings.Contains(text, "\x00"), lines > MaxComparedLines; out.Binary || out.TooLarge {
+		out.Binary, out.TooLarge = !utf8.ValidString(text) || strings.Contains(text, "\x00"), lines > MaxComparedLines
+		if out.Binary || out.TooLarge {
 			return nil
 		}
 		need += memoryPerComparedByte*len(text) + memoryPerComparedLine*lines

@@ -87,7 +87,8 @@ func (c *call) preupload(req preuploadRequest) error {
 	}
 	if req.GitIgnore == nil {
 		committed, err := c.contents().Named(head, gitignorePath, gitrules.MaxFile+1)
-		if req.GitIgnore = &committed; err != nil {
+		req.GitIgnore = &committed
+		if err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,8 @@ func (c *call) preupload(req preuploadRequest) error {
 			out[i]["oid"] = etag(e)
 		}
 		if out[i]["uploadMode"] == "lfs" {
-			if large = append(large, f.Size); !ignored {
+			large = append(large, f.Size)
+			if !ignored {
 				offered += min(max(f.Size, 0), upload.MaxFileSize)
 			}
 		}

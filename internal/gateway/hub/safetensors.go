@@ -70,7 +70,8 @@ func (d *digests) safetensors(c Contents, at repos.Commit) (json.RawMessage, err
 			out.Total += n
 		}
 		out.FileSize += e.Size
-		if out.headerBytes += h.Length; out.headerBytes > maxHeaderBytes {
+		out.headerBytes += h.Length
+		if out.headerBytes > maxHeaderBytes {
 			return malformed("the checkpoint", fmt.Sprintf("its headers are longer than %d bytes", maxHeaderBytes))
 		}
 		return err
@@ -103,7 +104,8 @@ func (d *digests) weightFiles(c Contents, at repos.Commit) ([]repos.TreeEntry, e
 		found, err := api.Fresh(c.Lookup, repos.GetPaths{Repo: c.Repo, Rev: at.ID.String(), Paths: paths})
 		files := make([]repos.TreeEntry, len(found))
 		for i, info := range found {
-			if files[i] = info.Entry; !info.Entry.IsFile() {
+			files[i] = info.Entry
+			if !info.Entry.IsFile() {
 				return nil, malformed(index.Name, fmt.Sprintf("it names %q, which this revision lacks", paths[i]))
 			}
 		}
@@ -124,7 +126,8 @@ func parseIndex(text []byte) ([]string, error) {
 			if err := json.Unmarshal(value, &path); err != nil {
 				return err
 			}
-			if paths[path] = true; len(paths) > maxWeightFiles {
+			paths[path] = true
+			if len(paths) > maxWeightFiles {
 				return fmt.Errorf("it names more than %d files", maxWeightFiles)
 			}
 			return repos.CheckPath(path)
@@ -174,7 +177,8 @@ func countParameters(header []byte, fileSize int64) (parameters, error) {
 			return fmt.Errorf("the tensor %.100q does not fit in the file", name)
 		}
 		room -= n
-		if counts[tensor.Dtype] += n; len(counts) > maxDtypes {
+		counts[tensor.Dtype] += n
+		if len(counts) > maxDtypes {
 			return fmt.Errorf("it has more than %d dtypes", maxDtypes)
 		}
 		return nil

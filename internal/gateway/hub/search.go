@@ -140,7 +140,8 @@ func (c *call) search() error {
 		if files || c.wantsConfig() || c.expanded("safetensors") {
 			head, err = api.Fresh(c.Lookup, repos.Resolve{Repo: repo.ID})
 		}
-		if out[i] = describe(*repo, head); err == nil {
+		out[i] = describe(*repo, head)
+		if err == nil {
 			// For a huge repository a listing gives no files at all, rather than only some.
 			err = c.detail(&out[i], repo.ID, head, card, files && head.Count <= repos.MaxTreePage)
 		}

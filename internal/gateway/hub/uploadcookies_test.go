@@ -156,7 +156,8 @@ func TestARepeatIsRefusedWhereTheCookiesCannotTell(t *testing.T) {
 	// A later commit to other files is no reason to refuse.
 	r.newUploader().upload("A", "y")
 	head := r.commit(writing("B", "z"))
-	if r.newUploader().send(200, "A", "y"); r.head() != head {
+	r.newUploader().send(200, "A", "y")
+	if r.head() != head {
 		t.Error("the repeat made a commit")
 	}
 }

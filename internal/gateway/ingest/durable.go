@@ -73,7 +73,8 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 		} else if err != nil {
 			return nil, err
 		}
-		if stalled++; len(left.Pending) < len(gens) {
+		stalled++
+		if len(left.Pending) < len(gens) {
 			stalled = 0
 		}
 		gens, stuck = left.Pending, append(stuck, left.Stuck...)

@@ -198,7 +198,8 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 			d.Bundles, d.Refs = append(d.Bundles, t.Bundle), append(d.Refs, bundles[t.Bundle].Ref)
 		}
 		d.Terms[i] = files.Term{Bundle: index, Start: t.Start, End: t.End, Size: t.Size}
-		if d.Size += int64(t.Size); t.Listed {
+		d.Size += int64(t.Size)
+		if t.Listed {
 			d.NewBytes += int64(t.Size)
 		}
 	}

@@ -37,7 +37,8 @@ type Input struct {
 func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]files.FileInfo, error) {
 	var total int64
 	for _, in := range inputs {
-		if total += in.Size; in.Size < 0 || in.Size > upload.MaxFileSize {
+		total += in.Size
+		if in.Size < 0 || in.Size > upload.MaxFileSize {
 			return nil, invalid("a file may have at most %d bytes", upload.MaxFileSize)
 		}
 	}
@@ -161,7 +162,8 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 				})
 			}
 			err := f.store(ctx, chunks)
-			if hashing.Wait(); err != nil {
+			hashing.Wait()
+			if err != nil {
 				return err
 			}
 			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))

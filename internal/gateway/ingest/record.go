@@ -20,7 +20,8 @@ const recordRows = 8192
 func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.Located) error {
 	fileList := make([]files.File, len(checked))
 	for i, d := range checked {
-		if fileList[i] = d.File; len(d.Terms) > files.MaxInlineTerms {
+		fileList[i] = d.File
+		if len(d.Terms) > files.MaxInlineTerms {
 			if err := s.storeTermList(ctx, to, &fileList[i].Recipe); err != nil {
 				return err
 			}

@@ -48,7 +48,8 @@ func (r *rig) send(method, url string, body []byte, status int) (reply []byte, e
 	r.T.Helper()
 	resp := must.Get(http.DefaultClient.Do(must.Get(http.NewRequestWithContext(r.T.Context(), method, url, bytes.NewReader(body)))))
 	defer resp.Body.Close()
-	if reply = must.Get(io.ReadAll(resp.Body)); resp.StatusCode != status {
+	reply = must.Get(io.ReadAll(resp.Body))
+	if resp.StatusCode != status {
 		r.T.Fatalf("%s: %d %s, want %d", method, resp.StatusCode, reply, status)
 	}
 	return reply, resp.Header.Get("ETag")
@@ -61,7 +62,8 @@ func (r *rig) batch(transfer string, sum catalog.SHA256, size int) object {
 		Transfer string
 		Objects  []object
 	}
-	if must.Do(json.Unmarshal(reply, &out)); out.Transfer != transfer || bytes.Contains(reply, []byte("null")) {
+	must.Do(json.Unmarshal(reply, &out))
+	if out.Transfer != transfer || bytes.Contains(reply, []byte("null")) {
 		r.T.Fatalf("%s", reply)
 	}
 	return out.Objects[0]

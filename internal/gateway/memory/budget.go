@@ -49,7 +49,8 @@ func (b *Budget) acquireForRead(ctx context.Context, user uint64, least, amount 
 		fromSpare <- err
 	}()
 	err := b.Acquire(ctx, user, amount)
-	if cancel(); <-fromSpare != nil {
+	cancel()
+	if <-fromSpare != nil {
 		return b.Pool, amount, err
 	} else if err != nil {
 		return b.spare, fits, nil

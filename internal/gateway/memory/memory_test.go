@@ -61,7 +61,8 @@ func TestAnAnswerHoldsOnlyItsSize(t *testing.T) {
 		for range 10 {
 			ctx, a := open(t, budget, 1)
 			err := Expect(ctx, 50*mib)
-			if a.Answering(mib); err != nil || !a.Holds() {
+			a.Answering(mib)
+			if err != nil || !a.Holds() {
 				t.Fatalf("got %v, or the answer holds nothing", err)
 			}
 		}
@@ -130,7 +131,8 @@ func TestBodiesThatAllGrowToAWholeShareAllFinish(t *testing.T) {
 				}
 			})
 		}
-		if wg.Wait(); budget.grown != 0 || !budget.TryAcquire(1, 240*mib) {
+		wg.Wait()
+		if budget.grown != 0 || !budget.TryAcquire(1, 240*mib) {
 			t.Error("memory is still held")
 		}
 	})

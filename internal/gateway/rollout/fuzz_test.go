@@ -23,7 +23,8 @@ func FuzzNoReportSpoilsTheStatus(f *testing.F) {
 		for line := range bytes.Lines(lines) {
 			r := row{User: "fleet", Repo: "admin/model", Heard: now.UnixMilli()}
 			err := json.Unmarshal(line, &r.Report)
-			if r.Report.Millis += longer; err == nil && r.Report.Check() == nil {
+			r.Report.Millis += longer
+			if err == nil && r.Report.Check() == nil {
 				tb.put(r, 0)
 			}
 			now = now.Add(2 * progress.Every)
@@ -37,7 +38,8 @@ func FuzzNoReportSpoilsTheStatus(f *testing.F) {
 				t.Fatalf("the summary is %+v", r)
 			}
 		}
-		if tb.expire(now.Add(keepFollowerFor + time.Second)); tb.rows != 0 || len(tb.accounts) != 0 {
+		tb.expire(now.Add(keepFollowerFor + time.Second))
+		if tb.rows != 0 || len(tb.accounts) != 0 {
 			t.Fatalf("%d rows outlive their time", tb.rows)
 		}
 	})

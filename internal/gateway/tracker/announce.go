@@ -38,7 +38,8 @@ func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) erro
 	}
 	v := Visit{Key: a.Key, User: who.User, Rack: a.Rack, Report: a.Report}
 	from, hidden := clientAddr(r, t.proxies)
-	if v.Local = from.IsLoopback(); hidden == "" && a.Port != 0 {
+	v.Local = from.IsLoopback()
+	if hidden == "" && a.Port != 0 {
 		v.Addr = netip.AddrPortFrom(from, a.Port)
 	}
 	var answer peering.Answer

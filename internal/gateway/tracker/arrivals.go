@@ -37,7 +37,8 @@ func (as *arrivals) add(now time.Time, id peering.SwarmID, from netip.Addr) {
 	}
 	next := arrival{at: now, from: from}
 	if last, ok := as.bySwarm.Get(id); ok && now.Sub(last.at) < longestPause {
-		if next.pause = last.pause; from != last.from {
+		next.pause = last.pause
+		if from != last.from {
 			next.pause = max(last.pause, now.Sub(last.at))
 		}
 	}

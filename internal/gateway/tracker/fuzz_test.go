@@ -53,7 +53,8 @@ func FuzzAnnounces(f *testing.F) {
 				}
 			}
 		}
-		if table.sweep(epoch.Add(at + time.Hour)); table.members != 0 || len(table.swarms)+len(table.byUser) != 0 {
+		table.sweep(epoch.Add(at + time.Hour))
+		if table.members != 0 || len(table.swarms)+len(table.byUser) != 0 {
 			t.Fatalf("an hour later the table is %+v", table)
 		}
 	})

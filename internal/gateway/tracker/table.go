@@ -90,7 +90,8 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 		if t.members >= maxMembers || t.byUser[v.User] >= maxPerUser {
 			return peering.Orders{}, ErrFull
 		}
-		if s = t.add(now, v); v.Report.Duties == nil && !v.Report.Done {
+		s = t.add(now, v)
+		if v.Report.Duties == nil && !v.Report.Done {
 			t.arrivals.add(now, v.Swarm, v.Addr.Addr())
 		}
 	}
@@ -148,17 +149,20 @@ func (t *Table) remove(id peering.SwarmID, m *member) {
 	s.vote(m, nil, nil)
 	if r := s.racks[m.rack]; m.addr.IsValid() {
 		r.importers.vacate(m)
-		if r.ring.remove(m); r.ring.empty() {
+		r.ring.remove(m)
+		if r.ring.empty() {
 			s.feeders.vacate(r)
 			s.ring.remove(r)
 			delete(s.racks, r.name)
 		}
 	}
-	if delete(s.members, m.key); len(s.members) == 0 {
+	delete(s.members, m.key)
+	if len(s.members) == 0 {
 		delete(t.swarms, id)
 	}
 	t.members--
-	if t.byUser[m.user]--; t.byUser[m.user] == 0 {
+	t.byUser[m.user]--
+	if t.byUser[m.user] == 0 {
 		delete(t.byUser, m.user)
 	}
 }

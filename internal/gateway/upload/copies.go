@@ -117,7 +117,8 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 	reserved()
 	// Busy stagers all answer late, so many may have been asked. If they too got the bytes, they would be busier still.
 	for id, c := range r.running {
-		if c.unneeded = !r.reserved[id]; c.unneeded {
+		c.unneeded = !r.reserved[id]
+		if c.unneeded {
 			c.cancel()
 		}
 	}
@@ -166,7 +167,8 @@ func (r *race) finish(ctx context.Context) error {
 		case <-whole:
 			whole, limit = nil, time.After(copyFor)
 		case e := <-r.events:
-			if r.note(e); e.boot != 0 && len(r.receipts) == 1 {
+			r.note(e)
+			if e.boot != 0 && len(r.receipts) == 1 {
 				took := time.Since(began)
 				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
 			}

@@ -154,7 +154,8 @@ func (m *memory) release(flow Flow, buf []byte) {
 
 func (m *memory) account(flow Flow, delta int64) {
 	m.lent += delta
-	if m.byFlow[flow] += delta; m.byFlow[flow] == 0 {
+	m.byFlow[flow] += delta
+	if m.byFlow[flow] == 0 {
 		delete(m.byFlow, flow)
 	}
 	memoryHeld.Add(float64(delta))

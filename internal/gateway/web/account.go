@@ -57,7 +57,8 @@ func (p *webPage) refuseLogin(next, problem string) error {
 
 // enter signs the browser in, and sends it on to the page that it wanted.
 func (p *webPage) enter(token, next string) error {
-	if p.setSession(token); !ownPage.MatchString(next) {
+	p.setSession(token)
+	if !ownPage.MatchString(next) {
 		next = "/"
 	}
 	return p.redirect(next)

@@ -25,7 +25,8 @@ func (p *webPage) audit() error {
 		filter.Until = filter.Until.AddDate(0, 0, 1)
 	}
 	before, badFrom := strconv.ParseUint(cmp.Or(query.Get("from"), "0"), 10, 64)
-	if filter.Before = before; cmp.Or(badSince, badUntil, badFrom) != nil {
+	filter.Before = before
+	if cmp.Or(badSince, badUntil, badFrom) != nil {
 		return api.Invalid("A date looks like 2030-12-31, and a page starts from a number.")
 	}
 	ctx, cancel := api.Hold(p.Request)

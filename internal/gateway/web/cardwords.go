@@ -74,7 +74,8 @@ func (x *cardIndex) lookUp(ctx context.Context, list []*repos.Repo) map[catalog.
 			go x.refresh()
 		}
 		round := x.round
-		if x.mu.Unlock(); done {
+		x.mu.Unlock()
+		if done {
 			return words
 		}
 		select {
@@ -104,7 +105,8 @@ func (x *cardIndex) refresh() {
 	for _, repo := range all {
 		e := x.entries[repo.ID]
 		e.words = firstWords(e.words, share)
-		if kept[repo.ID] = e; !e.describes(repo) {
+		kept[repo.ID] = e
+		if !e.describes(repo) {
 			changed, old = append(changed, repo), append(old, e)
 		}
 	}

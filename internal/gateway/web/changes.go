@@ -36,7 +36,8 @@ func (p *webPage) changes(data fields, changes []repos.Difference) error {
 	var regular []repos.Difference
 	var places []*fileChange
 	for i := range shown {
-		if shown[i].Difference = changes[i]; changes[i].Old.Kind != repos.Large && changes[i].New.Kind != repos.Large {
+		shown[i].Difference = changes[i]
+		if changes[i].Old.Kind != repos.Large && changes[i].New.Kind != repos.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
 		} else if max(changes[i].Old.Size, changes[i].New.Size) > hub.MaxComparedFile {
 			shown[i].Note = "Files of more than " + humanize.IBytes(hub.MaxComparedFile) + " are not compared."

@@ -22,7 +22,8 @@ import (
 func numbered(lines, n int, mark string) string {
 	var text strings.Builder
 	for i := range lines {
-		if fmt.Fprintf(&text, "token %013d", i); i%n == 0 {
+		fmt.Fprintf(&text, "token %013d", i)
+		if i%n == 0 {
 			text.WriteString(mark)
 		}
 		text.WriteString("\n")
@@ -46,7 +47,8 @@ func TestDiffsSayWhatTheyLeaveOut(t *testing.T) {
 	} {
 		made := b.write(ann, "main", fmt.Sprint("a-", len(text)), text, "z.txt", want+" after\n")
 		page := b.visit(200, "ann", "/ann/model/commit/"+made.ID.String(), "")
-		if b.says(page, want+" after"); !regexp.MustCompile(`<p class="muted">[^<]*` + want).MatchString(page.Body.String()) {
+		b.says(page, want+" after")
+		if !regexp.MustCompile(`<p class="muted">[^<]*` + want).MatchString(page.Body.String()) {
 			t.Errorf("no note says %q", want)
 		}
 	}
@@ -136,7 +138,8 @@ func TestOnlyABrowserGetsAPageForARefusedDownload(t *testing.T) {
 	const link, page = "/ann/model/resolve/main/a%20b.txt", "text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8"
 	for _, accept := range []string{"", "*/*", "application/json", "text/html, image/gif, image/jpeg, */*; q=0.2"} {
 		w := b.visit(401, "", link, "", "Accept", accept)
-		if b.says(w, `{"error":"Repository not found`); w.Header().Get("X-Error-Code") != "RepoNotFound" {
+		b.says(w, `{"error":"Repository not found`)
+		if w.Header().Get("X-Error-Code") != "RepoNotFound" {
 			t.Errorf("a client that accepts %q got %v", accept, w.Header())
 		}
 	}

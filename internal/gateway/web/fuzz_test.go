@@ -124,7 +124,8 @@ func FuzzRequests(f *testing.F) {
 			}
 			w := recorder{httptest.NewRecorder()}
 			mux.ServeHTTP(w, r)
-			if t.Log(w.Code, line); w.Code >= 500 && w.Code != http.StatusNotImplemented || strings.Contains(w.Body.String(), private) {
+			t.Log(w.Code, line)
+			if w.Code >= 500 && w.Code != http.StatusNotImplemented || strings.Contains(w.Body.String(), private) {
 				t.Fatal(w.Body)
 			}
 		}

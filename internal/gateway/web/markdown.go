@@ -179,7 +179,8 @@ func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
 			for i := range t.Attr {
 				d.fitAttribute(&t.Attr[i])
 			}
-			if t.Type = html.StartTagToken; !slices.Contains(voidElements, t.Data) {
+			t.Type = html.StartTagToken
+			if !slices.Contains(voidElements, t.Data) {
 				open = append(open, t.Data)
 			}
 			out.WriteString(t.String())

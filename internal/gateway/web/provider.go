@@ -98,7 +98,8 @@ func (p *webPage) finishSignIn() error {
 	if !attempt.Matches(reply) {
 		return p.refuseLogin(form.Get("next"), "That sign-in is too old, or did not begin in this browser. Try again.")
 	}
-	if p.setCookie(attemptCookie, "", callbackPage, 0); reply.Has("error") {
+	p.setCookie(attemptCookie, "", callbackPage, 0)
+	if reply.Has("error") {
 		return p.refuseLogin(form.Get("next"), "The provider did not sign you in: "+cmp.Or(reply.Get("error_description"), reply.Get("error")))
 	}
 	proof, err := p.auth.Provider.Finish(p.Request.Context(), attempt, reply.Get("code"))

@@ -49,8 +49,10 @@ func (p *webPage) findRevision() error {
 		if err != nil && catalog.CodeOf(err) != repos.RevisionNotFound {
 			return err
 		}
-		if firstErr = cmp.Or(firstErr, err); err == nil {
-			if p.Rev, p.At, p.path = rev, at, rest; rest == "" {
+		firstErr = cmp.Or(firstErr, err)
+		if err == nil {
+			p.Rev, p.At, p.path = rev, at, rest
+			if rest == "" {
 				return nil
 			}
 			if e, err := p.contents().Stat(at, rest); err != nil || e.Kind != repos.NoEntry {
@@ -86,7 +88,8 @@ func (p *webPage) Download(file string) string {
 	if p.Rev != "main" {
 		words = append(words, "--revision", shellWord(p.Rev))
 	}
-	if words = append(words, p.Repo.Name); strings.HasPrefix(file, "-") {
+	words = append(words, p.Repo.Name)
+	if strings.HasPrefix(file, "-") {
 		words = append(words, "--")
 	}
 	if file != "" {

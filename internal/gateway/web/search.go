@@ -90,7 +90,8 @@ func parseQuery(query string) (terms []term, _ error) {
 	count := 0
 	for text := range strings.FieldsSeq(strings.ToLower(query)) {
 		t := term{text, splitWords(text)}
-		if count += max(len(t.words), 1); count > maxSearchWords {
+		count += max(len(t.words), 1)
+		if count > maxSearchWords {
 			return nil, api.Invalid("A search can have at most %d words.", maxSearchWords)
 		}
 		terms = append(terms, t)

@@ -62,7 +62,8 @@ func (p *webPage) status() error {
 	for _, n := range st.Nodes {
 		view := nodeView{n, "good", st.Note(n)}
 		if view.Note != "" {
-			if view.Class = "warn"; n.State == leaderapi.Down || n.State == leaderapi.Lost {
+			view.Class = "warn"
+			if n.State == leaderapi.Down || n.State == leaderapi.Lost {
 				view.Class = "bad"
 			}
 			sick = append(sick, view)

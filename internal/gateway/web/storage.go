@@ -48,7 +48,8 @@ func describeStorage(bundles []leaderapi.BundleInfo) (lines []storageLine, reada
 	fewest := storage.Shards // of a degraded bundle
 	for _, b := range bundles {
 		condition := conditionOf(b)
-		if counts[condition]++; condition == degraded {
+		counts[condition]++
+		if condition == degraded {
 			fewest = min(fewest, storage.Health(*b.Reach).AllShards())
 		}
 	}

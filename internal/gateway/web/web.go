@@ -168,7 +168,8 @@ func (p *webPage) fail(err error) {
 // refuse answers a form with the page that it is on, and says there why it was refused.
 func (p *webPage) refuse(err error, show func(status int, data fields) error, typed fields) error {
 	e := api.Explain(err)
-	if typed["Problem"] = e.Message; e.Status == http.StatusUnauthorized || show(e.Status, typed) != nil {
+	typed["Problem"] = e.Message
+	if e.Status == http.StatusUnauthorized || show(e.Status, typed) != nil {
 		return err
 	}
 	return nil

@@ -50,7 +50,8 @@ func (b browser) visit(status int, token, path, form string, headers ...string) 
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	if b.site.ServeHTTP(w, r); w.Code != status {
+	b.site.ServeHTTP(w, r)
+	if w.Code != status {
 		b.T.Fatalf("%s: got %d, want %d\n%s", path, w.Code, status, w.Body)
 	}
 	return w

@@ -160,7 +160,8 @@ func TestReconstructionCoversExactlyItsRange(t *testing.T) {
 		}
 	}
 	bob := r.User("bob")
-	if r.token = r.tokenFor("bob", bob.User, bob.Repo); r.reconstruct(2, "").status != http.StatusNotFound {
+	r.token = r.tokenFor("bob", bob.User, bob.Repo)
+	if r.reconstruct(2, "").status != http.StatusNotFound {
 		t.Error("a token for another repository opened the file")
 	}
 }

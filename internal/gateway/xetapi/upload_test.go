@@ -114,7 +114,8 @@ func TestMalformedUploadsChangeNothing(t *testing.T) {
 		req.ContentLength = 1 << 30
 		mux := http.NewServeMux()
 		r.server.Register(mux)
-		if mux.ServeHTTP(w, req); w.Code != http.StatusRequestEntityTooLarge {
+		mux.ServeHTTP(w, req)
+		if w.Code != http.StatusRequestEntityTooLarge {
 			t.Errorf("%s of 1 GiB: %d", path, w.Code)
 		}
 	}

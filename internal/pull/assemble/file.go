@@ -164,7 +164,8 @@ func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
 	}
 	for _, p := range f.parts {
 		p.lacks = recipe.Merge(p.lacks)
-		if p.span.Runs = p.lacks; len(p.lacks) == 0 || len(p.lacks) > recipe.MaxRuns || p.lacks.Len() > recipe.MaxPartLen {
+		p.span.Runs = p.lacks
+		if len(p.lacks) == 0 || len(p.lacks) > recipe.MaxRuns || p.lacks.Len() > recipe.MaxPartLen {
 			return nil, fmt.Errorf("%q: %w: a part is empty or too large", f.Name, recipe.ErrMalformed)
 		}
 	}

@@ -263,7 +263,8 @@ func (p *part) fromHub(ctx context.Context, hub Hub) (received int64, err error)
 		return hub.Frames(ctx, span, func(body io.Reader) (err error) {
 			counted := &io.LimitedReader{R: body, N: math.MaxInt64}
 			sizes, err = p.decode(data, span.Runs, counted)
-			if received += math.MaxInt64 - counted.N; err != nil {
+			received += math.MaxInt64 - counted.N
+			if err != nil {
 				return err
 			}
 			return then()

@@ -93,7 +93,8 @@ func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Rece
 			s.filled.Store(true)
 			return total, err
 		}
-		if files = wrong; round == rounds {
+		files = wrong
+		if round == rounds {
 			return total, wrong[0].wrong()
 		}
 		if err := parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error { return files[i].mend(ctx) }); err != nil {
@@ -123,7 +124,8 @@ func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (
 	g.Go(func() error {
 		return parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error {
 			ok, err := files[i].follow(ctx)
-			if mu.Lock(); !ok {
+			mu.Lock()
+			if !ok {
 				wrong = append(wrong, files[i])
 			}
 			mu.Unlock()
@@ -162,7 +164,8 @@ func (s *Set) Size(i int) int {
 func (s *Set) Wanted() (wanted []int) {
 	for _, i := range s.order {
 		if p := s.parts[i]; !p.have.Load() {
-			if p.mu.Lock(); len(p.lacks) > 0 && !p.have.Load() {
+			p.mu.Lock()
+			if len(p.lacks) > 0 && !p.have.Load() {
 				wanted = append(wanted, i)
 			}
 			p.mu.Unlock()

@@ -213,7 +213,8 @@ func treeJSON(entries []hubcall.Entry) []byte {
 	files := map[string]map[string]any{}
 	for _, e := range entries {
 		f := map[string]any{"size": e.Size, "blob_id": e.Oid}
-		if files[e.Path] = f; e.Large {
+		files[e.Path] = f
+		if e.Large {
 			f["lfs_sha256"], f["lfs_size"] = e.SHA256, e.Size
 		}
 		if e.XetHash != "" {

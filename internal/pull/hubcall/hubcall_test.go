@@ -21,7 +21,8 @@ func TestOnlyPassingFailuresAreRepeatedAndNotForEver(t *testing.T) {
 		}))
 		c := &Client{Endpoint: hub.URL, Token: func() string { return "" }, HTTP: hub.Client()}
 		err := c.Call(t.Context(), time.Second, "/", nil, func(*http.Response) error { return io.EOF })
-		if hub.Close(); Status(err) != status || !strings.Contains(err.Error(), "the reason") || tries.Load() > 1 != repeated {
+		hub.Close()
+		if Status(err) != status || !strings.Contains(err.Error(), "the reason") || tries.Load() > 1 != repeated {
 			t.Errorf("status %d was tried %d times, and gave %v", status, tries.Load(), err)
 		}
 	}

@@ -175,7 +175,8 @@ func parseListing(body []byte) (files []Entry, _ error) {
 		return nil, fmt.Errorf("the hub's listing is malformed: %w", err)
 	}
 	for _, e := range page {
-		if e.Large = e.LFS != nil; e.Large {
+		e.Large = e.LFS != nil
+		if e.Large {
 			e.SHA256 = e.LFS.Oid
 		}
 		switch {

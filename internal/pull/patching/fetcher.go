@@ -178,7 +178,8 @@ func (f *Fetcher) targets() (targets []*target) {
 			targets = append(targets, &target{File: file})
 		}
 		t := targets[len(targets)-1]
-		if t.parts = append(t.parts, part); !f.Plain.Has(part) {
+		t.parts = append(t.parts, part)
+		if !f.Plain.Has(part) {
 			lacking[file] += f.Plain.Lacks(part)
 			most = max(most, lacking[file])
 		}
@@ -258,7 +259,8 @@ func (h *hubFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err == nil {
 		err = patch.Decode(req, make([]byte, len(p)), p, wire)
 	}
-	if h.err = cmp.Or(h.err, err); err != nil {
+	h.err = cmp.Or(h.err, err)
+	if err != nil {
 		return 0, err
 	}
 	return len(p), nil

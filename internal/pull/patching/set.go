@@ -108,7 +108,8 @@ func (s *set) fromHub(ctx context.Context, b *block) (received int64, works bool
 	if err = s.apply(b, wire); !errors.Is(err, parts.ErrWrong) {
 		return int64(len(wire)), err == nil, err
 	}
-	if b.settled.Store(true); s.failures.Add(1) > mostFailures {
+	b.settled.Store(true)
+	if s.failures.Add(1) > mostFailures {
 		return int64(len(wire)), false, errUseless
 	}
 	return int64(len(wire)), false, nil
@@ -155,7 +156,8 @@ func (f *Fetcher) readBase(r patch.Request, into []byte) error {
 				return err
 			}
 			_, err = src.ReadAt(into[:s.Len], s.BaseOffset)
-			if src.Close(); err != nil {
+			src.Close()
+			if err != nil {
 				return err
 			}
 		}

@@ -70,7 +70,8 @@ func (s *session) announce(ctx context.Context, report peering.Report) (peering.
 	var answer peering.Answer
 	err := n.hub.Call(ctx, announcePatience, n.hub.PullPath("/announce"), must.Get(json.Marshal(a)), func(resp *http.Response) error {
 		body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
-		if answer = (peering.Answer{}); err != nil {
+		answer = (peering.Answer{})
+		if err != nil {
 			return err
 		}
 		return json.Unmarshal(body, &answer)

@@ -80,7 +80,8 @@ func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	if resp.StatusCode == http.StatusOK {
 		return resp.Body, nil
 	}
-	if resp.Body.Close(); resp.StatusCode == http.StatusNotFound {
+	resp.Body.Close()
+	if resp.StatusCode == http.StatusNotFound {
 		return nil, errLacking
 	}
 	return nil, errors.New(resp.Status)

@@ -116,7 +116,8 @@ func (s *session) run() {
 		case event := <-s.events:
 			event(time.Now())
 		case <-ticker.C:
-			if s.offerCopied(); s.lingered(time.Now()) {
+			s.offerCopied()
+			if s.lingered(time.Now()) {
 				return
 			}
 		}
@@ -234,7 +235,8 @@ func (s *session) start(f *plan.Fetch) {
 func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, error) {
 	if l == nil {
 		received, err := s.set.FromHub(ctx, part)
-		if s.hub.Add(received); err != nil && ctx.Err() != nil {
+		s.hub.Add(received)
+		if err != nil && ctx.Err() != nil {
 			return plan.Failed, nil
 		}
 		return plan.Stored, err

@@ -147,14 +147,16 @@ func TestAPeerServesOnlyTheHolderOfATicketForItsSwarm(t *testing.T) {
 	} {
 		for _, path := range []string{"/parts/3", "/offers"} {
 			resp := must.Get(ask(server, caller, ticket, path))
-			if resp.Body.Close(); resp.StatusCode != map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[name == "good"] {
+			resp.Body.Close()
+			if resp.StatusCode != map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[name == "good"] {
 				t.Errorf("%s, %s: %s", name, path, resp.Status)
 			}
 		}
 	}
 	for _, path := range []string{"/parts/-1", "/parts/40", "/parts/x"} {
 		resp := must.Get(ask(server, caller, good.Sign(h.signer), path))
-		if resp.Body.Close(); resp.StatusCode != http.StatusNotFound {
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusNotFound {
 			t.Errorf("%s: %s", path, resp.Status)
 		}
 	}
@@ -222,7 +224,8 @@ func TestLingeringEndsWithTheNeedOrTheLimit(t *testing.T) {
 		n := h.node(limit)
 		h.pull(n, fromHub)
 		start := time.Now()
-		if n.Release()(t.Context()); (time.Since(start) >= limit) != needed {
+		n.Release()(t.Context())
+		if (time.Since(start) >= limit) != needed {
 			t.Errorf("needed %v: it stayed for %v", needed, time.Since(start))
 		}
 	}

@@ -48,7 +48,8 @@ func (t *turns) take(ctx context.Context, part int) (end func()) {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if q.callers--; q.callers == 0 {
+		q.callers--
+		if q.callers == 0 {
 			delete(t.byPart, part)
 		}
 	}

@@ -132,10 +132,12 @@ func (p *Plan) rarest(s *Source) (best int, ok bool) {
 			if s.Outside && p.nearby[i] > 0 {
 				continue
 			}
-			if seen++; ties == 0 || counts[i] < counts[best] {
+			seen++
+			if ties == 0 || counts[i] < counts[best] {
 				best, ties = i, 1
 			} else if counts[i] == counts[best] {
-				if ties++; p.rng.IntN(ties) == 0 {
+				ties++
+				if p.rng.IntN(ties) == 0 {
 					best = i
 				}
 			}

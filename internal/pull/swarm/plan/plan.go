@@ -238,7 +238,8 @@ func (p *Plan) overtake(now time.Time, part int) {
 }
 
 func (p *Plan) strike(now time.Time, s *Source) {
-	if s.strikes++; s.strikes == 2 {
+	s.strikes++
+	if s.strikes == 2 {
 		p.Lost(now, s)
 	}
 }

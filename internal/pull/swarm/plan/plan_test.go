@@ -41,7 +41,8 @@ func TestSwarmsMeetTheGoals(t *testing.T) {
 			t.Parallel()
 			c.parts = cmp.Or(c.parts, usualParts)
 			r := simulate(c.scenario, 1)
-			if t.Log(r); r.hubCopies > c.hubCopies || r.last > c.last || c.rackSize > 0 && r.crossings > 1.2 {
+			t.Log(r)
+			if r.hubCopies > c.hubCopies || r.last > c.last || c.rackSize > 0 && r.crossings > 1.2 {
 				t.Errorf("want at most %v from the hub, %v for the last server, and 1.2 into a rack", c.hubCopies, c.last)
 			}
 		})
@@ -78,7 +79,8 @@ func TestNoFlawStopsASmallSwarm(t *testing.T) {
 				t.Run(fmt.Sprintf("%d in racks of %d, flaw %d", servers, rackSize, f), func(t *testing.T) {
 					t.Parallel()
 					r := simulate(scenario{servers: servers, parts: usualParts, rackSize: rackSize, flaws: []flaw{f}}, 1)
-					if t.Log(r); r.last > limit || r.hubCopies > 3 {
+					t.Log(r)
+					if r.last > limit || r.hubCopies > 3 {
 						t.Error("a goal is missed")
 					}
 				})

@@ -323,7 +323,8 @@ func (w *world) deliver(f *flow) {
 	if f.from == nil || f.from.rack != f.to.rack {
 		w.crossings += f.share
 	}
-	if f.left -= f.share; f.left > 1e-9 {
+	f.left -= f.share
+	if f.left > 1e-9 {
 		return
 	}
 	s := f.to
