@@ -195,7 +195,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	if CodeOf(err) == OverAllowance {
 		return Marshal(tx.Reply(nil, err)) // not remembered, since the same entry is to come again
 	}
-	tx.checkVersion(V1, value)
+	tx.checkVersion(value)
 	reply := tx.Reply(value, err)
 
 	slot := IDKey(meta.LastCommand % remembered)

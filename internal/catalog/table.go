@@ -56,11 +56,14 @@ func NewTable[V any](prefix byte) Table[V] {
 	return Table[V]{prefix: prefix, since: V1}
 }
 
-// AddedIn marks a table that stays empty until the cluster is at the version.
+// AddedIn marks a table that does not exist until the cluster is at the version. Until then writes to it
+// are dropped and reads find nothing, both at no cost, so a command does just what the older release's does.
 func (t Table[V]) AddedIn(version Version) Table[V] {
 	t.since, tables[t.prefix].since = version, version
 	return t
 }
+
+func (t Table[V]) exists(v *View) bool { return t.since == V1 || v.Has(t.since) }
 
 // NewNamesTable makes a table in which every write advances Versions.Names. That
 // makes gateways look everything up again, unless the table is marked ByRepo.
@@ -88,25 +91,36 @@ func (t Table[V]) Get(v *View, k Key) (V, bool) {
 }
 
 // Encoded reads a row without decoding it. It returns nil if there is none.
-func (t Table[V]) Encoded(v *View, k Key) []byte { return v.read(t.RowKey(k)) }
+func (t Table[V]) Encoded(v *View, k Key) []byte {
+	if !t.exists(v) {
+		return nil
+	}
+	return v.read(t.RowKey(k))
+}
 
 // Has reports whether the row exists.
 func (t Table[V]) Has(v *View, k Key) bool { return t.Encoded(v, k) != nil }
 
 // Put stores a row.
 func (t Table[V]) Put(tx *Tx, k Key, row V) {
-	tx.checkVersion(t.since, row)
-	t.write(tx, k, Marshal(row))
+	if t.exists(tx.View) {
+		tx.checkVersion(row)
+		t.write(tx, k, Marshal(row))
+	}
 }
 
 // Delete removes a row, if it exists.
-func (t Table[V]) Delete(tx *Tx, k Key) { t.write(tx, k, nil) }
+func (t Table[V]) Delete(tx *Tx, k Key) {
+	if t.exists(tx.View) {
+		t.write(tx, k, nil)
+	}
+}
 
 // Watch has every command at the version or a later one call `before` ahead of each write to the
 // table, so that no command can forget to. next is the zero row for a deletion.
 func (t Table[V]) Watch(since Version, before func(tx *Tx, k Key, next V)) {
 	tables[t.prefix].watcher = func(tx *Tx, k Key, next []byte) {
-		if tx.Version() >= since {
+		if tx.Has(since) {
 			before(tx, k, decodeRow[V](next))
 		}
 	}
@@ -128,6 +142,9 @@ func (t Table[V]) write(tx *Tx, k Key, value []byte) {
 // from. Writes made during the scan do not show in it.
 func (t Table[V]) Scan(v *View, prefix, from Key) iter.Seq2[Key, V] {
 	return func(yield func(Key, V) bool) {
+		if !t.exists(v) {
+			return
+		}
 		lower := t.RowKey(prefix)
 		v.Charge(2 * ReadPrice)
 		v.noteRead(lower)
@@ -146,7 +163,9 @@ func (t Table[V]) Scan(v *View, prefix, from Key) iter.Seq2[Key, V] {
 }
 
 // Raw is a table's rows without decoding them.
-func (t Table[V]) Raw() Table[cbor.RawMessage] { return Table[cbor.RawMessage]{prefix: t.prefix} }
+func (t Table[V]) Raw() Table[cbor.RawMessage] {
+	return Table[cbor.RawMessage]{prefix: t.prefix, since: t.since}
+}
 
 // First finds the least key that starts with prefix.
 func (t Table[V]) First(v *View, prefix Key) (Key, bool) {

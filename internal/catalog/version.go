@@ -53,9 +53,12 @@ func (v Version) Allows(needed Version) error {
 // Version is the cluster's version.
 func (v *View) Version() Version { return max(v.Meta().Version, V1) }
 
+// Has reports whether the cluster's version has reached one of the behaviours in behaviours.go.
+func (v *View) Has(behaviour Version) bool { return v.Version() >= behaviour }
+
 // checkVersion stops a command from storing what a replica of an older release would not.
-func (tx *Tx) checkVersion(since Version, value any) {
-	if now := tx.Version(); now < Latest && now < max(since, versionNeeded(value)) {
+func (tx *Tx) checkVersion(value any) {
+	if now := tx.Version(); now < Latest && now < versionNeeded(value) {
 		panic(fmt.Sprintf("catalog: a %T that needs a later version was stored at version %d", value, now))
 	}
 }

@@ -15,6 +15,9 @@ import (
 // high enough, leave new fields zero and do without new operations.
 func (c *Client) Version() catalog.Version { return max(catalog.Version(c.version.Load()), catalog.V1) }
 
+// Has reports whether the cluster had one of the catalog's named behaviours at the leader's last answer.
+func (c *Client) Has(behaviour catalog.Version) bool { return c.Version() >= behaviour }
+
 // require refuses a request that a leader of an older release would understand only in part.
 func (c *Client) require(ctx context.Context, needed catalog.Version) error {
 	if c.Version() < needed {
