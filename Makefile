@@ -42,7 +42,7 @@ test: clients
 	go test -race -timeout 20m $$(go list ./... | grep -v ^granary/test/)
 	go test ./internal/catalog -run "LargestFile|LargeHonest"
 	go test ./internal/catalog/interleave -run RandomOrders -orders 3000
-	go test ./internal/pull/swarm/plan
+	go test ./internal/client/pull/swarm/plan
 	go test -race -timeout 30m -count 1 -p 1 -parallel $(CLUSTERS) ./test/...
 
 # transformers, datasets, the Rust client and the pages in a browser. It installs 7 GB, and needs cargo and chromium on PATH.

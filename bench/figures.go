@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 // figures is a run's last line.

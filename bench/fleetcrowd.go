@@ -22,10 +22,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/swarm"
 	"granary/internal/clock"
-	"granary/internal/pull/hubcall"
-	"granary/internal/pull/parts"
-	"granary/internal/pull/swarm"
 	"granary/test/liar"
 )
 

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/hubcall"
 	"granary/internal/format/patch"
 	"granary/internal/format/recipe"
-	"granary/internal/pull/hubcall"
 	"granary/test/cluster"
 )
 

@@ -22,11 +22,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/pull"
+	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/swarm"
 	"granary/internal/clock"
 	"granary/internal/parallel"
-	"granary/internal/pull"
-	"granary/internal/pull/parts"
-	"granary/internal/pull/swarm"
 	"granary/test/liar"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 type hubCmd struct {

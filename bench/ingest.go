@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 type ingestCmd struct {

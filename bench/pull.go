@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/client/hubclient"
 	"granary/internal/clock"
-	"granary/internal/dev/hubclient"
 )
 
 // crowd is a fleet that pulls one revision, all with one token.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 type pushCmd struct {

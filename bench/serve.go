@@ -26,8 +26,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/client/hubclient"
 	"granary/internal/clock"
-	"granary/internal/dev/hubclient"
 )
 
 // serveCmd times one warm gateway, and nginx with the same ranges as files. The

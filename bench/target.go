@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/cluster"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/pull"
 	"granary/internal/parallel"
-	"granary/internal/pull"
 	"granary/test/cluster"
 )
 

@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/importer"
+	"granary/internal/client/hubcall"
+	"granary/internal/client/importer"
+	"granary/internal/client/pull"
 	"granary/internal/parallel"
-	"granary/internal/pull"
-	"granary/internal/pull/hubcall"
 )
 
 func init() {

@@ -5,10 +5,10 @@ import (
 	"net"
 	"time"
 
+	"granary/internal/client/pull"
+	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/swarm"
 	"granary/internal/format/peering"
-	"granary/internal/pull"
-	"granary/internal/pull/parts"
-	"granary/internal/pull/swarm"
 )
 
 // peerFlags say how a pull shares parts with other servers.

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
+	"granary/internal/client/pull"
 	"granary/internal/clock"
-	"granary/internal/pull"
 )
 
 func init() {

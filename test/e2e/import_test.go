@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
-	"granary/internal/importer"
+	"granary/internal/client/hubclient"
+	"granary/internal/client/importer"
 	"granary/test/cluster"
 )
 

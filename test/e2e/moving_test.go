@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/cluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"net/url"
 	"testing"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/cluster"
 )
 

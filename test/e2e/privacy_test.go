@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
 )

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
 	"granary/test/cluster"

@@ -18,7 +18,7 @@ import (
 	"testing"
 
 	"granary/bench/checkpoint"
-	client "granary/internal/pull"
+	client "granary/internal/client/pull"
 	"granary/test/cluster"
 )
 

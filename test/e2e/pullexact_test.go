@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/dev/hubclient"
-	client "granary/internal/pull"
+	"granary/internal/client/hubclient"
+	client "granary/internal/client/pull"
 	"granary/test/cluster"
 )
 

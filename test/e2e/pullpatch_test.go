@@ -15,7 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/format/patch"
 	"granary/internal/format/recipe"
 	"granary/test/cluster"

@@ -20,11 +20,11 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubcall"
+	client "granary/internal/client/pull"
+	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/swarm"
 	"granary/internal/format/peering"
-	client "granary/internal/pull"
-	"granary/internal/pull/hubcall"
-	"granary/internal/pull/parts"
-	"granary/internal/pull/swarm"
 	"granary/test/cluster"
 	"granary/test/liar"
 )

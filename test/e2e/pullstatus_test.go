@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubcall"
 	"granary/internal/format/progress"
 	"granary/internal/gateway/rollout"
-	"granary/internal/pull/hubcall"
 	"granary/test/cluster"
 )
 

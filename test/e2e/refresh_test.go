@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
 )

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/cluster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/accounts"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/gateway/admin"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 // listAncestors pushes through each gateway, and then lists every commit of the branch for Check to judge.

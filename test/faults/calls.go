@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 // This file holds the calls that several kinds of client make, each of which records itself.

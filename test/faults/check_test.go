@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/shardio"
 )
 

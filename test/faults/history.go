@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 // Kind is what a client did.

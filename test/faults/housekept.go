@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"granary/internal/dev/hubclient"
-	"granary/internal/pull"
+	"granary/internal/client/hubclient"
+	"granary/internal/client/pull"
 )
 
 // chores are the stock client's commands that run beside a pull, each in turn until it has succeeded.

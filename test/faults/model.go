@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 const (

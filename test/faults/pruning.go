@@ -13,7 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	controls "granary/internal/catalog/remote"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/cluster"
 )
 

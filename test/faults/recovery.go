@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/hubclient"
 	"granary/internal/control/leaderapi"
-	"granary/internal/dev/hubclient"
 	"granary/test/cluster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/gateway/admin"
 )
 

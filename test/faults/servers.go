@@ -18,12 +18,12 @@ import (
 	"syscall"
 	"time"
 
+	"granary/internal/client/hubcall"
+	"granary/internal/client/hubclient"
+	"granary/internal/client/pull"
+	"granary/internal/client/pull/swarm"
 	"granary/internal/clock"
-	"granary/internal/dev/hubclient"
 	"granary/internal/must"
-	"granary/internal/pull"
-	"granary/internal/pull/hubcall"
-	"granary/internal/pull/swarm"
 	"granary/test/cluster"
 	"granary/test/liar"
 )

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/must"
 	"granary/test/cluster"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/test/trainer"
 )
 

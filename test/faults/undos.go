@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 	"granary/internal/gateway/admin"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/dev/hubclient"
+	"granary/internal/client/hubclient"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 
-	"granary/internal/pull/parts"
+	"granary/internal/client/pull/parts"
 )
 
 // Fetcher changes one bit of every part that its inner fetcher passes on.

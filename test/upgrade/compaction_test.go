@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"granary/internal/catalog/files"
+	"granary/internal/client/hubclient"
 	"granary/internal/control/leaderapi"
-	"granary/internal/dev/hubclient"
 	"granary/internal/format/xet"
 	"granary/test/cluster"
 )

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
+	"granary/internal/client/hubcall"
 	"granary/internal/gateway/api"
 	"granary/internal/must"
-	"granary/internal/pull/hubcall"
 )
 
 // Prefix starts the path of every route.

@@ -1,0 +1,207 @@
+// Package assemble puts files together from local bytes and fetched parts.
+//
+// Copying, fetching and hashing run side by side. A fetched part is checked before it is written.
+// Local bytes are copied unchecked, because the file's SHA-256 is read from the finished file anyway.
+// Only if that is wrong are its parts checked one by one, and the wrong ones fetched.
+package assemble
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/parts"
+	"granary/internal/format/peering"
+	"granary/internal/format/recipe"
+	"granary/internal/parallel"
+	"granary/internal/pool"
+)
+
+const (
+	filesAtOnce  = 8
+	copiesAtOnce = 4
+)
+
+// Hub is what a Set needs of a hubcall.Client.
+type Hub interface {
+	Frames(ctx context.Context, s hubcall.Span, read func(io.Reader) error) error
+	Marks(ctx context.Context, s hubcall.Span) ([]recipe.Mark, error)
+}
+
+// Set is the parts of some files. It implements parts.Set. A part's wire form is its chunks,
+// packed as peering describes.
+type Set struct {
+	hub    Hub
+	id     [32]byte
+	files  []*file
+	parts  []*part
+	order  []int                        // of parts, as hashing will need them
+	offers map[recipe.BundleID][]extent // has a key for each bundle of a missing part
+	done   *atomic.Int64
+	filled atomic.Bool
+	recent recent
+}
+
+// New returns the set of the files, each of which has a recipe and its own SHA-256. It adds to done
+// the files' bytes that it has.
+func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, done *atomic.Int64) (*Set, error) {
+	s, id := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}, sha256.New()
+	var groups []int // of files that are hashed side by side, for each part
+	for i, target := range files {
+		f, err := newFile(s, target, recipes[i])
+		if err != nil {
+			return nil, err
+		}
+		s.files = append(s.files, f)
+		id.Write([]byte(f.SHA256))
+		for _, p := range f.parts {
+			id.Write(p.Hash[:])
+			s.order, s.parts, groups = append(s.order, len(s.parts)), append(s.parts, p), append(groups, i/filesAtOnce)
+		}
+	}
+	s.id = [32]byte(id.Sum(nil))
+	slices.SortStableFunc(s.order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(groups[a], groups[b]), cmp.Compare(s.parts[a].places[0].Offset, s.parts[b].places[0].Offset))
+	})
+	err := parallel.For(ctx, len(s.files), filesAtOnce, func(ctx context.Context, i int) error { return s.files[i].begin(ctx) })
+	for _, p := range s.parts {
+		if !p.have.Load() {
+			s.offers[p.span.Bundle] = nil
+		}
+	}
+	return s, err
+}
+
+// Fill returns once every file is durable and has its SHA-256, either in place or staged.
+func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Received, _ error) {
+	s.planCopies()
+	s.offers = nil
+	// After the second round every part has been checked, so only the disk or the hub can be wrong.
+	const rounds = 3
+	for round, files := 1, s.files; ; round++ {
+		received, wrong, err := s.round(ctx, fetcher, files)
+		total.Hub, total.Peers = total.Hub+received.Hub, total.Peers+received.Peers
+		if err != nil || len(wrong) == 0 {
+			s.filled.Store(true)
+			return total, err
+		}
+		files = wrong
+		if round == rounds {
+			return total, wrong[0].wrong()
+		}
+		if err := parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error { return files[i].mend(ctx) }); err != nil {
+			return total, err
+		}
+	}
+}
+
+// round gets every missing part, and returns those of the files whose SHA-256 is wrong.
+func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (received parts.Received, wrong []*file, _ error) {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() (err error) {
+		if received, err = fetcher.Fetch(ctx, s); err == nil && len(s.Wanted()) > 0 {
+			err = errors.New("the fetch ended with parts missing")
+		}
+		return err
+	})
+	g.Go(func() error {
+		return parallel.For(ctx, len(s.order), copiesAtOnce, func(_ context.Context, n int) error {
+			if p := s.parts[s.order[n]]; !p.have.Load() {
+				return p.copyIn()
+			}
+			return nil
+		})
+	})
+	var mu sync.Mutex
+	g.Go(func() error {
+		return parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error {
+			ok, err := files[i].follow(ctx)
+			mu.Lock()
+			if !ok {
+				wrong = append(wrong, files[i])
+			}
+			mu.Unlock()
+			return err
+		})
+	})
+	err := g.Wait()
+	return received, wrong, err
+}
+
+// Local is how many of the files' bytes were on the disk already.
+func (s *Set) Local() (n int64) {
+	for _, p := range s.parts {
+		p.mu.Lock()
+		n += int64(p.local)
+		p.mu.Unlock()
+	}
+	return n
+}
+
+func (s *Set) ID() [32]byte   { return s.id }
+func (s *Set) Len() int       { return len(s.parts) }
+func (s *Set) Has(i int) bool { return s.parts[i].have.Load() }
+
+func (s *Set) Files() (sums []string) {
+	for _, f := range s.files[:min(len(s.files), peering.MaxFiles)] {
+		sums = append(sums, f.SHA256)
+	}
+	return sums
+}
+
+func (s *Set) Size(i int) int {
+	return peering.MaxPackedLen(int(s.parts[i].Chunks), s.parts[i].span.Runs.Len())
+}
+
+func (s *Set) Wanted() (wanted []int) {
+	for _, i := range s.order {
+		if p := s.parts[i]; !p.have.Load() {
+			p.mu.Lock()
+			if len(p.lacks) > 0 && !p.have.Load() {
+				wanted = append(wanted, i)
+			}
+			p.mu.Unlock()
+		}
+	}
+	return wanted
+}
+
+func (s *Set) Read(i int, w io.Writer) error {
+	p := s.parts[i]
+	room, release := pool.Bytes(int64(s.Size(i)))
+	defer release()
+	wire, kept := p.appendKept(room[:0])
+	if !kept {
+		var err error
+		if wire, err = p.pack(wire); err != nil {
+			return err
+		}
+		s.recent.keep(p, wire)
+	}
+	_, err := w.Write(wire)
+	return err
+}
+
+func (s *Set) Put(i int, wire []byte) error {
+	p := s.parts[i]
+	data, done := p.buffer()
+	defer done()
+	sizes, err := peering.Unpack(data, wire, int(p.Chunks))
+	if err != nil || p.check(data, sizes) != nil {
+		return parts.ErrWrong
+	}
+	s.recent.keep(p, wire)
+	return p.store(data, sizes, 0)
+}
+
+func (s *Set) FromHub(ctx context.Context, i int) (int64, error) {
+	return s.parts[i].fromHub(ctx, s.hub)
+}

@@ -1,0 +1,249 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"granary/internal/client/hubcall"
+)
+
+// cacheWork is a pull's work folder within a repository's cache, so that deleting the one deletes
+// the other.
+const cacheWork = ".granary"
+
+// cache is one repository's folder in the stock client's cache. Files are blobs/ETAG, a revision is
+// links to them under snapshots/COMMIT, and refs/NAME holds a commit's id.
+//
+// It takes none of the stock client's locks. Both programs add a blob by renaming a whole file, and
+// it does not matter whose comes last.
+type cache struct {
+	area
+	pinning bool // this pull has pinned the snapshots
+}
+
+// InCache returns a repository's folder in the cache at dir.
+func InCache(dir, repoType, repo string) Folder {
+	return &cache{area: area{dir: filepath.Join(dir, repoType+"s--"+strings.ReplaceAll(repo, "/", "--")), work: cacheWork}}
+}
+
+func blob(e hubcall.Entry) string { return "blobs/" + e.ETag() }
+
+func snapshotOf(commit string) string { return "snapshots/" + commit }
+
+func (c *cache) Lock(ctx context.Context, waiting func()) error {
+	if err := c.area.Lock(ctx, waiting); err != nil || c.readOnly != nil {
+		return err
+	}
+	return c.root.MkdirAll("snapshots", 0o777) // the stock client calls a repository without it corrupt
+}
+
+func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
+	if err := c.checkPaths(rev); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.checkSnapshot(rev), c.checkRefMove(rev)); err != nil {
+		return nil, err
+	}
+	if err := c.pinSnapshots(); err != nil {
+		return nil, err
+	}
+	targets := c.targets(rev.Chosen, blob)
+	for i, t := range targets {
+		// This follows a link, since newer clients link to blobs that repositories share.
+		info, err := os.Stat(t.Final)
+		targets[i].InPlace = err == nil && info.Mode().IsRegular()
+	}
+	return targets, c.mayStage(targets)
+}
+
+// checkSnapshot refuses a snapshot in which somebody has put files that the pull would destroy, or that
+// a loader would prefer. A blob needs no such care, since its name says what it must hold.
+func (c *cache) checkSnapshot(rev Revision) error {
+	snapshot := snapshotOf(rev.Commit)
+	var strangers []string
+	for _, e := range rev.Chosen {
+		name := path.Join(snapshot, e.Path)
+		if info, err := c.root.Lstat(name); err == nil && info.Mode().IsRegular() && c.etagOf(name, len(e.ETag())) != e.ETag() {
+			strangers = append(strangers, c.outside(name))
+		}
+	}
+	listed := byPath(rev.All)
+	rivals := rivalsIn(c.outside(snapshot), rev, func(name string) bool {
+		_, ok := listed[name]
+		return ok
+	})
+	return refuse(strangers, rivals)
+}
+
+// checkRefMove refuses to leave the other programs that load a ref without files that they have now.
+func (c *cache) checkRefMove(rev Revision) error {
+	text, _ := c.root.ReadFile("refs/" + rev.Name)
+	old := string(text)
+	if !hubcall.IsHex(old, 40) || old == rev.Commit {
+		return nil
+	}
+	willHave := map[string]bool{}
+	for _, name := range append(c.filesOf(rev.Commit), pathsOf(rev.Chosen)...) {
+		willHave[name] = true
+	}
+	leftOut, brought := map[string]bool{}, map[string]bool{} // families
+	for _, e := range rev.All {
+		if !willHave[e.Path] {
+			leftOut[familyOf(e.Path)] = true
+		} else if !isIndex(e.Path) {
+			brought[familyOf(e.Path)] = true
+		}
+	}
+	if len(leftOut) == 0 {
+		return nil
+	}
+	for _, name := range c.filesOf(old) {
+		// A file that the filter takes may be gone from the revision. That is a loss only if its successors are left out.
+		family := familyOf(name)
+		if !willHave[name] && (!rev.Filter.Takes(name) || leftOut[family] && !brought[family]) {
+			return fmt.Errorf("the cache's %s has %q, and would lose it through --include or --exclude: "+
+				"widen them, pull by the commit's id, or delete %q if nothing else loads it", rev.Name, name, c.outside("refs/"+rev.Name))
+		}
+	}
+	return nil
+}
+
+// filesOf lists the files that can be opened in a commit's snapshot.
+func (c *cache) filesOf(commit string) (names []string) {
+	snapshot := os.DirFS(c.outside(snapshotOf(commit)))
+	_ = fs.WalkDir(snapshot, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if info, err := fs.Stat(snapshot, name); err == nil && !info.IsDir() {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names
+}
+
+func (c *cache) Bases(Revision) []Base { return CacheBases(filepath.Dir(c.dir), c.dir) }
+
+// CacheBases lists the blobs of every repository in the cache at dir. Those of the folder near are Near.
+func CacheBases(dir, near string) (bases []Base) {
+	repos, _ := os.ReadDir(dir)
+	for _, repo := range repos {
+		a := area{dir: filepath.Join(dir, repo.Name()), work: cacheWork}
+		blobs, _ := os.ReadDir(a.outside("blobs"))
+		for _, b := range blobs {
+			name := a.outside("blobs/" + b.Name())
+			if info, err := os.Stat(name); err == nil && isETag(b.Name()) && info.Mode().IsRegular() {
+				bases = append(bases, Base{name, b.Name(), a.outside(a.recipe(b.Name())), info.Size(), info.ModTime(), a.dir == near})
+			}
+		}
+	}
+	return bases
+}
+
+func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
+	ref := "refs/" + rev.Name
+	if rev.Name == rev.Commit {
+		ref = pinOf(rev.Commit)
+	}
+	if c.readOnly != nil {
+		return c.confirm(rev, targets, ref)
+	}
+	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
+		return nil, err
+	}
+	if err := c.moveIn(ctx, targets); err != nil {
+		return nil, err
+	}
+	if err := c.link(ctx, rev.Commit, rev.Chosen); err != nil {
+		return nil, err
+	}
+	c.forgetRecipes()
+	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked.
+	published, err := observe(c.outside(snapshotOf(rev.Commit)), rev.Chosen)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.replace(ctx, ref, []byte(rev.Commit)); err != nil {
+		return nil, err
+	}
+	published.ref, published.commit = c.outside(ref), rev.Commit
+	if err := published.check(len(published.files)); err != nil {
+		return nil, err
+	}
+	published.pin = c.holdPin(rev)
+	c.dropIdlePins()
+	return published, nil
+}
+
+// confirm is Publish for a read-only cache, which must have the revision already.
+func (c *cache) confirm(rev Revision, targets []Target, ref string) (*Published, error) {
+	if err := c.mayStage(targets); err != nil {
+		return nil, err
+	}
+	for _, e := range rev.Chosen {
+		name := path.Join(snapshotOf(rev.Commit), e.Path)
+		linked, err := os.Stat(c.outside(name))
+		checked, _ := os.Stat(c.outside(blob(e)))
+		if err != nil || !os.SameFile(linked, checked) {
+			return nil, c.mayChange(name)
+		}
+	}
+	published, err := observe(c.outside(snapshotOf(rev.Commit)), rev.Chosen)
+	if err != nil {
+		return nil, err
+	}
+	if rev.Name != rev.Commit {
+		published.ref, published.commit = c.outside(ref), rev.Commit
+	}
+	if published.Check() != nil {
+		return nil, c.mayChange(ref)
+	}
+	published.pin = c.holdPin(rev)
+	return published, nil
+}
+
+// link makes a snapshot appear all at once. If some of it is there already, it adds the rest link
+// by link.
+func (c *cache) link(ctx context.Context, commit string, entries []hubcall.Entry) error {
+	snapshot, draft := snapshotOf(commit), c.scratch("snapshot")
+	if err := c.root.Mkdir(draft, 0o777); err != nil {
+		return err
+	}
+	var drafted, final []string
+	for _, e := range entries {
+		to := strings.Repeat("../", 2+strings.Count(e.Path, "/")) + blob(e)
+		name := path.Join(draft, e.Path)
+		if err := cmp.Or(c.root.MkdirAll(path.Dir(name), 0o777), c.root.Symlink(to, name)); err != nil {
+			return err
+		}
+		drafted, final = append(drafted, name), append(final, path.Join(snapshot, e.Path))
+	}
+	// The pin comes first, because `hf cache prune` reads the refs before it lists the snapshots.
+	if err := cmp.Or(c.pinForPull(commit), c.syncAbove(ctx, drafted...)); err != nil {
+		return err
+	}
+	if err := c.root.Rename(draft, snapshot); !errors.Is(err, fs.ErrExist) {
+		return cmp.Or(err, c.syncAbove(ctx, snapshot))
+	}
+	for i := range drafted {
+		if err := c.rename(drafted[i], final[i]); err != nil {
+			return err
+		}
+	}
+	return c.syncAbove(ctx, final...)
+}
+
+// forgetRecipes removes the recipes of blobs that have been deleted.
+func (c *cache) forgetRecipes() {
+	keep := map[string]bool{}
+	blobs, _ := os.ReadDir(c.outside("blobs"))
+	for _, b := range blobs {
+		keep[c.recipe(b.Name())] = true
+	}
+	c.prune(c.recipe(""), keep)
+}

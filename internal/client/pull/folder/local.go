@@ -1,0 +1,233 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"granary/internal/client/hubcall"
+)
+
+// The stock client's own files in a local folder.
+const (
+	bookkeeping = ".cache/huggingface"
+	notesDir    = bookkeeping + "/download"
+	noteSuffix  = ".metadata"
+)
+
+// local is a folder that holds a revision's files under their own paths.
+//
+// A file is only ever replaced by a rename, so a program that has the old one open keeps reading it.
+type local struct {
+	area
+	repo      string
+	inHistory History
+	notes     map[string]note      // by the file's path
+	placed    []placed             // see listPath
+	known     map[string]knownFile // by path
+	stale     map[string]bool      // the older files whose paths the revision lacks
+	inTheWay  []string             // folders where files will be, which hold only stale files
+	setAside  string               // see Published.SetAside
+}
+
+// History returns those of the candidates that are the commit or one of its ancestors.
+type History func(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error)
+
+// note is what a download recorded about a file. It is only a hint, since the file may have changed.
+type note struct{ commit, etag string }
+
+// Local returns the local folder dir, for a pull of repo.
+func Local(dir, repo string, inHistory History) Folder {
+	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, inHistory: inHistory}
+}
+
+// Lock also finishes or undoes a switch that was interrupted.
+func (l *local) Lock(ctx context.Context, waiting func()) error {
+	if err := l.area.Lock(ctx, waiting); err != nil || l.readOnly != nil {
+		return err
+	}
+	return l.settle(ctx)
+}
+
+func notePath(name string) string { return path.Join(notesDir, name+noteSuffix) }
+
+// readNotes finds the files that a download put here.
+func (l *local) readNotes() {
+	l.notes = map[string]note{}
+	_ = fs.WalkDir(l.root.FS(), notesDir, func(at string, d fs.DirEntry, err error) error {
+		name, isNote := strings.CutSuffix(strings.TrimPrefix(at, notesDir+"/"), noteSuffix)
+		if err != nil || !isNote || !d.Type().IsRegular() {
+			return nil
+		}
+		text, _ := l.root.ReadFile(at)
+		n, ok := parseNote(string(text))
+		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() {
+			l.notes[name] = n
+		}
+		return nil
+	})
+}
+
+func parseNote(text string) (_ note, ok bool) {
+	lines := strings.Fields(text)
+	if len(lines) != 3 {
+		return note{}, false
+	}
+	return note{lines[0], lines[1]}, hubcall.IsHex(lines[0], 40) && isETag(lines[1])
+}
+
+func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
+	if err := l.checkPaths(rev); err != nil {
+		return nil, err
+	}
+	l.readNotes()
+	if err := l.identify(ctx, rev); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(l.checkWay(pathsOf(rev.Chosen)), l.checkStrangers(rev)); err != nil {
+		return nil, err
+	}
+	for name := range l.stale {
+		if err := l.mayChange(name); err != nil {
+			return nil, err
+		}
+	}
+	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
+	for i, t := range targets {
+		targets[i].InPlace = l.known[t.final].etag == t.ETag()
+	}
+	return targets, l.mayStage(targets)
+}
+
+// checkWay refuses files that could not be renamed into place, before any is.
+func (l *local) checkWay(names []string) error {
+	gone := map[string]bool{} // stale files where folders will be
+	for _, dir := range foldersOf(names) {
+		info, err := l.root.Lstat(dir)
+		gone[dir] = gone[path.Dir(dir)] || l.stale[dir]
+		if gone[dir] || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil || !info.IsDir() {
+			return cmp.Or(err, fmt.Errorf("%q is in the way: the revision needs a folder there, and no file or link", l.outside(dir)))
+		}
+	}
+	for _, name := range names {
+		if folded := fold(name) + "/"; strings.HasPrefix(folded, bookkeeping+"/") || strings.HasPrefix(bookkeeping+"/", folded) {
+			return fmt.Errorf("the revision has %q, but a local folder keeps its own records in %s", name, bookkeeping)
+		}
+		if info, err := l.root.Lstat(name); err == nil && info.IsDir() {
+			if err := fs.WalkDir(l.root.FS(), name, func(at string, d fs.DirEntry, err error) error {
+				if err == nil && d.IsDir() {
+					l.inTheWay = append(l.inTheWay, at)
+				} else if err == nil && !l.stale[at] {
+					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.outside(at))
+				}
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Bases lists the files that a download put here, and any others that lie beside a wanted file and
+// have its extension.
+func (l *local) Bases(rev Revision) (bases []Base) {
+	names, dirs, kinds := maps.Clone(l.notes), map[string]bool{}, map[string]bool{}
+	for _, e := range rev.Chosen {
+		dirs[path.Dir(e.Path)], kinds[path.Ext(e.Path)] = true, true
+	}
+	for dir := range dirs {
+		entries, _ := fs.ReadDir(l.root.FS(), dir)
+		for _, e := range entries {
+			if name := path.Join(dir, e.Name()); kinds[path.Ext(name)] {
+				names[name] = l.notes[name]
+			}
+		}
+	}
+	for name, n := range names {
+		if info, err := l.root.Lstat(name); err == nil && info.Mode().IsRegular() {
+			bases = append(bases, Base{l.outside(name), n.etag, l.outside(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
+		}
+	}
+	return bases
+}
+
+func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
+	err := l.mayStage(targets)
+	if l.readOnly == nil {
+		err = l.replaceFiles(ctx, rev, targets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	published, err := observe(l.dir, rev.Chosen)
+	if err == nil {
+		published.SetAside = l.setAside
+	}
+	return published, err
+}
+
+// replaceFiles first writes everything that takes space, so that a full disk cannot stop it half way.
+// A file has no note while it is replaced, so the stock client never takes it for another version.
+func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
+	if err := l.prepareRecords(ctx, rev, targets); err != nil {
+		return err
+	}
+	// The fetch may have taken hours, so what was found before it is checked again at the last moment.
+	if err := cmp.Or(l.checkUnchanged(), l.checkStrangers(rev)); err != nil {
+		return err
+	}
+	if err := l.keepAltered(ctx); err != nil {
+		return err
+	}
+	for _, t := range targets {
+		if _, noted := l.notes[t.final]; noted && !t.InPlace {
+			if err := l.root.Remove(notePath(t.final)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	gone, err := l.clearWay(targets)
+	if err == nil {
+		err = l.switchTo(ctx, targets, gone)
+	}
+	if err != nil {
+		return err
+	}
+	for name := range l.stale {
+		_ = l.root.Remove(notePath(name)) // a note without its file is disregarded
+		delete(l.notes, name)
+	}
+	keep := map[string]bool{}
+	for i, t := range targets {
+		// Without its note a file is only hashed again. A name can be too long to have one.
+		_ = l.rename(l.scratch(strconv.Itoa(i)), notePath(t.final))
+		l.notes[t.final] = note{rev.Commit, t.ETag()}
+	}
+	for _, n := range l.notes {
+		keep[l.recipe(n.etag)] = true
+	}
+	l.prune(l.recipe(""), keep)
+	return nil
+}
+
+func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
+	now := float64(time.Now().UnixMicro()) / 1e6
+	for i, t := range targets {
+		if err := l.root.WriteFile(l.scratch(strconv.Itoa(i)), fmt.Appendf(nil, "%s\n%s\n%f\n", rev.Commit, t.ETag(), now), 0o666); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(l.record(ctx, rev, targets), l.replace(ctx, bookkeeping+"/.gitignore", []byte("*")),
+		l.replace(ctx, bookkeeping+"/trees/"+rev.Commit+".json", treeJSON(rev.All)))
+}

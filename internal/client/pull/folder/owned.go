@@ -1,0 +1,237 @@
+package folder
+
+// A pull removes or replaces a file in a local folder only if its filter takes the path, and it knows the bytes to be
+// an earlier version of the repository's. It knows that in two ways:
+//
+//   - An earlier pull of the repository put the file there. That pull had the same filter or none, so it filled the
+//     folder for the same purpose, whereas one with another filter may have added an adapter from another branch.
+//   - A download's note says that the file came from a commit in the revision's history.
+//
+// Either way the file must not have been written since, for new weights saved over the old have the same name and size.
+// If it has been, and the revision has that path, the pull repairs the path and keeps the bytes: see altered.go.
+// Every other file is a stranger. If one is in the way, the pull fails and names it.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/must"
+	"granary/internal/parallel"
+)
+
+// placed says that a pull put, or was about to put, a file at a path. Older lists have only Path and ETag.
+type placed struct {
+	Path, ETag string
+	Filter     string `json:",omitempty"`
+	Stamp      stamp
+}
+
+// knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
+type knownFile struct {
+	etag  string // empty if it has been written
+	stamp stamp
+}
+
+func (k knownFile) isAltered() bool { return k.etag == "" }
+
+// listPath names the list of files that pulls have put here. Unlike the notes it is synced, and is written before any
+// file is replaced, so it is right after a kill or a power cut.
+func (l *local) listPath() string {
+	return path.Join(l.work, "placing--"+strings.ReplaceAll(l.repo, "/", "--"))
+}
+
+// identify fills l.placed, l.known and l.stale.
+func (l *local) identify(ctx context.Context, rev Revision) error {
+	text, _ := l.root.ReadFile(l.listPath())
+	_ = json.Unmarshal(text, &l.placed) // without the list, more files are strangers
+
+	// Names are folded, since a file system that ignores case shows a file that was renamed so under both names.
+	records := map[string][]placed{}
+	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
+	for _, p := range l.placed {
+		records[fold(p.Path)] = append(records[fold(p.Path)], p)
+		names = append(names, p.Path)
+	}
+	guarded, listed := guardedFamilies(rev), byPath(rev.All)
+	names = slices.DeleteFunc(names, func(name string) bool { return !rev.Filter.Takes(name) && !guarded[familyOf(name)] })
+	slices.Sort(names)
+	names = slices.Compact(names)
+
+	// The hub is asked only if some file cannot be identified otherwise.
+	ancestors := sync.OnceValues(func() (map[string]bool, error) {
+		noted := map[string]bool{}
+		for _, n := range l.notes {
+			noted[n.commit] = true
+		}
+		return l.inHistory(ctx, rev.Commit, noted)
+	})
+	found := make([]knownFile, len(names))
+	const atOnce = 8
+	err := parallel.For(ctx, len(names), atOnce, func(_ context.Context, i int) (err error) {
+		found[i], err = l.identifyFile(names[i], listed[names[i]], rev.Filter, records[fold(names[i])], ancestors)
+		return err
+	})
+	l.known, l.stale = map[string]knownFile{}, map[string]bool{}
+	for i, name := range names {
+		_, wanted := listed[name]
+		if found[i] == (knownFile{}) || found[i].isAltered() && !wanted {
+			continue
+		}
+		l.known[name] = found[i]
+		if !wanted {
+			l.stale[name] = true
+		}
+	}
+	return err
+}
+
+// identifyFile returns the zero value for a stranger, or if there is no file. want is the revision's file of that name, if any.
+func (l *local) identifyFile(name string, want hubcall.Entry, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
+	now, isFile := l.stampAt(name)
+	if !isFile {
+		return knownFile{}, nil
+	}
+	// A file that has not been written since a pull placed it needs no hashing, which would double the work of an update.
+	etags := map[int]string{} // by their length, which tells the kind of hash
+	for _, p := range records {
+		if p.Stamp == now && (p.Path == name || etags[len(p.ETag)] == "") {
+			etags[len(p.ETag)] = p.ETag
+		}
+	}
+	holds := func(etag string) bool {
+		if _, done := etags[len(etag)]; !done {
+			etags[len(etag)] = l.etagOf(name, len(etag))
+		}
+		return etags[len(etag)] == etag
+	}
+
+	if want.Path != "" && want.Size == now.Size && holds(want.ETag()) {
+		return knownFile{want.ETag(), now}, nil
+	}
+	if !filter.Takes(name) {
+		return knownFile{}, nil
+	}
+	var otherwise knownFile
+	for _, p := range records {
+		if p.Filter != "" && p.Filter != filter.Name {
+			continue
+		}
+		if holds(p.ETag) {
+			return knownFile{p.ETag, now}, nil
+		}
+		otherwise = knownFile{stamp: now}
+	}
+	n, noted := l.notes[name]
+	if !noted {
+		return otherwise, nil
+	}
+	inHistory, err := ancestors()
+	switch {
+	case err != nil || !inHistory[n.commit]:
+		return otherwise, err
+	case holds(n.etag):
+		return knownFile{n.etag, now}, nil
+	}
+	return knownFile{stamp: now}, nil
+}
+
+// stampAt returns the stamp of a regular file. A link is not one, and replacing it destroys no bytes.
+func (l *local) stampAt(name string) (_ stamp, isFile bool) {
+	info, err := l.root.Lstat(name)
+	if err != nil || !info.Mode().IsRegular() {
+		return stamp{}, false
+	}
+	return stampOf(info), true
+}
+
+// etagOf returns a file's SHA-256 or git's id for it, whichever has that many digits, or nothing if it cannot be read.
+func (a *area) etagOf(name string, digits int) string {
+	f, err := a.root.Open(name)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return ""
+	}
+	sum := sha256.New()
+	if digits == 2*sha1.Size {
+		sum = sha1.New()
+		fmt.Fprintf(sum, "blob %d\x00", info.Size())
+	}
+	if _, err := io.Copy(sum, f); err != nil {
+		return ""
+	}
+	return hex.EncodeToString(sum.Sum(nil))
+}
+
+// checkStrangers refuses a folder in which the pull would replace a stranger, or a loader might prefer one.
+func (l *local) checkStrangers(rev Revision) error {
+	isKnown := func(name string) bool { return l.known[name] != (knownFile{}) }
+	var strangers []string
+	for _, e := range rev.Chosen {
+		if _, isFile := l.stampAt(e.Path); isFile && !isKnown(e.Path) {
+			strangers = append(strangers, l.outside(e.Path))
+		}
+	}
+	return refuse(strangers, rivalsIn(l.dir, rev, isKnown))
+}
+
+// checkUnchanged fails if a known file has been written or removed since it was identified.
+func (l *local) checkUnchanged() error {
+	for name, was := range l.known {
+		if now, _ := l.stampAt(name); now != was.stamp {
+			return disturbed(l.outside(name))
+		}
+	}
+	return nil
+}
+
+// record adds to the list both versions of each file that the pull manages, unless it has them all already.
+func (l *local) record(ctx context.Context, rev Revision, targets []Target) error {
+	next := map[placed]bool{}
+	for name, k := range l.known {
+		if rev.Filter.Takes(name) && !k.isAltered() {
+			next[placed{name, k.etag, rev.Filter.Name, k.stamp}] = true
+		}
+	}
+	for _, t := range targets {
+		if t.InPlace {
+			continue
+		}
+		info, err := l.root.Lstat(t.staged)
+		if err != nil {
+			return err
+		}
+		next[placed{t.final, t.ETag(), rev.Filter.Name, stampOf(info)}] = true
+	}
+	missing := maps.Clone(next)
+	for _, p := range l.placed {
+		delete(missing, p)
+	}
+	if len(missing) == 0 {
+		return l.syncAbove(ctx, l.listPath()) // a pull that was killed may have written it, and not synced
+	}
+	for _, p := range l.placed {
+		k, known := l.known[p.Path]
+		superseded := known && !k.isAltered() && rev.Filter.Takes(p.Path) && (p.ETag != k.etag || p.Filter == rev.Filter.Name)
+		if _, isFile := l.stampAt(p.Path); isFile && !superseded {
+			next[p] = true
+		}
+	}
+	list := slices.SortedFunc(maps.Keys(next), func(a, b placed) int { return cmp.Compare(a.Path, b.Path) })
+	return l.replace(ctx, l.listPath(), must.Get(json.Marshal(list)))
+}

@@ -1,0 +1,91 @@
+package folder
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/must"
+)
+
+// publish puts a commit in dir whose files hold their own names. The one named by unstaged vanishes once the switch begins.
+func publish(t *testing.T, dir, commit, unstaged string, names ...string) error {
+	files := map[string]string{}
+	for _, name := range names {
+		files[name] = name
+	}
+	return publishRevision(t, dir, commitOf(commit, files), unstaged)
+}
+
+func publishRevision(t *testing.T, dir string, rev Revision, unstaged string) error {
+	f := Local(dir, "a/b", numberedHistory)
+	defer f.Close()
+	must.Do(f.Lock(t.Context(), nil))
+	targets := must.Get(f.Plan(t.Context(), rev))
+	for _, target := range targets {
+		must.Do(os.WriteFile(target.Staged, []byte(target.Path), 0o600))
+		if target.Path == unstaged {
+			link := linkFile
+			defer func() { linkFile = link }()
+			linkFile = func(root *os.Root, from, to string) error {
+				must.Do(os.RemoveAll(target.Staged))
+				return link(root, from, to)
+			}
+		}
+	}
+	_, err := f.Publish(t.Context(), rev, targets)
+	return err
+}
+
+func TestOnlyWhatAPullPutThereIsRemoved(t *testing.T) {
+	t.Run("with links", func(t *testing.T) { stopAPullAndPullAnother(t, false) })
+	t.Run("without links", func(t *testing.T) {
+		linkFile = func(*os.Root, string, string) error { return syscall.EPERM }
+		defer func() { linkFile = (*os.Root).Link }()
+		stopAPullAndPullAnother(t, true)
+	})
+}
+
+// A power cut soon after a pull leaves its notes empty, since they are not synced.
+func TestAnOldFileGoesThoughItsNoteWasLost(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(publish(t, dir, "1", "", "old"))
+	must.Do(os.Truncate(filepath.Join(dir, notePath("old")), 0))
+	must.Do(publish(t, dir, "2", "", "new"))
+	if _, err := os.Lstat(filepath.Join(dir, "old")); !os.IsNotExist(err) {
+		t.Errorf("looking for the old file gave %v", err)
+	}
+}
+
+func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
+	dir := t.TempDir()
+	must.Do(publish(t, dir, "1", "", "old", "own"))
+	own := filepath.Join(dir, "own")
+	must.Do(os.WriteFile(own, []byte("new"), 0o600))
+	must.Do(os.Chtimes(own, time.Time{}, time.Now().Add(-time.Hour)))
+	if publish(t, dir, "2", "never", "old", "own-2", "moved", "never") == nil {
+		t.Fatal("the second pull did not stop")
+	}
+	if _, err := os.Lstat(filepath.Join(dir, "moved")); (err == nil) != stopsMidway {
+		t.Fatalf("looking for a file of the stopped pull gave %v", err)
+	}
+	// A pull of some of the files must not forget the others.
+	some := commitOf("2", map[string]string{"old": "old", "moved": "moved"})
+	some.Chosen = slices.DeleteFunc(slices.Clone(some.Chosen), func(e hubcall.Entry) bool { return e.Path == "moved" })
+	must.Do(publishRevision(t, dir, some, ""))
+	// Copying a folder makes its files newer than their notes.
+	must.Do(os.Chtimes(filepath.Join(dir, "old"), time.Time{}, time.Now().Add(time.Hour)))
+	must.Do(publish(t, dir, "3", "", "last"))
+	var left []string
+	for _, e := range must.Get(os.ReadDir(dir)) {
+		left = append(left, e.Name())
+	}
+	if got := strings.Join(left, " "); got != ".cache last own" {
+		t.Errorf("the folder holds %s", got)
+	}
+}

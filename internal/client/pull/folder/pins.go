@@ -1,0 +1,92 @@
+package folder
+
+// `hf cache prune` deletes each snapshot that no ref names, with the blobs that only such snapshots use, and the whole
+// repository if that leaves none. It takes no lock. So a pull protects what it needs by pins, which are refs of its own:
+//
+//   - While it runs, every snapshot has one, since it may be building on any of their blobs.
+//   - A pull by a commit's id leaves one, in place of the ref that a name would have. That lasts for as long as
+//     the process does, and after that until the next pull of another revision has succeeded.
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"granary/internal/client/hubcall"
+)
+
+// No branch or tag can have these names, since git allows none that begins with a dot.
+const (
+	pinsDir     = "refs/.granary"
+	pullPinsDir = pinsDir + "/pulling"
+)
+
+func pinOf(commit string) string { return path.Join(pinsDir, commit) }
+
+// pinSnapshots pins every snapshot until Close, and drops the other pins of a pull that was killed.
+func (c *cache) pinSnapshots() error {
+	if c.readOnly != nil {
+		return nil
+	}
+	c.pinning = true
+	snapshots, err := fs.ReadDir(c.root.FS(), "snapshots")
+	keep := map[string]bool{}
+	for _, s := range snapshots {
+		if hubcall.IsHex(s.Name(), 40) {
+			keep[path.Join(pullPinsDir, s.Name())] = true
+			err = cmp.Or(err, c.pinForPull(s.Name()))
+		}
+	}
+	c.prune(pullPinsDir, keep)
+	return err
+}
+
+// pinForPull syncs nothing, since the pin need not outlast the process.
+func (c *cache) pinForPull(commit string) error {
+	if err := c.root.WriteFile(c.scratch("pin"), []byte(commit), 0o666); err != nil {
+		return err
+	}
+	return c.rename(c.scratch("pin"), path.Join(pullPinsDir, commit))
+}
+
+// Close drops this pull's pins. One that stays only keeps a snapshot until the next pull.
+func (c *cache) Close() {
+	if c.pinning {
+		_ = c.root.RemoveAll(pullPinsDir)
+		_ = c.root.Remove(pinsDir) // it goes only if it is empty
+	}
+	c.area.Close()
+}
+
+// holdPin keeps other pulls from dropping the pin of a pull by id, until the file is closed.
+// It returns nil if there is no such pin.
+func (c *cache) holdPin(rev Revision) *os.File {
+	pin, err := c.root.Open(pinOf(rev.Commit))
+	if err != nil {
+		return nil
+	}
+	if rev.Name != rev.Commit || tryLock(pin, unix.LOCK_SH) != nil {
+		pin.Close()
+		return nil
+	}
+	return pin
+}
+
+// dropIdlePins removes the pins of earlier pulls by id that no process holds.
+func (c *cache) dropIdlePins() {
+	pins, _ := fs.ReadDir(c.root.FS(), pinsDir)
+	for _, entry := range pins {
+		name := pinOf(entry.Name())
+		pin, err := c.root.OpenFile(name, os.O_RDWR, 0) // NFS gives a reader no exclusive lock
+		if err != nil {
+			continue
+		}
+		if tryLock(pin, unix.LOCK_EX) == nil {
+			_ = c.root.Remove(name)
+		}
+		pin.Close()
+	}
+}

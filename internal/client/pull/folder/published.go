@@ -1,0 +1,92 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"granary/internal/client/hubcall"
+)
+
+// stamp changes whenever a file is written.
+type stamp struct{ Size, Modified int64 }
+
+func stampOf(info fs.FileInfo) stamp { return stamp{info.Size(), info.ModTime().UnixNano()} }
+
+var errDisturbed = errors.New("has been deleted or changed by another program")
+
+func disturbed(name string) error { return fmt.Errorf("%q %w", name, errDisturbed) }
+
+// Disturbed reports whether err means that another program has changed the folder under a pull, which can then start again.
+// MkdirAll gives ErrExist if a folder is deleted just after it has found that the folder exists.
+func Disturbed(err error) bool {
+	return errors.Is(err, errDisturbed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)
+}
+
+// Published is a revision as a pull left it.
+type Published struct {
+	Dir string // that has the files
+	// SetAside is the folder that now has the altered files which the pull replaced, if there were any.
+	SetAside string
+
+	files       []publishedFile
+	ref, commit string   // the path of the cache's ref, if there is one, and what it holds
+	pin         *os.File // see holdPin
+	next        int      // the file to check next
+	damage      error
+}
+
+type publishedFile struct {
+	path  string
+	stamp stamp
+}
+
+// observe looks at each file as a loader would, through any links.
+func observe(dir string, entries []hubcall.Entry) (*Published, error) {
+	p := &Published{Dir: dir}
+	for _, e := range entries {
+		name := filepath.Join(dir, e.Path)
+		info, err := os.Stat(name)
+		if err != nil || info.Size() != e.Size {
+			return nil, disturbed(name)
+		}
+		p.files = append(p.files, publishedFile{name, stampOf(info)})
+	}
+	return p, nil
+}
+
+// Check fails for good once a file or the ref has been deleted or written. It reads no file's bytes, and takes the
+// files of a very large revision in turns, so it is cheap enough to call every second.
+func (p *Published) Check() error {
+	const mostFiles = 2000
+	if p.damage == nil {
+		p.damage = p.check(min(len(p.files), mostFiles))
+	}
+	return p.damage
+}
+
+func (p *Published) check(files int) error {
+	for range files {
+		f := p.files[p.next]
+		p.next = (p.next + 1) % len(p.files)
+		if info, err := os.Stat(f.path); err != nil || stampOf(info) != f.stamp {
+			return disturbed(f.path)
+		}
+	}
+	if p.ref == "" {
+		return nil
+	}
+	if commit, _ := os.ReadFile(p.ref); string(commit) != p.commit {
+		return disturbed(p.ref)
+	}
+	return nil
+}
+
+// Release lets a later pull drop the revision's pin. It does nothing if p is nil.
+func (p *Published) Release() {
+	if p != nil {
+		p.pin.Close()
+	}
+}

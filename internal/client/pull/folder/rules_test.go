@@ -1,0 +1,292 @@
+package folder
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/must"
+)
+
+type files = map[string]string
+
+// pullWith does to f what a pull does. It calls meanwhile, if that is set, where a pull fetches.
+func pullWith(t *testing.T, f Folder, rev Revision, content files, meanwhile func()) (*Published, error) {
+	defer f.Close()
+	must.Do(f.Lock(t.Context(), nil))
+	targets, err := f.Plan(t.Context(), rev)
+	if err != nil {
+		return nil, err
+	}
+	for i, target := range targets {
+		there, _ := os.ReadFile(target.Final)
+		targets[i].InPlace = target.InPlace && string(there) == content[target.Path]
+		if !targets[i].InPlace {
+			must.Do(os.WriteFile(target.Staged, []byte(content[target.Path]), 0o600))
+		}
+	}
+	if meanwhile != nil {
+		meanwhile()
+	}
+	return f.Publish(t.Context(), rev, targets)
+}
+
+// filtered takes only the paths that match one of the patterns, if there are any.
+func filtered(rev Revision, patterns ...string) Revision {
+	if len(patterns) == 0 {
+		return rev
+	}
+	rev.Filter = Filter{Name: fmt.Sprint(patterns), Excludes: func(name string) bool {
+		return !slices.ContainsFunc(patterns, func(pattern string) bool { return must.Get(path.Match(pattern, name)) })
+	}}
+	rev.Chosen = slices.DeleteFunc(slices.Clone(rev.All), func(e hubcall.Entry) bool { return !rev.Filter.Takes(e.Path) })
+	return rev
+}
+
+// numberedHistory makes the commits that are digits one line. Those that are letters are on other branches.
+func numberedHistory(_ context.Context, commit string, candidates map[string]bool) (map[string]bool, error) {
+	found := maps.Clone(candidates)
+	maps.DeleteFunc(found, func(candidate string, _ bool) bool { return candidate > commit })
+	return found, nil
+}
+
+// write saves files as a user would. Their time differs from a pull's, however coarse the clock is.
+func write(dir string, content files) {
+	for name, text := range content {
+		name = filepath.Join(dir, name)
+		must.Do(os.MkdirAll(filepath.Dir(name), 0o777))
+		must.Do(os.WriteFile(name, []byte(text), 0o600))
+		must.Do(os.Chtimes(name, time.Time{}, time.Now().Add(time.Minute)))
+	}
+}
+
+func union(sets ...files) files {
+	all := files{}
+	for _, set := range sets {
+		maps.Copy(all, set)
+	}
+	return all
+}
+
+var (
+	single  = files{"config.json": "c1", "model.safetensors": "w1"}
+	tuned   = files{"config.json": "c1", "model.safetensors": "w2"}
+	sharded = files{"config.json": "c2", "model.safetensors.index.json": "i", "model-00001-of-00002.safetensors": "s1", "model-00002-of-00002.safetensors": "s2"}
+	adapter = files{"adapter_config.json": "ac", "adapter_model.safetensors": "aw"}
+)
+
+func TestWhatAPullMayRemoveOrReplace(t *testing.T) {
+	type step func(t *testing.T, dir string)
+	pulled := func(commit string, content files, patterns ...string) step {
+		return func(t *testing.T, dir string) {
+			must.Get(pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf(commit, content), patterns...), content, nil))
+		}
+	}
+	saved := func(content files) step { return func(_ *testing.T, dir string) { write(dir, content) } }
+	downloaded := func(commit string, content files) step {
+		return func(_ *testing.T, dir string) {
+			write(dir, content)
+			for name, text := range content {
+				write(dir, files{notePath(name): fmt.Sprintf("%s\n%x\n1.0\n", strings.Repeat(commit, 40), sha256.Sum256([]byte(text)))})
+			}
+		}
+	}
+	rotted := func(_ *testing.T, dir string) {
+		name := filepath.Join(dir, "model.safetensors")
+		before := must.Get(os.Stat(name))
+		must.Do(os.WriteFile(name, []byte("xx"), 0o600))
+		must.Do(os.Chtimes(name, time.Time{}, before.ModTime()))
+	}
+	byLastRelease := func(_ *testing.T, dir string) {
+		var list []struct{ Path, ETag string }
+		for _, e := range commitOf("f", single).All {
+			list = append(list, struct{ Path, ETag string }{e.Path, e.ETag()})
+		}
+		write(dir, union(single, files{bookkeeping + "/granary/placing--a--b": string(must.Get(json.Marshal(list)))}))
+	}
+	ofAnotherRepo := func(t *testing.T, dir string) {
+		must.Get(pullWith(t, Local(dir, "a/other", nil), commitOf("f", single), single, nil))
+	}
+	mine, edited := files{"notes.txt": "mine", "mine.safetensors": "mine"}, files{"model.safetensors": "w9"}
+
+	for name, test := range map[string]struct {
+		before, meanwhile []step
+		next              files
+		patterns          []string
+		want              files  // nil if the pull must fail
+		names             string // in its error
+		setAside          files
+	}{
+		"a reshard":                    {before: []step{pulled("1", single), saved(mine)}, next: sharded, want: union(sharded, mine)},
+		"a reshard after a download":   {before: []step{downloaded("1", single)}, next: sharded, want: sharded},
+		"a rollback or a squash":       {before: []step{pulled("f", sharded)}, next: single, want: single},
+		"a filtered rollback":          {before: []step{pulled("f", tuned, "*.safetensors")}, next: single, patterns: []string{"*.safetensors"}, want: files{"model.safetensors": "w1"}},
+		"a folder of the last release": {before: []step{byLastRelease}, next: sharded, want: sharded},
+		"a folder that was copied":     {before: []step{pulled("f", single), saved(single)}, next: tuned, want: tuned},
+		"a copy of the revision":       {before: []step{saved(single)}, next: single, want: single},
+		"rot":                          {before: []step{pulled("1", single), rotted}, next: single, want: single},
+		"a downloaded adapter":         {before: []step{pulled("2", single), downloaded("a", adapter)}, next: single, want: union(single, adapter)},
+		"a pulled adapter":             {before: []step{pulled("2", single), pulled("a", union(single, adapter), "adapter*")}, next: single, want: union(single, adapter)},
+		"a file outside the filter":    {before: []step{pulled("1", union(single, mine))}, next: single, patterns: []string{"*.json"}, want: union(single, mine)},
+		"an edit that is left out":     {before: []step{pulled("1", single), saved(files{"config.json": "c9"})}, next: tuned, patterns: []string{"model*"}, want: union(tuned, files{"config.json": "c9"})},
+
+		"weights saved over a pull's":   {before: []step{pulled("1", single), saved(edited)}, next: single, want: single, setAside: edited},
+		"weights saved over a download": {before: []step{downloaded("1", single), saved(edited)}, next: tuned, want: tuned, setAside: edited},
+
+		"a reshard that is left out":    {before: []step{pulled("1", single)}, next: sharded, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"new weights that are left out": {before: []step{pulled("1", single)}, next: tuned, patterns: []string{"*.json"}, names: "model.safetensors"},
+		"the user's file":               {before: []step{pulled("1", single), saved(mine)}, next: union(single, files{"notes.txt": "new"}), names: "notes.txt"},
+		"an edit, then a reshard":       {before: []step{pulled("1", single), saved(edited)}, next: sharded, names: "model.safetensors"},
+		"weights that were copied in":   {before: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+		"a download before a squash":    {before: []step{downloaded("f", edited)}, next: sharded, names: "model.safetensors"},
+		"another repository's weights":  {before: []step{ofAnotherRepo}, next: tuned, names: "model.safetensors"},
+		"weights in another format":     {before: []step{saved(edited)}, next: files{"pytorch_model.bin": "p"}, names: "model.safetensors"},
+		"weights under a new name":      {before: []step{saved(edited)}, next: files{"config.json": "c", "consolidated.safetensors": "w"}, names: "model.safetensors"},
+		"a dataset's old shard":         {before: []step{saved(files{"d/train-0-of-1.parquet": "1"})}, next: files{"d/train-0-of-2.parquet": "2"}, names: "d/train-0-of-1.parquet"},
+		"an edit during the fetch":      {before: []step{pulled("1", single)}, meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a new file during the fetch":   {meanwhile: []step{saved(edited)}, next: tuned, names: "model.safetensors"},
+		"a rival during the fetch":      {meanwhile: []step{saved(edited)}, next: sharded, names: "model.safetensors"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			var before files
+			take := func(steps []step) {
+				for _, step := range steps {
+					step(t, dir)
+				}
+				before, _ = readable(dir)
+			}
+			take(test.before)
+			published, err := pullWith(t, Local(dir, "a/b", numberedHistory), filtered(commitOf("2", test.next), test.patterns...), test.next, func() { take(test.meanwhile) })
+			want := test.want
+			if want == nil {
+				want = before
+			}
+			if (err == nil) != (test.want != nil) || err != nil && !strings.Contains(err.Error(), filepath.Join(dir, test.names)+`"`) {
+				t.Errorf("the pull gave %v", err)
+			}
+			if got, _ := readable(dir); !maps.Equal(got, want) {
+				t.Errorf("the folder holds %v, want %v", got, want)
+			}
+			var setAside files
+			if err == nil && published.SetAside != "" {
+				setAside, _ = readable(published.SetAside)
+			}
+			if !maps.Equal(setAside, test.setAside) {
+				t.Errorf("the pull set aside %v, want %v", setAside, test.setAside)
+			}
+		})
+	}
+}
+
+func TestAPullThatChangesNothingWritesNoList(t *testing.T) {
+	dir := t.TempDir()
+	pullInto(t, dir, 1, single)
+	pullInto(t, dir, 2, sharded)
+	list := must.Get(os.Open(filepath.Join(dir, bookkeeping, "granary/placing--a--b"))) // so that its inode is not used again
+	defer list.Close()
+	pullInto(t, dir, 2, sharded)
+	if !os.SameFile(must.Get(list.Stat()), must.Get(os.Stat(list.Name()))) {
+		t.Error("the list was written again")
+	}
+}
+
+func named(name string, rev Revision) Revision {
+	rev.Name = name
+	return rev
+}
+
+func TestAFilteredPullTakesNothingFromARef(t *testing.T) {
+	withReadme := union(single, files{"README.md": "r"})
+	for name, test := range map[string]struct {
+		had, patterns []string
+		next          files
+		moves         bool
+	}{
+		"no filter":                       {next: sharded, moves: true},
+		"the same filter":                 {had: []string{"*.json", "model*"}, patterns: []string{"*.json", "model*"}, next: union(sharded, files{"README.md": "r"}), moves: true},
+		"a wider filter":                  {had: []string{"config.json"}, patterns: []string{"*.json"}, next: sharded, moves: true},
+		"a filter that takes all":         {patterns: []string{"*.json", "model*"}, next: sharded, moves: true},
+		"a narrower filter":               {patterns: []string{"config.json"}, next: tuned},
+		"renamed weights":                 {patterns: []string{"config.json", "README.md"}, next: files{"config.json": "c", "b.gguf": "g"}},
+		"a filter that a reshard defeats": {had: []string{"*.json", "model.safetensors"}, patterns: []string{"*.json", "model.safetensors"}, next: sharded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("1", withReadme), test.had...)), withReadme, nil))
+			_, err := pullWith(t, InCache(dir, "model", "a/b"), named("prod", filtered(commitOf("2", test.next), test.patterns...)), test.next, nil)
+			ref := string(must.Get(os.ReadFile(filepath.Join(dir, "models--a--b/refs/prod"))))
+			if (err == nil) != test.moves || (ref[0] == '2') != test.moves {
+				t.Errorf("the pull gave %v, and the ref is %s", err, ref)
+			}
+		})
+	}
+}
+
+func TestAPullSparesAndNamesAFileInASnapshot(t *testing.T) {
+	for _, name := range []string{"model.safetensors", "config.json"} {
+		dir, rev := t.TempDir(), named("prod", commitOf("1", sharded))
+		snapshot := filepath.Join(dir, "models--a--b", snapshotOf(rev.Commit))
+		write(snapshot, files{name: "mine"})
+		_, err := pullWith(t, InCache(dir, "model", "a/b"), rev, sharded, nil)
+		if got, _ := readable(snapshot); err == nil || !strings.Contains(err.Error(), name) || !maps.Equal(got, files{name: "mine"}) {
+			t.Errorf("the pull gave %v, and left %v", err, got)
+		}
+	}
+}
+
+func TestARefDoesNotMoveToABlobThatWasDeletedMeanwhile(t *testing.T) {
+	dir := t.TempDir()
+	first := must.Get(pullWith(t, InCache(dir, "model", "a/b"), named("prod", commitOf("1", single)), single, nil))
+	_, err := pullWith(t, InCache(dir, "model", "a/b"), named("prod", commitOf("2", tuned)), tuned, func() {
+		must.Do(os.Remove(must.Get(filepath.EvalSymlinks(filepath.Join(first.Dir, "config.json")))))
+	})
+	if ref := must.Get(os.ReadFile(first.ref)); !Disturbed(err) || string(ref) != first.commit || first.Check() == nil {
+		t.Errorf("the pull gave %v, the ref is %s, and a check gives %v", err, ref, first.Check())
+	}
+}
+
+func TestAPinLastsUntilAPullFindsItIdle(t *testing.T) {
+	dir := t.TempDir()
+	pull := func(name string, rev Revision) *Published {
+		return must.Get(pullWith(t, InCache(dir, "model", "a/b"), named(name, rev), single, nil))
+	}
+	first, second := commitOf("1", single), commitOf("2", single)
+	expect := func(want ...string) {
+		t.Helper()
+		refs, _ := readable(filepath.Join(dir, "models--a--b/refs"))
+		if got := slices.Sorted(maps.Keys(refs)); !slices.Equal(got, want) {
+			t.Errorf("the refs are %q, want %q", got, want)
+		}
+	}
+	held := pull(first.Commit, first)
+	pull("main", second)
+	expect(".granary/"+first.Commit, "main")
+	held.Release()
+	expect(".granary/"+first.Commit, "main")
+	pull("main", second)
+	expect("main")
+}
+
+func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
+	rev, f := commitOf("1", single), Local(t.TempDir(), "a/b", nil)
+	defer f.Close()
+	must.Do(f.Lock(t.Context(), nil))
+	targets := must.Get(f.Plan(t.Context(), rev))
+	must.Get(f.CheckRoom(rev, targets, 0))
+	f.RanOut(rev, append(targets, Target{Entry: hubcall.Entry{Size: 1 << 60}})) // a file that turned out to be damaged
+	if _, err := f.CheckRoom(rev, targets, 0); err == nil {
+		t.Error("the same commit may be fetched again")
+	}
+	must.Get(f.CheckRoom(commitOf("2", single), targets, 0))
+}

@@ -1,0 +1,151 @@
+package pull
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/format/progress"
+)
+
+// reportTime bounds one report, and so how long the last can delay the exit.
+const reportTime = 2 * time.Second
+
+// Server is how a machine appears in the operator's status.
+type Server struct {
+	Name, Rack string
+	Follows    bool
+	FromPeers  func() int64 // counts the bytes received from peers, if there are any
+}
+
+// reporter tells the hub how a Puller is doing. No pull waits for it, or fails because of it.
+type reporter struct {
+	puller    *Puller
+	fromPeers func() int64
+	changed   chan struct{}
+
+	mu        sync.Mutex
+	report    progress.Report // has no State before a commit is known
+	began     time.Time
+	files     *Progress
+	hub, peer int64 // the counters when the pull began
+}
+
+// Report makes p tell the hub of its pulls, until stop is called.
+func (p *Puller) Report(s Server) (stop func()) {
+	folder, _ := filepath.Abs(cmp.Or(p.LocalDir, p.CacheDir)) // the pull fails if this does
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", s.Name, folder, p.Revision, p.Include, p.Exclude))
+	clip := func(text string) string { return progress.Clip(text, progress.MaxName) }
+	r := &reporter{puller: p, fromPeers: s.FromPeers, changed: make(chan struct{}, 1),
+		report: progress.Report{Server: fmt.Sprintf("%x", id[:8]), Name: clip(s.Name), Rack: clip(s.Rack), Revision: clip(p.Revision), Follows: s.Follows}}
+	if r.fromPeers == nil {
+		r.fromPeers = func() int64 { return 0 }
+	}
+	p.reporter = r
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { r.run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// update changes the report. A nil reporter does nothing.
+func (r *reporter) update(change func()) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+}
+
+// begin is called for each attempt, once it knows its commit.
+func (r *reporter) begin(commit string, files *Progress, hubBefore int64) {
+	r.update(func() {
+		r.began, r.files, r.hub, r.peer = time.Now(), files, hubBefore, r.fromPeers()
+		r.report.Commit, r.report.Try, r.report.Millis, r.report.State, r.report.Error = commit, rand.Uint64(), 0, progress.Pulling, ""
+	})
+}
+
+func (r *reporter) end(bytes Bytes, err error) {
+	r.update(func() {
+		r.report.State, r.report.Hub, r.report.Peers = progress.Finished, bytes.Hub, bytes.Peers
+		if err != nil {
+			r.report.State, r.report.Error = progress.Failed, progress.Clip(err.Error(), progress.MaxError)
+		}
+	})
+}
+
+// damaged takes back a "finished" whose files cannot be mended at once.
+func (r *reporter) damaged(damage error) {
+	if r != nil && r.current().State == progress.Finished {
+		r.update(func() {
+			r.report.State, r.report.Error = progress.Failed, progress.Clip(damage.Error(), progress.MaxError)
+		})
+	}
+}
+
+// finishedAlready takes the place of a pull that has nothing to do.
+func (r *reporter) finishedAlready(commit string) {
+	r.begin(commit, &Progress{}, 0)
+	r.end(Bytes{}, nil)
+}
+
+// current returns a report that is later than every one before it.
+func (r *reporter) current() progress.Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.report.State == "" {
+		return r.report
+	}
+	r.report.Millis = max(r.report.Millis+1, time.Since(r.began).Milliseconds())
+	r.report.Done, r.report.Total = r.files.Done.Load(), r.files.Total.Load()
+	if r.report.State == progress.Pulling {
+		r.report.Hub, r.report.Peers = r.puller.Hub.Received()-r.hub, r.fromPeers()-r.peer
+	}
+	return r.report
+}
+
+func (r *reporter) run(ctx context.Context) {
+	var told progress.Report // the last that the hub took
+	for pause := progress.IdleEvery; ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-r.changed:
+		case <-time.After(pause*3/4 + rand.N(pause/2)):
+		}
+		report := r.current()
+		pause = progress.Every
+		if ctx.Err() == nil && r.send(ctx, report) {
+			told = report
+			if report.State != progress.Pulling {
+				pause = progress.IdleEvery
+			}
+		}
+	}
+	// A follower's last report says that it has stopped, so that the status can say why it lacks the next release.
+	if last := r.current(); last.Follows || last.State != told.State || last.Try != told.Try {
+		last.Stopped = last.Follows
+		r.send(context.Background(), last)
+	}
+}
+
+func (r *reporter) send(ctx context.Context, report progress.Report) (taken bool) {
+	ctx, cancel := context.WithTimeout(ctx, reportTime)
+	defer cancel()
+	hub := r.puller.Hub
+	return report.State != "" && hub.Send(ctx, reportTime, hubcall.WithJSON(http.MethodPost, hub.PullPath("/progress"), report), nil) == nil
+}

@@ -1,0 +1,98 @@
+package swarm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"crypto/ed25519"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/format/peering"
+	"granary/internal/must"
+)
+
+const (
+	// announcePatience outlasts a gateway's death. A server that hears nothing goes to the hub.
+	announcePatience = 2 * time.Second
+	announceTime     = 10 * time.Second
+	leaveTime        = 500 * time.Millisecond
+	maxAnswer        = 64 << 10
+)
+
+// announcer returns the client to announce with, and the port to announce. The hub hands on the
+// address that it is called from, so that must be the one that the node listens on.
+func announcer(hub *hubcall.Client, listening *net.TCPAddr) (_ *hubcall.Client, port uint16) {
+	transport, ok := hub.HTTP.Transport.(*http.Transport)
+	if !ok {
+		return hub, uint16(listening.Port)
+	}
+	if req, err := http.NewRequest(http.MethodPost, hub.Endpoint, nil); err == nil && transport.Proxy != nil {
+		if proxy, _ := transport.Proxy(req); proxy != nil {
+			return hub, 0 // peers would be sent to the proxy
+		}
+	}
+	if listening.IP.IsUnspecified() {
+		return hub, uint16(listening.Port)
+	}
+	transport = transport.Clone()
+	transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: listening.IP}}).DialContext
+	bound := hub.About(hub.Type, hub.Repo)
+	bound.HTTP = &http.Client{Transport: transport, CheckRedirect: hub.HTTP.CheckRedirect}
+	return bound, uint16(listening.Port)
+}
+
+// grant is a session's ticket, and what it checks its callers' tickets with.
+type grant struct {
+	peering.Grant
+	own      peering.Ticket
+	received time.Time
+}
+
+// hubTime needs no agreement between this machine's clock and the hub's.
+func (g *grant) hubTime() time.Time { return time.UnixMilli(g.own.Issued).Add(time.Since(g.received)) }
+
+// announce tells the hub how the session is doing, and renews its ticket in good time.
+func (s *session) announce(ctx context.Context, report peering.Report) (peering.Orders, error) {
+	ctx, cancel := context.WithTimeout(ctx, announceTime)
+	defer cancel()
+	n, id, old := s.node, s.set.ID(), s.grant.Load()
+	a := peering.Announce{Key: n.key, Proof: ed25519.Sign(n.private, peering.ProofText(id[:])), Set: id[:], Port: n.port, Rack: n.cfg.Rack, Report: report}
+	if old != nil && old.own.Left(old.hubTime()) > peering.TicketLife/2 {
+		a.Ticket = old.Ticket
+	} else {
+		a.Files = s.set.Files()
+	}
+	var answer peering.Answer
+	err := n.hub.Call(ctx, announcePatience, n.hub.PullPath("/announce"), must.Get(json.Marshal(a)), func(resp *http.Response) error {
+		body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		answer = (peering.Answer{})
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, &answer)
+	})
+	if err != nil || a.Ticket != "" {
+		return answer.Orders, err
+	}
+	if answer.Grant != nil {
+		if own, ok := peering.OpenTicket(answer.Grant.Ticket, answer.Grant.Signer); ok {
+			s.grant.Store(&grant{*answer.Grant, own, time.Now()})
+			return answer.Orders, nil
+		}
+	}
+	return peering.Orders{}, errors.New("the hub gave no ticket")
+}
+
+// leave spares the others the wait until the hub misses this server.
+func (s *session) leave() {
+	if s.grant.Load() != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), leaveTime)
+		defer cancel()
+		_, _ = s.announce(ctx, peering.Report{Leaving: true})
+	}
+}

@@ -1,0 +1,162 @@
+// Package swarm fetches parts from other servers that are pulling them, and passes them on.
+//
+// A Node is one server. For each set of parts it runs a session, which announces itself to the hub
+// and carries out what its plan decides. Peers speak HTTP over TLS. Each end has a key that is made
+// for this process: the caller pins the key that the hub named, and shows a ticket that the hub
+// signed for its own. No Hub token is sent to a peer.
+package swarm
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"log"
+	"maps"
+	"math/big"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/parts"
+	"granary/internal/format/peering"
+	"granary/internal/must"
+)
+
+// quietShare is the share of Linger that a node waits for a newcomer, once no server needs parts.
+const quietShare = 30
+
+// Config describes a Node.
+type Config struct {
+	Hub      *hubcall.Client
+	Listener net.Listener // the Node closes it
+	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	Rack     string
+	Linger   time.Duration
+	Say      func(message string)
+}
+
+// Node is a parts.Fetcher that uses peers. It goes on serving a set after Fetch has returned.
+type Node struct {
+	cfg     Config
+	private ed25519.PrivateKey
+	key     peering.Key
+	cert    tls.Certificate
+	hub     *hubcall.Client
+	port    uint16
+	server  *http.Server
+	uploads chan struct{}
+	running sync.WaitGroup
+
+	received atomic.Int64
+
+	mu       sync.Mutex
+	sessions map[[32]byte]*session
+}
+
+// New starts serving. It serves nothing until Fetch is called.
+func New(cfg Config) *Node {
+	public, private, _ := ed25519.GenerateKey(nil) // it cannot fail
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, public, private))
+	n := &Node{cfg: cfg, private: private, key: peering.Key(public), cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private},
+		uploads: make(chan struct{}, maxUploads), sessions: map[[32]byte]*session{}}
+	n.hub, n.port = announcer(cfg.Hub, cfg.Listener.Addr().(*net.TCPAddr))
+	n.server = &http.Server{Handler: n.routes(), ReadHeaderTimeout: greetingTime, IdleTimeout: 2 * idleTime, MaxHeaderBytes: 4 << 10,
+		ErrorLog: log.New(io.Discard, "", 0)}
+	secure := tls.NewListener(cfg.Listener, &tls.Config{Certificates: []tls.Certificate{n.cert}, MinVersion: tls.VersionTLS13,
+		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true})
+	n.running.Go(func() { _ = n.server.Serve(secure) }) // without a listener, the node still fetches
+	return n
+}
+
+// Fetch gets the wanted parts from peers, and from the hub where it must.
+func (n *Node) Fetch(ctx context.Context, set parts.Set) (parts.Received, error) {
+	if set.Len() == 0 {
+		return parts.Received{}, nil
+	}
+	s := n.session(set.ID())
+	if s != nil && (s.set != set || s.released.Load() != nil || s.ctx.Err() != nil) {
+		s.close()
+		s = nil
+	}
+	if s == nil {
+		s = n.begin(set)
+	}
+	return s.fetch(ctx)
+}
+
+// Received is the number of bytes that peers have sent so far.
+func (n *Node) Received() int64 { return n.received.Load() }
+
+func (n *Node) session(id [32]byte) *session {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sessions[id]
+}
+
+func (n *Node) begin(set parts.Set) *session {
+	s := newSession(n, set)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sessions[set.ID()] = s
+	go func() {
+		defer close(s.ended)
+		s.run()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.sessions, set.ID())
+	}()
+	return s
+}
+
+func (n *Node) all() []*session {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Collect(maps.Values(n.sessions))
+}
+
+// Release says that the pull is over. Its sets are served while any server needs them, for at most
+// Linger from now. The returned function waits for that, or for its context.
+func (n *Node) Release() (wait func(context.Context)) {
+	sessions, now := n.all(), time.Now()
+	for _, s := range sessions {
+		s.released.CompareAndSwap(nil, &now)
+	}
+	return func(ctx context.Context) {
+		for _, s := range sessions {
+			select {
+			case <-s.ended:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// Close leaves every swarm and stops serving.
+func (n *Node) Close() {
+	for _, s := range n.all() {
+		s.close()
+	}
+	n.server.Close()
+	n.running.Wait()
+	if n.hub != n.cfg.Hub {
+		n.hub.HTTP.CloseIdleConnections()
+	}
+}
+
+// keyOf returns the key that the other end of a connection has proved to hold.
+func keyOf(state *tls.ConnectionState) (key peering.Key, ok bool) {
+	if len(state.PeerCertificates) == 0 {
+		return key, false
+	}
+	public, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	copy(key[:], public)
+	return key, ok
+}

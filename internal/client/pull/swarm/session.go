@@ -1,0 +1,259 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/parts"
+	"granary/internal/client/pull/swarm/plan"
+	"granary/internal/format/peering"
+)
+
+const tick = 100 * time.Millisecond
+
+// session is a node's part in one swarm. One goroutine owns the plan, and the others send it events.
+type session struct {
+	node     *Node
+	set      parts.Set
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	ended    chan struct{}
+	answered chan struct{} // closed once the first announce has ended
+	events   chan func(now time.Time)
+	work     sync.WaitGroup
+
+	grant      atomic.Pointer[grant]
+	released   atomic.Pointer[time.Time]
+	hub, peers atomic.Int64 // bytes received since Fetch last returned
+	offers     offers
+	turns      turns
+
+	// Only run's goroutine uses these.
+	plan     *plan.Plan
+	links    map[*plan.Source]*link
+	fetches  map[*plan.Fetch]context.CancelFunc
+	copying  []int         // parts that are neither here nor wanted, since local files will give them
+	filled   chan struct{} // of the call of Fetch that is waiting
+	needed   time.Time     // when the hub last said that some server lacks parts, or is expected
+	needy    bool
+	lastSaid string
+}
+
+func newSession(n *Node, set parts.Set) *session {
+	s := &session{node: n, set: set, ended: make(chan struct{}), answered: make(chan struct{}), events: make(chan func(time.Time)),
+		plan: plan.New(set.Len(), rand.Uint64()), links: map[*plan.Source]*link{}, fetches: map[*plan.Fetch]context.CancelFunc{}}
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.offers.listed = make([]bool, set.Len())
+	return s
+}
+
+func (s *session) close() {
+	s.stop(nil)
+	<-s.ended
+}
+
+// post hands an event to run's goroutine.
+func (s *session) post(event func(now time.Time)) {
+	select {
+	case s.events <- event:
+	case <-s.ctx.Done():
+	}
+}
+
+// fetch waits for the wanted parts. A failure ends the session.
+func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
+	filled, wanted := make(chan struct{}), s.set.Wanted()
+	s.post(func(now time.Time) {
+		s.plan.Want(now, wanted)
+		s.filled, s.copying = filled, nil
+		for i := range s.set.Len() {
+			s.copying = append(s.copying, i)
+		}
+		s.offerCopied()
+	})
+	select {
+	case <-filled:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-s.ctx.Done():
+		err = context.Cause(s.ctx)
+	}
+	if err != nil {
+		s.close()
+	}
+	return parts.Received{Hub: s.hub.Swap(0), Peers: s.peers.Swap(0)}, err
+}
+
+func (s *session) offerCopied() {
+	var here []int
+	s.copying = slices.DeleteFunc(s.copying, func(i int) bool {
+		if s.set.Has(i) {
+			here = append(here, i)
+			return true
+		}
+		return s.plan.Wants(i)
+	})
+	s.offers.add(here...)
+}
+
+func (s *session) run() {
+	defer s.leave()
+	defer s.work.Wait()
+	defer s.stop(nil)
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case event := <-s.events:
+			event(time.Now())
+		case <-ticker.C:
+			s.offerCopied()
+			if s.lingered(time.Now()) {
+				return
+			}
+		}
+		s.do(s.plan.Next(time.Now()))
+		if s.filled != nil && s.plan.Done() {
+			close(s.filled)
+			s.filled = nil
+		}
+	}
+}
+
+// lingered reports whether the session has served for long enough.
+func (s *session) lingered(now time.Time) bool {
+	released, limit := s.released.Load(), s.node.cfg.Linger
+	if released == nil {
+		return false
+	}
+	quiet := limit / quietShare
+	return now.Sub(*released) >= limit || !s.needy && now.Sub(*released) >= quiet && now.Sub(s.needed) >= quiet
+}
+
+func (s *session) do(steps plan.Steps) {
+	for _, source := range steps.Watch {
+		s.watch(source)
+	}
+	for _, f := range steps.Start {
+		s.start(f)
+	}
+	for _, f := range steps.Cancel {
+		if cancel := s.fetches[f]; cancel != nil {
+			cancel()
+		}
+	}
+	for _, source := range steps.Unwatch {
+		s.links[source].stop()
+		delete(s.links, source)
+	}
+	if steps.Announce != nil {
+		s.work.Go(func() {
+			orders, err := s.announce(s.ctx, *steps.Announce)
+			s.post(func(now time.Time) { s.announced(now, orders, err) })
+		})
+	}
+}
+
+func (s *session) announced(now time.Time, orders peering.Orders, err error) {
+	select {
+	case <-s.answered:
+	default:
+		close(s.answered)
+	}
+	if s.needy {
+		s.needed = now
+	}
+	switch {
+	case err == nil:
+		s.needy = orders.Needy > 0 || orders.Expected
+		s.plan.Ordered(now, orders)
+		if hidden := s.grant.Load().Hidden; hidden != "" {
+			s.say("Other servers cannot fetch from this one, because " + hidden + ".")
+		}
+	case hubcall.Passing(err):
+		s.plan.Unanswered(now)
+	default:
+		// Access may have ended, or a file may have been purged, so nothing more is served either.
+		s.needy = false
+		s.grant.Store(nil)
+		s.plan.Refused(now)
+		if hubcall.Status(err) != http.StatusUnauthorized {
+			s.say("Going on without peers: " + err.Error())
+		}
+	}
+}
+
+func (s *session) say(message string) {
+	if message != s.lastSaid {
+		s.lastSaid = message
+		s.node.cfg.Say(message)
+	}
+}
+
+func (s *session) watch(source *plan.Source) {
+	l := newLink(s, source.Source)
+	s.links[source] = l
+	s.work.Go(func() {
+		defer l.transport.CloseIdleConnections()
+		l.watch(func(offered []int) { s.post(func(time.Time) { s.plan.Offered(source, offered) }) })
+		s.post(func(now time.Time) { s.plan.Lost(now, source) })
+		<-l.ctx.Done()
+	})
+}
+
+func (s *session) start(f *plan.Fetch) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.fetches[f] = cancel
+	l := s.links[f.From]
+	s.work.Go(func() {
+		defer cancel()
+		outcome, err := s.get(ctx, f.Part, l)
+		if err != nil {
+			s.stop(err)
+			return
+		}
+		if outcome == plan.Stored {
+			s.offers.add(f.Part)
+		}
+		s.post(func(now time.Time) {
+			delete(s.fetches, f)
+			s.plan.Ended(now, f, outcome)
+		})
+	})
+}
+
+// get fetches a part over a link, or from the hub if that is nil. An error ends the pull.
+func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, error) {
+	if l == nil {
+		received, err := s.set.FromHub(ctx, part)
+		s.hub.Add(received)
+		if err != nil && ctx.Err() != nil {
+			return plan.Failed, nil
+		}
+		return plan.Stored, err
+	}
+	buffer := wires.Get()
+	defer wires.Put(buffer)
+	err := l.part(ctx, part, buffer)
+	s.peers.Add(int64(buffer.Len()))
+	s.node.received.Add(int64(buffer.Len()))
+	switch {
+	case errors.Is(err, errLacking):
+		return plan.Lacking, nil
+	case err != nil:
+		return plan.Failed, nil
+	}
+	if err = s.set.Put(part, buffer.Bytes()); errors.Is(err, parts.ErrWrong) {
+		return plan.Wrong, nil
+	}
+	return plan.Stored, err
+}
