@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,12 +153,13 @@ func (g *group) respond(msgs ...*pb.Message) {
 	})
 }
 
+// serve does the work in a mailbox, in order. When the group stops, work may leave a batch unfinished. No later batch
+// may be taken then, because the next group goes on from the same store and would not see the gap.
 func (g *group) serve(box *mailbox, work func([]*pb.Message) error) {
 	defer g.store.absorb()
-	for {
+	for g.ctx.Err() == nil {
 		select {
 		case <-g.ctx.Done():
-			return
 		case <-box.ready:
 			if err := work(box.take(maxBatch)); err != nil {
 				g.store.fail(g.store.check(err))
@@ -176,6 +178,9 @@ func (g *group) appendAll(msgs []*pb.Message) error {
 			if err := g.install(); err != nil {
 				return err
 			}
+		}
+		if g.ctx.Err() != nil {
+			break // the snapshot may not have been installed, and these entries follow it
 		}
 		if term, _, _ := g.store.progress(); m.GetTerm() > term || len(m.GetEntries()) > 0 {
 			dirty = true
@@ -226,6 +231,8 @@ func (g *group) apply(e *pb.Entry, skip bool) (err error) {
 	s, at := g.store, position{e.GetTerm(), e.GetIndex()}
 	if _, applied, _ := s.progress(); at.Index <= applied.Index {
 		return nil // a snapshot overtook it
+	} else if at.Index != applied.Index+1 {
+		return fmt.Errorf("log entry %d came to be applied straight after entry %d", at.Index, applied.Index)
 	}
 	var (
 		b      = s.db.NewIndexedBatch()

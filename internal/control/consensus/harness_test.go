@@ -34,7 +34,8 @@ func TestMain(m *testing.M) {
 
 // registers is a Machine whose command "key=value" sets a key and returns its old value.
 type registers struct {
-	broken *atomic.Bool // makes it panic at the key "poison"
+	broken *atomic.Bool                   // makes it panic at the key "poison"
+	gate   *atomic.Pointer[chan struct{}] // if set, a command for the key "gate" waits for a value from it
 }
 
 func (registers) Refuse(*pebble.Batch, []byte) []byte { return []byte("refused") }
@@ -43,6 +44,9 @@ func (registers) Version(pebble.Reader) int { return rpc.Supported }
 
 func (r registers) Apply(b *pebble.Batch, _ uint64, cmd []byte) []byte {
 	key, value, _ := strings.Cut(string(cmd), "=")
+	if gate := r.gate.Load(); key == "gate" && gate != nil {
+		<-*gate
+	}
 	old := lookup(b, key)
 	_ = b.Set([]byte("\x10"+key), []byte(value), nil)
 	if key == "poison" && r.broken.Load() {
@@ -92,6 +96,7 @@ type testMember struct {
 	hung     atomic.Bool
 
 	broken atomic.Bool
+	gate   atomic.Pointer[chan struct{}]
 	ended  chan error // if set, it takes Run's error
 }
 
@@ -157,7 +162,7 @@ func (c *testCluster) boot(i int, bootstrap bool, peers []rpc.Peer) {
 	m := c.members[i]
 	client := rpc.NewClient(c.secret, m.peer.Name)
 	n, err := Open(Config{Dir: "/node", Self: m.peer.Name, Peers: peers, Bootstrap: bootstrap, RPC: client,
-		Machine: registers{&m.broken}, compareEvery: c.compareEvery, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
+		Machine: registers{&m.broken, &m.gate}, compareEvery: c.compareEvery, AfterRollCall: noteLoss, fs: limitedFS{errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.delay)), &m.used}, keepLog: c.keepLog})
 	if err != nil {
 		c.t.Fatal(err)
 	}
