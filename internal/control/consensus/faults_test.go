@@ -81,7 +81,8 @@ func (h *history) observable() (ops []porcupine.Operation, succeeded int) {
 		seen[op.Output] = true
 	}
 	for _, op := range h.ops {
-		if value := op.Input.(swap).value; op.Output != nil {
+		value := op.Input.(swap).value
+		if op.Output != nil {
 			ops, succeeded = append(ops, op), succeeded+1
 		} else if value != "" && seen[value] {
 			ops = append(ops, op)

@@ -57,7 +57,7 @@ func (s *store) lastLocked() position {
 	return s.base
 }
 
-// progress returns the highest term seen, the last entry applied and the last one held.
+// progress returns the highest term seen, the last entry applied and the last one stored.
 func (s *store) progress() (term uint64, applied, last position) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -67,8 +67,8 @@ func (s *store) progress() (term uint64, applied, last position) {
 // append writes a term and entries, replacing any from the same index on. It does not sync.
 func (s *store) append(term uint64, entries []*pb.Entry) error {
 	b := s.db.NewBatch()
-	held, _, last := s.progress()
-	if term > held {
+	stored, _, last := s.progress()
+	if term > stored {
 		put(b, keyTerm, term)
 	}
 	if len(entries) > 0 && entries[0].GetIndex() <= last.Index {
@@ -82,7 +82,7 @@ func (s *store) append(term uint64, entries []*pb.Entry) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.term = max(term, held)
+	s.term = max(term, stored)
 	for _, e := range entries {
 		s.note(e)
 	}

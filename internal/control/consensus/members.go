@@ -49,7 +49,8 @@ func (n *Node) changeSeats(ctx context.Context, edit func(*group, seats) (seats,
 			if err != nil {
 				return err
 			}
-			if conf, done = g.conf, slices.Equal(next, g.conf.Seats); !done {
+			conf, done = g.conf, slices.Equal(next, g.conf.Seats)
+			if !done {
 				g.proposeSeats(next)
 			}
 			return nil
@@ -84,8 +85,9 @@ func (g *group) tendMembers() {
 			next[i].Voter, next[i].Learner = id, 0
 		}
 	})
-	if st := g.raft.BasicStatus(); ten.age%electionTicks == 0 {
-		ten.caughtUp = st.GetCommit()
+	if ten.age%electionTicks == 0 {
+		status := g.raft.BasicStatus()
+		ten.caughtUp = status.GetCommit()
 		if since := g.writing.Load(); g.full.Load() || since != nil && time.Since(*since) > hungDisk {
 			g.handOver()
 		}

@@ -60,9 +60,9 @@ type modelNode struct {
 
 	id      uint64 // zero while down
 	waiting *report
-	asked   rollCall // the survey under way
+	asked   rollCall // the round of questions under way
 	unasked []int
-	decided *config // by the first of the two surveys
+	decided *config // by the first of the two rounds
 
 	raft             *raft.RawNode
 	conf             config
@@ -144,7 +144,7 @@ func orZero[T any](p *T) *T {
 	return p
 }
 
-// askOne takes the next report of a waiting node's survey, and acts on it as findSeat does.
+// askOne takes the next report of a waiting node's round of questions, and acts on it as findSeat does.
 func (n *modelNode) askOne() {
 	if len(n.unasked) == 0 {
 		n.asked, n.unasked = rollCall{roster: n.peers, reports: map[rpc.Peer]report{}}, n.rng.Perm(len(n.nodes))

@@ -243,9 +243,9 @@ func (n *Node) runOn(ctx context.Context, s *store) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	checking, passed := context.WithCancel(ctx)
-	defer passed()
-	scrubber.Go(func() { s.scrub(ctx, passed) })
+	checking, checked := context.WithCancel(ctx)
+	defer checked()
+	scrubber.Go(func() { s.scrub(ctx, checked) })
 	clock.Sleep(checking, startupScrub)
 	for ctx.Err() == nil && s.ctx.Err() == nil {
 		id, conf, err := n.findSeat(ctx, s)

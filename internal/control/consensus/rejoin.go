@@ -50,8 +50,8 @@ func (g *group) leader() uint64 {
 	return raft.None
 }
 
-// survey asks the roster and any others for reports, and stops early at one that is enough.
-func (n *Node) survey(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (rollCall, *report) {
+// askForReports asks the roster and any others for reports, and stops early at one that is enough.
+func (n *Node) askForReports(ctx context.Context, roster, others []rpc.Peer, enough func(report) bool) (rollCall, *report) {
 	c := rollCall{roster, map[rpc.Peer]report{}, *n.declarations.Load()}
 	peers := map[rpc.Peer]bool{}
 	for _, p := range slices.Concat(c.members(), others) {
@@ -104,7 +104,7 @@ func (n *Node) findSeat(ctx context.Context, s *store) (uint64, config, error) {
 	}
 	seated := func(r report) bool { return r.Conf != nil && r.Conf.Seats.holding(self.ID) >= 0 }
 	for ; ctx.Err() == nil; clock.Sleep(ctx, tick) {
-		c, found := n.survey(ctx, roster, n.cfg.Peers, func(r report) bool { return seated(r) || r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
+		c, found := n.askForReports(ctx, roster, n.cfg.Peers, func(r report) bool { return seated(r) || r.Leader.Name != "" && r.Leader.Name != n.cfg.Self })
 		switch {
 		case found != nil && seated(*found):
 			return self.ID, *found.Conf, nil
@@ -139,7 +139,7 @@ func (n *Node) startEra(ctx context.Context, c rollCall, id uint64) (config, boo
 		n.explain(c, wait)
 		return conf, false
 	}
-	c, _ = n.survey(ctx, c.roster, nil, func(report) bool { return false })
+	c, _ = n.askForReports(ctx, c.roster, nil, func(report) bool { return false })
 	again, wait := c.decide()
 	return conf, wait == "" && again.Era == conf.Era
 }
@@ -174,7 +174,7 @@ func (n *Node) watch(ctx context.Context, g *group) {
 			}
 			g.do(func() { _ = g.raft.ForgetLeader() }) // a learner would otherwise wait for it for ever
 		}
-		c, led := n.survey(ctx, conf.Seats.roster(), nil, func(r report) bool { return r.Leader.Name != "" })
+		c, led := n.askForReports(ctx, conf.Seats.roster(), nil, func(r report) bool { return r.Leader.Name != "" })
 		switch {
 		case led != nil:
 			allHeard = time.Now()

@@ -21,7 +21,7 @@ const startupScrub = 2 * time.Second
 // scrub checks every table's checksums when the store opens, and then spends a hundredth of the time doing so
 // again. Otherwise rot in blocks that nobody reads would gather on all the nodes, and the first snapshot would
 // find it on one sender after another.
-func (s *store) scrub(ctx context.Context, passed func()) {
+func (s *store) scrub(ctx context.Context, checked func()) {
 	for ctx.Err() == nil {
 		start := time.Now()
 		levels, _ := s.db.SSTables()
@@ -43,7 +43,7 @@ func (s *store) scrub(ctx context.Context, passed func()) {
 				slog.Warn("cannot check a catalog file", "path", path, "err", err)
 			}
 		}
-		passed()
+		checked()
 		clock.Sleep(ctx, max(10*time.Second, clock.Rest(start, 100, 6*time.Hour)))
 	}
 }

@@ -79,7 +79,8 @@ func (m *model) step(calm bool) {
 		if m.frozen[msg.to] || !calm && m.oneIn(50) { // held, or delivered twice
 			m.post(msg)
 		}
-		if n := m.nodes[msg.to]; !m.frozen[msg.to] && (calm || !m.oneIn(20)) {
+		if !m.frozen[msg.to] && (calm || !m.oneIn(20)) {
+			n := m.nodes[msg.to]
 			n.receive(msg)
 			n.flush()
 		}

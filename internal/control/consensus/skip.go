@@ -62,7 +62,7 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 	g.current.Store(false)
 	g.failure.Store(f)
 	defer g.failure.Store(nil)
-	for next, passed := f.index+1, 0; clock.Sleep(g.ctx, 4*tick) == nil; {
+	for next, rounds := f.index+1, 0; clock.Sleep(g.ctx, 4*tick) == nil; {
 		if _, applied, _ := g.store.progress(); applied.Index >= f.index {
 			return nil // a snapshot overtook it
 		}
@@ -78,8 +78,8 @@ func (g *group) awaitSkip(e *pb.Entry, f *failure) error {
 		}
 		// Another member may only have read the order to skip a moment sooner, so it takes five rounds to give up.
 		if name := g.whoApplied(f.index); name != "" {
-			passed++
-			if passed == 5 {
+			rounds++
+			if rounds == 5 {
 				return fmt.Errorf("%w, although %s has applied it. If that happens again, start this node on an empty folder", f, name)
 			}
 		}
@@ -100,14 +100,14 @@ func (g *group) lastCommitted() uint64 {
 	return index
 }
 
-func (g *group) survey(ctx context.Context) (members []rpc.Peer, statuses []Status) {
+func (g *group) askMembers(ctx context.Context) (members []rpc.Peer, statuses []Status) {
 	g.do(func() { members = g.conf.Seats.roster() })
 	return members, Survey(ctx, g.node.cfg.RPC, members)
 }
 
 // whoApplied names a member that is past the entry, if one answers.
 func (g *group) whoApplied(index uint64) string {
-	_, statuses := g.survey(g.ctx)
+	_, statuses := g.askMembers(g.ctx)
 	if i := slices.IndexFunc(statuses, func(st Status) bool { return st.Applied >= index }); i >= 0 {
 		return statuses[i].Self
 	}
@@ -124,7 +124,7 @@ func (n *Node) orderSkip(ctx context.Context, index uint64) (none struct{}, err 
 	if f := g.failure.Load(); f == nil || f.index != index {
 		return none, refuse("entry %d is not failing on the leader, %s", index, n.cfg.Self)
 	}
-	members, statuses := g.survey(ctx)
+	members, statuses := g.askMembers(ctx)
 	for _, p := range members {
 		i := slices.IndexFunc(statuses, func(st Status) bool { return st.Self == p.Name })
 		if i < 0 {
