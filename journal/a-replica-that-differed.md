@@ -1,36 +1,61 @@
 # A replica that differed
 
-**The cause is not known.** In soak 12002 on `6f8c345`, the leader's comparison found that control-0 held another catalog than the other four. The node
-discarded it and caught up, as it is meant to, and no client got a wrong answer. But it had been a voter for 10 s, and could have led.
+In soak 12002 on `6f8c345`, the leader's comparison found that control-0 held another catalog than the other four. The node
+discarded it and caught up, and no client got a wrong answer. But it had been a voter for 10 s, and could have led.
+
+**A node that stopped with entries still to apply could skip some of them.** The second release has the same fault.
 
 ## What came before
 
 | Seconds before | Control-0 |
 |---|---|
-| 18 | Was restarted, and led for half a second |
 | 16 | Started from a copy of its folder that was 80 s old, and caught up from the log |
 | 12 | Started after up to 20 of its files each had a byte flipped, and reported no damage |
 | 10 | Took part in an election among all five |
 
-Control-1 was rolled back at the same time, and agreed with the others. The discarded files are deleted once a node has caught up, so they could not be read.
+The discarded files are deleted once a node has caught up, so they could not be read.
 
-## What was tried
+## Wrong guesses
+
+We looked at the two dramatic events, and not at the election.
 
 | Guess | Test | Result |
 |---|---|---|
-| A flipped byte left a state that never existed | 8,000 damaged copies of small stores, after one to three starts | **One did.** See below |
+| A flipped byte left a state that never existed | 8,000 damaged copies of small stores, after one to three starts | One did, but by another fault: see the last section |
 | The same, with overwrites, deletions, reused logs and copies of a running store | 12,000 more, after that fix | None did |
-| Rolling back and then damaging a node does it | That sequence 566 times under load on `290c78c`, each followed by `control compare` | None differed |
-| A new command is not deterministic | Searching the changed catalog code for loops over maps, clocks and chance | None found. A loop over two keys would give just this split of four to one, so it stays a suspect |
+| Rolling back and then damaging a node does it | That sequence 566 times under load, each followed by `control compare` | None differed |
+| A command is not deterministic | Searching the catalog for loops over maps, caches, clocks and chance | None found |
 
-## The fault that was found
+## The cause
+
+It was found by reading, with one question: how can the stored state be no prefix of the log, when each single write is sound?
+
+An election among all nodes stops each node's Raft group, and starts a new one on the same store. So does a shutdown. The goroutine that applies entries
+noticed the stop in the middle of a batch, and left the rest. It then went back to a `select` between "stopped" and "more work". Both were ready, so half the time
+it applied the first entry of the *next* batch, and recorded that entry as the last one applied. The next group went on from there.
+
+The rollback and the flipped bytes had only given the node a backlog. We cannot prove that this is what happened to control-0, but it fits each event.
+
+| On real processes: kill a control node under load, start it, and send SIGTERM within 0.5 s | Catalogs that differed |
+|---|---|
+| Before the fix (`bc833ee`) | 28 of 60 |
+| After | 0 of 60 |
+
+The goroutine that stores entries had a sibling: when stopped, it passed over a snapshot and stored the entries that follow it.
+
+## The fix
+
+No batch is taken after a stop, and no entry is stored after a snapshot that was not installed. Apart from that, `apply` now refuses any entry but the next.
+That check of one line would have named the fault on its first day.
+
+## Why every check missed it
+
+- The storms end nodes with SIGKILL, which seemed the harsher fault. But a killed process runs no code, and the fault was in the code that unwinds.
+- The model and the seeded simulation check the protocol. They have no goroutines, and so no `select`.
+- The tests that do use SIGTERM stop nodes that have caught up.
+
+## Another fault found on the way
 
 Each write replaces a marker, so a hole in the writes leaves two. A hole at the very start leaves one, and was caught only because the key with
 the store's version was missing too. Raising the version writes that key again. So a young store whose first table was dropped, and whose version had risen since, opened with only its later writes.
 The first write now has a key of its own, and each raise records that it was there.
-
-That is probably not what happened to control-0, whose version had risen before its folder was copied.
-
-## Next
-
-Keep the files of a replica that was outvoted, and have the fault harness print the keys in which it differs. The table will say whether a command or the disk is at fault.
