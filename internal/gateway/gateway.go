@@ -1,8 +1,8 @@
 // Package gateway puts the parts of the gateway role together, and divides its memory between
 // them.
 //
-// A client's request passes api.Accept, then the log and metrics (observe), then waits until the
-// gateway has joined the cluster (onceJoined). The Xet, LFS, pull and operator APIs have paths of
+// A client's request goes through api.Accept, then the log and metrics (observe), then waits until the
+// gateway has joined the cluster (onceJoined). The Xet, LFS, OAuth, pull and operator APIs have paths of
 // their own. The Hub API gets the rest, and hands what is not its own to the web pages.
 package gateway
 
@@ -26,6 +26,7 @@ import (
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/rollout"
 	"granary/internal/gateway/signin"
@@ -76,7 +77,7 @@ const (
 )
 
 // requestMemory is the part of the heap that requests may reserve. The rest is room for garbage,
-// which the budget's spare pool for reads borrows while the others hold all of this.
+// which the budget's spare pool for reads borrows when other requests have reserved all of this part.
 func requestMemory(heap int64) int64 { return (heap - sharedHeap) / 4 * 3 }
 
 // Gateway serves clients as an http.Handler, and other nodes through Register.
@@ -126,9 +127,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	operators.Releases = g.board.Releases
 	operators.ServeWarm(store)
 	mux.Handle(admin.Prefix, operators)
-	hubAPI := hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large})
-	hubAPI.Fallback = web.New(hubAPI, operators, int(heap/32))
-	mux.Handle("/", hubAPI)
+	oauth.Register(mux, cfg.Cluster)
+	pages := web.New(web.Config{Auth: auth, Files: store, Reader: store.Reader, Operators: operators, SearchMemory: int(heap / 32)})
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large, Fallback: pages}))
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	return g, nil
 }
@@ -138,7 +139,7 @@ func New(cfg Config) (g *Gateway, err error) {
 func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if g.joined.Err() == nil && !strings.HasPrefix(r.URL.Path, admin.Prefix) {
-			held, cancel := api.Hold(r)
+			held, cancel := api.LimitWait(r)
 			defer cancel()
 			select {
 			case <-g.joined.Done():

@@ -41,7 +41,8 @@ type coder struct {
 	entropy fse.Scratch
 	room    []byte
 	streams [numStreams][]byte
-	taken   [numStreams]int // how much of each add has used
+	// taken is how many bytes of each stream the method add has consumed.
+	taken [numStreams]int
 }
 
 var coders pool.Of[coder]
@@ -73,8 +74,8 @@ func exponent(float uint16) uint8 { return uint8(float >> 7) }
 // rank turns a float's bits into a number that rises with its value, and back again.
 func rank(float uint16) uint16 { return float ^ uint16(int16(float)>>15)>>1 }
 
-// layOut empties the streams, and gives each the most room that it can need. That is its exact
-// length, except for farHigh and farLow.
+// layOut empties the streams, and gives each the capacity that it can need. The base decides every stream's exact
+// length, except those of farHigh and farLow.
 func (c *coder) layOut(r Request, base []byte) {
 	var most [numStreams]int
 	floats := 0
@@ -110,8 +111,8 @@ func Encode(r Request, base, data []byte) []byte {
 	return wire
 }
 
-// Estimate is about what share of its size a patch takes, for data that differs from its base as this
-// sample does. A few hundred floats are enough, which is too few for Encode to shrink.
+// Estimate predicts the size of a patch as a share of its data, for data that differs from its base as this sample
+// does. A few hundred floats are enough. Encode cannot serve for this, since it does not shrink so small a sample.
 func Estimate(r Request, base, sample []byte) float64 {
 	c := coders.Get()
 	defer coders.Put(c)
@@ -130,6 +131,7 @@ func Estimate(r Request, base, sample []byte) float64 {
 	return float64(total) / float64(8*len(sample))
 }
 
+// fill sorts the differences between base and data into the streams.
 func (c *coder) fill(r Request, base, data []byte) {
 	c.layOut(r, base)
 	for s := range r.stretches() {
@@ -161,8 +163,8 @@ func (c *coder) subtract(base, data []byte, width int) {
 	}
 }
 
-// pack returns one byte if the stream repeats it, the stream itself if it does not shrink, and
-// otherwise its entropy code.
+// pack compresses a stream. It returns a single byte if all the stream's bytes are equal, the stream itself if it does
+// not shrink, and otherwise its entropy code.
 func (c *coder) pack(stream []byte) []byte {
 	c.entropy.TableLog, c.entropy.MaxSymbolValue = 12, 0
 	packed, err := fse.Compress(stream, &c.entropy)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"granary/internal/format/safetensors"
 	"granary/internal/must"
 )
 
@@ -116,8 +117,8 @@ func fileOf(header string) []byte {
 	return slices.Concat(le.AppendUint64(nil, uint64(len(header))), []byte(header), make([]byte, 100))
 }
 
-func tensorsOf(file []byte) ([]Tensor, error) {
-	return ReadTensors(bytes.NewReader(file), int64(len(file)))
+func tensorsOf(file []byte) ([]safetensors.Tensor, error) {
+	return safetensors.ReadTensors(bytes.NewReader(file), int64(len(file)))
 }
 
 func entry(name, dtype string, elements, from, to int) string {
@@ -127,12 +128,12 @@ func entry(name, dtype string, elements, from, to int) string {
 func TestTensorsMatchByNameDtypeAndShape(t *testing.T) {
 	old := fileOf("{" + entry("c", "F16", 5, 0, 10) + "," + entry("d", "F32", 2, 10, 18) + "," + entry("a", "BF16", 10, 20, 40) + "," + entry("b", "BF16", 5, 40, 50) + "}")
 	next := fileOf(`{"__metadata__":{"shape":"x"},` + entry("a", "BF16", 10, 0, 20) + "," + entry("b", "BF16", 5, 20, 30) + "," + entry("c", "BF16", 5, 30, 40) + "," + entry("d", "F32", 15, 40, 100) + "}")
-	held := map[Identity]Held{}
+	bases := map[safetensors.Identity]BaseTensor{}
 	for _, tensor := range must.Get(tensorsOf(old)) {
-		held[tensor.Identity] = Held{"old", tensor}
+		bases[tensor.Identity] = BaseTensor{"old", tensor}
 	}
 	from, to := int64(len(old)-100), int64(len(next)-100)
-	got := NewPlan(must.Get(tensorsOf(next)), int64(len(next)), held).Within(to+3, to+50)
+	got := NewPlan(must.Get(tensorsOf(next)), int64(len(next)), bases).Within(to+3, to+50)
 	want := Request{{to + 3, 27, 2, 1, "old", from + 23}, {to + 30, 10, 2, 0, "", 0}, {to + 40, 10, 4, 0, "", 0}}
 	if parsed, err := ParseRequest(must.Get(url.ParseQuery(got.Query()))); !slices.Equal(got, want) || !slices.Equal(parsed, want) {
 		t.Errorf("got %v, parsed as %v (%v), want %v", got, parsed, err, want)

@@ -1,8 +1,9 @@
-// Package patch sends some of a file's bytes as a difference against bytes that the receiver holds.
+// Package patch sends some of a file's bytes as a difference against bytes that the receiver already has, which are
+// called the base.
 //
-// The receiver matches tensors (tensors.go) and says what to compare with what (request.go). The
-// sender only subtracts and compresses (code.go), so it parses no file and keeps no plan. A patch
-// covers at most a few MiB, and decodes alone.
+// The receiver matches the new file's tensors with its own (plan.go) and says what to compare with what (request.go).
+// The sender only subtracts and compresses (code.go), so it parses no file and keeps no plan. A patch covers at most a
+// few MiB, and can be decoded without any other patch.
 package patch
 
 import (
@@ -63,7 +64,8 @@ func (r Request) Len() (n int) {
 	return n
 }
 
-// Bases lists the files that the patch reveals besides the new one, each once.
+// Bases lists the files that the new one is compared with, each once. A patch reveals something of them, so the caller
+// must be allowed to read them too.
 func (r Request) Bases() (bases []string) {
 	seen := map[string]bool{"": true}
 	for _, s := range r {

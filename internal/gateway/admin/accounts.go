@@ -23,7 +23,7 @@ const (
 	SetMemberRoute    Route[Membership, struct{}] = "members/set"
 	ListMembersRoute  Route[string, []Membership] = "members/list"
 	CreateTokenRoute  Route[NewToken, Token]      = "tokens/create"
-	// A gateway that knows no scopes would ignore one, and so must not find this route.
+	// Scoped tokens have a route of their own, so that a gateway that does not know scopes refuses and does not ignore one.
 	CreateScopedTokenRoute Route[NewToken, Token] = "tokens/create-scoped"
 	ListTokensRoute        Route[string, []Token] = "tokens/list"
 	RevokeTokenRoute       Route[Token, struct{}] = "tokens/revoke"
@@ -35,7 +35,7 @@ type Account struct {
 	Kind     accounts.AccountKind `json:"kind"`
 	Operator bool                 `json:"operator"`
 
-	// These two are only listed.
+	// These two appear in listings, and are ignored when an account is added.
 	Disabled         bool `json:"disabled"`
 	PrivateByDefault bool `json:"private_by_default"`
 }
@@ -46,7 +46,8 @@ type Switch struct {
 	On   bool   `json:"on"`
 }
 
-// Transfer names two accounts in a request, and a repository before and after in a reply.
+// Transfer, in a request, names the account that gives up its repositories and the one that gets them. In a reply it
+// gives one repository's old name and its new one.
 type Transfer struct {
 	From    string `json:"from"`
 	To      string `json:"to"`
@@ -112,7 +113,7 @@ func (s *Server) handOver(r *http.Request, c api.Caller, in Transfer) ([]Transfe
 	if err := cmp.Or(errFrom, errTo, repos.CheckHandOver(from.Account, to.Account)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	var owned []*repos.Repo
 	err := api.EachRepo(ctx, s.cluster, func(repo *repos.Repo) {
@@ -170,7 +171,7 @@ func (s *Server) SetMember(r *http.Request, c api.Caller, in Membership) (struct
 		return struct{}{}, err
 	}
 	cmd := accounts.SetMember{By: c.ID, Org: in.Org, User: in.User, Access: role}
-	if in.Was != "" && s.cluster.Version() >= catalog.V3 {
+	if in.Was != "" && s.cluster.Has(catalog.MemberChangesNameOldRole) {
 		was, err := parseRole(in.Was)
 		if err != nil {
 			return struct{}{}, err

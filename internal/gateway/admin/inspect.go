@@ -70,14 +70,12 @@ func (s *Server) Inspect(ctx context.Context, repo catalog.RepoID, e repos.TreeE
 		return out, err
 	}
 	out.NewBytes = file.NewBytes
-	if s.cluster.Version() >= catalog.V2 {
-		first, err := remote.Read(ctx, s.cluster, repos.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
-		if err != nil {
-			return out, err
-		}
-		if len(first) > 0 && first[0].Path != e.Name {
-			out.CopyOf, out.NewBytes = first[0].Path, 0
-		}
+	first, err := remote.Read(ctx, s.cluster, repos.GetLargeFiles{Repo: repo, SHA256s: []catalog.SHA256{e.SHA256}})
+	if err != nil {
+		return out, err
+	}
+	if len(first) > 0 && first[0].Path != e.Name {
+		out.CopyOf, out.NewBytes = first[0].Path, 0
 	}
 	for hashes := range slices.Chunk(file.Bundles, 1000) {
 		bundles, err := remote.Call(ctx, s.cluster, leaderapi.InspectMethod, hashes)

@@ -33,7 +33,7 @@ type Drain struct {
 	Cancel bool   `json:"cancel"`
 }
 
-// Removal forgets a node. Force gives up what it still holds.
+// Removal forgets a node. Force gives up whatever data the node still has.
 type Removal struct {
 	Name  string `json:"name"`
 	Force bool   `json:"force"`
@@ -50,9 +50,8 @@ func (s *Server) addHosts(r *http.Request, _ api.Caller, hosts []Host) (none str
 	if err != nil {
 		return none, err
 	}
-	// The first release stored domains as they were typed, and the leader makes them canonical only
-	// once the cluster is upgraded. Until then a new host must join a domain under its stored
-	// spelling.
+	// The first release stored domains as they were typed, and the leader makes them canonical in the background some
+	// time after the upgrade. Until then a new host must join a domain under its stored spelling.
 	domainOf, spelling := map[string]string{}, map[string]string{}
 	for _, n := range slices.Backward(known) {
 		domainOf[n.Name], spelling[storage.CanonicalDomain(n.Domain)] = n.Domain, n.Domain

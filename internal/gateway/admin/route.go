@@ -1,22 +1,14 @@
-// Package admin is the operator's HTTP API, and the client that the commands use. Each route is a
-// typed constant that both ends share. A guard says who may call it.
+// Package admin serves the HTTP API behind the granary commands that manage a hub: its status, nodes, accounts, tokens,
+// retention and undo. Each route is a constant whose type gives its request and its reply. Package client/admincall
+// calls the routes through the same constants, so the two ends cannot disagree.
 package admin
 
 import (
-	"bytes"
 	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"time"
 
-	"granary/internal/client/hubcall"
 	"granary/internal/gateway/api"
-	"granary/internal/must"
 )
 
 // Prefix starts the path of every route.
@@ -24,7 +16,6 @@ const Prefix = "/api/granary/"
 
 const (
 	maxRequest = 4 << 20
-	maxReply   = 1 << 30
 	// keepAlive is below the idle timeout of common load balancers.
 	keepAlive = 20 * time.Second
 )
@@ -36,58 +27,16 @@ const (
 // reply has.
 type Route[Req, Resp any] string
 
-// Client reaches a gateway.
-type Client struct {
-	Endpoint string `env:"HF_ENDPOINT" placeholder:"URL" help:"A gateway's address."`
-	Token    string `env:"HF_TOKEN" hidden:""`
-}
-
-// httpClient takes the token along on a redirect only to the same server.
-var httpClient = must.Get(hubcall.NewHTTP(""))
-
-// Call makes one request.
-func (rt Route[Req, Resp]) Call(ctx context.Context, c Client, in Req) (out Resp, err error) {
-	if c.Endpoint == "" || c.Token == "" {
-		return out, errors.New("set HF_ENDPOINT to the hub's address and HF_TOKEN to your token")
-	}
-	body, err := json.Marshal(in)
-	if err != nil {
-		return out, err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimRight(c.Endpoint, "/")+Prefix+string(rt), bytes.NewReader(body))
-	if err != nil {
-		return out, err
-	}
-	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(c.Token))
-	req.Header.Set("Content-Type", "application/json")
-	resp, err := httpClient.Do(req)
-	if err != nil {
-		return out, fmt.Errorf("no answer from the hub: %w", err)
-	}
-	defer resp.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxReply)); err != nil {
-		return out, fmt.Errorf("the hub's answer was cut off: %w", err)
-	}
-	var failure struct{ Error string }
-	if json.Unmarshal(body, &failure) == nil && failure.Error != "" {
-		return out, errors.New(failure.Error)
-	}
-	if resp.StatusCode != http.StatusOK || json.Unmarshal(body, &out) != nil {
-		return out, fmt.Errorf("%s answered %s, and not as Granary would", c.Endpoint, resp.Status)
-	}
-	return out, nil
-}
-
-// The guards of the routes.
+// The guards of the routes. An observer is an operator whose token may be read-only.
 func anyone(c api.Caller) error   { return c.SignedIn() }
 func writer(c api.Caller) error   { return c.MayChange() }
 func observer(c api.Caller) error { return c.MayOperate() }
 func operator(c api.Caller) error { return cmp.Or(c.MayOperate(), c.MayChange()) }
 
-// handle serves the route to callers that pass the guard, within api.Hold.
+// handle serves the route to callers whom the guard accepts, within api.LimitWait.
 func (rt Route[Req, Resp]) handle(s *Server, may api.Guard, serve func(*http.Request, api.Caller, Req) (Resp, error)) {
 	rt.handleSlow(s, may, func(r *http.Request, c api.Caller, in Req) (Resp, error) {
-		ctx, cancel := api.Hold(r)
+		ctx, cancel := api.LimitWait(r)
 		defer cancel()
 		return serve(r.WithContext(ctx), c, in)
 	})

@@ -23,7 +23,7 @@ const (
 	ListProtectionsRoute Route[Scope, []Protection]         = "protections/list"
 )
 
-// AuditFilter asks for a page of the audit trail. An empty field keeps everything.
+// AuditFilter asks for a page of the audit trail. An empty field filters nothing out.
 type AuditFilter struct {
 	Type   repos.RepoType `json:"type"`
 	Repo   string         `json:"repo"`
@@ -87,19 +87,20 @@ func (s *Server) registerSafeguards() {
 	ListProtectionsRoute.handle(s, anyone, s.listProtections)
 }
 
-// Audit reads a page of the trail. It passes over some pages that have nothing for the caller.
+// Audit reads a page of the trail. It skips a limited number of pages that have nothing for the caller.
 func (s *Server) Audit(ctx context.Context, c api.Caller, in AuditFilter) (AuditPage, error) {
-	const mostPassedOver = 20
+	const mostSkipped = 20
 	q := repos.ReadTrail{User: c.ID, Type: in.Type, Repo: in.Repo, Actor: in.User, Since: in.Since, Until: in.Until, Before: in.Before}
-	for passed := 0; ; passed++ {
+	for skipped := 0; ; skipped++ {
 		page, err := remote.Read(ctx, s.cluster, q)
 		q.Before = page.Next
-		if len(page.Entries) > 0 || page.Next == 0 || passed == mostPassedOver {
+		if len(page.Entries) > 0 || page.Next == 0 || skipped == mostSkipped {
 			return AuditPage(page), err
 		}
 	}
 }
 
+// undo runs the steps of an undo until it is done, and gives it up if one fails.
 func (s *Server) undo(r *http.Request, c api.Caller, in Undo) (string, error) {
 	l := s.lookup(r)
 	found, err := api.Read(l, repos.ListUndoable{User: c.ID, ID: in.ID})

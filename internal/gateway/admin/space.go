@@ -22,7 +22,7 @@ const (
 
 // Space says who uses the hub's space, the largest first.
 type Space struct {
-	// Counted is when the figures of FreedBytes held. It is zero until the first count has ended.
+	// Counted is the time at which FreedBytes was counted. It is zero until the first count has ended.
 	Counted time.Time `json:"counted,omitzero"`
 	Owners  []Usage   `json:"owners"`
 	Repos   []Usage   `json:"repos"`
@@ -60,7 +60,7 @@ func (s *Server) registerSpace() {
 
 // Space answers SpaceRoute.
 func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _ error) {
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	var wanted accounts.Profile
 	quotas, err := remote.Fresh(ctx, s.cluster, repos.ListQuotas{})

@@ -23,7 +23,7 @@ import (
 // StatusRoute is for operators.
 const StatusRoute Route[struct{}, Status] = "status"
 
-// CacheReport names the heartbeat report that holds a gateway's cache.Stats.
+// CacheReport names the heartbeat report that carries a gateway's cache.Stats.
 const CacheReport = "cache"
 
 // slowAt is the slowness from which the status names a host. Less than that is often noise.

@@ -44,7 +44,7 @@ func tokenMaker(c api.Caller) error {
 	return c.MayChange()
 }
 
-// CreateToken answers CreateTokenRoute. The caller has passed Caller.MayChange.
+// CreateToken answers CreateTokenRoute. Its caller has checked Caller.MayChange.
 func (s *Server) CreateToken(r *http.Request, c api.Caller, in NewToken) (Token, error) {
 	secret := api.NewToken()
 	plain := accounts.CreateToken{By: c.ID, User: in.User, Hash: accounts.HashToken(secret), Name: in.Name,
@@ -61,7 +61,7 @@ func (s *Server) CreateToken(r *http.Request, c api.Caller, in NewToken) (Token,
 
 // ListTokens answers ListTokensRoute.
 func (s *Server) ListTokens(r *http.Request, c api.Caller, user string) ([]Token, error) {
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	tokens, err := remote.Read(ctx, s.cluster, accounts.ListTokens{By: c.ID, User: user})
 	out := make([]Token, len(tokens))

@@ -11,29 +11,30 @@ import (
 
 // Cache keeps the answers that were used last.
 type Cache struct {
-	flights singleflight.Group
-	mu      sync.Mutex
-	byKey   *simplelru.LRU[string, []byte]
-	bytes   int
-	most    int // bytes
+	flights  singleflight.Group
+	mu       sync.Mutex
+	byKey    *simplelru.LRU[string, []byte]
+	bytes    int
+	capacity int // bytes
 }
 
-// New returns a cache of at most that many bytes.
-func New(most int) *Cache {
-	r := &Cache{most: most}
-	r.byKey, _ = simplelru.NewLRU(1<<14, func(key string, body []byte) { r.bytes -= len(key) + len(body) })
-	return r
+// New returns a cache that keeps up to capacity bytes.
+func New(capacity int) *Cache {
+	c := &Cache{capacity: capacity}
+	c.byKey, _ = simplelru.NewLRU(1<<14, func(key string, body []byte) { c.bytes -= len(key) + len(body) })
+	return c
 }
 
-// Get returns what build makes, which must depend on nothing but the key.
-func (r *Cache) Get(key string, build func() ([]byte, error)) ([]byte, error) {
-	shared, err, _ := r.flights.Do(key, func() (any, error) {
-		if body, ok := r.LookUp(key); ok {
+// Get returns the answer for a key, and calls build if there is none. What build makes must depend on nothing but the
+// key. Callers that ask for the same key at the same time share one call.
+func (c *Cache) Get(key string, build func() ([]byte, error)) ([]byte, error) {
+	shared, err, _ := c.flights.Do(key, func() (any, error) {
+		if body, ok := c.LookUp(key); ok {
 			return body, nil
 		}
 		body, err := build()
 		if err == nil {
-			r.Keep(key, body)
+			c.Keep(key, body)
 		}
 		return body, err
 	})
@@ -41,19 +42,19 @@ func (r *Cache) Get(key string, build func() ([]byte, error)) ([]byte, error) {
 }
 
 // LookUp returns an answer if it is kept.
-func (r *Cache) LookUp(key string) ([]byte, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.byKey.Get(key)
+func (c *Cache) LookUp(key string) ([]byte, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byKey.Get(key)
 }
 
 // Keep adds an answer.
-func (r *Cache) Keep(key string, body []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.byKey.Remove(key)
-	r.byKey.Add(key, body)
-	for r.bytes += len(key) + len(body); r.bytes > r.most; {
-		r.byKey.RemoveOldest()
+func (c *Cache) Keep(key string, body []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byKey.Remove(key)
+	c.byKey.Add(key, body)
+	for c.bytes += len(key) + len(body); c.bytes > c.capacity; {
+		c.byKey.RemoveOldest()
 	}
 }

@@ -3,10 +3,10 @@
 //  1. Accept gives it an account in the memory budget, ties its changes to its connection, and
 //     cuts it off if its body or its answer stops moving (accept.go, pace.go). Behind a proxy
 //     that serves the hub under a path, it also adds that path to the answer (prefix.go).
-//  2. Auth or a Pass says who sent it and what they may do (auth.go, pass.go).
+//  2. Auth or an Admission says who sent it and what they may do (auth.go, admission.go).
 //  3. Its body is decoded once there is memory for that (decode.go).
 //  4. It reaches the catalog through a Lookup, which reserves memory for large answers, and waits
-//     for the control nodes no longer than Hold allows (lookup.go, answermemory.go).
+//     for the control nodes no longer than LimitWait allows (lookup.go, answermemory.go).
 //  5. It is answered with JSON, a Download or a slow reply (reply.go, download.go, keepalive.go).
 //  6. Or it is refused in the Hub's format, worded so that the stock client does not take its old
 //     copy for the answer (errors.go, fallback.go, stock.go).
@@ -44,7 +44,8 @@ type acceptedKey struct{}
 func Accept(budget *memory.Budget, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrived, wait, terms := time.Now(), changesWait, memory.Terms{}
-		// paths-info is a POST. One with a large body could outgrow the spare pool, and cannot be run again.
+		// paths-info only reads, although it is a POST. It counts as a read only if its body is small, since otherwise
+		// it could need more than the memory that is set aside for reads, and a POST cannot be run again with more.
 		if onlyReads(r) || r.ContentLength >= 0 && r.ContentLength <= smallBody && listingPath.MatchString(r.URL.EscapedPath()) {
 			wait, terms.Reads = readsWait, true
 		}
@@ -78,9 +79,9 @@ func Serve(r *http.Request, route func() error) error {
 	return route()
 }
 
-// admit records whose token a request carries, which decides its share of memory and how slowly it
-// may send. The user is zero if it carries none.
-func admit(ctx context.Context, user catalog.UserID) {
+// noteUser records whose token a request carries, which decides its share of memory and how slowly it may send. The
+// user is zero if it carries none.
+func noteUser(ctx context.Context, user catalog.UserID) {
 	memory.Identify(ctx, user.Share())
 	if a, ok := ctx.Value(acceptedKey{}).(accepted); ok {
 		a.body.hasToken.Store(user != 0)

@@ -65,7 +65,7 @@ func TestBodiesMustKeepMovingButMayBeHeld(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				conn := dial(t, memory.NewBudget(0), func(w http.ResponseWriter, r *http.Request) error {
 					if c.token {
-						admit(r.Context(), 1)
+						noteUser(r.Context(), 1)
 					}
 					time.Sleep(c.hold)
 					if _, err := io.Copy(io.Discard, r.Body); err != nil {

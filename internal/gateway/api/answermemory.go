@@ -25,8 +25,8 @@ func TextMemory(texts ...string) (n int64) {
 // objectMemory is for a small JSON object that is built as a map, apart from its texts.
 const objectMemory = 1 << 10
 
-// expectAnswer reserves memory for the answer to a query, if it can be large. Tree listings are
-// left to their callers, which know how many entries a revision has.
+// expectAnswer reserves memory before a query whose answer can be large. It leaves tree listings to their callers,
+// which know how many entries a revision has.
 func expectAnswer(ctx context.Context, query any) error {
 	switch q := query.(type) {
 	case repos.ListRefs, repos.History, repos.GetDiscussion, repos.Diff:

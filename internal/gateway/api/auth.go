@@ -30,7 +30,7 @@ type Auth struct {
 // Caller is who sent a request. Its ID is zero if there was no token, and scoped if the token is.
 type Caller struct {
 	accounts.Bearer
-	outOfScope bool // see Auth.Enter
+	outOfScope bool // set if Auth.Enter has put a scoped token aside
 }
 
 // NewToken returns a fresh secret. Store only accounts.HashToken of it.
@@ -41,7 +41,7 @@ var errBadToken = Errorf(http.StatusUnauthorized, "Invalid credentials in Author
 
 var errNoToken = Errorf(http.StatusUnauthorized, "this needs a token: set HF_TOKEN or run `hf auth login`")
 
-// confirmed is a request's own context with the values of its confirmation.
+// confirmed is a context that ends when the request does, and has the values that remote.Client.Confirm added.
 type confirmed struct {
 	context.Context
 	values context.Context
@@ -49,10 +49,10 @@ type confirmed struct {
 
 func (c confirmed) Value(key any) any { return c.values.Value(key) }
 
-// confirm makes sure that the gateway is up to date, and then runs check, all within Hold. Cached
+// confirm makes sure that the gateway is up to date, and then runs check, all within LimitWait. Cached
 // reads under the returned request's context share that confirmation (see remote.Client.Confirm).
 func confirm(r *http.Request, c *remote.Client, check func(context.Context) error) (*http.Request, error) {
-	ctx, cancel := Hold(r)
+	ctx, cancel := LimitWait(r)
 	defer cancel()
 	ctx, err := c.Confirm(ctx)
 	if err != nil {
@@ -101,14 +101,14 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, accounts.Identify{Hash: accounts.HashToken(token)}))
 		}
 		if c.ID != 0 {
-			admit(ctx, c.ID)
+			noteUser(ctx, c.ID)
 		}
 		return err
 	})
 	return r, c, err
 }
 
-// SessionCookie holds the token that a browser signed in with.
+// SessionCookie carries the token that a browser signed in with.
 const SessionCookie = "granary_session"
 
 // WithSession lets the session cookie stand for a token. Browsers send the cookie with every
@@ -122,8 +122,8 @@ func WithSession(next http.Handler) http.Handler {
 	})
 }
 
-// Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the
-// caller's own token, or, if that is a session's, its Vouched time.
+// Lifetime limits the lifetime of a token that the caller creates, so that it does not outlive the caller's own token.
+// For a browser's session the limit is instead the time until which the provider's sign-in vouches for the person.
 func (c Caller) Lifetime(asked time.Duration) time.Duration {
 	end := cmp.Or(c.Token.Vouched, c.Token.Expires)
 	if left := max(end.Sub(clock.Now()), 1); !end.IsZero() && (asked == 0 || asked > left) {
@@ -183,7 +183,7 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 	if a.MayBrowse(c) != nil {
 		return repos.Repo{}, errHidden
 	}
-	ctx, cancel := Hold(r)
+	ctx, cancel := LimitWait(r)
 	defer cancel()
 	repo, err := remote.Fresh(ctx, a.Cluster, repos.GetRepo{Type: t, Name: name})
 	if err == nil {
@@ -203,8 +203,9 @@ func (a *Auth) Repo(r *http.Request, c Caller, t repos.RepoType, name string, ne
 	return repo, nil
 }
 
-// Enter is Repo for a request that concerns one repository alone. If that is outside the scope of the
-// caller's token and open to callers with no token, c becomes such a caller.
+// Enter is Repo for a request that concerns only one repository. If that lies outside the scope of the caller's token
+// but is open to callers with no token, c is changed into such a caller, so that a scoped token is never worse than
+// none.
 func (a *Auth) Enter(r *http.Request, c *Caller, t repos.RepoType, name string, need accounts.Access) (repos.Repo, error) {
 	repo, err := a.Repo(r, *c, t, name, need)
 	missing := catalog.CodeOf(err) == repos.RepoNotFound

@@ -55,7 +55,8 @@ func ReadForm(w http.ResponseWriter, r *http.Request, limit int64) (url.Values, 
 	return form, nil
 }
 
-// readBody returns a body once there is memory to decode it.
+// readBody reads a body, and returns it once there is memory to decode it. It reserves memory as the bytes arrive, so a
+// client that sends slowly ties up little.
 func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]byte) (values, depth int)) ([]byte, error) {
 	if r.ContentLength > limit {
 		return nil, &http.MaxBytesError{Limit: limit}
@@ -83,7 +84,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, count func([]
 	}
 	decoded := int64(memoryPerByte*len(body) + memoryPerValue*values)
 	if len(body) > smallBody {
-		// Begin waits for no room if the request holds something already.
+		// Begin waits for RoomToGrow only if the request has reserved nothing yet. This one has, so it waits here.
 		if err := memory.Grow(ctx, decoded+memory.RoomToGrow, decoded+memory.RoomToGrow); err != nil {
 			return nil, BadBody(err)
 		}

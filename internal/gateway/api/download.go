@@ -12,7 +12,7 @@ import (
 )
 
 // stallLimit is how long a client may take over one write of a download, which
-// is under a megabyte. A client that is stuck must not hold memory for ever.
+// is under a megabyte. A client that is stuck must not tie up memory for ever.
 const stallLimit = time.Minute
 
 // Download is a response that sends its header with its first bytes, so that a
@@ -41,7 +41,7 @@ func (d *Download) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Send is Write for bytes that may also lie in a file.
+// Send is Write for bytes that may also lie in a file, from which the kernel can then send them directly.
 func (d *Download) Send(p []byte, in bulksend.Extent) error {
 	d.Start()
 	if err := http.NewResponseController(d.W).SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {

@@ -30,8 +30,8 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// passing reports whether the failure is temporary, so that the same request may succeed later.
-func (e *Error) passing() bool {
+// temporary reports whether the same request may succeed later.
+func (e *Error) temporary() bool {
 	return e.Status >= 500 && e.Status != http.StatusNotImplemented ||
 		e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
 }

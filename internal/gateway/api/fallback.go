@@ -19,7 +19,7 @@ import (
 // answers make it fail instead:
 //
 //   - More redirects than it follows. This says nothing false, and the client
-//     carries on if the hub recovers meanwhile, so it is used for passing failures.
+//     carries on if the hub recovers meanwhile, so it is used for temporary failures.
 //   - The error code RevisionNotFound. It makes file_exists and revision_exists
 //     answer false, so it is used only where the caller can read nothing anyway.
 type stockLookup struct {
@@ -57,7 +57,7 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	}
 	reworded := *e
 	switch {
-	case e.passing():
+	case e.temporary():
 		lookup.askAgain(w, r)
 		reworded.Status, reworded.RetryAfter = http.StatusTemporaryRedirect, 0
 	case lookup.mustEndDownload(e):
@@ -70,10 +70,10 @@ func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	return &reworded
 }
 
-// mustEndDownload reports whether a refusal has to be reworded to make a download fail. That is so
-// if the token has expired or been revoked, if the caller has lately lost the repository, or if that
-// went away after a snapshot had begun, which then asks by commit id. Any other download by branch
-// keeps RepoNotFound, which programs catch.
+// mustEndDownload reports whether a refusal has to be reworded so that a download fails. That is so in three cases: the
+// token has expired or been revoked; the caller could read the repository until lately; or the repository went away in
+// the middle of a snapshot_download, which by then asks by commit id. Any other download keeps the code RepoNotFound,
+// which programs catch.
 func (l stockLookup) mustEndDownload(e *Error) bool {
 	if e == errBadToken || e == errLost || e == errLostWithoutToken {
 		return l.mayBeginDownload()
@@ -83,18 +83,18 @@ func (l stockLookup) mustEndDownload(e *Error) bool {
 
 // mayBeginDownload is false for the lookups by which programs ask whether a repository exists.
 func (l stockLookup) mayBeginDownload() bool {
-	return l.Downloading || !l.MarksDownloads && l.revision != ""
+	return l.Downloading || !l.LabelsDownloads && l.revision != ""
 }
 
 // Releases before 1.0 follow a HEAD's redirects until Python's stack is full,
-// which would take most of an hour. So a cookie counts their turns, and the last
-// redirect has no Location, on which they raise. deploy/haproxy.cfg does the same.
+// which would take most of an hour. So a cookie counts their redirects, and the last
+// one has no Location, which makes them raise an exception. deploy/haproxy.cfg does the same.
 const (
 	turnsCookie = "granary_turns"
-	maxTurns    = int(holdTime / turnTime)
+	maxTurns    = int(controlWait / turnTime)
 )
 
-// askAgain waits out the request's turn, and points the client back at the same URL.
+// askAgain waits until turnTime after the request arrived, and then points the client back at the same URL.
 func (l stockLookup) askAgain(w http.ResponseWriter, r *http.Request) {
 	_ = clock.Sleep(r.Context(), time.Until(arrival(r).Add(turnTime))) // it ends early only if the client has left
 	if r.Method == http.MethodHead && !l.AtLeast(1, 0) {

@@ -70,7 +70,7 @@ func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 		began := time.Now()
 		serveOnce(func(_ http.ResponseWriter, r *http.Request) error {
 			for range 5 {
-				held, cancel := Hold(r)
+				held, cancel := LimitWait(r)
 				<-held.Done()
 				cancel()
 			}
@@ -92,7 +92,7 @@ func TestAnOldClientsHeadIsEndedAfterAMinute(t *testing.T) {
 				break
 			}
 		}
-		if took := time.Since(began); took != holdTime {
+		if took := time.Since(began); took != controlWait {
 			t.Errorf("the redirects went on for %v", took)
 		}
 	})

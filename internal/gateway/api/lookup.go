@@ -11,20 +11,20 @@ import (
 )
 
 const (
-	// holdTime is how long a request waits for the control nodes.
-	holdTime = time.Minute
-	// turnTime replaces holdTime for the stock client's lookups, which are then told to ask again. The
-	// client asks 20 times, so it too waits a minute in all. It must stay below the 7 s that
-	// deploy/haproxy.cfg gives a HEAD, and the client's 10 s.
+	// controlWait is how long a request waits for the control nodes.
+	controlWait = time.Minute
+	// turnTime replaces controlWait for the stock client's lookups, which are then told to ask again. The client asks
+	// 20 times, so it too waits a minute in all. This must stay below the 7 s that deploy/haproxy.cfg gives a HEAD, and
+	// below the client's own 10 s.
 	turnTime = 3 * time.Second
 )
 
-// Hold bounds one wait for the control nodes. All the waits of the stock
-// client's HEAD share one limit, because a late answer makes it use its old copy.
-func Hold(r *http.Request) (context.Context, context.CancelFunc) {
+// LimitWait returns a context that bounds one wait for the control nodes. All the waits of one HEAD from the stock client
+// share a single limit, because a late answer would make that client use its old copy.
+func LimitWait(r *http.Request) (context.Context, context.CancelFunc) {
 	switch _, ok := asLookup(r); {
 	case !ok:
-		return context.WithTimeout(r.Context(), holdTime)
+		return context.WithTimeout(r.Context(), controlWait)
 	case r.Method == http.MethodHead:
 		return context.WithDeadline(r.Context(), arrival(r).Add(turnTime))
 	}
@@ -32,17 +32,17 @@ func Hold(r *http.Request) (context.Context, context.CancelFunc) {
 }
 
 // Lookup is a request's way to the catalog. Do, Read, Fresh, Stable and Forever call their
-// namesakes in package remote within Hold, and charge the answer to the request's memory.
+// namesakes in package remote within LimitWait, and charge the answer to the request's memory.
 type Lookup struct {
 	Request *http.Request
 	Cluster *remote.Client
 }
 
-func held[Op, R any](l Lookup, via func(context.Context, *remote.Client, Op) (R, error), op Op) (out R, err error) {
+func callCatalog[Op, R any](l Lookup, via func(context.Context, *remote.Client, Op) (R, error), op Op) (out R, err error) {
 	if err := expectAnswer(l.Request.Context(), op); err != nil {
 		return out, err
 	}
-	ctx, cancel := Hold(l.Request)
+	ctx, cancel := LimitWait(l.Request)
 	defer cancel()
 	if out, err = via(ctx, l.Cluster, op); err != nil {
 		return out, err
@@ -50,11 +50,15 @@ func held[Op, R any](l Lookup, via func(context.Context, *remote.Client, Op) (R,
 	return out, memory.Use(l.Request.Context(), answerMemory(out))
 }
 
-func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error)  { return held(l, remote.Do[R], cmd) }
-func Read[R any](l Lookup, q catalog.Query[R]) (R, error)    { return held(l, remote.Read[R], q) }
-func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error)   { return held(l, remote.Fresh[R], q) }
-func Stable[R any](l Lookup, q catalog.Query[R]) (R, error)  { return held(l, remote.Stable[R], q) }
-func Forever[R any](l Lookup, q catalog.Query[R]) (R, error) { return held(l, remote.Forever[R], q) }
+func Do[R any](l Lookup, cmd catalog.Command[R]) (R, error) { return callCatalog(l, remote.Do[R], cmd) }
+func Read[R any](l Lookup, q catalog.Query[R]) (R, error)   { return callCatalog(l, remote.Read[R], q) }
+func Fresh[R any](l Lookup, q catalog.Query[R]) (R, error)  { return callCatalog(l, remote.Fresh[R], q) }
+func Stable[R any](l Lookup, q catalog.Query[R]) (R, error) {
+	return callCatalog(l, remote.Stable[R], q)
+}
+func Forever[R any](l Lookup, q catalog.Query[R]) (R, error) {
+	return callCatalog(l, remote.Forever[R], q)
+}
 
 // Abandon sends the command that gives up a failed job, even if the client has left or its token has ended.
 // A failure is ignored, since cleanup also gives up a job that it finds idle.

@@ -20,11 +20,12 @@ var (
 	}
 )
 
-// checkNotLost is for a caller who cannot read the repository. It returns a refusal that ends a download,
-// if the request may be one and the caller may have an old copy, which the stock client would otherwise use.
+// checkNotLost is for a caller who cannot read the repository. If they could until lately, they may have an old copy,
+// which the stock client would use after an ordinary refusal. So if the request may be part of a download, checkNotLost
+// returns a refusal that makes it fail.
 func (a *Auth) checkNotLost(r *http.Request, c Caller, t repos.RepoType, name string) error {
 	lookup, ok := asLookup(r)
-	if !ok || !lookup.mayBeginDownload() || a.Cluster.Version() < catalog.V3 {
+	if !ok || !lookup.mayBeginDownload() || !a.Cluster.Has(catalog.FormerReadersAreKnown) {
 		return nil
 	}
 	refusal := errLostWithoutToken

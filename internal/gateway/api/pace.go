@@ -12,9 +12,9 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// A body holds a connection and memory while it is read, so it must keep moving:
-// each stretch of this many bytes has a fixed time to arrive. Time that the handler
-// spends between reads, as when it holds an upload on purpose, is not counted.
+// A request's body ties up a connection and memory while it is read, so it must keep moving: each stretch of this many
+// bytes has a fixed time to arrive. Time that the handler spends between reads, as when it slows an upload on purpose,
+// is not counted.
 const bodyStretch = 256 << 10
 
 // patience is how long a caller has to send one stretch, and how long it has to send the rest of a
@@ -78,7 +78,7 @@ func (b *movingBody) setDeadline(deadline time.Time, last bool) {
 	}
 }
 
-// pacedWriter cuts off a client that stops taking an answer which holds reserved memory.
+// pacedWriter cuts off a client that stops taking an answer for which memory is reserved.
 type pacedWriter struct {
 	http.ResponseWriter
 	body    *movingBody
@@ -86,7 +86,7 @@ type pacedWriter struct {
 	prefix  string // see prefix.go
 
 	started bool
-	paced   bool // the answer holds reserved memory, so it must keep moving as a body must
+	paced   bool // memory is reserved for the answer, so it must keep moving as a body must
 }
 
 // start runs before the first byte of the answer.
@@ -99,7 +99,7 @@ func (w *pacedWriter) start() {
 	if w.prefix != "" {
 		addPrefix(w.Header(), w.prefix)
 	}
-	// An answer of known length has been made already, perhaps in a buffer of twice its size.
+	// An answer of known length is already in memory, perhaps in a buffer of twice its size. The rest can be given back.
 	if n, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil {
 		w.account.Answering(2 * n)
 	}

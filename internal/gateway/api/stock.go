@@ -11,12 +11,12 @@ import (
 // sent a request. It decides only how an answer is worded, never what is allowed.
 type StockClient struct {
 	major, minor int
-	// Downloading is set if the client marked the request as part of hf_hub_download or
+	// Downloading is set if the client labelled the request as part of hf_hub_download or
 	// snapshot_download.
 	Downloading bool
-	// MarksDownloads is set if this client marks all such requests. Otherwise a download's requests
+	// LabelsDownloads is set if this client labels all such requests. Otherwise a download's requests
 	// look like those of file_exists and HfFileSystem.
-	MarksDownloads bool
+	LabelsDownloads bool
 }
 
 // Stock reports whether the request is from the stock client.
@@ -28,7 +28,7 @@ func Stock(r *http.Request) (c StockClient, ok bool) {
 	_, _ = fmt.Sscanf(version, "%d.%d", &c.major, &c.minor) // an unreadable version counts as the oldest
 	c.Downloading = r.Header.Get("X-Hf-Download-Counter") != ""
 	// One hook in the client adds both headers, and a program can remove that hook.
-	c.MarksDownloads = c.Downloading || c.AtLeast(1, 32) && r.Header.Get("X-Amzn-Trace-Id") != ""
+	c.LabelsDownloads = c.Downloading || c.AtLeast(1, 32) && r.Header.Get("X-Amzn-Trace-Id") != ""
 	return c, true
 }
 
@@ -38,4 +38,4 @@ func (c StockClient) AtLeast(major, minor int) bool {
 }
 
 // MayBeDownloading is false only if the request is known to be no part of a download.
-func (c StockClient) MayBeDownloading() bool { return c.Downloading || !c.MarksDownloads }
+func (c StockClient) MayBeDownloading() bool { return c.Downloading || !c.LabelsDownloads }

@@ -1,6 +1,8 @@
 package gitfetch
 
-// This file refuses a fetch whose checkout would be wrong or show changes, since git itself would say nothing.
+// This file refuses a fetch if git would check out wrong bytes, such as a pointer in place of a large file, or would show
+// a fresh checkout as modified. That happens when .gitattributes disagrees with how the files are stored, and git itself
+// would report success.
 //
 // A request does not say which of the commits that it wants will be checked out, so all of them are judged.
 // Their ancestors are not: one bad commit would otherwise stop every clone for good.
@@ -58,7 +60,8 @@ type checker struct {
 	sound     map[soundKey]bool
 }
 
-// soundKey names a folder that has passed under some rules, or a file that has passed under some attributes.
+// soundKey identifies a check that need not be repeated: of a folder under certain rules, or of a file's content for
+// one question.
 type soundKey struct {
 	folder repos.PageID
 	file   gitobj.Oid
@@ -99,8 +102,8 @@ func (c *checker) checkTree(commit *repos.Commit) error {
 	return c.checkFolder(commit.Root, repos.TreeEntry{Page: commit.Root}, rules{})
 }
 
-// rules is the attributes that apply in a folder. Git reads them from its index for a checkout and from
-// the disk afterwards, and the two can differ.
+// rules is the attributes that apply in a folder. Git reads .gitattributes from its index during a checkout, and from
+// the disk afterwards. It parses the two slightly differently, so a file must be right under both.
 type rules struct {
 	inIndex, onDisk *gitrules.Attributes
 	files           string // the ids of the files that they come from
@@ -136,7 +139,7 @@ func (c *checker) rulesFile(root repos.PageID, path string) (rulesFile, error) {
 	return rulesFile{e.Oid, text.Bytes()}, err
 }
 
-// once runs a check unless it has passed before.
+// once runs a check unless it has succeeded before.
 func (c *checker) once(key soundKey, check func() error) error {
 	if c.sound[key] {
 		return nil
@@ -175,6 +178,7 @@ func (c *checker) checkFolder(root repos.PageID, folder repos.TreeEntry, applyin
 	})
 }
 
+// spend counts steps of pattern matching, and fails when the fetch has used up its allowance.
 func (c *checker) spend(steps int) error {
 	c.stepsLeft -= steps
 	if c.stepsLeft < 0 {
@@ -205,6 +209,7 @@ func (c *checker) checkFile(e repos.TreeEntry, applying rules) error {
 	return nil
 }
 
+// checkFilter requires that large files, and only they, go through git-lfs.
 func checkFilter(e repos.TreeEntry, treatment gitrules.Treatment) error {
 	switch filter, large := treatment["filter"], e.Kind == repos.Large; {
 	case large && e.Size == 0:
@@ -220,6 +225,7 @@ func checkFilter(e repos.TreeEntry, treatment gitrules.Treatment) error {
 	}
 }
 
+// checkConversion refuses a file whose bytes git would alter, for example by changing its line endings.
 func (c *checker) checkConversion(e repos.TreeEntry, conversion gitrules.Conversion) error {
 	altered := flawf("%.200q gives %.200q %.100s, so git would change its bytes or show it as modified", conversion.File, e.Name, conversion.Attribute)
 	switch {
@@ -233,7 +239,8 @@ func (c *checker) checkConversion(e repos.TreeEntry, conversion gitrules.Convers
 	return c.checkContent(e, conversion.Kind, conversion.Alters, altered)
 }
 
-// checkContent returns found if the file's content is bad. test names that question.
+// checkContent reads a file, and returns found if bad says so. test names the question, so that it is asked only once
+// for each content.
 func (c *checker) checkContent(e repos.TreeEntry, test string, bad func([]byte) bool, found error) error {
 	return c.once(soundKey{file: e.Oid, under: test}, func() error {
 		if err := memory.Use(c.ctx, e.Size); err != nil {

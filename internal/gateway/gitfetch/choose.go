@@ -18,8 +18,8 @@ const unlimited = math.MaxInt32
 // choice is what a fetch brings.
 type choice struct {
 	send []*repos.Commit
-	had  []*repos.Commit     // the client's commits next to those, whose files it need not be sent
-	ends packp.ShallowUpdate // where the client's history will now end, and where no longer
+	had  []*repos.Commit     // commits that the client has and that border on those, so their files need not be sent
+	ends packp.ShallowUpdate // the commits at which the client's shallow history will now end, and those at which it no longer does
 }
 
 // walk goes back from the commits that a client wants, as far as it has asked.
@@ -31,13 +31,14 @@ type walk struct {
 	// endsAt reports whether a commit is the last of its line, whatever the depth.
 	endsAt func(*repos.Commit) (bool, error)
 
-	reached []*repos.Commit
-	left    map[gitobj.Oid]int  // the most commits that were still to go at each, itself included
-	passed  map[gitobj.Oid]bool // the walk went on to their parents
+	reached   []*repos.Commit
+	left      map[gitobj.Oid]int  // for each commit reached, the greatest depth that remained there, itself included
+	continued map[gitobj.Oid]bool // the commits from which the walk went on to the parent
 }
 
+// choose decides which commits to send. common lists commits that both sides have.
 func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out choice, _ error) {
-	w := &walk{history: h, shallow: map[gitobj.Oid]bool{}, depth: unlimited, left: map[gitobj.Oid]int{}, passed: map[gitobj.Oid]bool{}}
+	w := &walk{history: h, shallow: map[gitobj.Oid]bool{}, depth: unlimited, left: map[gitobj.Oid]int{}, continued: map[gitobj.Oid]bool{}}
 	var ids []gitobj.Oid
 	for _, id := range req.Shallows {
 		ids, w.shallow[gitobj.Oid(id)] = append(ids, gitobj.Oid(id)), true
@@ -84,15 +85,16 @@ func (h *history) choose(req *packp.UploadRequest, common []*repos.Commit) (out 
 		case req.Depth.IsZero() || w.shallow[c.ID]:
 			out.had = append(out.had, c)
 		}
-		if w.passed[c.ID] && w.shallow[c.ID] {
+		if w.continued[c.ID] && w.shallow[c.ID] {
 			out.ends.Unshallows = append(out.ends.Unshallows, plumbing.Hash(c.ID))
-		} else if !w.passed[c.ID] && !w.shallow[c.ID] && c.Parent != (gitobj.Oid{}) {
+		} else if !w.continued[c.ID] && !w.shallow[c.ID] && c.Parent != (gitobj.Oid{}) {
 			out.ends.Shallows = append(out.ends.Shallows, plumbing.Hash(c.ID))
 		}
 	}
 	return out, nil
 }
 
+// whenParent turns a test of a commit into a test of whether a commit's parent meets it.
 func (w *walk) whenParent(is func(*repos.Commit) (bool, error)) func(*repos.Commit) (bool, error) {
 	return func(c *repos.Commit) (bool, error) {
 		parent, err := w.get(c.Parent)
@@ -103,7 +105,8 @@ func (w *walk) whenParent(is func(*repos.Commit) (bool, error)) func(*repos.Comm
 	}
 }
 
-// from walks one line, until it ends or meets one that has gone as far.
+// from walks back from one commit, until it reaches the requested depth or a commit from which an earlier walk went at
+// least as far.
 func (w *walk) from(id gitobj.Oid) error {
 	left := w.depth
 	if w.relative {
@@ -129,7 +132,7 @@ func (w *walk) from(id gitobj.Oid) error {
 		if ends, err := w.endsAt(c); ends || err != nil {
 			return err
 		}
-		w.passed[id], id = true, c.Parent
+		w.continued[id], id = true, c.Parent
 		if left != unlimited {
 			left--
 		}

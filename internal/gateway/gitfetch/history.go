@@ -61,12 +61,13 @@ func (h *history) known(ids []gitobj.Oid) (found []*repos.Commit, _ error) {
 	return found, nil
 }
 
-// ancestry is some commits and their ancestors. It reads no further back than its questions need.
+// ancestry is the set of some commits and all their ancestors. It is read lazily, and no further back than the commits
+// that has is asked about.
 type ancestry struct {
 	*history
-	stops  map[gitobj.Oid]bool // commits whose parents do not belong through them
+	stops  map[gitobj.Oid]bool // the ancestry does not go on past these commits
 	found  map[gitobj.Oid]bool
-	oldest []*repos.Commit // of each line that has not met another
+	oldest []*repos.Commit // the oldest commit read so far on each line of history that has not joined another
 }
 
 func (h *history) ancestryOf(heads []*repos.Commit, stops map[gitobj.Oid]bool) *ancestry {

@@ -66,6 +66,7 @@ func (p *pack) listed(id gitobj.Oid) bool {
 	return ok
 }
 
+// addStream lists an object whose content write produces when the encoder asks for it.
 func (p *pack) addStream(id gitobj.Oid, kind plumbing.ObjectType, path string, size int64, write func(io.Writer) error) error {
 	o := &object{pack: p, index: len(p.objects), id: id, kind: kind, size: size, write: write}
 	p.objects, p.byID[id] = append(p.objects, o), o
@@ -140,7 +141,7 @@ func (p *pack) EncodedObject(_ plumbing.ObjectType, id plumbing.Hash) (plumbing.
 	return p.byID[gitobj.Oid(id)], nil
 }
 
-// object is made only when the encoder is about to need it.
+// object is one git object of a pack. Its content is made only when the encoder is about to need it.
 type object struct {
 	plumbing.EncodedObject // the encoder calls only the methods that read
 

@@ -37,7 +37,7 @@ type Repo interface {
 	Resolve(rev string) (repos.Commit, error)
 	// History lists a commit and some of its ancestors, newest first.
 	History(from gitobj.Oid) ([]repos.Commit, error)
-	// List lists the top of a tree from a cursor on.
+	// List lists one page of a folder's own entries, from the cursor after on.
 	List(root repos.PageID, folder, after string) (repos.Listing, error)
 	// Stat finds a path in a tree. The entry's kind is NoEntry if there is none.
 	Stat(root repos.PageID, path string) (repos.TreeEntry, error)
@@ -66,14 +66,14 @@ func Advertise(w io.Writer, refs []repos.Ref) error {
 	return out.Encode(w)
 }
 
-// request is one turn of a client's.
+// request is one of the HTTP requests that make up a fetch.
 type request struct {
 	*packp.UploadRequest
 	haves []gitobj.Oid
 	more  bool // the client will go on to say what else it has
 	done  bool // it asks for the pack
 
-	unchecked bool
+	unchecked bool // it has UncheckedHeader
 }
 
 func readRequest(body io.Reader) (request, error) {

@@ -10,14 +10,15 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// objectID has the form of the public Hub's ids, which some clients expect.
+// objectID writes an id in the form of the public Hub's, which some clients expect.
 func objectID[ID ~uint64 | ~int](id ID) string { return fmt.Sprintf("%024x", id) }
 
 func accountJSON(id catalog.UserID, name, kind string) object {
 	return object{"type": kind, "id": objectID(id), "_id": objectID(id), "name": name, "fullname": name, "avatarUrl": "", "isPro": false}
 }
 
-// userJSON describes a user other than to themselves. Python reads the name from "user", and Rust refuses a "name" beside that.
+// userJSON describes a user to somebody else. The Python client reads the name from "user", and the Rust client refuses
+// an object that has "name" as well.
 func userJSON(id catalog.UserID, name string) object {
 	out := accountJSON(id, name, "user")
 	out["user"] = name
@@ -48,6 +49,8 @@ func (c *call) whoami() error {
 	return c.reply(out)
 }
 
+// profile finds the account that the URL names. A scoped token gets the same refusal whether or not an account outside
+// its scope exists.
 func (c *call) profile() (accounts.Profile, error) {
 	p, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: c.Request.PathValue("account")})
 	if c.caller.ID.Scoped() && (err == nil || catalog.CodeOf(err) == catalog.NotFound) &&

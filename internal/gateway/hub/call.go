@@ -10,7 +10,9 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/upload"
+	"granary/internal/gateway/pinning"
+	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/repowrite"
 )
 
 // call is one authenticated request.
@@ -19,24 +21,19 @@ type call struct {
 	api.Lookup
 	w      http.ResponseWriter
 	caller api.Caller
-	kind   repos.RepoType
-	repo   repos.Repo // set by inRepo
-	asText bool       // set by raw
+	kind   repos.RepoType // the type of repository that the route is for, if it is for one
+	repo   repos.Repo     // set by inRepo
+	asText bool           // a file is to be served as plain text; set by raw
 }
 
-func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
-	return &call{Server: s, Lookup: api.Lookup{Request: r, Cluster: s.Auth.Cluster}, w: w}
-}
-
+// route authenticates a request, and then serves it.
 func (s *Server) route(t repos.RepoType, serve func(*call) error) api.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		r, caller, err := s.Auth.Authenticate(r)
 		if err != nil {
 			return err
 		}
-		c := s.newCall(w, r)
-		c.caller, c.kind = caller, t
-		err = serve(c)
+		err = serve(&call{Server: s, Lookup: api.Lookup{Request: r, Cluster: s.Auth.Cluster}, w: w, caller: caller, kind: t})
 		if err != nil && caller.ID != 0 && r.ContentLength != 0 {
 			// A client that is still sending would see a reset, not the reason.
 			_, _ = io.CopyN(io.Discard, r.Body, maxDrain)
@@ -76,35 +73,27 @@ const (
 	maxDrain = 256 << 20 // bounds how much of a refused body is read
 )
 
-type object = map[string]any
-
-func (c *call) body(v any) error  { return api.ReadJSON(c.w, c.Request, maxJSON, v) }
-func (c *call) reply(v any) error { return api.JSON(c.w, http.StatusOK, v) }
-func (c *call) ok() error         { return c.reply(object{}) }
-
-// finish runs a command that has nothing to report, and answers with an empty object.
-func finish[R any](c *call, cmd catalog.Command[R]) error {
-	if _, err := api.Do(c.Lookup, cmd); err != nil {
-		return err
-	}
-	return c.ok()
-}
+func (c *call) body(v any) error { return api.ReadJSON(c.w, c.Request, maxJSON, v) }
 
 func (c *call) rev() string            { return c.Request.PathValue("rev") }
 func (c *call) flag(name string) bool  { return api.Flag(c.Request.URL.Query().Get(name)) }
 func (c *call) url(path string) string { return api.BaseURL(c.Request) + path }
 
-// pageOf is the URL of a repository's page. The stock client before 1.0 takes what precedes a model's owner for the
-// repository's type, and raises if that is a proxy's prefix. A doubled slash stops that, and leads to the same page.
-func (c *call) pageOf(repo repos.Repo) string {
-	if client, ok := api.Stock(c.Request); ok && !client.AtLeast(1, 0) && repo.Type == repos.Model && api.Prefix(c.Request) != "" {
-		return c.url("/" + repo.Path())
-	}
-	return c.url(repo.Path())
+// reader reads the call's repository.
+func (c *call) reader() reporead.Reader { return c.readerOf(c.repo.ID) }
+
+func (c *call) readerOf(repo catalog.RepoID) reporead.Reader {
+	return reporead.Reader{Lookup: c.Lookup, Source: c.Reader, Repo: repo}
 }
 
-func (c *call) target() upload.Target {
-	return upload.Target{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev()}
+// writer changes the call's repository as the caller.
+func (c *call) writer() repowrite.Writer {
+	return repowrite.Writer{Reader: c.reader(), Store: c.Files, User: c.caller.ID, Rev: c.rev()}
+}
+
+// process gives access to the cookies of the client's process.
+func (c *call) process() pinning.Process {
+	return pinning.Process{Lookup: c.Lookup, W: c.w, Caller: c.caller, Repo: c.repo}
 }
 
 // revision is the commit that the URL names.
@@ -112,21 +101,14 @@ func (c *call) revision() (repos.Commit, error) {
 	return api.Fresh(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
 }
 
-// idOf is the id to give the client for the URL's revision. An imported commit that was asked for by its
-// source's id keeps that, since the client looks for it under that id when it is offline.
+// idOf is the commit id to tell the client for the URL's revision. An imported commit can be asked for by the id that
+// it had at its source. It is then reported under that id, which is where the client will look in its cache when it is
+// offline.
 func (c *call) idOf(at repos.Commit) string {
 	if repos.IsCommitID(c.rev()) {
 		return c.rev()
 	}
 	return at.ID.String()
-}
-
-// linkNext sets the link to the next page, which is path with the request's parameters and this
-// cursor.
-func (c *call) linkNext(path, cursor string) {
-	query := c.Request.URL.Query()
-	query.Set("cursor", cursor)
-	c.w.Header().Set("Link", "<"+c.url(path)+"?"+query.Encode()+`>; rel="next"`)
 }
 
 // limit is the page size that the caller asked for, within most.
@@ -135,21 +117,6 @@ func (c *call) limit(most int) int {
 		return min(n, most)
 	}
 	return most
-}
-
-// replyParts sends JSON that is already encoded.
-func (c *call) replyParts(parts ...[]byte) error {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
-	c.w.Header().Set("Content-Type", "application/json")
-	c.w.Header().Set("Content-Length", strconv.Itoa(length))
-	c.w.WriteHeader(http.StatusOK)
-	for _, part := range parts {
-		c.w.Write(part)
-	}
-	return nil
 }
 
 // withBody decodes the request's JSON body for a route.

@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/format/gitobj"
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -52,7 +53,7 @@ func (c cloner) git(dir string, args ...string) (string, error) {
 
 func (c cloner) clone(flags ...string) (dir string, err error) {
 	dir = filepath.Base(must.Get(os.MkdirTemp(c.home, "")))
-	_, err = c.git(".", append([]string{"clone", c.url + "/ann/model", dir}, flags...)...)
+	_, err = c.git(".", append([]string{"clone", c.URL + "/ann/model", dir}, flags...)...)
 	return dir, err
 }
 
@@ -61,12 +62,12 @@ const asItIs = "--config=http.extraHeader=Granary-Unchecked: 1"
 
 // judge says how a clone differs from the hub's main, or is not clean.
 func (c cloner) judge(dir string) error {
-	for _, entry := range pages[entryJSON](c.rig, model+"/tree/main?recursive=true", func() {}) {
+	for _, entry := range hubtest.Pages[struct{ Type, Path string }](c.Hub, hubtest.Model+"/tree/main?recursive=true", func() {}) {
 		if entry.Type != "file" {
 			continue
 		}
 		got, _ := os.ReadFile(filepath.Join(c.home, dir, entry.Path)) // a missing file differs too
-		if string(got) != c.want(200, "ann", "GET /ann/model/resolve/main/"+entry.Path, "").body {
+		if string(got) != c.Want(200, "ann", "GET /ann/model/resolve/main/"+entry.Path, "").Body {
 			return fmt.Errorf("%s is %.200q", entry.Path, got)
 		}
 	}
@@ -80,13 +81,13 @@ func (c cloner) judge(dir string) error {
 }
 
 func (r *rig) large(path, content string) string {
-	stored := must.Get(r.Store.PutBytes(r.T.Context(), r.ann, []byte(content)))
-	return line("lfsFile", object{"path": path, "oid": stored[0].SHA256.String()})
+	stored := must.Get(r.Store.PutBytes(r.T.Context(), r.Ann, []byte(content)))
+	return hubtest.Line("lfsFile", map[string]any{"path": path, "oid": stored[0].SHA256.String()})
 }
 
 // commitVerbatim adds no rules, as an import or the first release.
 func (r *rig) commitVerbatim(lines ...string) {
-	r.want(200, "ann", "POST "+model+"/commit/main?verbatim=1", header+strings.Join(lines, ""))
+	r.Want(200, "ann", "POST "+hubtest.Model+"/commit/main?verbatim=1", hubtest.Header+strings.Join(lines, ""))
 }
 
 // history makes random commits. A plain one has only rules that the hub can put right: filters, in the root's file.
@@ -105,8 +106,8 @@ func (h *history) pick(from ...string) string { return from[h.rng.IntN(len(from)
 func (h *history) rules() (text string) {
 	attributes := []string{"filter=lfs", "filter=lfs -text", "-filter", "!filter", "filter=other", "big", "-big", "binary"}
 	if !h.plain {
-		text = h.pick("", "", "", "", "", "", bom)
-		h.marked = h.marked || text == bom
+		text = h.pick("", "", "", "", "", "", "\ufeff")
+		h.marked = h.marked || text == "\ufeff"
 		attributes = append(attributes, "text", "-text", "text=auto", "eol=crlf", "eol=lf", "text=auto eol=crlf", "crlf", "ident", "-ident",
 			"working-tree-encoding=UTF-16", "working-tree-encoding=UTF-8", "dos")
 	}
@@ -125,7 +126,7 @@ func (h *history) change() string {
 		path = h.pick(slices.Sorted(maps.Keys(h.files))...)
 		delete(h.files, path)
 		h.log = append(h.log, "delete "+path)
-		return line("deletedFile", object{"path": path})
+		return hubtest.Line("deletedFile", map[string]any{"path": path})
 	case kind == "rules" && h.plain:
 		path, content = ".gitattributes", h.rules()
 	case kind == "rules":
@@ -136,7 +137,7 @@ func (h *history) change() string {
 	if kind == "large" {
 		return h.large(path, content)
 	}
-	return file(path, []byte(content))
+	return hubtest.File(path, []byte(content))
 }
 
 func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
@@ -150,7 +151,7 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 				if verbatim {
 					c.commitVerbatim(changes...)
 				} else {
-					c.commit(changes...)
+					c.CommitLines(changes...)
 				}
 				h.log = append(h.log, fmt.Sprint("commit, verbatim: ", verbatim))
 				fail := func(format string, args ...any) {
@@ -182,12 +183,12 @@ func TestClonesThatAreRefusedForOtherReasons(t *testing.T) {
 	pointer := string(gitobj.Pointer([32]byte{1}, 5))
 	for why, change := range map[string]func(*rig) string{
 		"is itself a pointer": func(r *rig) string { return r.large("copied.bin", pointer) },
-		".lfsconfig":          func(*rig) string { return file(".lfsconfig", []byte("[lfs]\n\tfetchExclude = *.bin\n")) },
+		".lfsconfig":          func(*rig) string { return hubtest.File(".lfsconfig", []byte("[lfs]\n\tfetchExclude = *.bin\n")) },
 		"is a large file":     func(r *rig) string { return r.large("sub/.gitattributes", "# rules\n") },
 	} {
 		t.Run(why, func(t *testing.T) {
 			c := newCloner(newRig(t))
-			c.commit(c.large("w.bin", "weights"), change(c.rig))
+			c.CommitLines(c.large("w.bin", "weights"), change(c.rig))
 			if _, err := c.clone(); err == nil || !strings.Contains(err.Error(), why) {
 				t.Errorf("the clone gave %v", err)
 			}
@@ -198,8 +199,8 @@ func TestClonesThatAreRefusedForOtherReasons(t *testing.T) {
 func TestAnOldTagThatWouldBeWrongStopsOnlyClonesThatHaveIt(t *testing.T) {
 	c := newCloner(newRig(t))
 	c.commitVerbatim(c.large("w.dat", "weights"))
-	c.want(200, "ann", "POST "+model+"/tag/main", `{"tag":"old"}`)
-	c.commit(file("README.md", []byte("# Model")))
+	c.Want(200, "ann", "POST "+hubtest.Model+"/tag/main", `{"tag":"old"}`)
+	c.CommitLines(hubtest.File("README.md", []byte("# Model")))
 	if _, err := c.clone("--branch", "old"); err == nil || !strings.Contains(err.Error(), `"w.dat"`) {
 		t.Errorf("the tag's clone gave %v", err)
 	}
@@ -210,13 +211,13 @@ func TestAnOldTagThatWouldBeWrongStopsOnlyClonesThatHaveIt(t *testing.T) {
 func TestTheFirstCommitAtVersion3ExceptsEarlierFiles(t *testing.T) {
 	t.Parallel()
 	r := serve(ingesttest.NewAt(t, catalog.V2))
-	r.ann = r.User("ann")
+	r.Ann = r.User("ann")
 	c := newCloner(r)
-	c.commit(file(".gitattributes", []byte("*.csv filter=lfs\n")), file("a.csv", []byte("a,b\n")))
+	c.CommitLines(hubtest.File(".gitattributes", []byte("*.csv filter=lfs\n")), hubtest.File("a.csv", []byte("a,b\n")))
 	if _, err := c.clone(); err == nil || !strings.Contains(err.Error(), `"a.csv" is a regular file`) {
 		t.Errorf("the clone gave %v", err)
 	}
 	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.V3})
-	c.commit(file("other", nil))
+	c.CommitLines(hubtest.File("other", nil))
 	must.Do(c.judge(must.Get(c.clone())))
 }

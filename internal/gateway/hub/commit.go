@@ -3,129 +3,108 @@ package hub
 import (
 	"fmt"
 	"net/http"
-	"slices"
 
-	"granary/internal/catalog"
-	"granary/internal/catalog/files"
+	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
-	"granary/internal/catalog/storage"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/preupload"
+	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/upload"
 )
 
-const commitTries = 4
+// mayCommit checks that the caller may commit to the URL's revision, and returns the commit that theirs would follow.
+func (c *call) mayCommit() (repos.Commit, error) {
+	return api.Fresh(c.Lookup, repos.MayCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
+}
+
+// writeToken gives the caller a token for uploading by Xet. It checks the revision only for a reader who is adding to
+// their own pull request. A writer needs no check, and for a new pull request the client may send the word None as the
+// revision.
+func (c *call) writeToken() error {
+	if repos.AccessOf(c.caller.Bearer.Identity, c.repo) < accounts.Write && !c.flag("create_pr") {
+		if _, err := c.mayCommit(); err != nil {
+			return err
+		}
+	}
+	if err := api.CheckQuota(c.Lookup, c.repo, 1); err != nil {
+		return err
+	}
+	return c.Xet.WriteToken(c.w, c.Request, c.caller, c.repo, c.rev())
+}
+
+func (c *call) lfsBatch() error { return c.LFS.Batch(c.w, c.Request, c.caller, c.repo) }
+
+type preuploadRequest struct {
+	Files     []preupload.File
+	GitIgnore *string // replaces the repository's .gitignore, if it is set
+}
+
+// preupload tells a client how to send each file of the commit that it is about to make.
+func (c *call) preupload(req preuploadRequest) error {
+	if len(req.Files) > preupload.MaxFiles {
+		return api.Invalid("ask about at most %d files at a time", preupload.MaxFiles)
+	}
+	paths := make([]string, len(req.Files))
+	for i, f := range req.Files {
+		if err := repos.CheckPath(f.Path); err != nil {
+			return err
+		}
+		paths[i] = f.Path
+	}
+	head, err := c.mayCommit()
+	if err != nil {
+		return err
+	}
+	if err := c.writer().CheckNewPaths(paths); err != nil {
+		return err
+	}
+	advice, err := preupload.Advise(c.reader(), c.rev(), head, req.Files, req.GitIgnore)
+	if err != nil {
+		return err
+	}
+	out := make([]object, len(req.Files))
+	var largeSizes []int64
+	var toUpload int64
+	for i, f := range req.Files {
+		out[i] = object{"path": f.Path, "uploadMode": "regular", "shouldIgnore": advice[i].Ignored}
+		if advice[i].Existing != "" {
+			out[i]["oid"] = advice[i].Existing
+		}
+		if advice[i].Large {
+			out[i]["uploadMode"], largeSizes = "lfs", append(largeSizes, f.Size)
+			if !advice[i].Ignored {
+				toUpload += min(max(f.Size, 0), upload.MaxFileSize)
+			}
+		}
+	}
+	if err := api.CheckQuota(c.Lookup, c.repo, toUpload); err != nil {
+		return err
+	}
+	c.Hasher.Expect(c.writer().Target(), largeSizes)
+	c.process().NoteUpload(paths)
+	return c.reply(object{"files": out, "commitOid": head.ID.String()})
+}
 
 func (c *call) commit() error {
 	head, err := c.mayCommit()
 	if err != nil {
 		return err
 	}
-	body := c.newCommitBody(repos.MakeCommit{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), NewPull: c.flag("create_pr")})
-	body.mostMemory = commitMemory(c.Request.ContentLength)
-	if err := body.read(http.MaxBytesReader(c.w, c.Request.Body, maxCommitBody)); err != nil {
+	body := http.MaxBytesReader(c.w, c.Request.Body, repowrite.MaxCommitBody)
+	cmd, err := c.writer().ReadCommit(c.repo.Type, head, c.flag("create_pr"), body)
+	if err != nil {
 		return err
 	}
-	if err := c.checkNewPaths(body.written()); err != nil {
+	cmd.Sender = c.process().Sender(cmd)
+	made, err := c.writer().Commit(cmd)
+	if err != nil {
 		return err
 	}
-	if body.cmd.AddRules {
-		body.cmd.StoredAttributes = c.storedAttributes(head)
-	}
-	body.cmd.Sender = c.senderOf(body.cmd)
-	large := body.worthPreparing()
-	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
-		return err
-	}
-	made, err := withFiles(c, body.cmd, body.sums())
-	if catalog.CodeOf(err) == files.FileMissing {
-		return api.Invalid("%v (the file changed during upload, or was never uploaded)", err)
-	} else if err != nil {
-		return err
-	}
-	ingest.Index(c.Cluster, c.repo.ID, large)
-	c.noteHeard(body.cmd, made)
+	c.process().NoteCommitted(cmd, made)
 	page := c.pageOf(c.repo)
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": page + "/commit/" + made.ID.String()}
 	if made.Pull != 0 {
 		out["pullRequestUrl"] = fmt.Sprint(page, "/discussions/", made.Pull)
 	}
 	return c.reply(out)
-}
-
-// newCommitBody returns a body that completes cmd, and stores its files in the call's repository.
-func (c *call) newCommitBody(cmd repos.MakeCommit) *commitBody {
-	ctx := c.Request.Context()
-	cmd.AddRules = c.addsRules()
-	return &commitBody{ctx: ctx, version: c.Cluster.Version(), cmd: cmd, kind: c.repo.Type, store: func(contents [][]byte) ([]files.FileInfo, error) {
-		return c.Files.PutBytes(ctx, c.target(), contents...)
-	}}
-}
-
-// sums lists the commit's files that are stored in bundles.
-func (b *commitBody) sums() (sums []catalog.SHA256) {
-	for _, change := range b.cmd.Changes {
-		if change.Kind.InBundles() {
-			sums = append(sums, change.SHA256)
-		}
-	}
-	return sums
-}
-
-// written lists the paths at which the commit puts files.
-func (b *commitBody) written() (paths []string) {
-	for _, change := range b.cmd.Changes {
-		if change.Kind != repos.NoEntry {
-			paths = append(paths, change.Path)
-		}
-	}
-	return paths
-}
-
-// prepareFrom is the size from which a file's commit is prepared. A smaller file has too few bundles to gain by it.
-const prepareFrom = 64 << 20
-
-// worthPreparing lists the commit's files that are that large, or are copies, whose size is not stated.
-func (b *commitBody) worthPreparing() (sums []catalog.SHA256) {
-	for _, change := range b.cmd.Changes {
-		if change.Kind == repos.Large && (change.Size < 0 || change.Size >= prepareFrom) {
-			sums = append(sums, change.SHA256)
-		}
-	}
-	return sums
-}
-
-// withFiles runs a command that commits files, and tries again after two kinds of refusal. It
-// strengthens bundles that are short of pieces, and copies in missing files that the caller
-// can read in other repositories.
-func withFiles[R any](c *call, cmd catalog.Command[R], sums []catalog.SHA256) (out R, err error) {
-	for try, searched := 1, false; ; try++ {
-		out, err = api.Do(c.Lookup, cmd)
-		var cure error
-		switch code := catalog.CodeOf(err); {
-		case try == commitTries:
-			return out, err
-		case code == storage.NotDurable && try == 1:
-			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), withoutCopies(cmd, sums))
-		case code == storage.NotDurable:
-			cure = c.Files.MakeDurable(c.Request.Context(), c.target(), sums)
-		case code == files.FileMissing && !searched:
-			searched = true
-			_, cure = c.Files.Find(c.Request.Context(), c.target(), sums)
-		default:
-			return out, err
-		}
-		if cure != nil {
-			return out, cure
-		}
-	}
-}
-
-// withoutCopies keeps the files that a command uploads. Its copies seldom need strengthening.
-func withoutCopies(cmd any, sums []catalog.SHA256) []catalog.SHA256 {
-	commit, ok := cmd.(repos.MakeCommit)
-	if !ok {
-		return sums
-	}
-	commit.Changes = slices.DeleteFunc(slices.Clone(commit.Changes), func(c repos.Change) bool { return c.Size < 0 })
-	return (&commitBody{cmd: commit}).sums()
 }

@@ -6,11 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/filediff"
 )
 
 // num returns the number of the discussion that the URL names, or zero, which no discussion has.
@@ -84,7 +82,7 @@ func (c *call) discussion() error {
 		}
 		out["changes"], out["filesWithConflicts"] = changes, append([]string{}, t.Conflicts...)
 		if c.flag("diff") {
-			if out["diff"], err = c.contents().Patch(t.Changes); err != nil {
+			if out["diff"], err = filediff.Unified(c.reader(), t.Changes); err != nil {
 				return err
 			}
 		}
@@ -109,6 +107,7 @@ func (c *call) comment() error   { return c.discuss(repos.Commented, "newMessage
 func (c *call) retitle() error   { return c.discuss(repos.Retitled, "newTitle") }
 func (c *call) setStatus() error { return c.discuss(repos.StatusChanged, "newStatus") }
 
+// discuss adds an event to a discussion, and answers with that event under the name field.
 func (c *call) discuss(t repos.EventType, field string) error {
 	var req struct{ Comment, Title, Status string }
 	if err := c.body(&req); err != nil {
@@ -137,33 +136,9 @@ func (c *call) editComment(req struct{ Content string }) error {
 }
 
 func (c *call) merge(req struct{ Comment string }) error {
-	id, err := c.Merge(c.Lookup, repos.Merge{User: c.caller.ID, Repo: c.repo.ID, Num: c.num(), Comment: req.Comment})
+	id, err := c.writer().Merge(repos.Merge{Num: c.num(), Comment: req.Comment})
 	if err != nil {
 		return err
 	}
 	return c.reply(object{"commitOid": id.String()})
-}
-
-// Merge merges a pull request, for a request that may write to the repository.
-func (s *Server) Merge(l api.Lookup, cmd repos.Merge) (gitobj.Oid, error) {
-	c := &call{Server: s, Lookup: l}
-	c.caller.ID, c.repo.ID = cmd.User, cmd.Repo
-	t, err := api.Fresh(l, repos.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
-	if err != nil {
-		return gitobj.Oid{}, err
-	}
-	var sums, large []catalog.SHA256
-	for _, d := range t.Changes {
-		if d.New.Size >= prepareFrom {
-			large = append(large, d.New.SHA256)
-		}
-		if d.New.Kind.InBundles() {
-			sums = append(sums, d.New.SHA256)
-		}
-	}
-	if err := ingest.Prepare(c.Request.Context(), c.Cluster, c.target(), large); err != nil {
-		return gitobj.Oid{}, err
-	}
-	cmd.AddRules = c.addsRules()
-	return withFiles(c, cmd, sums)
 }

@@ -1,11 +1,16 @@
 package hub
 
 import (
-	"net/http"
+	"cmp"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/memory"
+	"granary/internal/gateway/upload"
 )
 
 type duplicateRequest struct {
@@ -21,38 +26,51 @@ func (c *call) duplicate(req duplicateRequest) error {
 	if err != nil {
 		return err
 	}
-	id, err := api.Do(c.Lookup, repos.BeginDuplicate{User: c.caller.ID, Source: c.repo.ID, Name: req.Repository, Private: private})
-	if err == nil {
-		var repo repos.Repo
-		if repo, err = c.finishCopy(id); err == nil {
-			return c.created(repo, nil)
-		}
-		if c.Cluster.Version() >= catalog.V2 {
-			api.Abandon(c.Lookup, repos.AbandonDuplicate{User: c.caller.ID, Repo: id})
-		}
+	repo, err := c.writer().Duplicate(req.Repository, private)
+	if err != nil {
+		repo, err = repos.Repo{Type: c.kind, Name: req.Repository}, c.explainRefusal(req.visibility, c.kind, req.Repository, err)
 	}
-	return c.created(repos.Repo{Type: c.kind, Name: req.Repository}, c.explainRefusal(req.visibility, c.kind, req.Repository, err))
+	return c.created(repo, err)
 }
 
-// finishCopy runs a copy's steps, and stages again the files that they find weak.
-func (c *call) finishCopy(id catalog.RepoID) (repos.Repo, error) {
-	var lastWeak catalog.SHA256
-	for tries := 0; ; {
-		step, err := api.Do(c.Lookup, repos.ContinueDuplicate{User: c.caller.ID, Repo: id})
-		if err != nil || step.Done {
-			return step.Repo, err
+type copyFilesRequest struct {
+	Target struct{ Type, Name string }
+	Files  []struct{ XetHash, SHA256 string }
+}
+
+// copyFiles lets another repository commit large files of this one.
+func (c *call) copyFiles(req copyFilesRequest) error {
+	t, err := repoType(req.Target.Type)
+	if err != nil {
+		return err
+	}
+	// A reader may copy files in too, for a pull request.
+	to, err := c.Auth.Repo(c.Request, c.caller, t, req.Target.Name, accounts.Read)
+	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
+		return err
+	}
+	if len(req.Files) > repos.MaxLargeFiles {
+		return api.Invalid("copy at most %d files at a time", repos.MaxLargeFiles)
+	}
+	found, failed := []files.Located{}, []object{}
+	for _, f := range req.Files {
+		sum, err := api.ParseSHA256(f.SHA256)
+		if err != nil {
+			return err
 		}
-		if len(step.Weak) == 0 {
-			continue
-		}
-		tries++
-		if step.Weak[0] != lastWeak {
-			tries, lastWeak = 0, step.Weak[0]
-		} else if tries == commitTries {
-			return step.Repo, api.Errorf(http.StatusServiceUnavailable, "file %s is short of copies: try again later", lastWeak)
-		}
-		if err := c.Files.MakeDurable(c.Request.Context(), c.target(), step.Weak); err != nil {
-			return step.Repo, err
+		file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
+		if catalog.CodeOf(err) == catalog.NotFound {
+			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
+		} else if err != nil {
+			return err
+		} else if err := memory.Use(c.Request.Context(), dedup.RecordMemory(file)); err != nil {
+			return err
+		} else {
+			found = append(found, file)
 		}
 	}
+	if err := c.Files.Copy(c.Request.Context(), upload.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
+		return err
+	}
+	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})
 }

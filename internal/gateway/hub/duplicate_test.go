@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"context"
@@ -11,13 +11,15 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
+	"granary/internal/gateway/repowrite"
 	"granary/internal/gateway/upload"
 )
 
 // cannotStage fails, and by then the client has hung up.
 type cannotStage struct {
-	Files
+	repowrite.Store
 	hungUp *atomic.Bool
 }
 
@@ -28,7 +30,7 @@ func (f cannotStage) MakeDurable(context.Context, upload.Target, []catalog.SHA25
 
 func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 	r := newRig(t)
-	r.commit(file("lost.txt", make([]byte, 5000)))
+	r.CommitLines(hubtest.File("lost.txt", make([]byte, 5000)))
 	var lost storage.MarkPieces
 	r.Control.View(func(v *catalog.View) {
 		for g := range storage.Generations(v, 0) {
@@ -37,14 +39,14 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 			}
 		}
 	})
-	r.commit(file("sound.txt", make([]byte, 6000)))
+	r.CommitLines(hubtest.File("sound.txt", make([]byte, 6000)))
 	ingesttest.Do(r.Rig, lost)
 	var hungUp atomic.Bool
-	r.hub.Files = cannotStage{r.Store, &hungUp}
-	r.listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		r.hub.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), hungUp.Load)))
+	r.Server.Files = cannotStage{r.Store, &hungUp}
+	r.Listen(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		r.Server.ServeHTTP(w, req.WithContext(remote.ForClient(req.Context(), hungUp.Load)))
 	}))
-	r.want(503, "ann", "POST "+model+"/duplicate", `{"repository":"ann/copy"}`)
+	r.Want(503, "ann", "POST "+hubtest.Model+"/duplicate", `{"repository":"ann/copy"}`)
 
 	for ingesttest.Do(r.Rig, repos.Release{}) {
 	}

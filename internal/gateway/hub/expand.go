@@ -9,6 +9,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/modelinfo"
 )
 
 // expansions holds the fields of a repository's description that are sent only if the caller asks
@@ -62,7 +63,6 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (er
 	if err := c.checkExpand(); err != nil {
 		return err
 	}
-	contents := Contents{c.Lookup, c.Reader, repo}
 	if c.expanded("spaces") {
 		out.Spaces = []string{}
 	}
@@ -86,12 +86,12 @@ func (c *call) expand(out *expansions, repo catalog.RepoID, at repos.Commit) (er
 	}
 	var badConfig error
 	if c.wantsConfig() {
-		out.Config, badConfig = c.digests.config(contents, at)
+		out.Config, badConfig = c.modelInfo.Config(c.readerOf(repo), at)
 	}
 	if c.expanded("safetensors") {
-		out.Safetensors, err = c.digests.safetensors(contents, at)
+		out.Safetensors, err = c.modelInfo.Parameters(c.readerOf(repo), at)
 	}
-	if err != nil && !unusable(err) {
+	if err != nil && !modelinfo.Unusable(err) {
 		return err
 	}
 	return cmp.Or(badConfig, err)

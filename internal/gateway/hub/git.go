@@ -2,28 +2,26 @@ package hub
 
 import (
 	"compress/gzip"
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"slices"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
-	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/gitfetch"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/reporead"
 )
 
 // maxGitRequest is room for about 80,000 refs and commits, before and after decompression.
 const maxGitRequest = 4 << 20
 
-// gitRoute words refusals as git needs them: it shows only plain text, and sends a token only when asked for one.
+// gitRoute is route with refusals in the form that git needs. Git shows only plain text, and sends a token only when it
+// is asked for one.
 func (s *Server) gitRoute(t repos.RepoType, serve func(*call) error) http.Handler {
 	route := s.route(t, inRepo(accounts.Read, serve))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -39,6 +37,7 @@ func (s *Server) gitRoute(t repos.RepoType, serve func(*call) error) http.Handle
 	})
 }
 
+// gitRefs answers the first request of a clone or a fetch, and refuses the first request of a push.
 func (c *call) gitRefs() error {
 	if c.Request.URL.Query().Get("service") != gitfetch.Service {
 		return c.gitPush()
@@ -49,7 +48,7 @@ func (c *call) gitRefs() error {
 	}
 	c.w.Header().Set("Content-Type", "application/x-"+gitfetch.Service+"-advertisement")
 	c.w.Header().Set("Cache-Control", "private, no-cache")
-	hidden := HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
+	hidden := reporead.HiddenBranches(refs) // `git clone --branch` would prefer them to the tags
 	refs = slices.DeleteFunc(slices.Clone(refs), func(ref repos.Ref) bool { return hidden[ref.Name] })
 	_ = gitfetch.Advertise(c.w, refs) // it fails only if the client has left
 	return nil
@@ -78,44 +77,10 @@ func (c *call) gitFetch() (err error) {
 	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK,
 		Header: http.Header{"Content-Type": {"application/x-" + gitfetch.Service + "-result"}}}
 	unchecked := api.Flag(c.Request.Header.Get(gitfetch.UncheckedHeader))
-	if err := gitfetch.Answer(ctx, out, body, gitRepo{c.contents()}, unchecked); err != nil && ctx.Err() == nil {
+	if err := gitfetch.Answer(ctx, out, body, gitfetch.RepoOf(c.reader()), unchecked); err != nil && ctx.Err() == nil {
 		slog.Warn("git fetch failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "err", err)
 	}
 	return nil
-}
-
-// gitRepo is a gitfetch.Repo. Its answers are small and soon dropped, so they are not charged to the request one by one.
-type gitRepo struct{ Contents }
-
-func uncharged[R any](r gitRepo, via func(context.Context, *remote.Client, catalog.Query[R]) (R, error), q catalog.Query[R]) (R, error) {
-	ctx, cancel := api.Hold(r.Request)
-	defer cancel()
-	return via(ctx, r.Cluster, q)
-}
-
-func (r gitRepo) Resolve(rev string) (repos.Commit, error) {
-	return api.Fresh(r.Lookup, repos.Resolve{Repo: r.Repo, Rev: rev})
-}
-
-// History is not cached for ever, since a client must not be promised a commit that has been squashed away.
-func (r gitRepo) History(from gitobj.Oid) ([]repos.Commit, error) {
-	return uncharged(r, remote.Read[[]repos.Commit], repos.History{Repo: r.Repo, From: from, Limit: 200})
-}
-
-func (r gitRepo) List(root repos.PageID, folder, after string) (repos.Listing, error) {
-	return uncharged(r, remote.Forever[repos.Listing], repos.ListTree{Repo: r.Repo, Root: root, Path: folder, After: after, Limit: 2000})
-}
-
-func (r gitRepo) Stat(root repos.PageID, path string) (repos.TreeEntry, error) {
-	return uncharged(r, remote.Forever[repos.TreeEntry], repos.Stat{Repo: r.Repo, Root: root, Path: path})
-}
-
-func (r gitRepo) Send(w io.Writer, file repos.TreeEntry) error {
-	send, err := r.open(file)
-	if err != nil {
-		return err
-	}
-	return send(w, 0, file.Size)
 }
 
 // lfsObject serves a large file by its SHA-256, to git-lfs.

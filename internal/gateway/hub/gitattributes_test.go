@@ -1,117 +1,51 @@
-package hub
+package hub_test
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/gitrules"
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
-
-func TestLFSRulesAgreeWithGit(t *testing.T) {
-	dir, git := newGit(t)
-	some := picker()
-	for range 300 {
-		var text string
-		for range 4 {
-			text += some(1, "", "", "", "", "!", "/", "#", " ") +
-				some(1, "", some(3, "/", "a", "b", "*", "**", "?", "*.bin", "a*", "[ab]", "[!a]", "a[[:space:]]b", `\[x]`)+some(1, "", "", "", "/"), `"a b"`, "*") +
-				some(1, "", " ", "\t") + some(2, " ", "filter=lfs", "filter=lfs", "-filter", "!filter", "filter=other", "-text") + some(1, "", "\n", "\r\n")
-		}
-		paths := make([]string, 60)
-		for i := range paths {
-			paths[i] = some(4, "/", "a", "b", "c", "ab", "a.bin", "[x]", "a b", "#a")
-		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
-		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
-		rules := gitrules.Compile(gitrules.LFSRules(text))
-		for i, path := range paths {
-			if want := answers[3*i+2]; must.Get(matches(t.Context(), rules, path, false)) != (want == "lfs") {
-				t.Fatalf("with %q, git says %s of %q", text, want, path)
-			}
-		}
-	}
-}
 
 func TestPreuploadFollowsTheCommittedRules(t *testing.T) {
 	r := newRig(t)
 	want := func(modes map[string]string) {
 		t.Helper()
 		for path, mode := range modes {
-			body := must.Get(json.Marshal(object{"files": []object{{"path": path, "size": 4, "sample": []byte("text")}}}))
-			if got := r.want(200, "ann", "POST "+model+"/preupload/main", string(body)).body; !strings.Contains(got, `"uploadMode":"`+mode) {
+			body := must.Get(json.Marshal(map[string]any{"files": []map[string]any{{"path": path, "size": 4, "sample": []byte("text")}}}))
+			if got := r.Want(200, "ann", "POST "+hubtest.Model+"/preupload/main", string(body)).Body; !strings.Contains(got, `"uploadMode":"`+mode) {
 				t.Errorf("%s must be %s: %s", path, mode, got)
 			}
 		}
 	}
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"}) // as in a repository from before version 2, there is no file
-	r.commit(file(repos.AttributesPath, []byte("* filter=lfs\n*.bin -filter\n")))
+	r.CommitLines(hubtest.File(repos.AttributesPath, []byte("* filter=lfs\n*.bin -filter\n")))
 	want(map[string]string{"a/w.bin": "regular", "a.csv": "lfs", "README.md": "regular", ".gitattributes": "regular", "a/.gitattributes": "regular"})
-	r.commit(file(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", gitrules.MaxFile/10))))
+	r.CommitLines(hubtest.File(repos.AttributesPath, []byte("*.csv filter=lfs\n"+strings.Repeat("# more than the hub reads\n", gitrules.MaxFile/10))))
 	want(map[string]string{"a.csv": "lfs", "a.txt": "regular"})
-	r.hub.Reader = failing{r.Reader, 0}
+	r.Server.Reader = failing{r.Reader, 0}
 	want(map[string]string{"a/w.bin": "lfs", "a.csv": "regular"})
 
-	r.want(200, "ann", "POST /api/repos/create", `{"name": "new"}`)
-	if got := r.want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").body; got != gitrules.Defaults {
+	r.Want(200, "ann", "POST /api/repos/create", `{"name": "new"}`)
+	if got := r.Want(200, "ann", "GET /ann/new/resolve/main/.gitattributes", "").Body; got != gitrules.Defaults {
 		t.Errorf("a new repository has %q", got)
-	}
-}
-
-func TestGitReadsAddedRulesAsMeant(t *testing.T) {
-	dir, git := newGit(t)
-	some, own := picker(), "*.bin -filter"
-	name := func() string {
-		return some(4, "", "a", " ", `"`, "#", "!", "*", "?", "[", "]", `\`, "é", "\u00a0", ".x", ".bin", "'", "[attr]")
-	}
-	// The counts reach each width of rule. Only the first is exact.
-	for _, shape := range []struct{ files, folders, tops, names int }{{100, 100, 100, 100}, {2000, 2000, 9, 20}, {2000, 3, 3, 2000}, {2000, 2000, 9, 2000}, {3000, 3000, 3000, 3000}} {
-		pick := func(n int) (names []string) {
-			for i := range n {
-				names = append(names, some(1, "", name()+strconv.Itoa(i)+name(), strconv.Itoa(i)+name(), name()+strconv.Itoa(i)))
-			}
-			return names
-		}
-		tops, folders, names := pick(shape.tops), pick(shape.folders), pick(shape.names)
-		var large, others []string
-		for i := range shape.files {
-			large = append(large, tops[i%len(tops)]+"/"+folders[i%len(folders)]+"/"+names[i%len(names)])
-			if shape.files == 100 {
-				large = append(large, names[i])
-				others = append(others, "b/"+names[i], strings.NewReplacer("*", "b", "?", "b", `\`, "").Replace(names[i]))
-			}
-		}
-		text := must.Get(gitrules.Cover(own, large, func(int) error { return nil }))
-		if again := must.Get(gitrules.Cover(text, large, func(int) error { return nil })); again != text || len(text) > 80<<10 || gitrules.WithoutAdded(text) != own+"\n" {
-			t.Fatalf("%v: the rules have %d bytes, and then %d", shape, len(text), len(again))
-		}
-		must.Do(os.WriteFile(filepath.Join(dir, repos.AttributesPath), []byte(text), 0o600))
-		paths := append(others, large...)
-		answers := strings.Split(git(strings.Join(paths, "\x00"), "check-attr", "-z", "--stdin", "filter"), "\x00")
-		for i, path := range paths {
-			if (answers[3*i+2] == "lfs") != slices.Contains(large, path) {
-				t.Fatalf("%v: git says %s of %q", shape, answers[3*i+2], path)
-			}
-		}
 	}
 }
 
 func TestACommitReadsRulesFromBundles(t *testing.T) {
 	r := newRig(t)
 	own := []byte(strings.Repeat("# as the first release stored it\n", 200))
-	infos := must.Get(r.Store.PutBytes(t.Context(), r.ann, own, []byte("weights")))
-	ingesttest.Do(r.Rig, repos.MakeCommit{User: r.ann.User, Repo: r.ann.Repo, Summary: "old", Changes: []repos.Change{
+	infos := must.Get(r.Store.PutBytes(t.Context(), r.Ann, own, []byte("weights")))
+	ingesttest.Do(r.Rig, repos.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Summary: "old", Changes: []repos.Change{
 		{Path: repos.AttributesPath, Kind: repos.Stored, SHA256: infos[0].SHA256, Oid: gitobj.BlobOid(own)}}})
-	r.commit(line("lfsFile", object{"path": "w.dat", "oid": infos[1].SHA256.String()}))
-	if got := r.want(200, "ann", "GET /ann/model/resolve/main/.gitattributes", "").body; !strings.HasPrefix(got, string(own)+"/w.dat ") {
+	r.CommitLines(hubtest.Line("lfsFile", map[string]any{"path": "w.dat", "oid": infos[1].SHA256.String()}))
+	if got := r.Want(200, "ann", "GET /ann/model/resolve/main/.gitattributes", "").Body; !strings.HasPrefix(got, string(own)+"/w.dat ") {
 		t.Errorf("the rules are %q", got)
 	}
 }

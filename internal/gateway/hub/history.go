@@ -3,35 +3,15 @@ package hub
 import (
 	"cmp"
 	"html"
-	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/purge"
+	"granary/internal/gateway/reporead"
 )
-
-// RefsUnder returns the refs whose names have the prefix, with that taken off.
-func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
-	for _, ref := range refs {
-		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
-			out = append(out, repos.Ref{Name: name, Commit: ref.Commit})
-		}
-	}
-	return out
-}
-
-// HiddenBranches has the full name of any branch whose short name means a tag.
-func HiddenBranches(refs []repos.Ref) map[string]bool {
-	hidden := map[string]bool{}
-	for _, tag := range RefsUnder(refs, repos.TagPrefix) {
-		hidden[repos.BranchPrefix+tag.Name] = true
-	}
-	return hidden
-}
 
 func (c *call) refs() error {
 	refs, err := api.Fresh(c.Lookup, repos.ListRefs{Repo: c.repo.ID})
@@ -40,7 +20,7 @@ func (c *call) refs() error {
 	}
 	under := func(prefix string) []object {
 		out := []object{}
-		for _, ref := range RefsUnder(refs, prefix) {
+		for _, ref := range reporead.RefsUnder(refs, prefix) {
 			out = append(out, object{"name": ref.Name, "ref": prefix + ref.Name, "targetCommit": ref.Commit.String()})
 		}
 		return out
@@ -55,7 +35,8 @@ func (c *call) refs() error {
 type createBranchRequest struct {
 	StartingPoint          string
 	EmptyBranch, Overwrite bool
-	// ExpectedCommit is Granary's own. It has the request refused unless the branch is at that commit.
+	// ExpectedCommit is not in the public Hub's API. If it is set, the request is refused unless the branch is at that
+	// commit.
 	ExpectedCommit string
 }
 
@@ -70,46 +51,11 @@ func (c *call) createBranch(req createBranchRequest) error {
 }
 
 func (c *call) createTag(req struct{ Tag, Message string }) error {
-	repo := c.repo
-	err := untilCurrent(func() (err error) {
-		cmd := repos.CreateRef{User: c.caller.ID, Repo: repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
-		if repo.Purges > 0 && c.Cluster.Version() >= catalog.V2 {
-			cmd.Purges = repo.Purges
-			cmd.From, err = c.wholeRevision()
-		}
-		if err == nil {
-			_, err = api.Do(c.Lookup, cmd)
-		}
-		if catalog.CodeOf(err) != repos.StaleCheck {
-			return err
-		}
-		now, failure := api.Read(c.Lookup, repos.GetRepo{Type: repo.Type, Name: repo.Name})
-		if failure == nil && now.ID == repo.ID {
-			repo = now
-		}
-		return cmp.Or(failure, err)
-	})
-	if err != nil {
+	cmd := repos.CreateRef{User: c.caller.ID, Repo: c.repo.ID, Tag: true, Name: req.Tag, From: c.rev(), Message: req.Message}
+	if err := purge.TagIfWhole(c.reader(), c.repo, cmd); err != nil {
 		return err
 	}
 	return c.ok()
-}
-
-// wholeRevision returns the id of the commit that the URL names. It refuses a commit that has a
-// purged file.
-func (c *call) wholeRevision() (string, error) {
-	at, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: c.rev()})
-	if err != nil {
-		return "", err
-	}
-	return at.ID.String(), c.walkPages([]repos.PageID{at.Root}, true, func(_ repos.PageID, purged repos.PageContents) error {
-		if len(purged.Files) == 0 {
-			return nil
-		}
-		// The status is not 409, which create_tag(exist_ok=True) takes for success.
-		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
-			c.rev(), purged.Files[0])
-	})
 }
 
 func (c *call) deleteBranch() error {
@@ -149,6 +95,8 @@ func (c *call) commits() error {
 	return c.reply(out)
 }
 
+// squash replaces a branch's history by one commit, and then frees, step by step, the files that only the old commits
+// had.
 func (c *call) squash(req struct{ Message string }) error {
 	id, err := api.Do(c.Lookup, repos.Squash{User: c.caller.ID, Repo: c.repo.ID, Branch: c.rev(), Summary: cmp.Or(req.Message, "Squash "+c.rev())})
 	var freed repos.Freed

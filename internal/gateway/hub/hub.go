@@ -1,46 +1,34 @@
-// Package hub serves the Hugging Face Hub's HTTP API for models and datasets.
+// Package hub serves the routes of the Hugging Face Hub's HTTP API for models and datasets, and the URLs from which
+// files are downloaded and cloned. A route checks access, decodes its request, and words its answer as the clients
+// expect it. The larger jobs behind the routes have packages of their own, such as reporead, repowrite, purge and
+// pinning.
 //
-// A request confirms once that its gateway is up to date. It then reads what can change, such as a
-// branch, through api.Fresh, and what a commit fixes through api.Forever. So answers are never
-// stale, and the control nodes' load does not grow with the number of clients.
+// A request confirms once that its gateway is up to date. It then reads what can change, such as a branch, through
+// api.Fresh, and what a commit has fixed for good through api.Forever. So answers are never stale, and the control
+// nodes' load does not grow with the number of clients.
 package hub
 
 import (
-	"context"
-	"io"
 	"net/http"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/lfs"
-	"granary/internal/gateway/upload"
+	"granary/internal/gateway/modelinfo"
+	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/repowrite"
 	"granary/internal/gateway/xetapi"
 )
-
-// Files is what the hub needs of an ingest.Store.
-type Files interface {
-	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error)
-	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
-	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
-	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
-}
-
-// Reader is what the hub needs of a fileread.Reader.
-type Reader interface {
-	Read(ctx context.Context, w io.Writer, f files.Located, offset, length int64) error
-}
 
 // Config is what a gateway gives its Server.
 type Config struct {
 	Auth   *api.Auth
-	Files  Files
-	Reader Reader
+	Files  repowrite.Store
+	Reader reporead.Source
 	Hasher *filehash.Hasher
 	Xet    *xetapi.Server
 	LFS    *lfs.Server
@@ -51,16 +39,16 @@ type Config struct {
 // Server is the catch-all handler of a gateway's public listener.
 type Server struct {
 	Config
-	// A model's URLs start with its owner's name, so their patterns would
-	// overlap the others on one mux.
+	// A model's URLs start with its owner's name, so on one mux their patterns would overlap all the others. ServeHTTP
+	// chooses a mux by the first part of the path.
 	fixed, datasets, models api.Mux
-	listings                *answers.Cache // as JSON
-	digests                 *digests
+	listings                *answers.Cache // lists of files, as JSON
+	modelInfo               *modelinfo.Cache
 }
 
 // New returns a Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(keptListings), newDigests()}
+	s := &Server{cfg, api.NewMux(), api.NewMux(), api.NewMux(), answers.New(listingCacheSize), modelinfo.NewCache()}
 	for pattern, h := range map[string]func(*call) error{
 		"GET /api/whoami-v2":                                     signedIn((*call).whoami),
 		"GET /api/users/{account}/overview":                      signedIn((*call).overview),
@@ -76,10 +64,6 @@ func New(cfg Config) *Server {
 		s.fixed.Handle(pattern, s.route("", h))
 	}
 	s.fixed.Handle("POST /api/validate-yaml", api.Handler(s.validateCard))
-	s.fixed.Handle("POST /oauth/device", api.Handler(startDeviceLogin))
-	s.fixed.Handle("POST /oauth/token", api.Handler(s.finishDeviceLogin))
-	s.fixed.Handle("POST /oauth/revoke", api.Handler(s.revokeOne))
-	s.fixed.Handle("POST /api/credentials/revoke", api.Handler(s.revokeMany))
 	s.fixed.Handle("/api/", api.Handler(unsupported))
 	s.fixed.Handle("/", api.Handler(s.notAPI))
 	s.routeRepos(repos.Model, s.models, "")
@@ -87,6 +71,8 @@ func New(cfg Config) *Server {
 	return s
 }
 
+// routeRepos adds the routes for one type of repository. Those outside /api, such as downloads, go on pages under the
+// prefix.
 func (s *Server) routeRepos(t repos.RepoType, pages api.Mux, prefix string) {
 	type route struct {
 		method, path string

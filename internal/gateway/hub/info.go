@@ -3,12 +3,12 @@ package hub
 import (
 	"encoding/json"
 	"fmt"
-	"iter"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
 )
 
 type repoJSON struct {
@@ -18,7 +18,7 @@ type repoJSON struct {
 	CreatedAt    string   `json:"createdAt"`
 	LastModified string   `json:"lastModified"`
 	Private      bool     `json:"private"`
-	Downloads    int      `json:"downloads"` // not counted, but old clients need both
+	Downloads    int      `json:"downloads"` // Neither this nor Likes is counted, but old clients need both.
 	Likes        int      `json:"likes"`
 	Tags         []string `json:"tags"`
 	Pipeline     string   `json:"pipeline_tag,omitempty"`
@@ -59,7 +59,8 @@ func describe(repo repos.Repo, at repos.Commit) repoJSON {
 	return out
 }
 
-// detail adds the parts of a description that cost further reads.
+// detail adds the parts of a description that cost further reads: the card's metadata and the list of files, as far as
+// each is asked for.
 func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card, files bool) (err error) {
 	if card && at.Card.Data != (catalog.SHA256{}) {
 		if out.CardData, err = api.Forever(c.Lookup, repos.GetBlob{Repo: repo, SHA256: at.Card.Data}); err != nil {
@@ -69,11 +70,14 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 	if !files {
 		return nil
 	}
-	all, err := c.allFiles(repo, at)
+	blobs, perEntry := c.flag("blobs"), int64(reporead.PathOnlyMemory)
+	if blobs {
+		perEntry = reporead.EntryMemory
+	}
+	all, err := c.readerOf(repo).AllFiles(at, perEntry)
 	if err != nil {
 		return err
 	}
-	blobs := c.flag("blobs")
 	out.Siblings, err = c.listing(fmt.Sprintf("siblings %d %x %t", repo, at.Root, blobs), func() any {
 		siblings := make([]siblingJSON, 0, at.Count)
 		for e := range all {
@@ -91,35 +95,6 @@ func (c *call) detail(out *repoJSON, repo catalog.RepoID, at repos.Commit, card,
 	return err
 }
 
-// allFiles fetches a revision's whole tree, in the pages that a recursive listing will ask for.
-func (c *call) allFiles(repo catalog.RepoID, at repos.Commit) (iter.Seq[*repos.TreeEntry], error) {
-	held, err := reserveWholeTree(c.Request.Context(), at, c.flag("blobs"))
-	if err != nil {
-		return nil, err
-	}
-	defer held.done()
-	var pages []repos.TreeEntries
-	for q, more := (repos.ListTree{Repo: repo, Root: at.Root, Recursive: true, Limit: repos.MaxTreePage}), true; more; {
-		list, err := api.Forever(c.Lookup, q)
-		if err == nil {
-			err = held.add(list.Entries)
-		}
-		if err != nil {
-			return nil, err
-		}
-		pages, q.After, more = append(pages, list.Entries), list.Next, list.Next != ""
-	}
-	return func(yield func(*repos.TreeEntry) bool) {
-		for _, page := range pages {
-			for i := range page {
-				if page[i].IsFile() && !yield(&page[i]) {
-					return
-				}
-			}
-		}
-	}, nil
-}
-
 func (c *call) info() error {
 	at, err := c.revision()
 	if err != nil {
@@ -127,7 +102,7 @@ func (c *call) info() error {
 	}
 	all, out := len(c.expandFields()) == 0, describe(c.repo, at)
 	out.SHA = c.idOf(at)
-	c.noteAsked(at)
+	c.process().NoteAsked()
 	if err := c.detail(&out, c.repo.ID, at, all || c.expanded("cardData"), all || c.expanded("siblings")); err != nil {
 		return err
 	}

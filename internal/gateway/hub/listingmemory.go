@@ -6,28 +6,19 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/reporead"
 )
-
-// What a listing's entry takes in memory and as JSON, apart from its path.
-const (
-	entryMemory   = 1200 // with its ids and sizes
-	siblingMemory = 300  // with nothing but its path
-	usualPath     = 50
-)
-
-// walkedPageMemory is what a walk over many trees keeps of each page.
-const walkedPageMemory = 512
 
 // expectPage reserves memory for one page of a listing of a revision, before it is fetched.
 func expectPage(ctx context.Context, at repos.Commit, limit int) error {
 	const longestPath, mostPerByte = 1 << 10, 19 // see api.TextMemory
 	entries := min(at.Count, int64(limit))
-	return memory.Expect(ctx, entries*entryMemory+mostPerByte*min(entries*longestPath, repos.MaxTreePageNames))
+	return memory.Expect(ctx, entries*reporead.EntryMemory+mostPerByte*min(entries*longestPath, repos.MaxTreePageNames))
 }
 
-// useSummaries charges for the commits' summaries, which an expanded listing repeats in every entry.
+// useSummaries charges the request for the commits' summaries, which an expanded listing repeats in every entry.
 func useSummaries(ctx context.Context, entries []repos.TreeEntry, commits map[uint64]repos.Commit) error {
-	each, total := make(map[uint64]int64, len(commits)), int64(len(entries))*entryMemory
+	each, total := make(map[uint64]int64, len(commits)), int64(len(entries))*reporead.EntryMemory
 	for seq, commit := range commits {
 		each[seq] = api.TextMemory(commit.Summary)
 	}
@@ -37,42 +28,8 @@ func useSummaries(ctx context.Context, entries []repos.TreeEntry, commits map[ui
 	return memory.Use(ctx, total)
 }
 
-// wholeTree is a reservation for all of a revision's entries and a JSON list of them. It assumes
-// paths of the usual length, and grows as it sees longer ones.
-type wholeTree struct {
-	ctx      context.Context
-	reserved int64
-}
-
-func reserveWholeTree(ctx context.Context, at repos.Commit, withIDs bool) (*wholeTree, error) {
-	each := int64(siblingMemory)
-	if withIDs {
-		each = entryMemory
-	}
-	// Begin leaves room beside the reservation for a page of the longest paths.
-	n := at.Count * (each + 4*usualPath)
-	return &wholeTree{ctx, n}, memory.Begin(ctx, n)
-}
-
-func (t *wholeTree) add(page repos.TreeEntries) error {
-	var more int64
-	for i := range page {
-		if name := page[i].Name; len(name) > usualPath {
-			more += api.TextMemory(name[usualPath:])
-		}
-	}
-	if err := memory.Use(t.ctx, more); err != nil {
-		return err
-	}
-	t.reserved += more
-	return nil
-}
-
-// done lets the request's next listing have the same memory.
-func (t *wholeTree) done() { memory.Done(t.ctx, t.reserved) }
-
-// useDescription charges for one repository in the answer to a search.
+// useDescription charges the request for one repository in the answer to a search.
 func useDescription(ctx context.Context, d *repoJSON) error {
 	encoded := len(d.Siblings) + len(d.CardData) + len(d.Config) + len(d.ModelIndex) + len(d.WidgetData) + len(d.PaperID)
-	return memory.Use(ctx, entryMemory+api.TextMemory(d.Tags...)+4*int64(encoded))
+	return memory.Use(ctx, reporead.EntryMemory+api.TextMemory(d.Tags...)+4*int64(encoded))
 }

@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"testing"
@@ -7,12 +7,15 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 )
 
+const weights = " /ann/model/resolve/main/weights"
+
 func (r *rig) wantCode(code catalog.Code, status int, token, request string, kind []string) {
 	r.T.Helper()
-	if got := r.want(status, token, request, "", kind...).Header.Get("X-Error-Code"); got != string(code) {
+	if got := r.Want(status, token, request, "", kind...).Header.Get("X-Error-Code"); got != string(code) {
 		r.T.Errorf("%s by %q with %q: got %s, want %s", request, token, kind, got, code)
 	}
 }
@@ -20,33 +23,33 @@ func (r *rig) wantCode(code catalog.Code, status int, token, request string, kin
 func TestOnlyTheDownloadsOfFormerReadersAreEnded(t *testing.T) {
 	r := newRig(t)
 	r.User("bob")
-	scoped := accounts.CreateToken{By: r.ann.User, User: "ann", Name: "scoped", Hash: accounts.HashToken("scoped")}
+	scoped := accounts.CreateToken{By: r.Ann.User, User: "ann", Name: "scoped", Hash: accounts.HashToken("scoped")}
 	ingesttest.Do(r.Rig, repos.CreateScopedToken{Token: scoped, Scope: []string{"bob"}})
-	r.want(200, "ann", "PUT "+model+"/settings", `{"private":false}`)
-	r.want(200, "ann", "PUT "+model+"/settings", `{"private":true}`)
+	r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private":false}`)
+	r.Want(200, "ann", "PUT "+hubtest.Model+"/settings", `{"private":true}`)
 	r.User("newcomer")
 
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "HEAD"+weights, downloading)
-	r.wantCode(repos.RevisionNotFound, 404, "bob", "GET "+model+"/revision/main", oldClient)
-	r.wantCode(repos.RepoNotFound, 404, "bob", "GET "+model, oldClient)
-	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, reading)
+	r.wantCode(repos.RevisionNotFound, 404, "bob", "HEAD"+weights, hubtest.Downloading)
+	r.wantCode(repos.RevisionNotFound, 404, "bob", "GET "+hubtest.Model+"/revision/main", hubtest.OldClient)
+	r.wantCode(repos.RepoNotFound, 404, "bob", "GET "+hubtest.Model, hubtest.OldClient)
+	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, hubtest.Reading)
 	r.wantCode(repos.RepoNotFound, 404, "bob", "HEAD"+weights, nil)
-	r.wantCode(repos.RepoNotFound, 404, "newcomer", "HEAD"+weights, downloading)
-	r.wantCode(repos.RepoNotFound, 404, "scoped", "HEAD"+weights, downloading)
-	r.wantCode(repos.RepoNotFound, 401, "", "HEAD"+weights, downloading)
+	r.wantCode(repos.RepoNotFound, 404, "newcomer", "HEAD"+weights, hubtest.Downloading)
+	r.wantCode(repos.RepoNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
+	r.wantCode(repos.RepoNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
 
 	open := serve(r.Gateway("open"))
-	open.auth.AnonymousRead = true
-	open.wantCode(repos.RevisionNotFound, 401, "", "HEAD"+weights, downloading)
-	open.wantCode(repos.RevisionNotFound, 404, "scoped", "HEAD"+weights, downloading)
-	open.wantCode(repos.RepoNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", downloading)
+	open.Auth.AnonymousRead = true
+	open.wantCode(repos.RevisionNotFound, 401, "", "HEAD"+weights, hubtest.Downloading)
+	open.wantCode(repos.RevisionNotFound, 404, "scoped", "HEAD"+weights, hubtest.Downloading)
+	open.wantCode(repos.RepoNotFound, 401, "", "HEAD /bob/model/resolve/main/weights", hubtest.Downloading)
 }
 
 func TestALossIsForgottenInTheEnd(t *testing.T) {
 	base := ingesttest.New(t)
 	base.Control.Behind.Store(int64(catalog.PastKept + time.Hour))
 	r := serve(base)
-	r.ann = r.User("ann")
-	r.want(200, "ann", "DELETE /api/repos/delete", `{"name":"model"}`)
-	r.wantCode(repos.RepoNotFound, 404, "ann", "HEAD"+weights, downloading)
+	r.Ann = r.User("ann")
+	r.Want(200, "ann", "DELETE /api/repos/delete", `{"name":"model"}`)
+	r.wantCode(repos.RepoNotFound, 404, "ann", "HEAD"+weights, hubtest.Downloading)
 }

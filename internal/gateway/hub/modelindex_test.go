@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"encoding/json"
@@ -12,8 +12,8 @@ func TestAModelIndexThatTheClientCannotLoadIsRefused(t *testing.T) {
 	r := newRig(t)
 	validate := func(status int, kind, index string) string {
 		t.Helper()
-		body := must.Get(json.Marshal(object{"repoType": kind, "content": "---\nmodel-index: " + index + "\n---\n"}))
-		return r.want(status, "ann", "POST /api/validate-yaml", string(body)).body
+		body := must.Get(json.Marshal(map[string]any{"repoType": kind, "content": "---\nmodel-index: " + index + "\n---\n"}))
+		return r.Want(status, "ann", "POST /api/validate-yaml", string(body)).Body
 	}
 	const whole = "[{name: m, results: [{task: {type: t}, dataset: {type: d, name: D}, source: {name: s, url: u}, metrics: [{type: a, value: .nan}]}]}]"
 	for _, index := range []string{whole, "", "[]", "[{name: m, results: []}]", strings.Replace(whole, ".nan", "null", 1)} {

@@ -2,8 +2,6 @@ package hub
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -11,8 +9,11 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/purge"
+	"granary/internal/gateway/reporead"
 )
 
+// largeFiles lists a page of the repository's large files, with the refs that use each.
 func (c *call) largeFiles() (err error) {
 	q := repos.ListLargeFiles{Repo: c.repo.ID}
 	if cursor := c.Request.URL.Query().Get("cursor"); cursor != "" {
@@ -24,49 +25,30 @@ func (c *call) largeFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	var found holderReport
-	if c.Cluster.Version() >= catalog.V2 {
-		read := api.Fresh[repos.Heads]
-		if err := untilCurrent(func() (err error) {
-			found, err = c.findHolders(read, page.Files)
-			read = api.Read // if a revision has gone since the request arrived
-			return err
-		}); err != nil {
-			return err
-		}
+	found, err := purge.FindUses(c.reader(), page.Files)
+	if err != nil {
+		return err
 	}
 	out := make([]object, len(page.Files))
 	for i, f := range page.Files {
 		out[i] = object{
 			"fileOid": f.SHA256.String(), "oid": gitobj.BlobOid(gitobj.Pointer(f.SHA256, f.Size)).String(), "xetHash": f.Hash.String(),
-			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": shortRef(f.Ref),
-		}
-		if found.holders == nil {
-			continue
+			"filename": f.Path, "size": f.Size, "pushedAt": api.Time(f.Pushed), "ref": reporead.ShortRef(f.Ref),
 		}
 		// Scripts choose files to purge by ref, so it names the ref that protects a file if there is one,
 		// and otherwise where the file was pushed.
-		h := found.holders[i]
-		out[i]["refs"], out[i]["protected"] = append([]string{}, h.refs...), h.protector != ""
-		if h.asRegular || h.protector == "" && !found.refs[f.Ref] {
+		use := found.Uses[i]
+		out[i]["refs"], out[i]["protected"] = append([]string{}, use.Refs...), use.Protector != ""
+		if use.AsRegular || use.Protector == "" && !found.Refs[f.Ref] {
 			delete(out[i], "ref")
-		} else if h.protector != "" {
-			out[i]["ref"] = shortRef(h.protector)
+		} else if use.Protector != "" {
+			out[i]["ref"] = reporead.ShortRef(use.Protector)
 		}
 	}
 	if page.Next != (catalog.SHA256{}) {
 		c.linkNext(c.repo.APIPath()+"/lfs-files", page.Next.String())
 	}
 	return c.reply(out)
-}
-
-// A purging is a request to purge, and how far it has come.
-type purging struct {
-	*call
-	left    []catalog.SHA256
-	rewrite bool
-	request uint64 // see repos.DropFiles
-	freed   repos.Freed
 }
 
 type deletionsRequest struct {
@@ -76,105 +58,22 @@ type deletionsRequest struct {
 	}
 }
 
-// purge deletes large files, for good unless an admin undoes it in time. It never changes an existing commit's id. Instead of
-// rewriting history it adds a commit to each branch that has the files, so the newest commit of
-// every branch can still be downloaded.
-func (c *call) purge(req deletionsRequest) error {
+func (c *call) purge(req deletionsRequest) (err error) {
 	if len(req.Deletions.SHA) > repos.MaxLargeFiles {
 		return api.Invalid("delete at most %d files at a time", repos.MaxLargeFiles)
 	}
-	p := purging{call: c, request: rand.Uint64(), rewrite: req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory}
-	seen := map[catalog.SHA256]bool{}
-	for _, s := range req.Deletions.SHA {
-		sum, err := api.ParseSHA256(s)
-		if err != nil {
+	sums := make([]catalog.SHA256, len(req.Deletions.SHA))
+	for i, text := range req.Deletions.SHA {
+		if sums[i], err = api.ParseSHA256(text); err != nil {
 			return err
 		}
-		if !seen[sum] {
-			p.left, seen[sum] = append(p.left, sum), true
-		}
 	}
-	if err := untilCurrent(p.try); err != nil {
-		return err
-	}
-	return c.reportFreed(p.freed, object{})
-}
-
-// try purges the files that are left. It changes nothing unless all of them can be purged.
-// Until the cluster is at version 2, the check is refused with Upgrading.
-func (p *purging) try() error {
-	branches, checked, err := p.check()
+	rewrite := req.Deletions.RewriteHistory == nil || *req.Deletions.RewriteHistory
+	freed, err := purge.Files(c.reader(), c.caller.ID, sums, rewrite)
 	if err != nil {
 		return err
 	}
-	for _, branch := range branches {
-		if p.rewrite {
-			if err := p.removeFrom(branch, p.left, p.request); err != nil {
-				return err
-			}
-		}
-	}
-	for len(p.left) > 0 {
-		purge := repos.Purge{User: p.caller.ID, Repo: p.repo.ID, SHA256s: p.left}
-		step, err := api.Do(p.Lookup, repos.PurgeChecked{Purge: purge, Checked: checked, Request: p.request})
-		if err != nil {
-			return err
-		}
-		p.freed.Add(step.Freed)
-		p.left = p.left[step.Done:]
-	}
-	return nil
-}
-
-// check refuses protected files and forgets those that are gone already. It
-// returns the branches that have the others, and the number of the command at which it checked.
-func (p *purging) check() (branches []string, checked uint64, _ error) {
-	files, err := api.Read(p.Lookup, repos.GetLargeFiles{Repo: p.repo.ID, SHA256s: p.left})
-	if err != nil {
-		return nil, 0, err
-	}
-	found, err := p.findHolders(api.Read, files)
-	if err != nil {
-		return nil, 0, err
-	}
-	p.left = nil
-	for i, h := range found.holders {
-		if h.protector != "" {
-			return nil, 0, refusePurge(files[i], h)
-		}
-		p.left, branches = append(p.left, files[i].SHA256), append(branches, h.refs...)
-	}
-	slices.Sort(branches)
-	return slices.Compact(branches), found.asOf, nil
-}
-
-// removeFrom deletes the files from a branch. If one is committed again meanwhile, the purge that
-// follows is refused and everything is checked anew.
-func (c *call) removeFrom(branch string, sums []catalog.SHA256, request uint64) error {
-	doomed := map[catalog.SHA256]bool{}
-	for _, sum := range sums {
-		doomed[sum] = true
-	}
-	head, err := api.Read(c.Lookup, repos.Resolve{Repo: c.repo.ID, Rev: branch})
-	if err != nil {
-		return staleIfRemoved(err)
-	}
-	all, err := c.allFiles(c.repo.ID, head)
-	if err != nil {
-		return staleIfRemoved(err)
-	}
-	var found []repos.Change
-	for e := range all {
-		if doomed[e.SHA256] && e.Kind == repos.Large {
-			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
-		}
-	}
-	for batch := range slices.Chunk(found, repos.MaxChanges) {
-		if _, err := api.Do(c.Lookup, repos.DropFiles{User: c.caller.ID, Repo: c.repo.ID, Branch: branch, Files: batch, Request: request}); err != nil {
-			return staleIfRemoved(err)
-		}
-	}
-	return nil
+	return c.reportFreed(freed, object{})
 }
 
 // reportFreed answers with what was freed, both in the body and in the header that the stock

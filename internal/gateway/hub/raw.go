@@ -10,7 +10,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// raw serves a file as git holds it: a regular file's bytes, or a large file's pointer.
+// raw serves a file as git stores it: a regular file's bytes, or a large file's pointer.
 func (c *call) raw() error {
 	at, e, err := c.entry()
 	if err != nil {

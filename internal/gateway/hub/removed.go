@@ -13,12 +13,13 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// The Xet client shows no server's message. So a removed file is listed without its
-// Xet hash, which makes a download ask for it by HTTP, and be told why it is gone.
+// This file adapts answers about revisions that still name a file whose bytes have been purged or have expired.
 
-// withoutRemovedHashes clears the Xet hash of removed files. It also returns their positions as text.
+// withoutRemovedHashes clears the Xet hash of removed files. The Xet client never shows a server's message, whereas
+// without the hash a download asks for the file by plain HTTP and is told why it is gone. The text that it also returns
+// says which entries it changed, for use in a cache key.
 func (c *call) withoutRemovedHashes(entries []repos.TreeEntry) (_ []repos.TreeEntry, which string, _ error) {
-	if c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
+	if c.repo.Purges == 0 {
 		return entries, "", nil
 	}
 	q := repos.GetRemovals{Repo: c.repo.ID}
@@ -41,11 +42,11 @@ func (c *call) withoutRemovedHashes(entries []repos.TreeEntry) (_ []repos.TreeEn
 	return entries, fmt.Sprint(positions), nil
 }
 
-// tellOfRemoved is for a stock client that kept a commit's listing from before a removal. Its request
-// for a Xet token is the last whose answer it can show. That is refused if the token could fetch none
-// of the commit's files, and otherwise carries a warning.
+// tellOfRemoved warns a stock client that is downloading from a listing which it made before a removal. Its request for
+// a Xet token is the last one whose answer it can show to the user. That request is refused if all of the commit's
+// large files are gone, and otherwise the answer carries a warning.
 func (c *call) tellOfRemoved() error {
-	if _, stock := api.Stock(c.Request); !stock || c.repo.Purges == 0 || c.Cluster.Version() < catalog.V2 {
+	if _, stock := api.Stock(c.Request); !stock || c.repo.Purges == 0 {
 		return nil
 	}
 	// The token does not depend on the revision, so it is given even if this fails.
@@ -58,8 +59,8 @@ func (c *call) tellOfRemoved() error {
 	return nil
 }
 
-// rehashed gives purged files that have come back the Xet hash that they have now.
-// It also returns the changes as text, which is empty if there are none.
+// rehashed updates the Xet hash of files that were purged and then uploaded again, since a client may have cut them
+// into other chunks the second time. The text that it also returns says what it changed, for use in a cache key.
 func (c *call) rehashed(entries ...repos.TreeEntry) (_ []repos.TreeEntry, changes string, _ error) {
 	if c.repo.Purges == 0 {
 		return entries, "", nil

@@ -4,18 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"net/http"
 	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
-	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitrules"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/dedup"
-	"granary/internal/gateway/memory"
-	"granary/internal/gateway/upload"
+	"granary/internal/gateway/repowrite"
 )
 
 func repoType(s string) (repos.RepoType, error) {
@@ -32,11 +28,11 @@ type repoRequest struct {
 	Name, Organization, Type string
 	ResourceGroupID, Region  string
 	License, Template        string
-	Files                    []firstFile
+	Files                    []repowrite.FirstFile
 	visibility
 }
 
-// named reads a request that names a repository in its body.
+// named reads a request that names a repository in its body. A name without an owner is the caller's own.
 func (c *call) named() (req repoRequest, t repos.RepoType, name string, err error) {
 	if err = cmp.Or(c.caller.MayChange(), c.body(&req)); err != nil {
 		return req, "", "", err
@@ -48,7 +44,8 @@ func (c *call) named() (req repoRequest, t repos.RepoType, name string, err erro
 	return req, t, name, err
 }
 
-// created answers with the repository's URL, which the client needs even from a conflict.
+// created answers a request to create a repository, which ended with err. The answer has the repository's URL, which
+// the client needs even from a conflict.
 func (c *call) created(repo repos.Repo, err error) error {
 	if catalog.CodeOf(err) == catalog.Exists {
 		e := api.Explain(err)
@@ -58,6 +55,11 @@ func (c *call) created(repo repos.Repo, err error) error {
 		return err
 	}
 	return c.reply(object{"url": c.pageOf(repo), "name": repo.Name, "id": objectID(repo.ID)})
+}
+
+// exists answers a request to create a repository that is there already.
+func (c *call) exists(req repoRequest, repo repos.Repo, conflict error) error {
+	return c.created(repo, req.refusePublic(repo, conflict))
 }
 
 func (c *call) createRepo() error {
@@ -76,47 +78,27 @@ func (c *call) createRepo() error {
 	if _, err := req.private(false); err != nil {
 		return err
 	}
-	first, err := firstCommit(t, req.Files, req.License)
+	first, err := repowrite.FirstCommitBody(t, req.Files, req.License)
 	if err != nil {
 		return err
 	}
 	// Every upload starts by creating its repository, which usually exists. Checking first keeps that
 	// out of the catalog's log.
 	if repo, err := c.exactly(t, name, accounts.Write); err == nil {
-		return c.created(repo, req.refusePublic(repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name)))
+		return c.exists(req, repo, catalog.Refuse(catalog.Exists, "the repository %s already exists", repo.Name))
 	}
 	private, err := c.newPrivate(req.visibility, t, name, false)
 	if err != nil {
 		return err
 	}
-	create := repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private}
-	if c.Cluster.Version() >= catalog.V2 {
-		create.Attributes = gitrules.Defaults
-	}
-	repo, err := api.Do(c.Lookup, create)
+	repo, err := api.Do(c.Lookup, repos.CreateRepo{User: c.caller.ID, Type: t, Name: name, Private: private, Attributes: gitrules.Defaults})
 	if err != nil {
 		repo, err = repos.Repo{Type: t, Name: name}, c.explainRefusal(req.visibility, t, name, err)
 	} else if first != nil {
-		err = c.commitFirst(repo, first)
+		c.repo = repo
+		err = c.writer().CommitFirst(repo, first)
 	}
 	return c.created(repo, err)
-}
-
-// createRepoAgain is where the load balancer sends a creation whose answer was lost. It creates nothing, since
-// the first copy may have, and somebody may have deleted that since.
-func (c *call) createRepoAgain() error {
-	req, t, name, err := c.named()
-	if err != nil {
-		return err
-	}
-	repo, err := c.exactly(t, name, accounts.Write)
-	if catalog.CodeOf(err) == repos.RepoNotFound {
-		return api.Errorf(http.StatusNotFound, "%s was not found after a gateway was lost while it was asked to create it: try again", name)
-	} else if err != nil {
-		return c.explainRefusal(req.visibility, t, name, err)
-	}
-	exists := catalog.Refuse(catalog.Exists, "the repository %s exists, perhaps from this request, whose first answer was lost", repo.Name)
-	return c.created(repo, req.refusePublic(repo, exists))
 }
 
 // exactly finds a repository by its current name only. A caller who deletes or moves a former name
@@ -157,6 +139,7 @@ func (c *call) moveRepo() error {
 	return finish(c, repos.MoveRepo{User: c.caller.ID, Repo: repo.ID, To: req.ToRepo})
 }
 
+// settings changes a repository's visibility, which is the only setting that this hub has.
 func (c *call) settings(body json.RawMessage) error {
 	var req struct {
 		Gated      any
@@ -185,46 +168,4 @@ func (c *call) settings(body json.RawMessage) error {
 		}
 	}
 	return c.reply(object{"private": private})
-}
-
-type copyFilesRequest struct {
-	Target struct{ Type, Name string }
-	Files  []struct{ XetHash, SHA256 string }
-}
-
-// copyFiles lets another repository commit large files of this one.
-func (c *call) copyFiles(req copyFilesRequest) error {
-	t, err := repoType(req.Target.Type)
-	if err != nil {
-		return err
-	}
-	// A reader may copy files in too, for a pull request.
-	to, err := c.Auth.Repo(c.Request, c.caller, t, req.Target.Name, accounts.Read)
-	if err = cmp.Or(err, c.caller.MayChange()); err != nil {
-		return err
-	}
-	if len(req.Files) > repos.MaxLargeFiles {
-		return api.Invalid("copy at most %d files at a time", repos.MaxLargeFiles)
-	}
-	found, failed := []files.Located{}, []object{}
-	for _, f := range req.Files {
-		sum, err := api.ParseSHA256(f.SHA256)
-		if err != nil {
-			return err
-		}
-		file, err := api.Stable(c.Lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
-		if catalog.CodeOf(err) == catalog.NotFound {
-			failed = append(failed, object{"xetHash": f.XetHash, "sha256": f.SHA256, "error": err.Error()})
-		} else if err != nil {
-			return err
-		} else if err := memory.Use(c.Request.Context(), dedup.RecordMemory(file)); err != nil {
-			return err
-		} else {
-			found = append(found, file)
-		}
-	}
-	if err := c.Files.Copy(c.Request.Context(), upload.Target{User: c.caller.ID, Repo: to.ID}, found...); err != nil {
-		return err
-	}
-	return c.reply(object{"success": len(failed) == 0, "processed": len(req.Files), "succeeded": len(found), "failed": failed})
 }

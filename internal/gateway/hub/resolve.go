@@ -2,34 +2,24 @@ package hub
 
 import (
 	"cmp"
-	"fmt"
-	"log/slog"
 	"mime"
 	"net/http"
 	"path"
-	"slices"
 	"strconv"
-	"strings"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
 )
 
+// readToken gives the caller a token for downloading by Xet.
 func (c *call) readToken() error {
-	c.noteXetUser()
+	c.process().NoteXetUser()
 	if err := c.tellOfRemoved(); err != nil {
 		return err
 	}
 	return c.Xet.ReadToken(c.w, c.Request, c.caller, c.repo, c.rev())
-}
-
-// etag names a file in the client's cache.
-func etag(e repos.TreeEntry) string {
-	if e.Kind == repos.Large {
-		return e.SHA256.String()
-	}
-	return e.Oid.String()
 }
 
 // entry finds the commit and the path that the URL names, and puts the commit's id in the answer.
@@ -37,12 +27,13 @@ func (c *call) entry() (at repos.Commit, e repos.TreeEntry, err error) {
 	if at, err = c.revision(); err != nil {
 		return at, e, err
 	}
-	if e, err = c.contents().Stat(at, c.Request.PathValue("path")); err == nil {
+	if e, err = c.reader().Stat(at, c.Request.PathValue("path")); err == nil {
 		c.w.Header().Set("X-Repo-Commit", c.idOf(at))
 	}
 	return at, e, err
 }
 
+// resolve answers the HEAD or the GET of a file's download URL.
 func (c *call) resolve() error {
 	at, e, err := c.entry()
 	if err != nil {
@@ -54,11 +45,11 @@ func (c *call) resolve() error {
 	}
 	client, stock := api.Stock(c.Request)
 	head, purged := c.Request.Method == http.MethodHead, false
-	var send content
+	var send reporead.Content
 	if !head || c.repo.Purges > 0 {
-		send, err = c.contents().open(e)
-		// A refused HEAD would make a download return an older version. So the HEAD of a purged file
-		// succeeds, and its GET is refused.
+		send, err = c.reader().Open(e)
+		// If its HEAD is refused, the stock client returns the older version that it has cached. So the HEAD of a
+		// purged file succeeds, and the GET that follows is refused.
 		purged = err != nil && api.Explain(err).Status == http.StatusGone && head && stock && client.MayBeDownloading()
 		if err != nil && !purged {
 			return err
@@ -69,74 +60,27 @@ func (c *call) resolve() error {
 		return err
 	}
 	out := &api.Download{W: c.w, R: c.Request, Header: c.fileHeader(at, now[0]), Status: http.StatusOK}
-	switch moving := c.rev() != c.idOf(at); {
+	switch {
 	case purged:
-		c.pinByLocation(out.Header, at)
-	case stock && moving && head:
-		c.pin(client, out.Header, at, e)
-	case stock && moving:
-		if err := c.checkSameVersion(client, at, e); err != nil {
+		c.process().PinByLocation(out.Header, at)
+	case head:
+		c.process().PinFile(out.Header, at, e)
+	default:
+		if err := c.process().CheckGet(at, e); err != nil {
 			return err
 		}
 	}
 	return c.sendRange(out, name, e.Size, send)
 }
 
-// sendRange sends as much of a file as the request's range and conditions ask for.
-func (c *call) sendRange(out *api.Download, name string, size int64, send content) error {
-	offset, length, tag := int64(0), size, out.Header.Get("ETag")
-	spec, ranged := strings.CutPrefix(c.Request.Header.Get("Range"), "bytes=")
-	if wanted := c.Request.Header.Values("If-Match"); wanted != nil && !namesTag(wanted, tag) {
-		return api.Errorf(http.StatusPreconditionFailed, "the file's ETag is now %s", tag)
-	}
-	if namesTag(c.Request.Header.Values("If-None-Match"), tag, "W/"+tag) {
-		out.Status, length = http.StatusNotModified, 0
-	} else if ranged && size == 0 {
-		out.Header.Set("Content-Range", "bytes */0")
-	} else if same := c.Request.Header.Get("If-Range"); ranged && (same == "" || same == tag) {
-		if from, to, ok := api.ParseRange(spec, size); ok && from >= size {
-			c.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", size))
-			return api.Errorf(http.StatusRequestedRangeNotSatisfiable, "the file has %d bytes", size)
-		} else if ok {
-			out.Status, offset, length = http.StatusPartialContent, from, to-from
-			out.Header.Set("Content-Range", api.ContentRange(from, to, size))
-		}
-	}
-	out.Header.Set("Content-Length", strconv.FormatInt(length, 10))
-	if c.Request.Method == http.MethodHead || length == 0 {
-		out.Start()
-		return nil
-	}
-	err := send(out, offset, length)
-	if err != nil && c.Request.Context().Err() == nil {
-		slog.Warn("download failed", "request", api.RequestID(c.w), "repo", c.repo.Name, "path", name, "err", err)
-	}
-	return out.Finish(err)
-}
-
-// namesTag reports whether an If-Match or If-None-Match header is "*" or lists one of the tags.
-func namesTag(header []string, tags ...string) bool {
-	return slices.ContainsFunc(strings.Split(strings.Join(header, ","), ","), func(listed string) bool {
-		listed = strings.TrimSpace(listed)
-		return listed == "*" || slices.Contains(tags, listed)
-	})
-}
-
-// imageTypes are what a model card can show.
-var imageTypes = map[string]string{
-	".png": "image/png", ".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".gif": "image/gif", ".webp": "image/webp", ".svg": "image/svg+xml",
-}
-
-// IsImage reports whether a file is served as an image.
-func IsImage(name string) bool { return imageTypes[strings.ToLower(path.Ext(name))] != "" }
-
+// fileHeader is the header of an answer that has, or describes, a file's bytes.
 func (c *call) fileHeader(at repos.Commit, e repos.TreeEntry) http.Header {
 	h := http.Header{}
-	h.Set("ETag", `"`+etag(e)+`"`)
+	h.Set("ETag", `"`+reporead.ETag(e)+`"`)
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Cache-Control", "private, no-cache")
 	// A browser must never run a user's file as a page of the hub.
-	h.Set("Content-Type", cmp.Or(imageTypes[strings.ToLower(path.Ext(e.Name))], "application/octet-stream"))
+	h.Set("Content-Type", cmp.Or(reporead.ImageType(e.Name), "application/octet-stream"))
 	h.Set("Content-Security-Policy", "sandbox; default-src 'none'; style-src 'unsafe-inline'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(e.Name)}))

@@ -3,7 +3,6 @@ package hub
 import (
 	"cmp"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -11,47 +10,8 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/modelinfo"
 )
-
-// Filter chooses repositories. The zero value matches all.
-type Filter struct {
-	Type   repos.RepoType
-	Author string
-	Words  string   // each must be in the name
-	Tags   []string // each must be in the card's tags
-	Task   string   // the card's pipeline_tag
-}
-
-// Search returns the matching repositories that the caller can read, oldest
-// first. They are shared with other callers and must not be modified.
-func Search(r *http.Request, auth *api.Auth, caller api.Caller, f Filter) (out []*repos.Repo, _ error) {
-	if err := auth.MayBrowse(caller); err != nil {
-		return nil, err
-	}
-	words := strings.Fields(strings.ToLower(f.Words))
-	if len(words)+len(f.Tags) > 64 {
-		return nil, api.Invalid("a search can have at most 64 words and tags")
-	}
-	ctx, cancel := api.Hold(r)
-	defer cancel()
-	err := api.EachRepo(ctx, auth.Cluster, func(repo *repos.Repo) {
-		if f.matches(repo, words) && repos.AccessOf(caller.Bearer.Identity, *repo) >= accounts.Read {
-			out = append(out, repo)
-		}
-	})
-	return out, err
-}
-
-func (f Filter) matches(repo *repos.Repo, words []string) bool {
-	if f.Type != "" && f.Type != repo.Type || f.Author != "" && !strings.EqualFold(f.Author, repos.OwnerName(repo.Name)) {
-		return false
-	}
-	if f.Task != "" && f.Task != repo.Card.Pipeline {
-		return false
-	}
-	return !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(strings.ToLower(repo.Name), w) }) &&
-		!slices.ContainsFunc(f.Tags, func(t string) bool { return !slices.Contains(repo.Card.Tags, t) })
-}
 
 const searchPage = 1000
 
@@ -59,8 +19,8 @@ const searchPage = 1000
 // those all repositories tie, and the newest come first.
 var sortOrders = []string{"", "createdAt", "lastModified", "id", "downloads", "likes", "likes7d", "likes30d", "trendingScore"}
 
-// repoPage orders what a search found, newest first unless it is asked otherwise, and cuts out the requested
-// page. The cursor is a position in that order, so changes meanwhile shift nothing.
+// repoPage sorts what a search found, by default with the newest first, and cuts out the requested page. The cursor is
+// a position in that order and not a count, so a repository that is added or deleted between two pages shifts no other.
 func (c *call) repoPage(found []*repos.Repo, limit int) ([]*repos.Repo, error) {
 	query := c.Request.URL.Query()
 	sign, by := int64(-1), query.Get("sort")
@@ -103,6 +63,8 @@ func (c *call) repoPage(found []*repos.Repo, limit int) ([]*repos.Repo, error) {
 	return found, nil
 }
 
+// search lists the models or datasets that match the request. The more reading each description takes, the shorter the
+// page.
 func (c *call) search() error {
 	query := c.Request.URL.Query()
 	for _, name := range []string{"num_parameters", "inference", "inference_provider", "apps"} {
@@ -119,7 +81,7 @@ func (c *call) search() error {
 	if c.flag("gated") {
 		return c.reply([]object{})
 	}
-	f := Filter{Type: c.kind, Author: query.Get("author"), Words: strings.Join(query["search"], " "), Tags: query["filter"], Task: query.Get("pipeline_tag")}
+	f := api.RepoFilter{Type: c.kind, Author: query.Get("author"), Words: strings.Join(query["search"], " "), Tags: query["filter"], Task: query.Get("pipeline_tag")}
 	files, card, limit := c.flag("full") || c.expanded("siblings"), c.flag("cardData") || c.expanded("cardData"), searchPage
 	card = card || c.flag("full") && c.kind == repos.Dataset
 	if c.wantsConfig() || c.expanded("safetensors") {
@@ -127,7 +89,7 @@ func (c *call) search() error {
 	} else if files || card || slices.ContainsFunc(cardFields, c.expanded) || c.expanded("mainSize") {
 		limit /= 10
 	}
-	found, err := Search(c.Request, c.Auth, c.caller, f)
+	found, err := c.Auth.Search(c.Request, c.caller, f)
 	if err == nil {
 		found, err = c.repoPage(found, c.limit(limit))
 	}
@@ -149,7 +111,7 @@ func (c *call) search() error {
 			err = c.expand(&out[i].expansions, repo.ID, head)
 		}
 		// One repository's malformed file must not spoil everyone's listing.
-		if err != nil && catalog.CodeOf(err) == "" && !unusable(err) {
+		if err != nil && catalog.CodeOf(err) == "" && !modelinfo.Unusable(err) {
 			return err
 		}
 		err = nil // the repository was deleted since the search, so it is described as it was
@@ -165,11 +127,11 @@ func (c *call) search() error {
 
 // storage lists the repositories of the caller, or of an organisation, with the space they use.
 func (c *call) storage() error {
-	f := Filter{Author: cmp.Or(c.Request.PathValue("account"), c.caller.Name)}
+	f := api.RepoFilter{Author: cmp.Or(c.Request.PathValue("account"), c.caller.Name)}
 	if _, err := api.Fresh(c.Lookup, accounts.GetAccount{Name: f.Author}); err != nil {
 		return err
 	}
-	found, err := Search(c.Request, c.Auth, c.caller, f)
+	found, err := c.Auth.Search(c.Request, c.caller, f)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/hub/hubtest"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/memory"
 	"granary/internal/must"
@@ -28,17 +29,17 @@ func (r *rig) sendSlowly(budget *memory.Budget, request, first, rest string, hal
 	method, path, _ := strings.Cut(request, " ")
 	w, req := httptest.NewRecorder(), httptest.NewRequest(method, path, body)
 	req.Header.Set("Authorization", "Bearer ann")
-	api.Accept(budget, r.hub).ServeHTTP(w, req)
+	api.Accept(budget, r.Server).ServeHTTP(w, req)
 	return w.Code
 }
 
 func TestABodyHoldsMemoryOnlyForWhatHasArrived(t *testing.T) {
 	r, budget := newRig(t), memory.NewBudget(240<<20)
 	for request, parts := range map[string][2]string{
-		"/commit/main":    {header + file("a", ingesttest.Noise(1, 1<<20)), file("b", ingesttest.Noise(2, 9<<20))},
+		"/commit/main":    {hubtest.Header + hubtest.File("a", ingesttest.Noise(1, 1<<20)), hubtest.File("b", ingesttest.Noise(2, 9<<20))},
 		"/preupload/main": {`{"files":[]` + strings.Repeat(" ", 1<<20), "}"},
 	} {
-		status := r.sendSlowly(budget, "POST "+model+request, parts[0], parts[1], func() {
+		status := r.sendSlowly(budget, "POST "+hubtest.Model+request, parts[0], parts[1], func() {
 			if budget.TryAcquire(0, 239<<20) || !budget.TryAcquire(0, 228<<20) {
 				t.Errorf("%s holds less than 1 MiB or more than 12 after its first MiB", request)
 				return
@@ -53,8 +54,8 @@ func TestABodyHoldsMemoryOnlyForWhatHasArrived(t *testing.T) {
 
 func TestABodyThatEndsAfterItsTokenChangesNothing(t *testing.T) {
 	for i, c := range [][3]string{
-		{"POST " + model + "/commit/main", header, file("late", nil)},
-		{"PUT " + model + "/settings", `{"private":`, `false}`},
+		{"POST " + hubtest.Model + "/commit/main", hubtest.Header, hubtest.File("late", nil)},
+		{"PUT " + hubtest.Model + "/settings", `{"private":`, `false}`},
 		{"POST /api/repos/create", `{"name":`, `"late"}`},
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {

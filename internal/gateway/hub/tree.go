@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"mime"
 	"net/url"
-	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/xet"
@@ -38,18 +36,8 @@ type lfsJSON struct {
 	PointerSize int    `json:"pointerSize"`
 }
 
-// LastCommits finds the commit that last changed each of a revision's entries, by its Seq.
-func LastCommits(l api.Lookup, repo catalog.RepoID, at repos.Commit, entries []repos.TreeEntry) (map[uint64]repos.Commit, error) {
-	seqs := make([]uint64, len(entries))
-	for i := range entries {
-		seqs[i] = entries[i].Seq
-	}
-	slices.Sort(seqs)
-	return api.Forever(l, repos.LastCommits{Repo: repo, FirstSeq: at.FirstSeq, Seqs: slices.Compact(seqs)})
-}
-
-// keptListings is how many bytes of listings a gateway caches.
-const keptListings = 64 << 20
+// listingCacheSize is how many bytes of listings a gateway caches.
+const listingCacheSize = 64 << 20
 
 // listing returns the JSON of what build makes, which must depend on nothing but the key.
 func (s *Server) listing(key string, build func() any) ([]byte, error) {
@@ -61,7 +49,7 @@ func (s *Server) listing(key string, build func() any) ([]byte, error) {
 func (c *call) entries(at repos.Commit, selection string, entries []repos.TreeEntry, expand bool) (err error) {
 	var commits map[uint64]repos.Commit
 	if expand {
-		if commits, err = LastCommits(c.Lookup, c.repo.ID, at, entries); err != nil {
+		if commits, err = c.reader().LastCommits(at, entries); err != nil {
 			return err
 		}
 		if err := useSummaries(c.Request.Context(), entries, commits); err != nil {
@@ -110,6 +98,7 @@ func entriesJSON(entries []repos.TreeEntry, commits map[uint64]repos.Commit, sum
 	return out
 }
 
+// tree lists one page of a folder. The link to the next page names the commit, so all pages are of the same one.
 func (c *call) tree() error {
 	at, err := c.revision()
 	if err != nil {
@@ -129,15 +118,11 @@ func (c *call) tree() error {
 	if list.Next != "" {
 		c.linkNext(c.repo.APIPath()+"/tree/"+at.ID.String()+"/"+url.PathEscape(q.Path), list.Next)
 	}
-	if q.Recursive {
-		c.noteListed(at, treePrefix, q.Path)
-	} else {
-		c.noteListed(at, folderPrefix, q.Path)
-	}
+	c.process().NoteListed(at, q.Path, q.Recursive)
 	return c.entries(at, fmt.Sprintf("%q %q %t %d", q.Path, q.After, q.Recursive, q.Limit), list.Entries, c.flag("expand"))
 }
 
-// pathsInfo takes a form from Python and JSON from JavaScript.
+// pathsInfo describes the given paths. The Python client sends them as a form, and the JavaScript client as JSON.
 func (c *call) pathsInfo() error {
 	var req struct {
 		Paths  []string
@@ -168,8 +153,8 @@ func (c *call) pathsInfo() error {
 			found = append(found, info.Entry)
 		}
 	}
-	if len(found) == 1 && found[0].IsFile() { // as HfFileSystem asks
-		c.noteListed(at, treePrefix, found[0].Name)
+	if len(found) == 1 && found[0].IsFile() { // This is how HfFileSystem looks up one file.
+		c.process().NoteListed(at, found[0].Name, true)
 	}
 	return c.entries(at, fmt.Sprintf("paths %q", req.Paths), found, req.Expand)
 }

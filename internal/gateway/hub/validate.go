@@ -9,8 +9,10 @@ import (
 	"unicode/utf8"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/repowrite"
 )
 
 // validateCard checks a README's metadata. It needs no token, since ModelCard.validate sends none
@@ -20,15 +22,7 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get("Authorization") != "" {
 		_, _, _ = s.Auth.Authenticate(r) // a token that fails is as good as none
 	}
-	metadata, t, err := readCard(w, r)
-	if err == nil {
-		if err = memory.Use(r.Context(), int64(len(metadata))+cardMemory(metadata)); err == nil {
-			var data []byte
-			if _, data, err = parseCard(metadata, t); err == nil && t != repos.Dataset {
-				err = checkModelIndex(data)
-			}
-		}
-	}
+	err := checkCard(w, r)
 	if errors.Is(err, memory.ErrBusy) {
 		return err
 	} else if err != nil {
@@ -39,10 +33,25 @@ func (s *Server) validateCard(w http.ResponseWriter, r *http.Request) error {
 	return api.JSON(w, http.StatusOK, object{"errors": []object{}, "warnings": []object{}})
 }
 
-// readCard reads a request to validate a README. Its body may be as large as the
-// README, and decodes to nothing but strings.
-func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ repos.RepoType, _ error) {
-	const most, small = 2 * maxRegular, 16 << 10
+func checkCard(w http.ResponseWriter, r *http.Request) error {
+	metadata, kind, err := readCard(w, r)
+	if err != nil {
+		return err
+	}
+	if err := memory.Use(r.Context(), int64(len(metadata))+modelcard.ParseMemory(metadata)); err != nil {
+		return err
+	}
+	_, data, err := modelcard.Parse(metadata, kind)
+	if err != nil || kind == modelcard.Dataset {
+		return err
+	}
+	return modelcard.CheckModelIndex(data)
+}
+
+// readCard reads a request to validate a README, and returns the README's metadata. It does not use api.ReadJSON, whose
+// estimate of memory is far too high for a body that is one long string.
+func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ modelcard.Kind, _ error) {
+	const most, small = 2 * repowrite.MaxRegular, 16 << 10
 	size := r.ContentLength
 	if size > most {
 		return "", "", &http.MaxBytesError{Limit: most}
@@ -51,7 +60,7 @@ func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ repos.
 	}
 	if size > small {
 		// Its metadata is not known yet, so take enough for the worst that it could hold.
-		if err := memory.Expect(r.Context(), min(size*perMark+ifAliases, mostCardMemory)+3*size); err != nil {
+		if err := memory.Expect(r.Context(), modelcard.WorstParseMemory(size)+3*size); err != nil {
 			return "", "", err
 		}
 	}
@@ -65,5 +74,5 @@ func readCard(w http.ResponseWriter, r *http.Request) (metadata string, _ repos.
 	}
 	var req struct{ Content, RepoType string }
 	err := json.Unmarshal(body.Bytes(), &req)
-	return metadataOf(req.Content), repos.RepoType(fmt.Sprintf("%.20s", req.RepoType)), err
+	return modelcard.Metadata(req.Content), modelcard.Kind(fmt.Sprintf("%.20s", req.RepoType)), err
 }

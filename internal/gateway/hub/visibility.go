@@ -26,9 +26,9 @@ func (v visibility) private(otherwise bool) (bool, error) {
 	return v.Visibility == "private" || v.Private != nil && *v.Private, nil
 }
 
-// newPrivate decides whether a new repository of this name is private. Unless the request says, it is private if its
-// owner's default or its name is. Older clients send `private: false` when their user has said nothing, so only
-// the field visibility asks for a public one.
+// newPrivate decides whether a new repository of this name is private. If the request does not say, it is private if
+// its owner's repositories are by default, or if the name has belonged to a private one. Older clients send `private:
+// false` when their user has said nothing, so only the field `visibility` counts as asking for a public repository.
 func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise bool) (bool, error) {
 	private, err := v.private(otherwise)
 	if private || err != nil || v.Visibility != "" {
@@ -42,7 +42,8 @@ func (c *call) newPrivate(v visibility, t repos.RepoType, name string, otherwise
 		return true, err
 	}
 	private, err = api.Read(c.Lookup, repos.IsPrivateName{Type: t, Name: name})
-	if catalog.CodeOf(err) == catalog.Upgrading { // until version 3, only a name that still leads somewhere can be judged
+	if catalog.CodeOf(err) == catalog.Upgrading {
+		// The cluster does not have that query yet, so only a name that still leads to a repository can be judged.
 		repo, _, err := c.leadsTo(t, name)
 		return repo.Private, err
 	}

@@ -1,4 +1,4 @@
-package hub
+package hub_test
 
 import (
 	"testing"
@@ -14,23 +14,23 @@ const createRequest = "POST /api/repos/create"
 func TestAskingForAPrivateRepositoryNeverLeadsToAPublicOne(t *testing.T) {
 	r := newRig(t)
 	bob := r.User("bob")
-	ingesttest.Do(r.Rig, repos.SetPrivate{User: r.ann.User, Repo: r.ann.Repo})
-	ingesttest.Do(r.Rig, repos.MoveRepo{User: r.ann.User, Repo: r.ann.Repo, To: "ann/open"})
-	ingesttest.Do(r.Rig, repos.CreateScopedToken{Token: accounts.CreateToken{By: r.ann.User, User: "ann", Hash: accounts.HashToken("job")}, Scope: []string{"ann/open"}})
+	ingesttest.Do(r.Rig, repos.SetPrivate{User: r.Ann.User, Repo: r.Ann.Repo})
+	ingesttest.Do(r.Rig, repos.MoveRepo{User: r.Ann.User, Repo: r.Ann.Repo, To: "ann/open"})
+	ingesttest.Do(r.Rig, repos.CreateScopedToken{Token: accounts.CreateToken{By: r.Ann.User, User: "ann", Hash: accounts.HashToken("job")}, Scope: []string{"ann/open"}})
 	for _, private := range []string{`"private": true`, `"visibility": "private"`} {
 		for _, token := range []string{"ann", "bob", "job"} {
-			r.want(400, token, createRequest, `{"name": "ann/OPEN", `+private+`}`)
+			r.Want(400, token, createRequest, `{"name": "ann/OPEN", `+private+`}`)
 		}
 		// These may not create a repository under the former name, and their uploads would follow it.
-		r.want(400, "bob", createRequest, `{"name": "ann/model", `+private+`}`)
-		r.want(400, "job", createRequest, `{"name": "ann/model", `+private+`}`)
-		r.want(400, "ann", "POST /api/models/ann/open/duplicate", `{"repository": "ann/open", `+private+`}`)
-		r.want(409, "bob", createRequest, `{"name": "bob/model", `+private+`}`)
-		r.want(403, "ann", createRequest, `{"name": "bob/model", `+private+`}`)
+		r.Want(400, "bob", createRequest, `{"name": "ann/model", `+private+`}`)
+		r.Want(400, "job", createRequest, `{"name": "ann/model", `+private+`}`)
+		r.Want(400, "ann", "POST /api/models/ann/open/duplicate", `{"repository": "ann/open", `+private+`}`)
+		r.Want(409, "bob", createRequest, `{"name": "bob/model", `+private+`}`)
+		r.Want(403, "ann", createRequest, `{"name": "bob/model", `+private+`}`)
 	}
-	r.want(409, "ann", createRequest, `{"name": "ann/open"}`)
-	r.want(409, "bob", createRequest, `{"name": "bob/model", "visibility": "public"}`)
-	for name, id := range map[string]catalog.RepoID{"ann/open": r.ann.Repo, "bob/model": bob.Repo} {
+	r.Want(409, "ann", createRequest, `{"name": "ann/open"}`)
+	r.Want(409, "bob", createRequest, `{"name": "bob/model", "visibility": "public"}`)
+	for name, id := range map[string]catalog.RepoID{"ann/open": r.Ann.Repo, "bob/model": bob.Repo} {
 		if repo := ingesttest.Get(r.Rig, repos.GetRepo{Type: repos.Model, Name: name}); repo.Private != (id == bob.Repo) {
 			t.Errorf("the visibility of %s has changed", name)
 		}
@@ -43,7 +43,7 @@ func TestAFormerNameIsPrivateDuringAnUpgrade(t *testing.T) {
 	ann := r.User("ann")
 	ingesttest.Do(r.Rig, repos.MoveRepo{User: ann.User, Repo: ann.Repo, To: "ann/new"})
 	for name, want := range map[string]bool{"ann/model": true, "ann/fresh": false} {
-		r.want(200, "ann", createRequest, `{"name": "`+name+`", "private": false}`)
+		r.Want(200, "ann", createRequest, `{"name": "`+name+`", "private": false}`)
 		if ingesttest.Get(r.Rig, repos.GetRepo{Type: repos.Model, Name: name}).Private != want {
 			t.Errorf("%s: want private to be %v", name, want)
 		}

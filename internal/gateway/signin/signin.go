@@ -1,8 +1,9 @@
 // Package signin asks an OpenID Connect provider who a person is, by the authorization code flow with PKCE.
 //
-// A gateway keeps nothing about a sign-in under way. The browser holds one random secret, from which
+// A gateway keeps nothing about a sign-in under way. The browser keeps one random secret, from which
 // the state, the nonce and the PKCE challenge all follow, so any gateway can finish what another began.
-// It hands the provider's answer to the leader, which checks that itself, so a gateway's key signs nobody in.
+// The gateway hands the provider's answer to the leader, which checks it again with Provider.Check. So somebody who has
+// stolen a gateway's key still cannot sign in as another person.
 package signin
 
 import (
@@ -23,7 +24,7 @@ import (
 	"granary/internal/catalog/accounts"
 )
 
-// Trust holds the flags that control nodes and gateways share.
+// Trust is the flags that control nodes and gateways share.
 type Trust struct {
 	Issuer      string        `placeholder:"URL" help:"Let people sign in with this OpenID Connect provider. Control nodes and gateways both need it."`
 	ClientID    string        `placeholder:"ID" help:"The hub's id there. Its redirect URI is the hub's address and /login/callback."`
@@ -31,14 +32,14 @@ type Trust struct {
 	TokenLife   time.Duration `default:"2160h" help:"How long after a sign-in the roles from a person's groups, and the tokens made with it, may last."`
 }
 
-// Config holds a gateway's flags.
+// Config is a gateway's flags.
 type Config struct {
 	Trust
 	SecretFile string   `placeholder:"FILE" type:"path" help:"A file with that client's secret, if it has one."`
 	Scopes     []string `default:"profile,email" help:"What to ask for beside openid. Some providers name groups only for the scope groups."`
 }
 
-// Provider is safe for concurrent use.
+// Provider is the hub's client of one OpenID Connect provider. It is safe for concurrent use.
 type Provider struct {
 	Config
 	secret     string
@@ -65,7 +66,7 @@ func New(cfg Config) (*Provider, error) {
 type Attempt struct {
 	Secret   string // from NewSecret, and known only to the browser
 	Callback string // where the provider sends the browser back to
-	Bound    string // anything else that must be the same at both ends
+	Bound    string // anything else that must be the same when the sign-in begins and when it ends
 }
 
 // NewSecret starts an Attempt.

@@ -29,7 +29,7 @@ func (p *webPage) audit() error {
 	if cmp.Or(badSince, badUntil, badFrom) != nil {
 		return api.Invalid("A date looks like 2030-12-31, and a page starts from a number.")
 	}
-	ctx, cancel := api.Hold(p.Request)
+	ctx, cancel := api.LimitWait(p.Request)
 	defer cancel()
 	page, err := p.operators.Audit(ctx, p.Caller, filter)
 	if err != nil {

@@ -14,8 +14,9 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/reporead"
 	"granary/internal/must"
 	"granary/internal/parallel"
 )
@@ -29,21 +30,23 @@ const (
 	roundWait = 2 * time.Second
 )
 
-// cardIndex holds the words of every repository's card, so that a search reads no file. It is in this gateway's
-// memory only. A search that finds an entry missing or out of date starts a round, which reads the cards that
-// have changed. One round runs at a time, and it goes on after that search has been answered.
+// cardIndex keeps the words of every repository's card, so that a search reads no file. It exists only in this
+// gateway's memory. A search that finds an entry missing or out of date starts a round of reading the cards that have
+// changed. One round runs at a time, and it goes on after that search has been answered.
 //
-// Each repository has an equal part of the budget, and keeps the words that come first. The index knows
+// Each repository has an equal share of the budget, and keeps the words that come first in its card. The index knows
 // nothing of access: callers ask only about repositories that their user may read.
 type cardIndex struct {
-	hub    *hub.Server
-	budget int // bytes
+	cluster *remote.Client
+	source  reporead.Source
+	budget  int // bytes
 
 	mu      sync.Mutex
 	entries map[catalog.RepoID]cardEntry
 	round   chan struct{} // closed when the round under way ends; nil if there is none
 }
 
+// cardEntry is the words of one card, and the state of the repository from which they were read.
 type cardEntry struct {
 	head   gitobj.Oid
 	purges int
@@ -85,7 +88,7 @@ func (x *cardIndex) lookUp(ctx context.Context, list []*repos.Repo) map[catalog.
 	}
 }
 
-// refresh is one round. It leaves a card that it cannot read to the next.
+// refresh runs one round. It leaves a card that it cannot read to the next round.
 func (x *cardIndex) refresh() {
 	defer func() {
 		x.mu.Lock()
@@ -96,7 +99,7 @@ func (x *cardIndex) refresh() {
 	ctx, cancel := context.WithTimeout(context.Background(), cardTime)
 	defer cancel()
 	var all, changed []*repos.Repo
-	if api.EachRepo(ctx, x.hub.Auth.Cluster, func(repo *repos.Repo) { all = append(all, repo) }) != nil {
+	if api.EachRepo(ctx, x.cluster, func(repo *repos.Repo) { all = append(all, repo) }) != nil {
 		return
 	}
 	share, kept := min(maxCardWords, x.budget/max(len(all), 1)), map[catalog.RepoID]cardEntry{}
@@ -125,11 +128,13 @@ func (x *cardIndex) refresh() {
 	})
 }
 
+// read makes a repository's entry, with at most share bytes of words. It reuses the old words if the README is
+// unchanged.
 func (x *cardIndex) read(ctx context.Context, repo *repos.Repo, old cardEntry, share int) (cardEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, cardTime)
 	defer cancel()
 	r := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
-	files := hub.Contents{Lookup: api.Lookup{Request: r, Cluster: x.hub.Auth.Cluster}, Reader: x.hub.Reader, Repo: repo.ID}
+	files := reporead.Reader{Lookup: api.Lookup{Request: r, Cluster: x.cluster}, Source: x.source, Repo: repo.ID}
 	head, err := api.Forever(files.Lookup, repos.Resolve{Repo: repo.ID, Rev: repo.Head.String()})
 	if err != nil {
 		return old, err
@@ -147,7 +152,7 @@ func (x *cardIndex) read(ctx context.Context, repo *repos.Repo, old cardEntry, s
 	if err != nil && api.Explain(err).Status != http.StatusGone {
 		return e, err
 	}
-	_, text := hub.SplitCard(readme)
+	_, text := modelcard.Split(readme)
 	e.words = firstWords(distinctWords(text), share)
 	return e, nil
 }
@@ -168,7 +173,7 @@ func distinctWords(text string) string {
 	return strings.Clone(out.String()) // without the builder's spare room
 }
 
-// firstWords cuts words to a length, and lets go of the rest.
+// firstWords cuts words to a length. It copies them, so that the rest can be freed.
 func firstWords(words string, length int) string {
 	if len(words) <= length {
 		return words

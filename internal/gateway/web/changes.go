@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"granary/internal/catalog/repos"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/filediff"
 )
 
 // Limits of the changes that one page shows.
@@ -18,8 +18,8 @@ const (
 )
 
 var diffLimits = fmt.Sprintf("A page compares %d files of up to %s and %s lines each, within %s of text and %s of differences.",
-	hub.MaxComparedFiles, humanize.IBytes(hub.MaxComparedFile), humanize.Comma(hub.MaxComparedLines),
-	humanize.IBytes(hub.MaxComparedText), humanize.IBytes(hub.MaxHunkText))
+	filediff.MaxComparedFiles, humanize.IBytes(filediff.MaxComparedFile), humanize.Comma(filediff.MaxComparedLines),
+	humanize.IBytes(filediff.MaxComparedText), humanize.IBytes(filediff.MaxHunkText))
 
 type diffLine struct{ Class, Text string }
 
@@ -27,10 +27,10 @@ type diffLine struct{ Class, Text string }
 type fileChange struct {
 	repos.Difference
 	Lines []diffLine
-	Note  string // why there are none, or not all
+	Note  string // why some or all of the changed lines are not shown
 }
 
-// changes adds what the template of that name shows.
+// changes compares the files, and adds to data what the template "changes" shows.
 func (p *webPage) changes(data fields, changes []repos.Difference) error {
 	shown := make([]fileChange, min(len(changes), maxChangesShown))
 	var regular []repos.Difference
@@ -39,13 +39,13 @@ func (p *webPage) changes(data fields, changes []repos.Difference) error {
 		shown[i].Difference = changes[i]
 		if changes[i].Old.Kind != repos.Large && changes[i].New.Kind != repos.Large {
 			regular, places = append(regular, changes[i]), append(places, &shown[i])
-		} else if max(changes[i].Old.Size, changes[i].New.Size) > hub.MaxComparedFile {
-			shown[i].Note = "Files of more than " + humanize.IBytes(hub.MaxComparedFile) + " are not compared."
+		} else if max(changes[i].Old.Size, changes[i].New.Size) > filediff.MaxComparedFile {
+			shown[i].Note = "Files of more than " + humanize.IBytes(filediff.MaxComparedFile) + " are not compared."
 		} else {
 			shown[i].Note = "Large (LFS) files are not compared."
 		}
 	}
-	compared, err := p.contents().Compare(regular)
+	compared, err := filediff.Compare(p.reader(), regular)
 	room := maxPageLines
 	for i, c := range compared {
 		f := places[i]

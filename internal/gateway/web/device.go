@@ -8,13 +8,13 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/oauth"
 )
 
 // The hub stores nothing when a device starts to log in, so it cannot tell a
 // mistyped code from a real one until a device collects the answer. The page that
 // follows an answer therefore reports what has happened, and not what was asked.
-const deviceResultPage = hub.DevicePage + "/result"
+const deviceResultPage = oauth.DevicePage + "/result"
 
 func (p *webPage) deviceForm() error {
 	return p.show("device", "Sign in a device", fields{"Code": p.Request.FormValue("user_code")})
@@ -29,7 +29,8 @@ func (p *webPage) deviceCode() (string, error) {
 	return code, nil
 }
 
-// deviceToken finds the caller's live token that a login with this code made. Its ID is zero if there is none.
+// deviceToken finds the caller's unexpired token that was made by a login with this code. Its ID is zero if there is
+// none.
 func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 	list, err := api.Read(p.Lookup, accounts.ListTokens{By: p.Caller.ID, User: p.Caller.Name})
 	i := slices.IndexFunc(list, func(t accounts.Token) bool {
@@ -43,7 +44,7 @@ func (p *webPage) deviceToken(code string) (accounts.Token, error) {
 
 func (p *webPage) answerDevice() error {
 	if p.Caller.Token.IsSession() && p.Request.PostFormValue("answer") == "approve" {
-		return p.confirmAtProvider(hub.DevicePage)
+		return p.confirmAtProvider(oauth.DevicePage)
 	}
 	return p.recordAnswer()
 }

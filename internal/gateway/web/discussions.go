@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/repowrite"
 )
 
 func (p *webPage) discussions() error {
@@ -101,6 +102,8 @@ func (p *webPage) discuss() error {
 	return p.redirect(to + "#reply")
 }
 
+// act does what the form's button asks for. seen is how many events the page showed, by which the catalog recognises a
+// form that is sent twice or is out of date.
 func (p *webPage) act(action, comment string, seen int) error {
 	cmd := repos.Discuss{User: p.Caller.ID, Repo: p.Repo.ID, Num: p.num(), Type: repos.StatusChanged, Comment: comment, Seen: seen}
 	switch action {
@@ -111,7 +114,7 @@ func (p *webPage) act(action, comment string, seen int) error {
 	case "reopen":
 		cmd.Value = string(repos.Open)
 	case "merge":
-		return p.merge(repos.Merge{User: cmd.User, Repo: cmd.Repo, Num: cmd.Num, Comment: comment, Seen: seen})
+		return p.merge(repos.Merge{Num: cmd.Num, Comment: comment, Seen: seen})
 	default:
 		return api.Invalid("The action must be comment, close, reopen or merge.")
 	}
@@ -128,7 +131,7 @@ func (p *webPage) merge(cmd repos.Merge) error {
 		return api.Invalid("The form does not say which commit to merge.")
 	}
 	cmd.Head = gitobj.Oid(head)
-	_, err = p.hub.Merge(p.Lookup, cmd)
+	_, err = repowrite.Writer{Reader: p.reader(), Store: p.store, User: p.Caller.ID}.Merge(cmd)
 	return err
 }
 

@@ -9,8 +9,9 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
+	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/reporead"
 )
 
 const (
@@ -31,7 +32,7 @@ func (p *webPage) Crumbs() (out []string) {
 func (p *webPage) tree() error {
 	p.Tab = "files"
 	if p.path != "" {
-		e, err := p.contents().Stat(p.At, p.path)
+		e, err := p.reader().Stat(p.At, p.path)
 		switch {
 		case err != nil:
 			return err
@@ -47,7 +48,7 @@ func (p *webPage) tree() error {
 	if err != nil {
 		return err
 	}
-	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, list.Entries)
+	last, err := p.reader().LastCommits(p.At, list.Entries)
 	if err != nil {
 		return err
 	}
@@ -80,12 +81,12 @@ func (p *webPage) purged(entries []repos.TreeEntry) (map[string]bool, error) {
 }
 
 func (p *webPage) file(e repos.TreeEntry) error {
-	last, err := hub.LastCommits(p.Lookup, p.Repo.ID, p.At, []repos.TreeEntry{e})
+	last, err := p.reader().LastCommits(p.At, []repos.TreeEntry{e})
 	if err != nil {
 		return err
 	}
-	data := fields{"Entry": e, "Last": last[e.Seq], "Image": hub.IsImage(e.Name)}
-	ctx, cancel := api.Hold(p.Request)
+	data := fields{"Entry": e, "Last": last[e.Seq], "Image": reporead.ImageType(e.Name) != ""}
+	ctx, cancel := api.LimitWait(p.Request)
 	defer cancel()
 	stored, err := p.operators.Inspect(ctx, p.Repo.ID, e)
 	if catalog.CodeOf(err) == catalog.NotFound {
@@ -113,7 +114,7 @@ func isMarkdown(name string) bool {
 
 // preview adds the start of a file to its page, if it is text.
 func (p *webPage) preview(data fields, e repos.TreeEntry) error {
-	text, err := p.contents().Start(e, maxPreview)
+	text, err := p.reader().Start(e, maxPreview)
 	cut := e.Size > maxPreview
 	if err != nil || strings.Contains(text, "\x00") || !cut && !utf8.ValidString(text) {
 		return err
@@ -121,7 +122,7 @@ func (p *webPage) preview(data fields, e repos.TreeEntry) error {
 	text = strings.ToValidUTF8(text, "")
 	data["Text"], data["Cut"], data["Markdown"] = text, cut, isMarkdown(e.Name)
 	if isMarkdown(e.Name) && !api.Flag(p.Request.FormValue("source")) {
-		data["Text"], text = hub.SplitCard(text)
+		data["Text"], text = modelcard.Split(text)
 		data["Rendered"], err = p.render(text, p.document(e.Name))
 	}
 	return err

@@ -13,7 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/filediff"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/must"
 )
@@ -40,8 +40,8 @@ func TestDiffsSayWhatTheyLeaveOut(t *testing.T) {
 		t.Errorf("500 edits in a megabyte show as %d added lines and %d removed", added, removed)
 	}
 	for want, text := range map[string]string{
-		"Not compared. A page compares 100 files of up to 1.0 MiB": strings.Repeat("x", hub.MaxComparedFile+1),
-		"100,000 lines each":             strings.Repeat("\n", hub.MaxComparedLines+1),
+		"Not compared. A page compares 100 files of up to 1.0 MiB": strings.Repeat("x", filediff.MaxComparedFile+1),
+		"100,000 lines each":             strings.Repeat("\n", filediff.MaxComparedLines+1),
 		"1,001 more lines are not shown": numbered(6000, 1, ""),
 		"Binary files are not compared":  "\xff\xfe",
 	} {
@@ -120,6 +120,7 @@ func TestARevisionMayHaveSlashes(t *testing.T) {
 	b.write(ann, "main", "dir/a.txt", "on old.")
 	ingesttest.Do(b.Rig, repos.CreateRef{User: ann.User, Repo: ann.Repo, Tag: true, Name: "old"})
 	b.write(ann, "new", "a.txt", "proposed")
+	ingesttest.Do(b.Rig, catalog.RaiseVersion{To: catalog.Latest})
 	for path, want := range map[string]string{
 		"/tree/exp/lora": "--revision exp/lora ", "/tree/exp/lora/dir/": "/blob/exp%2Flora/dir/a.txt", "/blob/exp/lora/dir/a.txt": "on exp/lora.",
 		"/blob/old/dir/a.txt": "on old.", "/blob/old/run/dir/a.txt": "on old/run.", "/blob/refs/pr/1/a.txt": "proposed",

@@ -19,6 +19,7 @@ import (
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
+	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
 	"granary/internal/gateway/xetapi"
 	"granary/internal/must"
@@ -97,8 +98,9 @@ func FuzzRequests(f *testing.F) {
 		f.Add(script)
 	}
 	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(rig.Store, xet)}), admin.New(auth)
-	hubAPI.Fallback = New(hubAPI, operators, searchMemory)
+	hubAPI.Fallback = New(Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Operators: operators, SearchMemory: searchMemory})
 	mux := api.NewMux()
+	oauth.Register(mux, rig.Cluster)
 	pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20).Register(mux)
 	mux.Handle(admin.Prefix, operators)
 	mux.Handle("/", hubAPI)
@@ -117,7 +119,8 @@ func FuzzRequests(f *testing.F) {
 			}
 			r.Header.Set("Authorization", "Bearer "+user)
 			r.AddCookie(&http.Cookie{Name: api.SessionCookie, Value: user})
-			if name, value, _ := strings.Cut(parts[2], ":"); r.Method == http.MethodGet {
+			if r.Method == http.MethodGet {
+				name, value, _ := strings.Cut(parts[2], ":")
 				r.Header.Set(name, value)
 			} else if !strings.HasPrefix(parts[2], "{") {
 				r.Header.Set("Content-Type", "application/x-www-form-urlencoded")

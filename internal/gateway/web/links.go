@@ -17,8 +17,8 @@ func (p *webPage) redirect(to string) error {
 	return nil
 }
 
-// Return is the page to come back to after signing in. For a download that is the file's
-// page, which then starts it, since a browser would otherwise go on showing the form.
+// Return is the page to come back to after signing in. For a download it is the file's page, which then starts the
+// download. Going straight to the download would leave the browser showing the sign-in form.
 func (p *webPage) Return() string {
 	switch r := p.Request; {
 	case r.Method != http.MethodGet:

@@ -27,8 +27,8 @@ import (
 const (
 	maxMarkdown           = 256 << 10 // how much of a README is shown
 	memoryPerMarkdownByte = 256
-	maxExpansion          = 32 // bytes of HTML for each of Markdown
-	maxEscaping           = 6  // bytes of HTML for each of a link's
+	maxExpansion          = 32 // the most bytes of HTML for each byte of Markdown
+	maxEscaping           = 6  // the most bytes of HTML for each byte of a link
 )
 
 // Cards often hold HTML, so it is let through here and cleaned afterwards.
@@ -42,14 +42,15 @@ var markdown = goldmark.New(
 var alignment = regexp.MustCompile(`^(left|center|right)$`)
 
 var (
-	pairedMarks   = regexp.MustCompile(`[*_~\[]`)
-	searchingMark = regexp.MustCompile("\\]\\(|<[!?]|`+")
-	nesting       = regexp.MustCompile(`^[>\s*+\d.)-]*`)
+	pairedDelimiter  = regexp.MustCompile(`[*_~\[]`)
+	openingDelimiter = regexp.MustCompile("\\]\\(|<[!?]|`+")
+	nesting          = regexp.MustCompile(`^[>\s*+\d.)-]*`)
 )
 
-// affordable reports whether parsing will take time in proportion to the length. Within a
-// paragraph the parser's time is quadratic in the marks that must be paired, in nested quotes and
-// in a table's missing cells. 256 KB of those takes a minute. Footnotes are quadratic in the whole text.
+// affordable estimates whether parsing will take time in proportion to the length. Within a paragraph, the parser's
+// time is quadratic in the delimiters that must be paired, in those for which it searches an end, in nested quotes and
+// in a table's missing cells. 256 KB of those would take a minute. Its time for footnotes is quadratic in the whole
+// text.
 func affordable(source string) bool {
 	var paired, searching, widest int
 	footnotes := strings.Count(source, "[^")
@@ -58,10 +59,10 @@ func affordable(source string) bool {
 		if strings.Trim(line, " \t\r\n") == "" {
 			paired, searching, widest = 0, 0, 0
 		}
-		marks, depth := len(pairedMarks.FindAllStringIndex(line, -1)), len(nesting.FindString(line))
-		paired, widest = paired+marks, max(widest, strings.Count(line, "|"))
-		searching += len(searchingMark.FindAllStringIndex(line, -1))
-		cost += marks*paired + searching*len(line)/2 + depth*depth + 200*widest
+		delimiters, depth := len(pairedDelimiter.FindAllStringIndex(line, -1)), len(nesting.FindString(line))
+		paired, widest = paired+delimiters, max(widest, strings.Count(line, "|"))
+		searching += len(openingDelimiter.FindAllStringIndex(line, -1))
+		cost += delimiters*paired + searching*len(line)/2 + depth*depth + 200*widest
 	}
 	return cost <= 1e7+1000*len(source)
 }
@@ -78,7 +79,7 @@ func (p *webPage) render(source string, d document) (template.HTML, error) {
 
 // document says what the links in some Markdown refer to.
 type document struct {
-	anchors string // starts its ids, if a page has several documents
+	anchors string // a prefix for its ids, which keeps them distinct if a page has several documents
 	// locate, if set, gives the URL for a path in a link, whose view is "blob", or in an image, whose view is "resolve".
 	locate func(view, path string) string
 }
@@ -97,7 +98,7 @@ func (p *webPage) document(name string) document {
 		to = path.Clean(to)[1:]
 		first, _, _ := strings.Cut(to, "/")
 		if _, asked := inRoot[first]; !asked && len(inRoot) < maxRootLookups {
-			e, _ := p.contents().Stat(p.At, first) // a failure costs only a wrong link
+			e, _ := p.reader().Stat(p.At, first) // a failure costs only a wrong link
 			inRoot[first] = first != "" && e.Kind != repos.NoEntry
 		}
 		if inRoot[first] {
@@ -113,7 +114,7 @@ func (d document) render(source string) template.HTML {
 		src, most := []byte(source), 64<<10+maxExpansion*len(source)
 		if doc := markdown.Parser().Parse(text.NewReader(src)); linkBytes(doc) <= most/maxEscaping {
 			var out bytes.Buffer
-			_ = markdown.Renderer().Render(&out, src, doc) // a Buffer takes everything
+			_ = markdown.Renderer().Render(&out, src, doc) // writing to a Buffer cannot fail
 			if fitted, whole := d.fit(cleaner.SanitizeReader(&out), most); whole {
 				return template.HTML(fitted)
 			}
@@ -122,7 +123,8 @@ func (d document) render(source string) template.HTML {
 	return template.HTML("<pre>" + template.HTMLEscapeString(source) + "</pre>")
 }
 
-// linkBytes can be far more than a document's length, since many links can refer to one long definition.
+// linkBytes adds up the destinations and titles of a document's links. That can be far more than the document's length,
+// since many links can refer to one long definition.
 func linkBytes(doc ast.Node) (n int) {
 	_ = ast.Walk(doc, func(node ast.Node, entering bool) (ast.WalkStatus, error) {
 		if link, ok := node.(*ast.Link); ok && entering {
@@ -148,8 +150,8 @@ const maxNesting = 100
 
 var voidElements = []string{"area", "br", "col", "hr", "img", "wbr"}
 
-// fit adapts clean HTML to its page. It resolves links, and makes every element end inside
-// the document, so that a comment can neither hide nor imitate what follows it. It gives up after most bytes.
+// fit adapts sanitised HTML to its page. It resolves links, and makes every element end inside the document, so that a
+// comment can neither hide nor imitate what follows it. It gives up once the result is longer than most.
 func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
 	var out strings.Builder
 	var open []string
@@ -161,7 +163,7 @@ func (d document) fit(clean io.Reader, most int) (_ string, whole bool) {
 	for tokens := html.NewTokenizer(clean); tokens.Next() != html.ErrorToken && out.Len() <= most; {
 		t := tokens.Token()
 		if t.Type != html.TextToken && (t.Data == "article" || t.Data == "section") {
-			t.Data = "div" // the page puts those two around a comment
+			t.Data = "div" // The page wraps comments in those two elements, so a comment must not imitate them.
 		}
 		switch {
 		case t.Type == html.TextToken:

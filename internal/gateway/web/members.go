@@ -43,8 +43,8 @@ func (p *webPage) showMembers(status int, data fields) error {
 	return nil
 }
 
-// setMember sets a role, so sending its form twice does no more than sending it once. The form says which role its
-// page showed, and one that does not is adding a member.
+// setMember sets a role, so sending its form twice does no more than sending it once. The form also says which role its
+// page showed, and the change is refused if that is out of date. The form that adds a member says none.
 func (p *webPage) setMember() error {
 	m := admin.Membership{Org: p.Request.PathValue("account"), User: strings.TrimSpace(p.Request.PostFormValue("user")), Role: p.Request.PostFormValue("role")}
 	m.Was = cmp.Or(p.Request.PostFormValue("was"), accounts.NoAccess.String())

@@ -30,8 +30,8 @@ func (p *webPage) Provider() string {
 	return issuer.Host
 }
 
-// MayLink reports whether the caller may link their account to the provider.
-// A link lasts, so a token that is limited in any way makes none.
+// MayLink reports whether the caller may link their account to the provider. A link gives full and lasting access, so a
+// token that is limited in any way cannot make one.
 func (p *webPage) MayLink() bool {
 	c := p.Caller
 	return p.Provider() != "" && c.Kind == accounts.Person && !c.ID.Scoped() && !c.Token.ReadOnly && c.Token.Expires.IsZero()
@@ -66,7 +66,8 @@ func (p *webPage) confirmAtProvider(page string) error {
 	return p.leaveForProvider(form)
 }
 
-// leaveForProvider answers with a page that moves on by itself, since the policy lets no form be redirected to another site.
+// leaveForProvider puts the form in a cookie, and sends the browser to the provider. It answers with a page that moves
+// on by itself, since the content security policy lets no form be redirected to another site.
 func (p *webPage) leaveForProvider(form url.Values) error {
 	form.Set("secret", signin.NewSecret())
 	attempt, err := p.attempt(form)
@@ -85,6 +86,7 @@ func (p *webPage) leaveForProvider(form url.Values) error {
 	return p.show("login", "Sign in", fields{"Onward": to})
 }
 
+// finishSignIn serves the page to which the provider sends the browser back.
 func (p *webPage) finishSignIn() error {
 	var form url.Values
 	if cookie, err := p.Request.Cookie(attemptCookie); err == nil {
@@ -122,10 +124,10 @@ func (p *webPage) startSession(proof accounts.Proof, link bool) (string, error) 
 	cmd := accounts.SignIn{Proof: proof, Hash: accounts.HashToken(token), TokenLife: p.auth.Provider.TokenLife}
 	if link {
 		cmd.LinkTo = p.Caller.ID
-	} else { // it does not rest on whatever token the browser had before
+	} else { // A sign-in must not fail because a token that the browser had before has ended.
 		p.Request = p.Request.WithContext(remote.WithToken(p.Request.Context(), accounts.TokenHash{}))
 	}
-	if p.Cluster.Version() < catalog.V3 { // the leader may not know proofs yet, so the gateway does its part
+	if !p.Cluster.Has(catalog.LeaderChecksSignIns) { // Until the leader checks the proof, the gateway must.
 		checked, err := p.auth.Provider.Check(p.Request.Context(), cmd)
 		if catalog.CodeOf(err) != "" {
 			return "", err
@@ -161,7 +163,7 @@ func (p *webPage) finishForm(session string, form url.Values) error {
 	return p.recordAnswer()
 }
 
-// providerFailed keeps the provider's own words for the log.
+// providerFailed logs the provider's own error, and returns one that is safe to show to anybody.
 func (p *webPage) providerFailed(err error) error {
 	slog.Warn("signing in with the provider failed", "request", api.RequestID(p.w), "err", api.Redact(err.Error()))
 	return api.Errorf(http.StatusBadGateway, "Signing in with %s failed. The gateway's log says why. Tokens still work.", p.Provider())

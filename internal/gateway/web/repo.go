@@ -8,12 +8,14 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/gitobj"
+	"granary/internal/format/modelcard"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
 	"granary/internal/gateway/memory"
+	"granary/internal/gateway/reporead"
 )
 
-// pageMemory is what a page takes apart from the catalog's large answers: a folder of the longest paths, or a file's preview.
+// pageMemory is the memory that a page takes apart from the catalog's large answers. It covers a folder with the
+// longest paths, or a file's preview.
 const pageMemory = 16 << 20
 
 // inRepo finds the repository and revision that the URL names.
@@ -37,8 +39,9 @@ func inRepo(t repos.RepoType, show func(*webPage) error) func(*webPage) error {
 // maxRevisionSlashes is how many slashes of a revision's name may be left unescaped in a URL.
 const maxRevisionSlashes = 8
 
-// findRevision reads the URL's revision and path. People write the branch exp/lora with its slash, so if
-// the first part is no revision that has the path, the start of the path is tried as more of its name.
+// findRevision splits the rest of the URL into a revision and a path. People write the slash in a branch such as
+// exp/lora without escaping it. So if the first part is not a revision that has the path, the next part is tried as
+// more of the revision's name.
 func (p *webPage) findRevision() error {
 	r := p.Request
 	rev, rest := cmp.Or(r.PathValue("rev"), r.URL.Query().Get("revision"), "main"), r.PathValue("path")
@@ -55,7 +58,7 @@ func (p *webPage) findRevision() error {
 			if rest == "" {
 				return nil
 			}
-			if e, err := p.contents().Stat(at, rest); err != nil || e.Kind != repos.NoEntry {
+			if e, err := p.reader().Stat(at, rest); err != nil || e.Kind != repos.NoEntry {
 				return err
 			}
 		}
@@ -71,8 +74,9 @@ func (p *webPage) findRevision() error {
 	return firstErr
 }
 
-func (p *webPage) contents() hub.Contents {
-	return hub.Contents{Lookup: p.Lookup, Reader: p.hub.Reader, Repo: p.Repo.ID}
+// reader reads the page's repository.
+func (p *webPage) reader() reporead.Reader {
+	return reporead.Reader{Lookup: p.Lookup, Source: p.source, Repo: p.Repo.ID}
 }
 
 // Owner and Name are the halves of the repository's name.
@@ -100,11 +104,11 @@ func (p *webPage) Download(file string) string {
 
 func (p *webPage) card() error {
 	p.Tab = "card"
-	readme, err := p.contents().Named(p.At, repos.CardPath, repos.MaxCardData+maxMarkdown)
+	readme, err := p.reader().StartOfPath(p.At, repos.CardPath, repos.MaxCardData+maxMarkdown)
 	if err != nil {
 		return err
 	}
-	_, text := hub.SplitCard(readme)
+	_, text := modelcard.Split(readme)
 	card, err := p.render(text[:min(len(text), maxMarkdown)], p.document(repos.CardPath))
 	if err != nil {
 		return err
@@ -118,13 +122,13 @@ func (p *webPage) refs() error {
 	if err != nil {
 		return err
 	}
-	branches, hidden := hub.RefsUnder(refs, repos.BranchPrefix), hub.HiddenBranches(refs)
+	branches, hidden := reporead.RefsUnder(refs, repos.BranchPrefix), reporead.HiddenBranches(refs)
 	for i, branch := range branches {
 		if full := repos.BranchPrefix + branch.Name; hidden[full] {
 			branches[i].Name = full
 		}
 	}
-	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": hub.RefsUnder(refs, repos.TagPrefix)})
+	return p.show("refs", "Branches and tags", fields{"Branches": branches, "Tags": reporead.RefsUnder(refs, repos.TagPrefix)})
 }
 
 func (p *webPage) history() error {

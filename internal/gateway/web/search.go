@@ -10,7 +10,6 @@ import (
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
 	"granary/internal/gateway/memory"
 )
 
@@ -37,7 +36,7 @@ func older(shownTo, total int) string {
 
 // search lists all repositories, one kind of them, or one owner's.
 func (p *webPage) search() error {
-	f, title, data := hub.Filter{Tags: p.Request.URL.Query()["tag"]}, "Repositories", fields{}
+	f, title, data := api.RepoFilter{Tags: p.Request.URL.Query()["tag"]}, "Repositories", fields{}
 	switch p.Tab = p.Request.PathValue("owner"); p.Tab {
 	case "":
 	case "models":
@@ -60,7 +59,7 @@ func (p *webPage) search() error {
 	if err != nil {
 		return err
 	}
-	readable, err := hub.Search(p.Request, p.auth, p.Caller, f)
+	readable, err := p.auth.Search(p.Request, p.Caller, f)
 	if err = cmp.Or(err, memory.Use(p.Request.Context(), memoryPerSearched*int64(len(readable)))); err != nil {
 		return err
 	}
@@ -83,7 +82,7 @@ const (
 // term is a part of a query between spaces, such as "llama-3".
 type term struct {
 	text  string
-	words []string // as a card's are split
+	words []string // the text split into words, in the same way as a card
 }
 
 func parseQuery(query string) (terms []term, _ error) {
@@ -123,7 +122,7 @@ func (t term) foundIn(repo *repos.Repo, card string) int {
 // match is a repository that has every term.
 type match struct {
 	*repos.Repo
-	worst int // where the term is that fits least well
+	worst int // the worst of the places in which its terms were found
 }
 
 // Why says where to look for the terms, if they are not all in the name.

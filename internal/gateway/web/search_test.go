@@ -89,17 +89,17 @@ func TestTheCardIndexBoundsItsWaitAndItsMemory(t *testing.T) {
 	b := withCards(t, 100)
 	var all []*repos.Repo
 	must.Do(api.EachRepo(t.Context(), b.Cluster, func(repo *repos.Repo) { all = append(all, repo) }))
-	x := &cardIndex{hub: b.site, budget: 10_000, round: make(chan struct{})}
+	x := &cardIndex{cluster: b.Cluster, source: b.Reader, budget: 10_000, round: make(chan struct{})}
 	if words := x.lookUp(t.Context(), all); len(words) != 0 {
 		t.Errorf("a round that never ends gave %d cards", len(words))
 	}
 	x.refresh()
-	words, held := x.lookUp(t.Context(), all), 0
+	words, kept := x.lookUp(t.Context(), all), 0
 	for _, card := range words {
-		held += len(card)
+		kept += len(card)
 	}
-	if len(words) != len(all) || held > x.budget || held < x.budget*9/10 {
-		t.Errorf("an index with a budget of %d bytes holds %d, of %d cards", x.budget, held, len(words))
+	if len(words) != len(all) || kept > x.budget || kept < x.budget*9/10 {
+		t.Errorf("an index with a budget of %d bytes holds %d, of %d cards", x.budget, kept, len(words))
 	}
 }
 

@@ -27,7 +27,7 @@ type nodeGroup struct {
 
 // The status page loads itself again every few seconds, and a browser shows the
 // old page until the new one comes. So the page waits only briefly for the control
-// nodes, and style.css covers one that has not been replaced in time.
+// nodes, and style.css lays a warning over a page that has not been replaced in time.
 const (
 	statusRefresh = "5" // seconds
 	leaderWait    = 3 * time.Second
@@ -35,7 +35,7 @@ const (
 )
 
 // live wraps a page that reloads itself. While there is no leader it answers that the hub is down,
-// instead of holding the request as other pages do.
+// instead of making the browser wait as other pages do.
 func (s *site) live(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Refresh", statusRefresh)
@@ -51,7 +51,7 @@ func (s *site) live(next http.Handler) http.HandlerFunc {
 }
 
 func (p *webPage) status() error {
-	ctx, cancel := api.Hold(p.Request)
+	ctx, cancel := api.LimitWait(p.Request)
 	defer cancel()
 	st, err := p.operators.Status(ctx)
 	if err != nil {

@@ -19,7 +19,9 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/hub"
+	"granary/internal/gateway/oauth"
+	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/repowrite"
 )
 
 //go:embed static templates
@@ -40,17 +42,28 @@ var pages = func() map[string]*template.Template {
 const policy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self' data:; " +
 	"form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
 
+// Config is what a gateway gives its pages.
+type Config struct {
+	Auth      *api.Auth
+	Files     repowrite.Store
+	Reader    reporead.Source
+	Operators *admin.Server // the pages for accounts and operators show what this API answers
+	// SearchMemory is how many bytes of the model cards' words are kept for searching.
+	SearchMemory int
+}
+
 type site struct {
 	auth      *api.Auth
-	hub       *hub.Server
+	store     repowrite.Store
+	source    reporead.Source
 	operators *admin.Server
 	cards     *cardIndex
 }
 
-// New returns the handler of every page. Searching keeps up to searchMemory bytes of the cards' words.
-func New(hubAPI *hub.Server, operators *admin.Server, searchMemory int) http.Handler {
-	auth := hubAPI.Auth
-	s := &site{auth, hubAPI, operators, &cardIndex{hub: hubAPI, budget: searchMemory}}
+// New returns the handler of every page.
+func New(cfg Config) http.Handler {
+	auth := cfg.Auth
+	s := &site{auth, cfg.Files, cfg.Reader, cfg.Operators, &cardIndex{cluster: auth.Cluster, source: cfg.Reader, budget: cfg.SearchMemory}}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := api.NewMux(), api.NewMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
@@ -62,8 +75,8 @@ func New(hubAPI *hub.Server, operators *admin.Server, searchMemory int) http.Han
 		"POST /login/provider":         (*webPage).beginSignIn,
 		"GET " + callbackPage:          (*webPage).finishSignIn,
 		"POST /logout":                 (*webPage).logout,
-		"GET " + hub.DevicePage:        guarded(api.Caller.SignedIn, (*webPage).deviceForm),
-		"POST " + hub.DevicePage:       guarded(api.Caller.MayChange, (*webPage).answerDevice),
+		"GET " + oauth.DevicePage:      guarded(api.Caller.SignedIn, (*webPage).deviceForm),
+		"POST " + oauth.DevicePage:     guarded(api.Caller.MayChange, (*webPage).answerDevice),
 		"GET /settings/space":          guarded(api.Caller.SignedIn, (*webPage).space),
 		"GET /settings/tokens":         guarded(api.Caller.SignedIn, (*webPage).tokens),
 		"POST /settings/tokens":        guarded(api.Caller.MayChange, (*webPage).createToken),
@@ -82,7 +95,7 @@ func New(hubAPI *hub.Server, operators *admin.Server, searchMemory int) http.Han
 		"/tree/{rev}/{path...}": (*webPage).tree,
 		"/blob/{rev}":           (*webPage).tree,
 		"/blob/{rev}/{path...}": (*webPage).tree,
-		// The hub passes these on when it has refused a browser.
+		// The Hub API serves these two. It hands them on only when it has refused a browser, so that a page says why.
 		"/resolve/{rev}/{path...}": (*webPage).tree,
 		"/raw/{rev}/{path...}":     (*webPage).tree,
 		"/refs":                    (*webPage).refs,
@@ -110,17 +123,21 @@ type webPage struct {
 	Caller api.Caller
 
 	Title, Tab string
-	Repo       repos.Repo   // set by inRepo
-	Rev        string       // the same
-	At         repos.Commit // the same
-	path       string       // the same
-	Data       any
+	Data       any // what the page's own template shows
+
+	// inRepo sets these from the URL.
+	Repo repos.Repo
+	Rev  string
+	At   repos.Commit
+	path string
 }
 
 const maxForm = 16 << 10
 
 func (s *site) route(show func(*webPage) error) http.HandlerFunc { return s.routeWithin(maxForm, show) }
 
+// routeWithin serves a page whose form may have up to formBytes. If the browser's token has ended, it signs the browser
+// out and goes on as for a caller with no token.
 func (s *site) routeWithin(formBytes int64, show func(*webPage) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
@@ -139,7 +156,7 @@ func (s *site) routeWithin(formBytes int64, show func(*webPage) error) http.Hand
 	}
 }
 
-// guarded shows a page only to callers who pass the guard.
+// guarded shows a page only to callers whom the guard accepts.
 func guarded(may api.Guard, show func(*webPage) error) func(*webPage) error {
 	return func(p *webPage) error {
 		if err := may(p.Caller); err != nil {
@@ -149,6 +166,7 @@ func guarded(may api.Guard, show func(*webPage) error) func(*webPage) error {
 	}
 }
 
+// fail answers with the page for an error, which is the form for signing in if that would help.
 func (p *webPage) fail(err error) {
 	e := api.Explain(err)
 	if e.Status < http.StatusInternalServerError {
@@ -165,7 +183,7 @@ func (p *webPage) fail(err error) {
 	p.write(e.Status, "error", http.StatusText(e.Status), fields{"Message": e.Message, "Request": api.RequestID(p.w)})
 }
 
-// refuse answers a form with the page that it is on, and says there why it was refused.
+// refuse answers a form that failed by showing its page again, with the reason and with what was typed.
 func (p *webPage) refuse(err error, show func(status int, data fields) error, typed fields) error {
 	e := api.Explain(err)
 	typed["Problem"] = e.Message

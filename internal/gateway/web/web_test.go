@@ -32,7 +32,7 @@ func newBrowser(t *testing.T) browser { return browse(ingesttest.New(t)) }
 func browse(r *ingesttest.Rig) browser {
 	auth := &api.Auth{Cluster: r.Cluster}
 	hubAPI := hub.New(hub.Config{Auth: auth, Files: r.Store, Reader: r.Reader})
-	hubAPI.Fallback = New(hubAPI, admin.New(auth), searchMemory)
+	hubAPI.Fallback = New(Config{Auth: auth, Files: r.Store, Reader: r.Reader, Operators: admin.New(auth), SearchMemory: searchMemory})
 	return browser{r, hubAPI}
 }
 

@@ -1,0 +1,52 @@
+package modelcard
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestCards(t *testing.T) {
+	const card = "---\nlicense: mit\ntags:\n- 日本語\n- 7\nlanguage: no\ndate: 2024-01-02\nloss: .nan\nnames: {0: cat}\n---\n# Title\n"
+	const want = `{"date":"2024-01-02","language":"no","license":"mit","loss":".nan","names":{"0":"cat"},"tags":["日本語","7"]}`
+	for _, readme := range []string{
+		card, bom + card, "\n" + card, strings.ReplaceAll(card, "\n", "\r\n"), strings.ReplaceAll(card, "\n", "\r"),
+		strings.ReplaceAll(card, "---", "--- "), strings.TrimSuffix(card, "\n# Title\n"),
+	} {
+		got, data, err := Parse(Metadata(readme), Model)
+		if err != nil || string(data) != want || !slices.Equal(got.Tags, []string{"license:mit", "日本語", "7", "no"}) {
+			t.Errorf("%q gave %v %s %v", readme, got, data, err)
+		}
+	}
+	for _, readme := range []string{"", "# Title\n---\na: [\n---\n", "---\n---\n", "---\n# nothing\n---\n", "---\nno end"} {
+		if _, data, err := Parse(Metadata(readme), Model); data != nil || err != nil {
+			t.Errorf("%q gave %s %v", readme, data, err)
+		}
+	}
+	bomb := "a0: &a0 [x, x]\n"
+	for i := range 40 {
+		bomb += fmt.Sprintf("a%d: &a%[1]d [*a%d, *a%[2]d]\n", i+1, i)
+	}
+	for _, metadata := range []string{"a: [\n", "- a list\n", bomb, "a: &a [*a]\n", "a: " + strings.Repeat("[", 100) + strings.Repeat("]", 100) + "\n"} {
+		if _, _, err := Parse(metadata, Model); err == nil {
+			t.Errorf("%.40q was accepted", metadata)
+		}
+	}
+}
+
+func FuzzCard(f *testing.F) {
+	f.Add("---\nbase: &b {tags: x}\n<<: *b\nlibrary_name: [a, {b: c}]\n---\ntext")
+	f.Fuzz(func(t *testing.T, readme string) {
+		card, data, err := Parse(Metadata(readme), Model)
+		if len(card.Tags) > maxTags || len(data) > MaxMetadata || data != nil && (err != nil || !json.Valid(data) || data[0] != '{') {
+			t.Errorf("got %v %s %v", card, data, err)
+		}
+	})
+}
+
+func FuzzModelIndex(f *testing.F) {
+	f.Add([]byte(`{"model-index":[{"name":"m","results":[{"task":{"type":"t"},"dataset":{"type":"d","name":"d"},"source":{"url":"u"},"metrics":[{"type":"a","value":1}]}]}]}`))
+	f.Fuzz(func(_ *testing.T, text []byte) { _ = CheckModelIndex(text) })
+}

@@ -1,0 +1,65 @@
+package modelcard
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// CheckModelIndex refuses a card's metadata, given as JSON, if its evaluation results would make huggingface_hub's
+// ModelCard.load raise an exception.
+func CheckModelIndex(data []byte) error {
+	var fields map[string]json.RawMessage
+	var index any
+	if json.Unmarshal(data, &fields) != nil || json.Unmarshal(fields["model-index"], &index) != nil || index == nil {
+		return nil // the card has none
+	}
+	return eachItem("model-index", index, func(at string, model any) error {
+		if err := needKeys(at, model, "name", "results"); err != nil {
+			return err
+		}
+		return eachItem(at+".results", model.(object)["results"], checkResult)
+	})
+}
+
+func checkResult(at string, value any) error {
+	if err := needKeys(at, value, "task", "dataset", "metrics"); err != nil {
+		return err
+	}
+	result := value.(object)
+	if err := needKeys(at+".task", result["task"], "type"); err != nil {
+		return err
+	}
+	if err := needKeys(at+".dataset", result["dataset"], "type", "name"); err != nil {
+		return err
+	}
+	if source, ok := result["source"].(object); result["source"] != nil && (!ok || source["name"] != nil) {
+		if err := needKeys(at+".source", result["source"], "url"); err != nil {
+			return err
+		}
+	}
+	return eachItem(at+".metrics", result["metrics"], func(at string, metric any) error { return needKeys(at, metric, "type", "value") })
+}
+
+func eachItem(at string, value any, check func(at string, item any) error) error {
+	items, ok := value.([]any)
+	if !ok {
+		return fmt.Errorf("%s must be a list", at)
+	}
+	for i, item := range items {
+		if err := check(fmt.Sprintf("%s[%d]", at, i), item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// needKeys refuses anything but a mapping with these keys. A metric's value may be null, as a training run's can be.
+func needKeys(at string, value any, keys ...string) error {
+	fields, _ := value.(object)
+	for _, key := range keys {
+		if v, ok := fields[key]; !ok || v == nil && key != "value" {
+			return fmt.Errorf("%s must be a mapping that has %q", at, key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package safetensors
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// maxListedHeader is the longest header that ReadTensors accepts, since it keeps every tensor in memory.
+const maxListedHeader = 4 << 20
+
+// Identity is what makes a tensor in one file a version of a tensor in another.
+type Identity struct{ Name, Dtype, Shape string }
+
+// Tensor is the bytes [From, To) of a file.
+type Tensor struct {
+	Identity
+	From, To int64
+}
+
+// ReadTensors lists the tensors of a file of the given size in the file's order, without the empty ones. It refuses
+// tensors that overlap or lie outside the file.
+func ReadTensors(file io.ReaderAt, size int64) (tensors []Tensor, _ error) {
+	header, err := readHeader(file, size)
+	if err != nil {
+		return nil, err
+	}
+	entries := map[string][]byte{} // of two tensors with one name, the later counts
+	err = eachTensor(header, func(name string, entry []byte) error {
+		entries[name] = entry
+		return nil
+	})
+	if err != nil || !json.Valid(header) {
+		return nil, errors.New("the safetensors header is not a JSON object")
+	}
+	start := int64(LengthSize + len(header))
+	for name, entry := range entries {
+		var e struct {
+			Dtype   string   `json:"dtype"`
+			Shape   []int64  `json:"shape"`
+			Offsets [2]int64 `json:"data_offsets"`
+		}
+		if json.Unmarshal(entry, &e) != nil || e.Offsets[0] < 0 || e.Offsets[0] > e.Offsets[1] || e.Offsets[1] > size-start {
+			return nil, fmt.Errorf("the tensor %.100q does not lie in its file", name)
+		}
+		if e.Offsets[0] < e.Offsets[1] {
+			tensors = append(tensors, Tensor{Identity{name, e.Dtype, fmt.Sprint(e.Shape)}, start + e.Offsets[0], start + e.Offsets[1]})
+		}
+	}
+	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.From, b.From) })
+	for i := 1; i < len(tensors); i++ {
+		if tensors[i].From < tensors[i-1].To {
+			return nil, fmt.Errorf("the tensor %.100q overlaps another", tensors[i].Name)
+		}
+	}
+	return tensors, nil
+}
+
+func readHeader(file io.ReaderAt, size int64) ([]byte, error) {
+	var start [LengthSize]byte
+	if _, err := file.ReadAt(start[:], 0); err != nil {
+		return nil, err
+	}
+	length := HeaderLength(start[:])
+	if length <= 0 || length > min(maxListedHeader, size-LengthSize) {
+		return nil, errors.New("the file has no safetensors header")
+	}
+	header := make([]byte, length)
+	_, err := file.ReadAt(header, LengthSize)
+	return header, err
+}

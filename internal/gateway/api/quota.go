@@ -1,0 +1,17 @@
+package api
+
+import (
+	"cmp"
+
+	"granary/internal/catalog/repos"
+)
+
+// CheckQuota refuses an upload of so many bytes if the repository's owner has no room for it. This only spares the
+// client from sending them in vain. The check that counts is the commit's.
+func CheckQuota(l Lookup, repo repos.Repo, bytes int64) error {
+	if bytes == 0 {
+		return nil
+	}
+	quota, err := Fresh(l, repos.GetQuota{Owner: repo.Owner})
+	return cmp.Or(err, quota.Admit(bytes))
+}

@@ -1,0 +1,118 @@
+package pinning
+
+// This file keeps one download of a file on one commit.
+//
+// A download sends a HEAD, then a GET, and then a GET with a Range after each broken connection. It stores the bytes
+// under the ETag that the HEAD gave, and sends no If-Range. Its GETs go to the HEAD's Location, so a Location with the
+// commit id in it pins them all.
+//
+// But the client ignores Location if the HEAD had Xet headers, even when it then cannot use Xet. So the HEAD of a large
+// file has Xet headers only if the client is certain not to GET the branch, or if a cookie lets that GET be refused once
+// the file has changed.
+//
+// A process's threads share their cookies, so no cookie can say which download a GET belongs to. Each version of a file
+// therefore has a cookie with a name of its own, which the answer to another thread cannot overwrite.
+
+import (
+	"net/http"
+	"strings"
+
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// offeredPrefix starts the cookies of files that a download's HEAD offered by Xet.
+	offeredPrefix, maxOffered = "gr_offered_", 32
+	// xetUserCookie is set for a process that has asked for a Xet token.
+	xetUserCookie = "gr_xet"
+
+	// maxPlainDownload is the largest file that the client will fetch without Xet.
+	maxPlainDownload = 50e9
+)
+
+// PinFile completes the header h of the answer to a HEAD of the file e, which was found in the commit at, so that the
+// GETs that follow fetch the same version or are refused.
+func (p Process) PinFile(h http.Header, at repos.Commit, e repos.TreeEntry) {
+	client, stock := api.Stock(p.Request)
+	if stock && p.revCanMove() && (e.Kind != repos.Large || !p.offerXet(client, e)) {
+		p.PinByLocation(h, at)
+	}
+}
+
+// PinByLocation makes a download fetch the file from this commit, without Xet.
+func (p Process) PinByLocation(h http.Header, at repos.Commit) {
+	h.Del("X-Xet-Hash")
+	h.Del("Link")
+	parts, rev := p.pathParts()
+	parts[rev] = at.ID.String()
+	h.Set("Location", api.BaseURL(p.Request)+strings.Join(parts, "/"))
+}
+
+// pathParts splits the escaped path of a file's URL, and says which part is the revision.
+func (p Process) pathParts() (parts []string, rev int) {
+	rev = 4 // in /OWNER/NAME/resolve/REV/PATH
+	if p.Repo.Type == repos.Dataset {
+		rev++
+	}
+	return strings.Split(p.Request.URL.EscapedPath(), "/"), rev
+}
+
+// offerXet reports whether it is safe to give the client Xet headers. If that takes a cookie, it sets one.
+func (p Process) offerXet(client api.StockClient, e repos.TreeEntry) bool {
+	switch {
+	case e.Size > maxPlainDownload || !client.MayBeDownloading():
+		return true
+	case !client.LabelsDownloads:
+		// A client that does not label its downloads drops its cookies when it resumes, and its GET then
+		// looks like HfFileSystem's.
+		return false
+	case client.AtLeast(2, 9) && !strings.Contains(p.Request.Header.Get("Accept"), "xet"):
+		return false // Xet is switched off
+	case p.isXetUser():
+		return true
+	}
+	this, others := p.versionCookies(offeredPrefix, e)
+	if len(others) > 0 || !p.hasCookie(this) && len(p.cookiesStarting(offeredPrefix)) >= maxOffered {
+		// No cookie can be dropped, since its download may not have sent its GET yet.
+		return false
+	}
+	parts, rev := p.pathParts()
+	http.SetCookie(p.W, &http.Cookie{Name: this, Value: "1", Path: strings.Join(parts[:rev+1], "/") + "/"})
+	return true
+}
+
+// CheckGet refuses a GET of the file e, which was found in the commit at, if it may continue a read that began with
+// another version of the file.
+func (p Process) CheckGet(at repos.Commit, e repos.TreeEntry) error {
+	client, stock := api.Stock(p.Request)
+	if !stock || !p.revCanMove() {
+		return nil
+	}
+	if !client.Downloading {
+		return p.checkRead(at, e)
+	}
+	this, others := p.versionCookies(offeredPrefix, e)
+	if p.isXetUser() {
+		p.deleteCookies(xetUserCookie) // The process has switched Xet off, and its HEAD set no cookie to compare with.
+	} else if len(others) == 0 && p.hasCookie(this) {
+		return nil
+	}
+	return p.changed("download it again")
+}
+
+// changed is the refusal of a read that could mix two versions.
+func (p Process) changed(remedy string) error {
+	return api.Errorf(http.StatusPreconditionFailed, "%.1024q may have changed since this read began: %s, or ask for a commit id",
+		p.Request.PathValue("path"), remedy)
+}
+
+// NoteXetUser is for a request for a Xet token, which shows that the process really downloads by Xet. It then needs no
+// cookie for each file, and so is never denied Xet for having too many.
+func (p Process) NoteXetUser() {
+	if client, _ := api.Stock(p.Request); client.Downloading {
+		http.SetCookie(p.W, &http.Cookie{Name: xetUserCookie, Value: "1", Path: "/"})
+	}
+}
+
+func (p Process) isXetUser() bool { return p.hasCookie(xetUserCookie) }

@@ -1,0 +1,150 @@
+package pinning
+
+// This file records what HfFileSystem has listed, which partialreads.go needs. A listing is recorded in cookies for the
+// process that made it. It is also recorded in the catalog under the token, for forked children, which inherit the
+// listing but not the cookies.
+//
+// A new HfFileSystem, or one whose cache was emptied, asks whether the repository exists before its first
+// listing. So everything that it knows is at least as new as the listing that follows that question.
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"path"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// folderPrefix starts the cookies of listings of one folder, and treePrefix those of listings of
+	// everything at or below a path.
+	folderPrefix, treePrefix, maxListed = "gr_folder_", "gr_tree_", 32
+	// askedPrefix starts the cookies of repositories that a process has asked about, and not listed since.
+	askedPrefix, maxAsked = "gr_asked_", 8
+)
+
+// mayBeBrowsing reports whether the request could be HfFileSystem's, for a revision that can move.
+func (p Process) mayBeBrowsing() bool {
+	client, stock := api.Stock(p.Request)
+	return stock && !client.Downloading && p.revCanMove()
+}
+
+func (p Process) askedCookie() string { return p.cookieName(askedPrefix) }
+
+// NoteAsked records that the process has asked about the repository, as a new HfFileSystem does before it lists.
+func (p Process) NoteAsked() {
+	if p.mayBeBrowsing() {
+		p.remember(askedPrefix, maxAsked, p.askedCookie(), "")
+	}
+}
+
+// NoteListed records that the process has listed a path of the commit at. recursive says that the listing covers
+// everything at or below the path, and not only the entries of that one folder.
+func (p Process) NoteListed(at repos.Commit, path string, recursive bool) {
+	prefix := folderPrefix
+	if recursive {
+		prefix = treePrefix
+	}
+	first := p.hasCookie(p.askedCookie())
+	// This is the request of list_repo_files, which tells an HfFileSystem nothing.
+	unrelated := recursive && path == "" && !first
+	if unrelated || !p.mayBeBrowsing() {
+		return
+	}
+	if first {
+		p.deleteCookies(p.askedCookie())
+		if err := p.recordListing(at); err != nil {
+			// A read must not fail because a write did. Forked children are then judged by the token's earlier listing.
+			slog.Warn("a listing was not recorded", "request", api.RequestID(p.W), "err", err)
+		}
+	}
+	if name := p.fileKey(prefix, path); !p.hasCookie(name) && len(p.cookiesStarting(prefix)) >= maxListed-1 {
+		if prefix == folderPrefix {
+			p.makeRoomFor(folderPrefix, maxListed, name) // threads may have added many at once
+		}
+		prefix, path = treePrefix, "" // one cookie stands for the rest of a walk over many folders
+	}
+	p.remember(prefix, maxListed, p.fileKey(prefix, path), sightingNote(p.sighting(at))+"."+p.noteIn(p.refusedCookie()))
+}
+
+// listingNote is what a listing's cookie says.
+type listingNote struct {
+	seen    repos.Sighting
+	refused repos.Sighting // what the process had seen when it was last refused before this listing, if it ever was
+}
+
+// latestListingOf returns the note of the process's newest listing that covered the file, or the zero value if it has
+// none.
+func (p Process) latestListingOf(file string) (latest listingNote) {
+	parent := func(name string) string {
+		folder, _ := path.Split(name)
+		return strings.TrimSuffix(folder, "/")
+	}
+	cookies := []string{p.fileKey(folderPrefix, parent(file)), p.fileKey(treePrefix, "")}
+	for above := file; above != ""; above = parent(above) {
+		cookies = append(cookies, p.fileKey(treePrefix, above))
+	}
+	for _, cookie := range cookies {
+		var n listingNote
+		// What is missing or malformed stays zero, and so is older than any file.
+		_, _ = fmt.Sscanf(p.noteIn(cookie), "%d.%d.%d.%d", &n.seen.Command, &n.seen.Seq, &n.refused.Command, &n.refused.Seq)
+		if cmp.Or(cmp.Compare(n.seen.Command, latest.seen.Command), cmp.Compare(n.refused.Command, latest.refused.Command)) > 0 {
+			latest = n
+		}
+	}
+	return latest
+}
+
+// recordListing records a listing in the catalog, unless the token's last one already showed the revision as it is now.
+func (p Process) recordListing(at repos.Commit) error {
+	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
+		return nil
+	}
+	names, err := p.lastReassigned()
+	if err != nil {
+		return err
+	}
+	last, err := p.tokensListing()
+	if err != nil || last.Includes(at.Seq, names) {
+		return err
+	}
+	unordered := api.Lookup{Request: p.Request.WithContext(remote.InAnyOrder(p.Request.Context())), Cluster: p.Cluster}
+	_, err = api.Do(unordered, repos.NoteListing{User: p.Caller.ID, By: p.lister(), Seen: p.sighting(at)})
+	return err
+}
+
+// tokensListing returns the last listing of this revision that the catalog has recorded for the token, or the zero
+// value.
+func (p Process) tokensListing() (repos.Sighting, error) {
+	if !p.Cluster.Has(catalog.ListingsAreRecorded) {
+		return repos.Sighting{}, nil
+	}
+	return api.Read(p.Lookup, repos.LastListing{By: p.lister()})
+}
+
+func (p Process) lister() repos.Lister {
+	return repos.Lister{Token: p.Caller.Token.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()}
+}
+
+// lastReassigned says when the repository's or the revision's name last came to mean something else. A listing from
+// before then says nothing about the present files.
+func (p Process) lastReassigned() (repos.Reassigned, error) {
+	return api.Fresh(p.Lookup, repos.LastReassigned{Repo: p.Repo.ID, Type: p.Repo.Type, Name: p.askedName(), Rev: p.rev()})
+}
+
+// askedName is the repository's name as the URL has it, which may be a former one.
+func (p Process) askedName() string {
+	return p.Request.PathValue("owner") + "/" + p.Request.PathValue("name")
+}
+
+// sighting says what the request has seen: a commit, and how far the catalog had come.
+func (p Process) sighting(at repos.Commit) repos.Sighting {
+	return repos.Sighting{Command: p.lastCommand(), Seq: at.Seq}
+}
+
+func sightingNote(s repos.Sighting) string { return fmt.Sprintf("%d.%d", s.Command, s.Seq) }

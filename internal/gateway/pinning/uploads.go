@@ -1,0 +1,193 @@
+package pinning
+
+// This file keeps in cookies what the catalog needs to recognise a commit that is sent again. See repos.Sender.
+//
+// The client sends a commit again if it does not get the answer. So the catalog must know which uploads the process has
+// begun, and which answers it has received. Each preupload and each answer to a commit is called a step, and sets a small
+// cookie with a name of its own, which no other thread's answer can overwrite. The oldest steps are deleted first, so a
+// process that still has the cookie of an upload also has those of all later steps.
+//
+// An upload's cookie lists the hashes of its paths, which shows whether a commit belongs to it. A long list would let many
+// threads together exceed a proxy's limit on headers. So it goes into one of a few cookies that are reused, and once that
+// has been overwritten, the catalog is told only that the commit may belong to the upload.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+)
+
+const (
+	// A step's cookie is named after the catalog's last command at the time, and an id. For the answer to a commit its
+	// value is heardValue. For an upload it is the branchKey, a dot, and the list of paths if that is short.
+	stepPrefix, heardValue = "gr_up_", "heard"
+	// stepBytes is the room for all steps' cookies, and stepDeletions the most of them that one answer deletes.
+	stepBytes, stepDeletions = 3000, 32
+	// A long list's cookie is named after its number. Its value is the name of its upload's cookie, and the list.
+	listPrefix, longLists = "gr_paths_", 4
+	// A list has pathHash bytes of each path's hash. shortList and longList are the most paths in a list of each kind.
+	// The client asks about up to 256 paths at a time.
+	pathHash, shortList, longList = 3, 16, 256
+)
+
+// step is the cookie of a preupload, or of a commit's answer.
+type step struct {
+	*http.Cookie
+	command, id uint64
+}
+
+// mayResend reports whether the client may send a commit twice, and the catalog can recognise that. Releases of the
+// client before 1.0 never do. Later ones have one cookie jar for all their threads, which this file relies on.
+func (p Process) mayResend() bool {
+	client, stock := api.Stock(p.Request)
+	return stock && client.AtLeast(1, 0) && p.Cluster.Has(catalog.CommitsNameTheirSender)
+}
+
+// steps lists the request's steps, the newest first.
+func (p Process) steps() (all []step) {
+	for _, cookie := range p.cookiesStarting(stepPrefix) {
+		s := step{Cookie: cookie}
+		if _, err := fmt.Sscanf(cookie.Name, stepPrefix+"%x_%x", &s.command, &s.id); err == nil {
+			all = append(all, s)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b step) int { return cmp.Compare(b.command, a.command) })
+	return all
+}
+
+func (p Process) setUploadCookie(name, value string, maxAge int) {
+	http.SetCookie(p.W, &http.Cookie{Name: name, Value: value, Path: "/api/", MaxAge: maxAge})
+}
+
+// addStep sets a step's cookie and returns its name. It deletes the oldest steps for which there is no room. Unlike
+// makeRoomFor, it must delete strictly from the oldest on, even when it cannot delete them all in one answer.
+func (p Process) addStep(command, id uint64, value string) string {
+	steps, kept := p.steps(), 0
+	for used := 0; kept < len(steps) && used < stepBytes; kept++ {
+		used += len(steps[kept].Name + "=" + steps[kept].Value + "; ")
+	}
+	for _, old := range steps[max(kept, len(steps)-stepDeletions):] {
+		p.setUploadCookie(old.Name, "", -1)
+	}
+	name := fmt.Sprintf(stepPrefix+"%x_%x", command, id)
+	p.setUploadCookie(name, value, 0)
+	return name
+}
+
+// branchKey identifies the user and the branch. All pull requests share one key, because an upload to a new pull
+// request asks about main and then commits to a ref of its own.
+func (p Process) branchKey() string {
+	rev := p.rev()
+	if api.Flag(p.Request.URL.Query().Get("create_pr")) || strings.HasPrefix(rev, repos.PullPrefix) {
+		rev = repos.PullPrefix
+	}
+	sum := sha256.Sum256(fmt.Append(nil, p.Caller.ID, p.Repo.ID, " ", rev))
+	return base64.RawURLEncoding.EncodeToString(sum[:6])
+}
+
+func hashPaths(paths ...string) (list []byte) {
+	for _, path := range paths {
+		sum := sha256.Sum256([]byte(path))
+		list = append(list, sum[:pathHash]...)
+	}
+	return list
+}
+
+// NoteUpload records that the process has begun to upload these paths.
+func (p Process) NoteUpload(paths []string) {
+	if !p.mayResend() {
+		return
+	}
+	list, value := base64.RawURLEncoding.EncodeToString(hashPaths(paths...)), p.branchKey()+"."
+	if len(paths) <= shortList {
+		value += list
+	}
+	name := p.addStep(p.lastCommand(), 1+rand.Uint64N(1<<40), value)
+	if shortList < len(paths) && len(paths) <= longList {
+		p.setUploadCookie(p.spareList(), name+"."+list, 0)
+	}
+}
+
+// longLists returns the cookies that carry long lists, each under the name of its upload's cookie.
+func (p Process) longLists() map[string]*http.Cookie {
+	lists := map[string]*http.Cookie{}
+	for _, cookie := range p.cookiesStarting(listPrefix) {
+		upload, _, _ := strings.Cut(cookie.Value, ".")
+		lists[upload] = cookie
+	}
+	return lists
+}
+
+// spareList returns the name of a long list's cookie that is not in use, or else of the oldest.
+func (p Process) spareList() string {
+	var spare []string
+	for i := range longLists {
+		spare = append(spare, listPrefix+strconv.Itoa(i))
+	}
+	lists := p.longLists()
+	for _, s := range p.steps() {
+		if list := lists[s.Name]; list != nil && len(spare) > 1 {
+			spare = slices.DeleteFunc(spare, func(name string) bool { return name == list.Name })
+		}
+	}
+	return spare[rand.IntN(len(spare))] // at random, so that threads do not all take the same
+}
+
+// Sender describes the process for the command's field of that name. It returns nil if the client would never send the
+// commit twice.
+func (p Process) Sender(cmd repos.MakeCommit) *repos.Sender {
+	if !p.mayResend() || cmd.NewPull {
+		return nil
+	}
+	sender, lists, path, ours := &repos.Sender{}, p.longLists(), cmd.LastWritten(), p.branchKey()
+	for _, s := range p.steps() {
+		branch, list, _ := strings.Cut(s.Value, ".")
+		if long := lists[s.Name]; long != nil {
+			_, list, _ = strings.Cut(long.Value, ".")
+		}
+		switch branch {
+		case heardValue:
+			sender.Heard = append(sender.Heard, repos.CommitMark(s.id))
+		case ours:
+			sender.Uploads = append(sender.Uploads, repos.Upload{ID: s.id, Began: s.command, Has: listHas(list, path)})
+		}
+	}
+	return sender
+}
+
+// listHas says whether an upload's list has the path. An empty list is one that has been overwritten or was too long.
+func listHas(encoded, path string) repos.Match {
+	list, _ := base64.RawURLEncoding.DecodeString(encoded)
+	if path == "" {
+		return repos.No
+	} else if len(list) == 0 {
+		return repos.Maybe
+	}
+	wanted := hashPaths(path)
+	for hash := range slices.Chunk(list, pathHash) {
+		if bytes.Equal(hash, wanted) {
+			return repos.Yes
+		}
+	}
+	return repos.No
+}
+
+// NoteCommitted records that the process has received the answer to a commit. It records nothing for a repeat, since
+// the client may be sending the commit again in several pieces, and each must be recognised.
+func (p Process) NoteCommitted(cmd repos.MakeCommit, made repos.Committed) {
+	if cmd.Sender != nil && !made.Repeated {
+		// The commit came after every preupload that the process had made, and so must its cookie.
+		p.addStep(p.lastCommand()+1, uint64(repos.MarkOf(made.ID)), heardValue)
+	}
+}

@@ -1,0 +1,164 @@
+// Package purge deletes chosen large files from a repository's whole history, and works out which files must be spared
+// because another ref still needs them.
+//
+// A ref uses a file if its newest commit has it. Older commits do not count, since the point of a purge is to take
+// files out of history. The exception is a protected branch, which uses every file that it ever had. An open pull
+// request uses only the files that it puts at a path, because merging it needs no others, and because any reader can
+// open one. A file is spared if any ref uses it other than the branch to which it was pushed.
+//
+// Finding that out can take reading every tree, which is too much for one catalog command. So the gateway reads, and
+// then sends the command with the point in the catalog's log at which it began. The catalog refuses with StaleCheck if
+// what was read may no longer be true, and the gateway starts again. Tagging works the same way in reverse, so that no
+// tag is ever made on a commit with a purged file.
+package purge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
+)
+
+// job is one purge, and how far it has come.
+type job struct {
+	reporead.Reader
+	user    catalog.UserID
+	rewrite bool
+	id      uint64           // ties the job's commands together; see repos.DropFiles
+	left    []catalog.SHA256 // the files that are not purged yet
+	freed   repos.Freed
+}
+
+// Files deletes large files, for good unless an admin undoes it in time. It refuses if any of them must be spared.
+//
+// It never changes the id of an existing commit. With rewrite, it instead adds a commit to each branch that has the
+// files, which deletes them there, so that the newest commit of every branch can still be downloaded.
+func Files(repo reporead.Reader, user catalog.UserID, sums []catalog.SHA256, rewrite bool) (repos.Freed, error) {
+	j := job{Reader: repo, user: user, rewrite: rewrite, id: rand.Uint64()}
+	seen := map[catalog.SHA256]bool{}
+	for _, sum := range sums {
+		if !seen[sum] {
+			j.left, seen[sum] = append(j.left, sum), true
+		}
+	}
+	err := untilCurrent(j.try)
+	return j.freed, err
+}
+
+// try purges the files that are left. It changes nothing unless all of them can be purged.
+func (j *job) try() error {
+	branches, checked, err := j.check()
+	if err != nil {
+		return err
+	}
+	for _, branch := range branches {
+		if j.rewrite {
+			if err := j.removeFrom(branch); err != nil {
+				return err
+			}
+		}
+	}
+	for len(j.left) > 0 {
+		cmd := repos.Purge{User: j.user, Repo: j.Repo, SHA256s: j.left}
+		step, err := api.Do(j.Lookup, repos.PurgeChecked{Purge: cmd, Checked: checked, Request: j.id})
+		if err != nil {
+			return err
+		}
+		j.freed.Add(step.Freed)
+		j.left = j.left[step.Done:]
+	}
+	return nil
+}
+
+// check refuses if a file must be spared, and drops from the job the files that are gone already. It returns the
+// branches that have the others, and the number of the catalog's last command when it began to read the refs.
+func (j *job) check() (branches []string, checked uint64, _ error) {
+	files, err := api.Read(j.Lookup, repos.GetLargeFiles{Repo: j.Repo, SHA256s: j.left})
+	if err != nil {
+		return nil, 0, err
+	}
+	found, err := findUses(j.Reader, api.Read, files)
+	if err != nil {
+		return nil, 0, err
+	}
+	j.left = nil
+	for i, use := range found.Uses {
+		if use.Protector != "" {
+			return nil, 0, refusal(files[i], use)
+		}
+		j.left, branches = append(j.left, files[i].SHA256), append(branches, use.Refs...)
+	}
+	slices.Sort(branches)
+	return slices.Compact(branches), found.asOf, nil
+}
+
+// removeFrom commits the deletion of the job's files to a branch. If somebody commits one of them again meanwhile, the
+// purge that follows is refused, and everything is checked again.
+func (j *job) removeFrom(branch string) error {
+	doomed := map[catalog.SHA256]bool{}
+	for _, sum := range j.left {
+		doomed[sum] = true
+	}
+	head, err := api.Read(j.Lookup, repos.Resolve{Repo: j.Repo, Rev: branch})
+	if err != nil {
+		return staleIfRemoved(err)
+	}
+	all, err := j.AllFiles(head, reporead.PathOnlyMemory)
+	if err != nil {
+		return staleIfRemoved(err)
+	}
+	var found []repos.Change
+	for e := range all {
+		if doomed[e.SHA256] && e.Kind == repos.Large {
+			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
+		}
+	}
+	for batch := range slices.Chunk(found, repos.MaxChanges) {
+		if _, err := api.Do(j.Lookup, repos.DropFiles{User: j.user, Repo: j.Repo, Branch: branch, Files: batch, Request: j.id}); err != nil {
+			return staleIfRemoved(err)
+		}
+	}
+	return nil
+}
+
+// refusal says what protects a file from a purge, and what the user can do about it.
+func refusal(f repos.LargeFile, use Use) error {
+	protector := use.Protector
+	why := fmt.Sprintf("the open pull request %s adds it. Close or merge that first", protector)
+	if use.inProtectedHistory {
+		why = fmt.Sprintf("the protected branch %s has it in its history. Ask an admin to lift the protection", reporead.ShortRef(protector))
+	} else if use.AsRegular {
+		why = "a regular file has, or had, the same bytes. Delete both files and squash the history"
+	} else if tag, ok := strings.CutPrefix(protector, repos.TagPrefix); ok {
+		why = fmt.Sprintf("the tag %s has it. Delete the tag first", tag)
+	} else if branch, ok := strings.CutPrefix(protector, repos.BranchPrefix); ok {
+		why = fmt.Sprintf("it was pushed to %s, and the branch %s has it. Delete it from that branch first", reporead.ShortRef(f.Ref), branch)
+	}
+	return api.Errorf(http.StatusConflict, "%s (SHA-256 %s) cannot be deleted: %s, or leave out the files that list_lfs_files gives as protected", f.Path, f.SHA256, why)
+}
+
+// untilCurrent runs a check and its command again while the catalog finds the check out of date.
+func untilCurrent(checkAndDo func() error) error {
+	const tries = 10
+	for try := 1; ; try++ {
+		if err := checkAndDo(); catalog.CodeOf(err) != repos.StaleCheck {
+			return err
+		} else if try == tries {
+			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+		}
+	}
+}
+
+// staleIfRemoved makes a check start again if a revision has gone while it was being read.
+func staleIfRemoved(err error) error {
+	if catalog.CodeOf(err) == repos.RevisionNotFound {
+		return catalog.Refuse(repos.StaleCheck, "a revision was removed while it was being read")
+	}
+	return err
+}

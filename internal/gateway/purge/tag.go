@@ -1,0 +1,50 @@
+package purge
+
+import (
+	"cmp"
+	"net/http"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
+)
+
+// TagIfWhole runs a command that creates a tag in repo, unless the revision has a file that has been purged.
+func TagIfWhole(reader reporead.Reader, repo repos.Repo, tag repos.CreateRef) error {
+	return untilCurrent(func() (err error) {
+		cmd := tag
+		if repo.Purges > 0 {
+			cmd.Purges = repo.Purges
+			cmd.From, err = wholeRevision(reader, tag.From)
+		}
+		if err == nil {
+			_, err = api.Do(reader.Lookup, cmd)
+		}
+		if catalog.CodeOf(err) != repos.StaleCheck {
+			return err
+		}
+		// The next try needs the repository's present count of purges.
+		now, failure := api.Read(reader.Lookup, repos.GetRepo{Type: repo.Type, Name: repo.Name})
+		if failure == nil && now.ID == repo.ID {
+			repo = now
+		}
+		return cmp.Or(failure, err)
+	})
+}
+
+// wholeRevision returns the id of a revision's commit. It refuses a commit that has a purged file.
+func wholeRevision(repo reporead.Reader, rev string) (string, error) {
+	at, err := api.Read(repo.Lookup, repos.Resolve{Repo: repo.Repo, Rev: rev})
+	if err != nil {
+		return "", err
+	}
+	return at.ID.String(), walkPages(repo, []repos.PageID{at.Root}, true, func(_ repos.PageID, purged repos.PageContents) error {
+		if len(purged.Files) == 0 {
+			return nil
+		}
+		// The status is not 409, which create_tag(exist_ok=True) takes for success.
+		return api.Errorf(http.StatusGone, "%s cannot be tagged: its file with SHA-256 %s was permanently deleted. Upload that file again, or tag another revision",
+			rev, purged.Files[0])
+	})
+}

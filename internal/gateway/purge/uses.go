@@ -1,0 +1,153 @@
+package purge
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
+)
+
+// Use says which refs use one large file.
+type Use struct {
+	// Refs has tags, then branches, then pull requests, up to maxRefsNamed in all.
+	Refs []string
+	// Protector is a ref for whose sake the file must be spared, or "" if the file can be purged. Usually it is the
+	// first of Refs that is not the branch to which the file was pushed.
+	Protector string
+	// AsRegular is set if the protector is that very branch, because a regular file there has the same bytes.
+	AsRegular bool
+	// inProtectedHistory is set if the protector is a protected branch, which has the file in some commit.
+	inProtectedHistory bool
+}
+
+const maxRefsNamed = 100
+
+// Report says which refs use some files.
+type Report struct {
+	Uses []Use           // in the order of the files
+	Refs map[string]bool // all tags, branches and open pull requests
+	asOf uint64          // the report shows the catalog after this command, or after later ones
+}
+
+// FindUses reports which refs use each of the files, at some time since the request arrived.
+func FindUses(repo reporead.Reader, files []repos.LargeFile) (found Report, _ error) {
+	read := api.Fresh[repos.Heads]
+	err := untilCurrent(func() (err error) {
+		found, err = findUses(repo, read, files)
+		read = api.Read // another try means that a revision has gone since the request arrived
+		return err
+	})
+	return found, err
+}
+
+// A headReader is api.Read, or api.Fresh if the state at the request's arrival is new enough.
+type headReader func(api.Lookup, catalog.Query[repos.Heads]) (repos.Heads, error)
+
+// findUses finds the refs that use each file. It reads each page of a tree once, however many refs share it.
+func findUses(repo reporead.Reader, read headReader, files []repos.LargeFile) (Report, error) {
+	heads, asOf, err := listHeads(repo, read)
+	if err != nil {
+		return Report{}, err
+	}
+	out := Report{make([]Use, len(files)), map[string]bool{}, asOf}
+	var roots []repos.PageID
+	histories := map[string][]repos.PageID{} // of the protected branches
+	for _, head := range heads {
+		if histories[head.Ref], err = historyRoots(repo, head.Protected); err != nil {
+			return Report{}, err
+		}
+		roots = append(append(roots, head.Root, head.Base), histories[head.Ref]...)
+		out.Refs[head.Ref] = true
+	}
+	below, err := filesBelow(repo, roots, files)
+	if err != nil {
+		return Report{}, err
+	}
+	for _, head := range heads {
+		used, err := usedBy(repo, head, files, below)
+		if err != nil {
+			return Report{}, err
+		}
+		for i := range min(used.BitLen(), len(files)) {
+			if used.Bit(i) == 1 {
+				out.Uses[i].add(head.Ref, files[i].Ref, used.Bit(len(files)+i) == 1)
+			}
+		}
+		ever := new(big.Int)
+		for _, root := range histories[head.Ref] {
+			ever.Or(ever, below(root))
+		}
+		for i := range min(ever.BitLen(), len(files)) {
+			if u := &out.Uses[i]; ever.Bit(i) == 1 {
+				u.Protector, u.AsRegular, u.inProtectedHistory = head.Ref, false, true
+			}
+		}
+	}
+	for i, f := range files {
+		if u := &out.Uses[i]; f.Regular && u.Protector == "" {
+			u.Protector, u.AsRegular = f.Ref, true
+		}
+	}
+	return out, nil
+}
+
+// add records that ref uses the file, which was pushed to pushedTo. asRegular says that ref has a regular file with the
+// same bytes.
+func (u *Use) add(ref, pushedTo string, asRegular bool) {
+	if len(u.Refs) < maxRefsNamed {
+		u.Refs = append(u.Refs, ref)
+	}
+	if ref != pushedTo || !strings.HasPrefix(ref, repos.BranchPrefix) {
+		u.Protector = cmp.Or(u.Protector, ref)
+	} else if u.Protector == "" && asRegular {
+		u.Protector, u.AsRegular = ref, true
+	}
+}
+
+// usedBy says which of the files a ref uses, as a set of bits like those of filesBelow. For a pull request, head.Base
+// is the tree that it started from.
+func usedBy(repo reporead.Reader, head repos.Head, files []repos.LargeFile, below func(repos.PageID) *big.Int) (*big.Int, error) {
+	has := below(head.Root)
+	used := new(big.Int).AndNot(has, below(head.Base))
+	if used.Cmp(has) == 0 {
+		return used, nil
+	}
+	// A pull request may have renamed or copied a file that it started with.
+	added, err := api.Forever(repo.Lookup, repos.AddedFiles{Repo: repo.Repo, Base: head.Base, Root: head.Root})
+	if catalog.CodeOf(err) == catalog.TooLarge {
+		return has, nil
+	}
+	isAdded := map[catalog.SHA256]bool{}
+	for _, sum := range added {
+		isAdded[sum] = true
+	}
+	for i, f := range files {
+		if isAdded[f.SHA256] {
+			used.SetBit(used, i, 1)
+		}
+	}
+	return used, staleIfRemoved(err)
+}
+
+// listHeads lists tags, then branches, then open pull requests. It also returns the catalog's LastCommand
+// when the listing began.
+func listHeads(repo reporead.Reader, read headReader) (all []repos.Head, asOf uint64, _ error) {
+	for q, more := (repos.ListHeads{Repo: repo.Repo}), true; more; {
+		page, err := read(repo.Lookup, q)
+		if err != nil {
+			return nil, 0, err
+		}
+		all, asOf = append(all, page.Heads...), cmp.Or(asOf, page.LastCommand)
+		q.From, more = page.Next, page.Next != ""
+	}
+	// By name, the tags come last.
+	if i := slices.IndexFunc(all, func(h repos.Head) bool { return strings.HasPrefix(h.Ref, repos.TagPrefix) }); i >= 0 {
+		all = slices.Concat(all[i:], all[:i])
+	}
+	return all, asOf, nil
+}

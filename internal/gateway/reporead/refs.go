@@ -1,0 +1,30 @@
+package reporead
+
+import (
+	"strings"
+
+	"granary/internal/catalog/repos"
+)
+
+// RefsUnder returns the refs whose names start with the prefix, under their names without it.
+func RefsUnder(refs []repos.Ref, prefix string) (out []repos.Ref) {
+	for _, ref := range refs {
+		if name, ok := strings.CutPrefix(ref.Name, prefix); ok {
+			out = append(out, repos.Ref{Name: name, Commit: ref.Commit})
+		}
+	}
+	return out
+}
+
+// HiddenBranches returns the full names that a branch would have if it shared its short name with a tag. The short name
+// then means the tag, so such a branch can be reached only by its full name.
+func HiddenBranches(refs []repos.Ref) map[string]bool {
+	hidden := map[string]bool{}
+	for _, tag := range RefsUnder(refs, repos.TagPrefix) {
+		hidden[repos.BranchPrefix+tag.Name] = true
+	}
+	return hidden
+}
+
+// ShortRef names a branch without its prefix, and any other ref in full.
+func ShortRef(ref string) string { return strings.TrimPrefix(ref, repos.BranchPrefix) }

@@ -1,0 +1,3 @@
+package repowrite
+
+const MaxFileName = maxFileName

@@ -1,0 +1,32 @@
+package repowrite
+
+import (
+	"granary/internal/catalog"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/gitobj"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/ingest"
+)
+
+// Merge merges a pull request, and returns the commit that this makes. It fills in the command's user and repository.
+func (w Writer) Merge(cmd repos.Merge) (gitobj.Oid, error) {
+	cmd.User, cmd.Repo = w.User, w.Repo
+	t, err := api.Fresh(w.Lookup, repos.GetDiscussion{Repo: cmd.Repo, Num: cmd.Num})
+	if err != nil {
+		return gitobj.Oid{}, err
+	}
+	var sums, large []catalog.SHA256
+	for _, d := range t.Changes {
+		if d.New.Size >= prepareFrom {
+			large = append(large, d.New.SHA256)
+		}
+		if d.New.Kind.InBundles() {
+			sums = append(sums, d.New.SHA256)
+		}
+	}
+	if err := ingest.Prepare(w.Request.Context(), w.Cluster, w.Target(), large); err != nil {
+		return gitobj.Oid{}, err
+	}
+	cmd.AddRules = w.addsRules()
+	return commitFiles(w, cmd, sums, sums)
+}

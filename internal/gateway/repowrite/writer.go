@@ -1,0 +1,76 @@
+// Package repowrite changes a repository's files on behalf of one request: it reads the body of a commit, commits it,
+// merges a pull request, or duplicates the repository.
+//
+// The catalog decides whether the user may make the change, and refuses a file that is not safely stored. This package
+// does the work around those commands: it stores the files that arrive inside a request, and when a refusal can be
+// cured by copying a file or restoring its redundancy, it does so and tries again.
+package repowrite
+
+import (
+	"context"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/storage"
+	"granary/internal/gateway/api"
+	"granary/internal/gateway/reporead"
+	"granary/internal/gateway/upload"
+)
+
+// Store is the part of an ingest.Store that puts files into a repository.
+type Store interface {
+	PutBytes(ctx context.Context, to upload.Target, contents ...[]byte) ([]files.FileInfo, error)
+	Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error)
+	Copy(ctx context.Context, to upload.Target, from ...files.Located) error
+	MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error
+}
+
+// Writer changes one repository for one request.
+type Writer struct {
+	reporead.Reader
+	Store Store
+	User  catalog.UserID
+	Rev   string // the revision that the request names, if any
+}
+
+// Target says where the writer's files are stored.
+func (w Writer) Target() upload.Target {
+	return upload.Target{User: w.User, Repo: w.Repo, Rev: w.Rev}
+}
+
+// addsRules reports whether a commit is to add rules to .gitattributes for its large files, which git-lfs needs. An
+// import sets the parameter `verbatim`, to have its files committed exactly as they are.
+func (w Writer) addsRules() bool { return !api.Flag(w.Request.URL.Query().Get("verbatim")) }
+
+// commitTries bounds how often a command is sent whose refusal the writer tries to cure.
+const commitTries = 4
+
+// commitFiles runs a command that commits the files in sums, and tries again after two kinds of refusal. It stages
+// again the bundles that are short of pieces, and it copies in missing files that the user can read in other
+// repositories.
+//
+// uploaded is the part of sums that the user has just sent. The first attempt to restore redundancy looks only at
+// those, since files that are copied within the hub seldom need it.
+func commitFiles[R any](w Writer, cmd catalog.Command[R], sums, uploaded []catalog.SHA256) (out R, err error) {
+	ctx := w.Request.Context()
+	for try, searched := 1, false; ; try++ {
+		out, err = api.Do(w.Lookup, cmd)
+		var failure error
+		switch code := catalog.CodeOf(err); {
+		case try == commitTries:
+			return out, err
+		case code == storage.NotDurable && try == 1:
+			failure = w.Store.MakeDurable(ctx, w.Target(), uploaded)
+		case code == storage.NotDurable:
+			failure = w.Store.MakeDurable(ctx, w.Target(), sums)
+		case code == files.FileMissing && !searched:
+			searched = true
+			_, failure = w.Store.Find(ctx, w.Target(), sums)
+		default:
+			return out, err
+		}
+		if failure != nil {
+			return out, failure
+		}
+	}
+}
