@@ -56,7 +56,7 @@ func TestBodiesMustKeepMovingButMayBeHeld(t *testing.T) {
 		within      time.Duration
 	}{
 		"a steady client":          {token: true, pause: 25 * time.Second, piece: bodyStretch / 2, status: 200, within: 200 * time.Second},
-		"an upload that is held":   {token: true, hold: 20 * time.Minute, piece: length, status: 200, within: 40 * time.Minute},
+		"an upload that is slowed": {token: true, hold: 20 * time.Minute, piece: length, status: 200, within: 40 * time.Minute},
 		"a trickle":                {token: true, pause: time.Second, piece: 1, status: 408, within: withToken.stretch},
 		"a trickle with no token":  {pause: time.Second, piece: 1, status: 408, within: withoutToken.stretch},
 		"a stall after a good run": {token: true, pause: time.Hour, piece: 3 * bodyStretch, status: 408, within: withToken.stretch},

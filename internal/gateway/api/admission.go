@@ -36,7 +36,7 @@ func (a Admission) Check(r *http.Request, c *remote.Client) (*http.Request, erro
 	return confirm(r, c, func(ctx context.Context) error { return a.Holds(ctx, c) })
 }
 
-// Holds is Check for a context that has been confirmed already.
+// Holds returns nil if the admission is still valid. It is Check for a context that has been confirmed already.
 func (a Admission) Holds(ctx context.Context, c *remote.Client) error {
 	if a.User != 0 {
 		if _, err := checkToken(remote.Granted(ctx, c, accounts.Identify{Hash: a.Token})); err != nil {

@@ -18,7 +18,7 @@ import (
 )
 
 // Auth identifies callers and checks their access. Each request is judged on a
-// state at least as new as its arrival, so a revocation holds everywhere at once.
+// state at least as new as its arrival, so a revocation takes effect everywhere at once.
 type Auth struct {
 	Cluster *remote.Client
 	// AnonymousRead lets callers with no token read public repositories.

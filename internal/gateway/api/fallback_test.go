@@ -70,8 +70,8 @@ func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 		began := time.Now()
 		serveOnce(func(_ http.ResponseWriter, r *http.Request) error {
 			for range 5 {
-				held, cancel := LimitWait(r)
-				<-held.Done()
+				waiting, cancel := LimitWait(r)
+				<-waiting.Done()
 				cancel()
 			}
 			return remote.ErrUnavailable

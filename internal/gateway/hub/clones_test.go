@@ -96,8 +96,8 @@ type history struct {
 	rng   *rand.Rand
 	plain bool
 	files map[string]bool
-	// marked says that a byte order mark was used. Git then reads the rules in two ways, and the hub refuses if either is bad.
-	marked bool
+	// hasBOM says that a byte order mark was used. Git then reads the rules in two ways, and the hub refuses if either is bad.
+	hasBOM bool
 	log    []string
 }
 
@@ -107,7 +107,7 @@ func (h *history) rules() (text string) {
 	attributes := []string{"filter=lfs", "filter=lfs -text", "-filter", "!filter", "filter=other", "big", "-big", "binary"}
 	if !h.plain {
 		text = h.pick("", "", "", "", "", "", "\ufeff")
-		h.marked = h.marked || text == "\ufeff"
+		h.hasBOM = h.hasBOM || text == "\ufeff"
 		attributes = append(attributes, "text", "-text", "text=auto", "eol=crlf", "eol=lf", "text=auto eol=crlf", "crlf", "ident", "-ident",
 			"working-tree-encoding=UTF-16", "working-tree-encoding=UTF-8", "dos")
 	}
@@ -171,7 +171,7 @@ func TestACloneIsRefusedExactlyIfItWouldBeWrongOrDirty(t *testing.T) {
 				if !strings.Contains(refusal.Error(), "git cannot check out") || h.plain && !verbatim {
 					fail("%v", refusal)
 				}
-				if dir, err := c.clone(asItIs); err == nil && c.judge(dir) == nil && !h.marked {
+				if dir, err := c.clone(asItIs); err == nil && c.judge(dir) == nil && !h.hasBOM {
 					fail("a good clone was refused: %v", refusal)
 				}
 			}

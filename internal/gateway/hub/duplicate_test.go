@@ -50,7 +50,7 @@ func TestAFailedDuplicateHoldsNothing(t *testing.T) {
 
 	for ingesttest.Do(r.Rig, repos.Release{}) {
 	}
-	if held := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; held != 11_000 {
-		t.Errorf("%d bytes are committed, and the source has 11,000", held)
+	if committed := ingesttest.Get(r.Rig, catalog.GetMeta{}).LogicalBytes; committed != 11_000 {
+		t.Errorf("%d bytes are committed, and the source has 11,000", committed)
 	}
 }

@@ -119,7 +119,7 @@ func TestRangedReadsStayWithOneVersion(t *testing.T) {
 	p.ask(206, "GET"+weights, hubtest.Reading, "Range", "bytes=5-")
 
 	r.CommitLines(hubtest.File("weights", []byte("x")))
-	p.ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=5-") // a 416 would pass for the end of the file
+	p.ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=5-") // a 416 would look like the end of the file
 	p.ask(200, "GET"+weights, hubtest.Reading)
 	p.ask(412, "GET"+weights, hubtest.Reading, "Range", "bytes=0-0")
 	p.ask(200, "GET "+hubtest.Model+"/tree/main", hubtest.Reading)

@@ -57,8 +57,8 @@ func (j *job) try() error {
 	if err != nil {
 		return err
 	}
-	for _, branch := range branches {
-		if j.rewrite {
+	if j.rewrite {
+		for _, branch := range branches {
 			if err := j.removeFrom(branch); err != nil {
 				return err
 			}
@@ -101,9 +101,9 @@ func (j *job) check() (branches []string, checked uint64, _ error) {
 // removeFrom commits the deletion of the job's files to a branch. If somebody commits one of them again meanwhile, the
 // purge that follows is refused, and everything is checked again.
 func (j *job) removeFrom(branch string) error {
-	doomed := map[catalog.SHA256]bool{}
+	purging := map[catalog.SHA256]bool{}
 	for _, sum := range j.left {
-		doomed[sum] = true
+		purging[sum] = true
 	}
 	head, err := api.Read(j.Lookup, repos.Resolve{Repo: j.Repo, Rev: branch})
 	if err != nil {
@@ -115,7 +115,7 @@ func (j *job) removeFrom(branch string) error {
 	}
 	var found []repos.Change
 	for e := range all {
-		if doomed[e.SHA256] && e.Kind == repos.Large {
+		if purging[e.SHA256] && e.Kind == repos.Large {
 			found = append(found, repos.Change{Path: e.Name, SHA256: e.SHA256})
 		}
 	}

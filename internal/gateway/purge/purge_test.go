@@ -37,26 +37,26 @@ func deletions(rewrite bool, sums ...catalog.SHA256) string {
 }
 
 func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
-	for ref, steps := range map[string]struct{ hold, release, body string }{
+	for ref, steps := range map[string]struct{ protect, release, body string }{
 		"refs/tags/v1": {"POST " + hubtest.Model + "/tag/main", "DELETE " + hubtest.Model + "/tag/v1", `{"tag":"v1"}`},
 		"stable":       {"POST " + hubtest.Model + "/branch/stable", "DELETE " + hubtest.Model + "/branch/stable", ""},
 	} {
 		t.Run(ref, func(t *testing.T) {
 			r := newRig(t)
-			older, held, newest := r.Upload("older"), r.Upload("held"), r.Upload("newest")
+			older, spared, newest := r.Upload("older"), r.Upload("spared"), r.Upload("newest")
 			r.PutLarge("main", "deep/w.bin", older)
-			r.PutLarge("main", "deep/w.bin", held)
-			r.Want(200, "ann", steps.hold, steps.body)
+			r.PutLarge("main", "deep/w.bin", spared)
+			r.Want(200, "ann", steps.protect, steps.body)
 			r.PutLarge("main", "deep/w.bin", newest)
-			if f := r.listed(held); f.Ref != ref || !f.Protected || len(f.Refs) != 1 {
-				t.Errorf("the held file is listed as %+v", f)
+			if f := r.listed(spared); f.Ref != ref || !f.Protected || len(f.Refs) != 1 {
+				t.Errorf("the spared file is listed as %+v", f)
 			}
 			if f := r.listed(older); f.Ref != "main" || f.Protected || len(f.Refs) != 0 {
 				t.Errorf("a file that only history has is listed as %+v", f)
 			}
 			head := r.Head()
 			for _, rewrite := range []bool{true, false} {
-				r.Want(409, "ann", purgeRequest, deletions(rewrite, older, newest, held))
+				r.Want(409, "ann", purgeRequest, deletions(rewrite, older, newest, spared))
 			}
 			if r.Head() != head || r.listed(older).FileOid == "" {
 				t.Error("a refused purge changed something")
@@ -65,7 +65,7 @@ func TestOtherRefsProtectAFileFromAPurge(t *testing.T) {
 			r.Want(404, "ann", "GET /ann/model/resolve/main/deep/w.bin", "")
 			r.Want(200, "ann", "GET /ann/model/resolve/"+strings.TrimPrefix(ref, repos.TagPrefix)+"/deep/w.bin", "")
 			r.Want(200, "ann", steps.release, "")
-			r.Want(200, "ann", purgeRequest, deletions(true, held))
+			r.Want(200, "ann", purgeRequest, deletions(true, spared))
 		})
 	}
 }

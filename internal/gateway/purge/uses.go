@@ -83,7 +83,8 @@ func findUses(repo reporead.Reader, read headReader, files []repos.LargeFile) (R
 			ever.Or(ever, below(root))
 		}
 		for i := range min(ever.BitLen(), len(files)) {
-			if u := &out.Uses[i]; ever.Bit(i) == 1 {
+			if ever.Bit(i) == 1 {
+				u := &out.Uses[i]
 				u.Protector, u.AsRegular, u.inProtectedHistory = head.Ref, false, true
 			}
 		}

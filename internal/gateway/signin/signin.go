@@ -29,7 +29,7 @@ type Trust struct {
 	Issuer      string        `placeholder:"URL" help:"Let people sign in with this OpenID Connect provider. Control nodes and gateways both need it."`
 	ClientID    string        `placeholder:"ID" help:"The hub's id there. Its redirect URI is the hub's address and /login/callback."`
 	GroupsClaim string        `default:"groups" help:"The claim that lists a person's groups."`
-	TokenLife   time.Duration `default:"2160h" help:"How long after a sign-in the roles from a person's groups, and the tokens made with it, may last."`
+	TokenLife   time.Duration `default:"${role_life}" help:"How long after a sign-in the roles from a person's groups, and the tokens made with it, may last."`
 }
 
 // Config is a gateway's flags.

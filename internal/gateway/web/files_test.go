@@ -18,13 +18,13 @@ import (
 	"granary/internal/must"
 )
 
-// numbered returns distinct lines, of which every nth is marked.
-func numbered(lines, n int, mark string) string {
+// numbered returns distinct lines, of which every nth has the suffix.
+func numbered(lines, n int, suffix string) string {
 	var text strings.Builder
 	for i := range lines {
 		fmt.Fprintf(&text, "token %013d", i)
 		if i%n == 0 {
-			text.WriteString(mark)
+			text.WriteString(suffix)
 		}
 		text.WriteString("\n")
 	}

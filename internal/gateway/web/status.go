@@ -27,7 +27,7 @@ type nodeGroup struct {
 
 // The status page loads itself again every few seconds, and a browser shows the
 // old page until the new one comes. So the page waits only briefly for the control
-// nodes, and style.css lays a warning over a page that has not been replaced in time.
+// nodes, and style.css shows a warning on a page that has not been replaced in time.
 const (
 	statusRefresh = "5" // seconds
 	leaderWait    = 3 * time.Second
