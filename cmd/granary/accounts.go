@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/accounts"
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 )
 
@@ -41,7 +42,7 @@ func init() {
 }
 
 type userAdd struct {
-	admin.Client
+	admincall.Client
 	Name     string `arg:"" help:"The new account's name."`
 	Service  bool   `help:"Make a service account, for a job. It cannot create tokens itself."`
 	Operator bool   `help:"Let the account run the hub and manage every account."`
@@ -52,26 +53,26 @@ func (c *userAdd) Run(ctx context.Context) error {
 	if c.Service {
 		account.Kind = accounts.Service
 	}
-	_, err := admin.AddAccountRoute.Call(ctx, c.Client, account)
+	_, err := admincall.Call(ctx, c.Client, admin.AddAccountRoute, account)
 	return confirm(err, "Added %s. To give them a token: granary token create %[1]s", c.Name)
 }
 
 type namedUser struct {
-	admin.Client
+	admincall.Client
 	Name string `arg:"" help:"The user or service account."`
 }
 
 type userDisable struct{ namedUser }
 
 func (c *userDisable) Run(ctx context.Context) error {
-	_, err := admin.SetDisabledRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name, On: true})
+	_, err := admincall.Call(ctx, c.Client, admin.SetDisabledRoute, admin.Switch{Name: c.Name, On: true})
 	return confirm(err, "Disabled %s. To move their repositories: granary user hand-over %[1]s OWNER", c.Name)
 }
 
 type userEnable struct{ namedUser }
 
 func (c *userEnable) Run(ctx context.Context) error {
-	_, err := admin.SetDisabledRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name})
+	_, err := admincall.Call(ctx, c.Client, admin.SetDisabledRoute, admin.Switch{Name: c.Name})
 	return confirm(err, "%s can sign in and be given tokens.", c.Name)
 }
 
@@ -81,7 +82,7 @@ type userOperator struct {
 }
 
 func (c *userOperator) Run(ctx context.Context) error {
-	_, err := admin.SetOperatorRoute.Call(ctx, c.Client, admin.Switch{Name: c.Name, On: !c.Remove})
+	_, err := admincall.Call(ctx, c.Client, admin.SetOperatorRoute, admin.Switch{Name: c.Name, On: !c.Remove})
 	if c.Remove {
 		return confirm(err, "%s is not an operator.", c.Name)
 	}
@@ -95,7 +96,7 @@ type userHandOver struct {
 }
 
 func (c *userHandOver) Run(ctx context.Context) error {
-	moves, err := admin.HandOverRoute.Call(ctx, c.Client, admin.Transfer{From: c.Name, To: c.Owner})
+	moves, err := admincall.Call(ctx, c.Client, admin.HandOverRoute, admin.Transfer{From: c.Name, To: c.Owner})
 	err = c.print(moves, err, func(t *table) {
 		t.row("FROM", "TO")
 		for _, m := range moves {
@@ -111,7 +112,7 @@ func (c *userHandOver) Run(ctx context.Context) error {
 type userList struct{ report }
 
 func (c *userList) Run(ctx context.Context) error {
-	accounts, err := admin.ListAccountsRoute.Call(ctx, c.Client, struct{}{})
+	accounts, err := admincall.Call(ctx, c.Client, admin.ListAccountsRoute, struct{}{})
 	return c.print(accounts, err, func(t *table) {
 		t.row("NAME", "KIND", "OPERATOR", "DISABLED", "PRIVATE BY DEFAULT")
 		for _, a := range accounts {
@@ -121,34 +122,34 @@ func (c *userList) Run(ctx context.Context) error {
 }
 
 type orgAdd struct {
-	admin.Client
+	admincall.Client
 	Name string `arg:"" help:"The new organisation's name."`
 }
 
 func (c *orgAdd) Run(ctx context.Context) error {
-	_, err := admin.AddAccountRoute.Call(ctx, c.Client, admin.Account{Name: c.Name, Kind: accounts.Organisation})
+	_, err := admincall.Call(ctx, c.Client, admin.AddAccountRoute, admin.Account{Name: c.Name, Kind: accounts.Organisation})
 	return confirm(err, "Added %s.", c.Name)
 }
 
 type orgDefault struct {
-	admin.Client
+	admincall.Client
 	Org        string `arg:"" help:"The organisation."`
 	Visibility string `arg:"" enum:"private,public" help:"private or public."`
 }
 
 func (c *orgDefault) Run(ctx context.Context) error {
-	_, err := admin.SetPrivateRoute.Call(ctx, c.Client, admin.Switch{Name: c.Org, On: c.Visibility == "private"})
+	_, err := admincall.Call(ctx, c.Client, admin.SetPrivateRoute, admin.Switch{Name: c.Org, On: c.Visibility == "private"})
 	return confirm(err, "New repositories of %s are %s by default.", c.Org, c.Visibility)
 }
 
 type orgRemoveMember struct {
-	admin.Client
+	admincall.Client
 	Org  string `arg:"" help:"The organisation."`
 	User string `arg:"" help:"The user or service account."`
 }
 
 func (c *orgRemoveMember) Run(ctx context.Context) error {
-	_, err := admin.SetMemberRoute.Call(ctx, c.Client, admin.Membership{Org: c.Org, User: c.User, Role: "none"})
+	_, err := admincall.Call(ctx, c.Client, admin.SetMemberRoute, admin.Membership{Org: c.Org, User: c.User, Role: "none"})
 	return confirm(err, "%s is not a member of %s now.", c.User, c.Org)
 }
 
@@ -162,7 +163,7 @@ func (c *orgAddMember) Run(ctx context.Context) error {
 	if c.Role != nil {
 		m.Role, m.Was = *c.Role, c.presentRole(ctx)
 	}
-	_, err := admin.SetMemberRoute.Call(ctx, c.Client, m)
+	_, err := admincall.Call(ctx, c.Client, admin.SetMemberRoute, m)
 	if m.Was != "none" && m.Was != m.Role {
 		return confirm(err, "%s has the role %s in %s, in place of %s.", c.User, m.Role, c.Org, m.Was)
 	}
@@ -171,7 +172,7 @@ func (c *orgAddMember) Run(ctx context.Context) error {
 
 // presentRole gives "none" if the members cannot be listed. The change is then refused, and says why.
 func (c *orgAddMember) presentRole(ctx context.Context) string {
-	members, _ := admin.ListMembersRoute.Call(ctx, c.Client, c.Org)
+	members, _ := admincall.Call(ctx, c.Client, admin.ListMembersRoute, c.Org)
 	for _, m := range members {
 		if strings.EqualFold(m.User, c.User) {
 			return m.Role
@@ -186,7 +187,7 @@ type orgMembers struct {
 }
 
 func (c *orgMembers) Run(ctx context.Context) error {
-	members, err := admin.ListMembersRoute.Call(ctx, c.Client, c.Org)
+	members, err := admincall.Call(ctx, c.Client, admin.ListMembersRoute, c.Org)
 	return c.print(members, err, func(t *table) {
 		t.row("USER", "ROLE")
 		for _, m := range members {
@@ -196,7 +197,7 @@ func (c *orgMembers) Run(ctx context.Context) error {
 }
 
 type tokenCreate struct {
-	admin.Client
+	admincall.Client
 	User     string        `arg:"" name:"name" help:"The user or service account that the token stands for."`
 	ReadOnly bool          `help:"The token can change nothing."`
 	Scope    []string      `placeholder:"OWNER[/NAME]" sep:"none" help:"Open only this owner's repositories, or this one. Write a dataset as datasets/OWNER/NAME. Repeat it for more."`
@@ -209,7 +210,7 @@ func (c *tokenCreate) Run(ctx context.Context) error {
 	if len(c.Scope) > 0 {
 		route = admin.CreateScopedTokenRoute
 	}
-	t, err := route.Call(ctx, c.Client, admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Lifetime: c.Expires, Scope: c.Scope})
+	t, err := admincall.Call(ctx, c.Client, route, admin.NewToken{User: c.User, Name: c.Label, ReadOnly: c.ReadOnly, Lifetime: c.Expires, Scope: c.Scope})
 	return confirm(err, "%s", t.Secret)
 }
 
@@ -219,7 +220,7 @@ type tokenList struct {
 }
 
 func (c *tokenList) Run(ctx context.Context) error {
-	tokens, err := admin.ListTokensRoute.Call(ctx, c.Client, c.User)
+	tokens, err := admincall.Call(ctx, c.Client, admin.ListTokensRoute, c.User)
 	return c.print(tokens, err, func(t *table) {
 		t.row("ID", "LABEL", "READ-ONLY", "CREATED", "EXPIRES", "SCOPE")
 		for _, token := range tokens {
@@ -229,12 +230,12 @@ func (c *tokenList) Run(ctx context.Context) error {
 }
 
 type tokenRevoke struct {
-	admin.Client
+	admincall.Client
 	User string `arg:"" name:"name" help:"The user or service account."`
 	ID   uint64 `arg:"" help:"The token's id, from 'token list'."`
 }
 
 func (c *tokenRevoke) Run(ctx context.Context) error {
-	_, err := admin.RevokeTokenRoute.Call(ctx, c.Client, admin.Token{User: c.User, ID: c.ID})
+	_, err := admincall.Call(ctx, c.Client, admin.RevokeTokenRoute, admin.Token{User: c.User, ID: c.ID})
 	return confirm(err, "Revoked token %d of %s.", c.ID, c.User)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 )
 
@@ -43,7 +44,7 @@ func (c *auditCmd) Run(ctx context.Context) error {
 	filter, entries := admin.AuditFilter{User: c.User, Since: c.Since.at, Until: c.Until.at}, []repos.TrailEntry{}
 	filter.Type, filter.Repo = c.split(c.Repo)
 	for more := true; more; {
-		page, err := admin.AuditRoute.Call(ctx, c.Client, filter)
+		page, err := admincall.Call(ctx, c.Client, admin.AuditRoute, filter)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/client/admincall"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
@@ -45,7 +46,7 @@ type inspectCmd struct {
 
 func (c *inspectCmd) Run(ctx context.Context) error {
 	kind, name := c.repo()
-	f, err := admin.InspectRoute.Call(ctx, c.Client, admin.Inspection{Type: kind, Repo: name, Revision: c.Revision, Path: c.Path})
+	f, err := admincall.Call(ctx, c.Client, admin.InspectRoute, admin.Inspection{Type: kind, Repo: name, Revision: c.Revision, Path: c.Path})
 	return c.print(f, err, func(t *table) {
 		t.row("SHA-256", f.SHA256)
 		t.row("Size", size(f.Size)+share(f.Size-f.NewBytes, f.Size, ", of which %.0f%% was already stored"))
@@ -69,7 +70,7 @@ func (*gcCmd) Help() string {
 
 func (c *gcCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Cleaning up" })
-	r, err := admin.GCRoute.Call(ctx, c.Client, struct{}{})
+	r, err := admincall.Call(ctx, c.Client, admin.GCRoute, struct{}{})
 	stop()
 	return c.print(r, err, func(t *table) {
 		if r.ExpiredFiles > 0 {
@@ -101,7 +102,7 @@ type fsckCmd struct {
 
 func (c *fsckCmd) Run(ctx context.Context) error {
 	stop := waiting(func() string { return "Checking" })
-	r, err := admin.FsckRoute.Call(ctx, c.Client, leaderapi.FsckRequest{Deep: c.Deep})
+	r, err := admincall.Call(ctx, c.Client, admin.FsckRoute, leaderapi.FsckRequest{Deep: c.Deep})
 	stop()
 	err = c.print(r, err, func(t *table) {
 		if len(r.Problems) > 0 {

@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"granary/internal/client/admincall"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 )
 
 type drainCmd struct {
-	admin.Client
+	admincall.Client
 	Names  []string `arg:"" name:"node" help:"Hosts or stagers. A dead one's pieces are rebuilt from the others."`
 	NoWait bool     `help:"Return at once. 'granary nodes' shows the progress."`
 	Cancel bool     `help:"Stop draining, and use the nodes again."`
@@ -22,7 +23,7 @@ type drainCmd struct {
 
 func (c *drainCmd) Run(ctx context.Context) error {
 	for _, name := range c.Names {
-		if _, err := admin.DrainRoute.Call(ctx, c.Client, admin.Drain{Name: name, Cancel: c.Cancel}); err != nil {
+		if _, err := admincall.Call(ctx, c.Client, admin.DrainRoute, admin.Drain{Name: name, Cancel: c.Cancel}); err != nil {
 			return err
 		}
 	}
@@ -45,7 +46,7 @@ const (
 // await returns once the nodes are empty, or all that they still hold is stuck.
 func (c *drainCmd) await(ctx context.Context, left *atomic.Int64) error {
 	for progress := time.Now(); ; time.Sleep(time.Second) {
-		st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+		st, err := admincall.Call(ctx, c.Client, admin.StatusRoute, struct{}{})
 		if err != nil {
 			return fmt.Errorf("the drain goes on, but this command lost track of it: %w", err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"granary/internal/control"
 	"granary/internal/gateway"
 )
 
@@ -44,7 +45,7 @@ func newParser(ctx context.Context) *kong.Kong {
 	}
 	return kong.Must(&cli, append(slices.Concat(commands[oneMachine], commands[pulling], commands[operating], commands[deploying]),
 		kong.Name("granary"), kong.Description(description),
-		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String()},
+		kong.Vars{"version": version, "placement_wait": gateway.DefaultPlacementWait.String(), "role_life": control.DefaultRoleLife.String()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.Configuration(loadConfig),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}))...)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 	"granary/internal/node"
 )
@@ -18,7 +19,7 @@ func init() {
 }
 
 type hostAdd struct {
-	admin.Client
+	admincall.Client
 	Hosts  []string `arg:"" name:"name=addr" help:"Such as host-7=203.0.113.7:7000."`
 	Domain string   `xor:"domain" help:"Their failure domain: a provider or site. Without it a known host keeps its domain, and a new one is its own."`
 
@@ -34,14 +35,14 @@ func (c *hostAdd) Run(ctx context.Context) error {
 		}
 		hosts = append(hosts, admin.Host{Name: peer.Name, URL: peer.URL, Domain: c.Domain, NoDomain: c.NoDomain})
 	}
-	_, err := admin.AddHostsRoute.Call(ctx, c.Client, hosts)
+	_, err := admincall.Call(ctx, c.Client, admin.AddHostsRoute, hosts)
 	return confirm(err, "Added %s. 'granary nodes' shows whether they answer.", count(len(hosts), "host"))
 }
 
 type nodesCmd struct{ report }
 
 func (c *nodesCmd) Run(ctx context.Context) error {
-	st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+	st, err := admincall.Call(ctx, c.Client, admin.StatusRoute, struct{}{})
 	return c.print(st.Nodes, err, func(t *table) {
 		t.row("NAME", "ADDRESS", "DOMAIN", "STATE", "USED", "CAPACITY", "NOTE")
 		for _, n := range st.Nodes {
@@ -51,12 +52,12 @@ func (c *nodesCmd) Run(ctx context.Context) error {
 }
 
 type removeCmd struct {
-	admin.Client
+	admincall.Client
 	Name  string `arg:"" name:"node" help:"A host, stager or gateway."`
 	Force bool   `help:"Give up what the node still holds. That can lose files."`
 }
 
 func (c *removeCmd) Run(ctx context.Context) error {
-	_, err := admin.RemoveRoute.Call(ctx, c.Client, admin.Removal{Name: c.Name, Force: c.Force})
+	_, err := admincall.Call(ctx, c.Client, admin.RemoveRoute, admin.Removal{Name: c.Name, Force: c.Force})
 	return confirm(err, "Removed %s. Its process can be stopped and its folder deleted.", c.Name)
 }

@@ -12,13 +12,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"granary/internal/client/admincall"
 	"granary/internal/control/leaderapi"
-	"granary/internal/gateway/admin"
 )
 
 // report is embedded by commands that print for people or, with --json, for scripts.
 type report struct {
-	admin.Client
+	admincall.Client
 	JSON bool `help:"Print JSON."`
 }
 

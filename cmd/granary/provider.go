@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 )
 
@@ -12,25 +13,25 @@ type userLink struct {
 }
 
 func (c *userLink) Run(ctx context.Context) error {
-	_, err := admin.LinkRoute.Call(ctx, c.Client, admin.Link{User: c.Name, Subject: c.Subject})
+	_, err := admincall.Call(ctx, c.Client, admin.LinkRoute, admin.Link{User: c.Name, Subject: c.Subject})
 	return confirm(err, "%s now signs in as %s.", c.Subject, c.Name)
 }
 
 type userUnlink struct{ namedUser }
 
 func (c *userUnlink) Run(ctx context.Context) error {
-	_, err := admin.UnlinkRoute.Call(ctx, c.Client, c.Name)
+	_, err := admincall.Call(ctx, c.Client, admin.UnlinkRoute, c.Name)
 	return confirm(err, "Unlinked %s. The tokens that they made still work: see granary token list %[1]s", c.Name)
 }
 
 type orgRemoveGroup struct {
-	admin.Client
+	admincall.Client
 	Org   string `arg:"" help:"The organisation."`
 	Group string `arg:"" help:"The group as the provider names it, or '*' for everyone whom it signs in."`
 }
 
 func (c *orgRemoveGroup) Run(ctx context.Context) error {
-	_, err := admin.SetGroupRoute.Call(ctx, c.Client, admin.Group{Org: c.Org, Group: c.Group, Role: "none"})
+	_, err := admincall.Call(ctx, c.Client, admin.SetGroupRoute, admin.Group{Org: c.Org, Group: c.Group, Role: "none"})
 	return confirm(err, "The group %s has no role in %s.", c.Group, c.Org)
 }
 
@@ -40,7 +41,7 @@ type orgAddGroup struct {
 }
 
 func (c *orgAddGroup) Run(ctx context.Context) error {
-	_, err := admin.SetGroupRoute.Call(ctx, c.Client, admin.Group{Org: c.Org, Group: c.Group, Role: c.Role})
+	_, err := admincall.Call(ctx, c.Client, admin.SetGroupRoute, admin.Group{Org: c.Org, Group: c.Group, Role: c.Role})
 	return confirm(err, "People in the group %s get the role %s in %s as they sign in.", c.Group, c.Role, c.Org)
 }
 
@@ -50,7 +51,7 @@ type orgGroups struct {
 }
 
 func (c *orgGroups) Run(ctx context.Context) error {
-	groups, err := admin.ListGroupsRoute.Call(ctx, c.Client, c.Org)
+	groups, err := admincall.Call(ctx, c.Client, admin.ListGroupsRoute, c.Org)
 	return c.print(groups, err, func(t *table) {
 		t.row("GROUP", "ROLE")
 		for _, g := range groups {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/client/admincall"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
 	"granary/internal/node"
@@ -25,7 +26,7 @@ type spaceCmd struct {
 }
 
 func (c *spaceCmd) Run(ctx context.Context) error {
-	s, err := admin.SpaceRoute.Call(ctx, c.Client, c.Owner)
+	s, err := admincall.Call(ctx, c.Client, admin.SpaceRoute, c.Owner)
 	freed := func(u admin.Usage) string {
 		if u.FreedBytes == nil {
 			return "-"
@@ -97,7 +98,7 @@ func (c *retainCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r, err := admin.RetainRoute.Call(ctx, c.Client, in)
+	r, err := admincall.Call(ctx, c.Client, admin.RetainRoute, in)
 	return c.print(r, err, func(t *table) {
 		switch {
 		case r.DryRun != nil:
@@ -142,7 +143,7 @@ func printExpiring(t *table, d leaderapi.DryRun, at string) {
 }
 
 type quotaCmd struct {
-	admin.Client
+	admincall.Client
 	Owner  string    `arg:"" help:"The user or organisation."`
 	Size   node.Size `arg:"" optional:"" help:"The most logical bytes that its repositories may have, such as 50TB."`
 	Remove bool      `help:"Remove the quota."`
@@ -152,7 +153,7 @@ func (c *quotaCmd) Run(ctx context.Context) error {
 	if c.Remove == (c.Size > 0) {
 		return errors.New("give either a size above zero or --remove; `granary space` shows the quotas")
 	}
-	q, err := admin.SetQuotaRoute.Call(ctx, c.Client, admin.NewQuota{Owner: c.Owner, Bytes: int64(c.Size)})
+	q, err := admincall.Call(ctx, c.Client, admin.SetQuotaRoute, admin.NewQuota{Owner: c.Owner, Bytes: int64(c.Size)})
 	if c.Remove {
 		return confirm(err, "%s has no quota.", q.Owner)
 	}

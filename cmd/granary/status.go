@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"granary/internal/catalog/storage"
+	"granary/internal/client/admincall"
 	"granary/internal/control/consensus"
 	"granary/internal/control/leaderapi"
 	"granary/internal/gateway/admin"
@@ -24,7 +25,7 @@ const mostNotes, mostReleases = 15, 3
 type statusCmd struct{ report }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	st, err := admin.StatusRoute.Call(ctx, c.Client, struct{}{})
+	st, err := admincall.Call(ctx, c.Client, admin.StatusRoute, struct{}{})
 	return c.print(st, err, func(t *table) {
 		_, verdict := st.Safety()
 		t.row(verdict)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/repos"
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 )
 
@@ -26,9 +27,9 @@ func init() {
 }
 
 // listUndoable gives the newest change first.
-func listUndoable(ctx context.Context, c admin.Client, kind repos.RepoType, name string) ([]repos.Undoable, error) {
+func listUndoable(ctx context.Context, c admincall.Client, kind repos.RepoType, name string) ([]repos.Undoable, error) {
 	for all, filter := []repos.Undoable{}, (admin.UndoFilter{Type: kind, Repo: name}); ; {
-		page, err := admin.ListUndoableRoute.Call(ctx, c, filter)
+		page, err := admincall.Call(ctx, c, admin.ListUndoableRoute, filter)
 		all, filter.Before = append(all, page.Changes...), page.Next
 		if page.Next == 0 {
 			return all, err
@@ -36,15 +37,15 @@ func listUndoable(ctx context.Context, c admin.Client, kind repos.RepoType, name
 	}
 }
 
-func undo(ctx context.Context, c admin.Client, what admin.Undo) error {
+func undo(ctx context.Context, c admincall.Client, what admin.Undo) error {
 	stop := waiting(func() string { return "Undoing" })
-	result, err := admin.UndoRoute.Call(ctx, c, what)
+	result, err := admincall.Call(ctx, c, admin.UndoRoute, what)
 	stop()
 	return confirm(err, "Undone: %s.", printable(result))
 }
 
 type undeleteCmd struct {
-	admin.Client
+	admincall.Client
 	repoType
 	Repo string `arg:"" help:"Its name when it was deleted. If several had it, this is the last one deleted; 'undo' reaches the others."`
 	As   string `placeholder:"OWNER/NAME" help:"Another name under the same owner, for when its own is in use."`
@@ -80,7 +81,7 @@ func (c *undoList) Run(ctx context.Context) error {
 }
 
 type undoApply struct {
-	admin.Client
+	admincall.Client
 	ID    uint64 `arg:"" help:"From 'undo list'."`
 	As    string `placeholder:"NAME" help:"Bring the branch, tag or repository back under another name."`
 	Force bool   `help:"Move a branch or tag back although it has changed since. That can be undone too."`
@@ -104,14 +105,14 @@ func (s scope) named() admin.Scope {
 }
 
 type protectAdd struct {
-	admin.Client
+	admincall.Client
 	scope
 	Tag    string `xor:"kind" required:"" placeholder:"PATTERN" help:"Tags, such as 'v*'. A pattern may have *, ? and [0-9]."`
 	Branch string `xor:"kind" required:"" placeholder:"PATTERN" help:"Branches, such as main. They still take commits, and keep every file of their history."`
 }
 
 func (c *protectAdd) set(ctx context.Context, lift bool) error {
-	_, err := admin.ProtectRoute.Call(ctx, c.Client, admin.Protect{Scope: c.named(), Tag: c.Tag != "", Pattern: cmp.Or(c.Tag, c.Branch), Lift: lift})
+	_, err := admincall.Call(ctx, c.Client, admin.ProtectRoute, admin.Protect{Scope: c.named(), Tag: c.Tag != "", Pattern: cmp.Or(c.Tag, c.Branch), Lift: lift})
 	return err
 }
 
@@ -131,7 +132,7 @@ type protectList struct {
 }
 
 func (c *protectList) Run(ctx context.Context) error {
-	all, err := admin.ListProtectionsRoute.Call(ctx, c.Client, c.named())
+	all, err := admincall.Call(ctx, c.Client, admin.ListProtectionsRoute, c.named())
 	return c.print(all, err, func(t *table) {
 		t.row("KIND", "PATTERN", "FOR ALL THE OWNER'S")
 		for _, p := range all {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 )
 
@@ -33,7 +34,7 @@ const (
 func (c *warmCmd) Run(ctx context.Context) error {
 	start := time.Now()
 	kind, name := c.repo()
-	release, err := admin.ReleaseRoute.Call(ctx, c.Client, admin.Revision{Type: kind, Repo: name, Revision: c.Revision})
+	release, err := admincall.Call(ctx, c.Client, admin.ReleaseRoute, admin.Revision{Type: kind, Repo: name, Revision: c.Revision})
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func (c *warmCmd) Run(ctx context.Context) error {
 			slice := f
 			slice.From, slice.To = from, min(from+warmSliceLen, f.To)
 			g.Go(func() error {
-				_, err := admin.WarmRoute.Call(ctx, c.Client, slice)
+				_, err := admincall.Call(ctx, c.Client, admin.WarmRoute, slice)
 				done.Add(slice.To - slice.From)
 				return err
 			})

@@ -20,8 +20,8 @@ type Provider struct {
 	RoleLife time.Duration
 }
 
-// defaultRoleLife is the default of --oidc-token-life. Roles from earlier sign-ins end even if no provider is configured now.
-const defaultRoleLife = 90 * 24 * time.Hour
+// DefaultRoleLife is the default of --oidc-token-life. Roles from earlier sign-ins end even if no provider is configured now.
+const DefaultRoleLife = 90 * 24 * time.Hour
 
 // checkSignIn replaces what a gateway says about a person by what the provider says. It leaves other commands alone.
 // Gateways send no proof before version 3, and from then on the catalog refuses a sign-in that was not checked here.
@@ -47,7 +47,7 @@ func (n *Node) checkSignIn(ctx context.Context, version catalog.Version, r catal
 
 // lapseGroupRoles ends the roles of people who have not signed in lately.
 func (n *Node) lapseGroupRoles(ctx context.Context) {
-	life := cmp.Or(n.provider.RoleLife, defaultRoleLife)
+	life := cmp.Or(n.provider.RoleLife, DefaultRoleLife)
 	for ; ctx.Err() == nil; clock.Sleep(ctx, min(life/20, time.Minute)) {
 		var due []accounts.LapseGroupRoles
 		_ = n.view(func(v *catalog.View) error { // the next round makes up for any failure in this one

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"granary/internal/client/admincall"
 	"granary/internal/gateway/admin"
 	"granary/test/cluster"
 )
@@ -198,7 +199,7 @@ func TestSpaceSaysWhatDeletingFreesToThoseWhoMayKnow(t *testing.T) {
 	hubCall(t, client, `api.duplicate_repo("lab/base", "lab/secret", private=True)`)
 	pushNoise(t, client, repo, "a.bin")
 	figures := func(token string) (logical, freed map[string]int64) {
-		s, err := admin.SpaceRoute.Call(t.Context(), admin.Client{Endpoint: c.Endpoint, Token: token}, "")
+		s, err := admincall.Call(t.Context(), admincall.Client{Endpoint: c.Endpoint, Token: token}, admin.SpaceRoute, "")
 		must(t, err)
 		logical, freed = map[string]int64{}, map[string]int64{}
 		for _, u := range slices.Concat(s.Owners, s.Repos) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"granary/internal/catalog/accounts"
+	"granary/internal/client/admincall"
 	"granary/internal/client/hubclient"
 	"granary/internal/gateway/admin"
 )
@@ -17,24 +18,24 @@ const organisation = "lab"
 
 // addOwners shares the repositories between the operator, two other users and an organisation.
 func (w *Workload) addOwners(ctx context.Context) error {
-	operator := admin.Client{Endpoint: w.Endpoints[0], Token: w.Token}
+	operator := admincall.Client{Endpoint: w.Endpoints[0], Token: w.Token}
 	alice, errA := addUser(ctx, operator, "alice")
 	bob, errB := addUser(ctx, operator, "bob")
-	_, errOrg := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: organisation, Kind: accounts.Organisation})
+	_, errOrg := admincall.Call(ctx, operator, admin.AddAccountRoute, admin.Account{Name: organisation, Kind: accounts.Organisation})
 	w.Owners = []string{w.User, alice.User, bob.User, organisation}
 	w.Tokens = map[string]string{alice.User: alice.Secret, bob.User: bob.Secret, organisation: alice.Secret}
 	return errors.Join(errA, errB, errOrg, setRole(ctx, operator, alice.User, "admin"))
 }
 
-func addUser(ctx context.Context, operator admin.Client, name string) (admin.Token, error) {
-	if _, err := admin.AddAccountRoute.Call(ctx, operator, admin.Account{Name: name, Kind: accounts.Person}); err != nil {
+func addUser(ctx context.Context, operator admincall.Client, name string) (admin.Token, error) {
+	if _, err := admincall.Call(ctx, operator, admin.AddAccountRoute, admin.Account{Name: name, Kind: accounts.Person}); err != nil {
 		return admin.Token{}, err
 	}
-	return admin.CreateTokenRoute.Call(ctx, operator, admin.NewToken{User: name, Name: "faults"})
+	return admincall.Call(ctx, operator, admin.CreateTokenRoute, admin.NewToken{User: name, Name: "faults"})
 }
 
-func setRole(ctx context.Context, operator admin.Client, user, role string) error {
-	_, err := admin.SetMemberRoute.Call(ctx, operator, admin.Membership{Org: organisation, User: user, Role: role})
+func setRole(ctx context.Context, operator admincall.Client, user, role string) error {
+	_, err := admincall.Call(ctx, operator, admin.SetMemberRoute, admin.Membership{Org: organisation, User: user, Role: role})
 	return err
 }
 
@@ -52,7 +53,7 @@ func (u user) hostGuests(ctx context.Context) {
 // Each change must hold on every gateway once it is acknowledged. One that is not ends the
 // visit, since from then on nobody knows what this guest may do.
 func (u user) visit(ctx context.Context, name string) {
-	operator := admin.Client{Endpoint: u.Endpoints[u.rng.IntN(len(u.Endpoints))], Token: u.Token}
+	operator := admincall.Client{Endpoint: u.Endpoints[u.rng.IntN(len(u.Endpoints))], Token: u.Token}
 	guest, err := addUser(ctx, operator, name)
 	if err != nil {
 		return
@@ -71,7 +72,7 @@ func (u user) visit(ctx context.Context, name string) {
 	if u.rng.IntN(2) == 0 {
 		err = setRole(ctx, operator, name, "none")
 	} else {
-		_, err = admin.RevokeTokenRoute.Call(ctx, operator, guest)
+		_, err = admincall.Call(ctx, operator, admin.RevokeTokenRoute, guest)
 	}
 	if err == nil {
 		u.peek(ctx, guest, shared, false)

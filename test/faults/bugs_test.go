@@ -39,11 +39,11 @@ var plantedBugs = []struct {
 	{name: "a leader answers without confirming that it still leads", breaks: NeverOlder, edits: []edit{
 		{"n.Raft.Confirm(ctx); err != nil {", "consensus.ErrNotLeader; n.Raft.Status().Leader != n.Raft.Status().Self {"}}},
 	{name: "a commit is applied in two steps", breaks: AllOrNone, edits: []edit{
-		{"made, err := withFiles(c, body.cmd, body.sums())", `if half := body.cmd; half.Parent == "" {
+		{"made, err := c.writer().Commit(cmd)", `if half := cmd; half.Parent == "" {
 			half.Changes = half.Changes[:len(half.Changes)/2]
-			_, _ = withFiles(c, half, body.sums())
+			_, _ = c.writer().Commit(half)
 		}
-		made, err := withFiles(c, body.cmd, body.sums())`}}},
+		made, err := c.writer().Commit(cmd)`}}},
 	{name: "a reference does not save a bundle that was retired", breaks: KeepsUsed, edits: []edit{
 		{"ok && row.IsRetired() {", "ok && row.IsRetired() && false {"},
 		{"\t\t\tIdleBundles.Delete(tx, hash[:])", "if row, _ := IdleBundles.Get(tx.View, hash[:]); !row.IsRetired() { IdleBundles.Delete(tx, hash[:]) }"},
@@ -52,7 +52,7 @@ var plantedBugs = []struct {
 	{name: "a manifest does not save chunks that were retired", breaks: RightBytes, edits: []edit{
 		{"retired.Chunks.Meets(chunks) {", "retired.Chunks.Meets(nil) {"}}},
 	{name: "a purge takes a file that a tag holds", breaks: KeepsUsed, edits: []edit{
-		{"if h.protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
+		{"if use.Protector != \"\" {\n\t\t\treturn nil, 0,", "if false {\nreturn nil, 0,"}}},
 	{name: "an undo leaves files purged", breaks: KeepsUsed, edits: []edit{
 		{"if row.Committed || row.Purged < since {", "if row.Committed || row.Purged <= since {"}}},
 	{name: "retention keeps one push too few", breaks: KeepsUsed, edits: []edit{
@@ -64,9 +64,10 @@ var plantedBugs = []struct {
 	{name: "a host that keeps nothing is not blamed", breaks: Recovers, edits: []edit{
 		{"if s.sent && Damaged(s.err) {", "if false {"}}},
 	{name: "a plain download follows the branch as it moves", breaks: RightBytes, edits: []edit{
-		{"moving := c.rev() != c.idOf(at); {", "moving := false; {"}}},
+		{"if stock && p.revCanMove() && (", "if stock && false && ("},
+		{"if !stock || !p.revCanMove() {", "if !stock || true {"}}},
 	{name: "an outage lets the stock client use its old copy", breaks: NeverOlder, edits: []edit{
-		{"case e.passing():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
+		{"case e.temporary():\n\t\tlookup.", "case false:\n\t\tlookup."}}},
 	{name: "a commit goes on after its client has hung up", breaks: NeverOlder, edits: []edit{
 		{"conn := r.Context()\n", "conn := context.WithoutCancel(r.Context())\n"},
 		{"closed = n != 0", "closed = n < 0"}}},

@@ -130,9 +130,9 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	if err := caller.MayChange(); err != nil {
 		return err
 	}
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
-	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
+	t := ticket{Pass: api.NewAdmission(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
 	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 // downloads gives the URL of each object that the repository has committed. The client sends its token there too.
 func (s *Server) downloads(r *http.Request, repo repos.Repo, asked []object, sums []catalog.SHA256) ([]object, error) {
 	const atOnce = 8
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	objects := make([]object, len(asked))
 	return objects, parallel.For(ctx, len(asked), atOnce, func(ctx context.Context, i int) error {

@@ -20,7 +20,7 @@ const uploadPath = "/api/lfs/upload"
 // file of its own that is never committed, and its ETag is that file's SHA-256.
 type ticket struct {
 	_        struct{} `cbor:",toarray"`
-	Pass     api.Pass
+	Pass     api.Admission
 	Rev      string
 	SHA256   catalog.SHA256
 	Size     int64

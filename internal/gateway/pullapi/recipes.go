@@ -78,9 +78,9 @@ func (c *call) findAnywhere(sum catalog.SHA256) (none files.Located, _ error) {
 		return none, err
 	}
 	// The search also finds uploads that were never committed.
-	ctx, cancel := api.Hold(c.Request)
+	ctx, cancel := api.LimitWait(c.Request)
 	defer cancel()
-	if err = api.NewPass(c.Request, c.caller, repos.Repo{ID: found[0].Repo}).Holds(ctx, c.Cluster); err == nil {
+	if err = api.NewAdmission(c.Request, c.caller, repos.Repo{ID: found[0].Repo}).Holds(ctx, c.Cluster); err == nil {
 		f, err = c.file(found[0].Repo, sum)
 	}
 	if absent(err) {

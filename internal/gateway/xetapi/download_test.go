@@ -58,7 +58,7 @@ func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
 }
 
 func (r *pullRig) tokenFor(name string, user catalog.UserID, repo catalog.RepoID) string {
-	return r.server.tokens.Sign(grant{Pass: api.Pass{User: user, Repo: repo, Token: accounts.HashToken(name)}, Expires: time.Now().UnixNano()})
+	return r.server.tokens.Sign(grant{Pass: api.Admission{User: user, Repo: repo, Token: accounts.HashToken(name)}, Expires: time.Now().UnixNano()})
 }
 
 type answer struct {

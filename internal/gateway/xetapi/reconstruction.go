@@ -55,7 +55,7 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		if err != nil {
 			return err
 		}
-		ctx, cancel := api.Hold(r)
+		ctx, cancel := api.LimitWait(r)
 		defer cancel()
 		file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: g.Pass.Repo, Hash: hash})
 		if err != nil {
@@ -90,7 +90,7 @@ const (
 	expectedSoon = 256 << 20
 )
 
-func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, want byteRange, base string) (*plan, error) {
+func (s *Server) plan(ctx context.Context, holder api.Admission, file files.Located, want byteRange, base string) (*plan, error) {
 	l, err := s.files.Reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err

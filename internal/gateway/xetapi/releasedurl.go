@@ -42,7 +42,7 @@ func (p urlPass) forReleasedGateway() releasedPass {
 }
 
 func (old releasedPass) upgraded() urlPass {
-	p := urlPass{Expires: old.Expires, Holder: api.Pass{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true, releasedPath: true}
+	p := urlPass{Expires: old.Expires, Holder: api.Admission{Repo: old.Of.Repo}, File: old.Of.File, Ref: old.Ref, released: true, releasedPath: true}
 	for _, r := range old.Ranges {
 		p.Spans = append(p.Spans, chunkRange{From: r.From, To: r.To})
 	}

@@ -1,7 +1,7 @@
 // Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup queries,
 // reconstructions and bundle downloads.
 //
-// Tokens and download URLs are signed, so any gateway accepts them. Each carries an api.Pass,
+// Tokens and download URLs are signed, so any gateway accepts them. Each carries an api.Admission,
 // which is checked at every use, so a revocation holds at once.
 //
 // A token comes with a casUrl, whose last segment (the era) names the cluster, the user and an

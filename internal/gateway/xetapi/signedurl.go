@@ -49,7 +49,7 @@ func (s *Server) contentName(p urlPass, sent bundle.Ref) string {
 type urlPass struct {
 	_       struct{} `cbor:",toarray"`
 	Expires int64    // Unix time
-	Holder  api.Pass
+	Holder  api.Admission
 	File    catalog.SHA256
 	Ref     bundle.Ref
 	Spans   []chunkRange
@@ -127,7 +127,7 @@ func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 	if clock.Now().Unix() > p.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")
 	}
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	ctx, err := s.cluster.Confirm(ctx)
 	if err != nil {

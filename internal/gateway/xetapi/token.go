@@ -35,7 +35,7 @@ const (
 // only for as long as the Hub token that it came from would.
 type grant struct {
 	_    struct{} `cbor:",toarray"`
-	Pass api.Pass
+	Pass api.Admission
 	// Hint is a write token's revision, and a read token's repository by name. They share a field because
 	// released gateways accept no further one.
 	Hint    string
@@ -67,8 +67,8 @@ func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *h
 
 // renew gives the pass that a read token's holder would get by asking for a new token. The client keeps a token for
 // a name and a commit id, and no answer makes it ask again, so it may still have that of a deleted repository.
-func (s *Server) renew(r *http.Request, g grant) (api.Pass, error) {
-	ctx, cancel := api.Hold(r)
+func (s *Server) renew(r *http.Request, g grant) (api.Admission, error) {
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	kind, name := repos.SplitPath(g.Hint)
 	repo, err := remote.Fresh(ctx, s.cluster, repos.GetRepo{Type: kind, Name: name})
@@ -101,7 +101,7 @@ func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter
 
 // ReadToken answers xet-read-token for a caller who may read the repository.
 func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, _ string) error {
-	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
+	t, err := s.issue(r, grant{Pass: api.NewAdmission(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string)
 	if len(rev) > maxRevHint {
 		rev = ""
 	}
-	return grant{Pass: api.NewPass(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
+	return grant{Pass: api.NewAdmission(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
 }
 
 // token is the reply. Python reads it from the headers, and Rust from the body.
@@ -155,7 +155,7 @@ type token struct {
 // changes with whatever makes that cache wrong: another cluster at the same address, another user,
 // or a cleanup.
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
-	ctx, cancel := api.Hold(r)
+	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	s.files.Dedup.NoteUse(g.Pass.User, g.Pass.Repo)
 	epoch, err := s.epoch(ctx, g.Pass.User)

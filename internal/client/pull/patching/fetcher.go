@@ -21,6 +21,7 @@ import (
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/patch"
+	"granary/internal/format/safetensors"
 	"granary/internal/parallel"
 )
 
@@ -80,7 +81,7 @@ func (f *Fetcher) Fetch(ctx context.Context, plain parts.Set) (parts.Received, e
 type target struct {
 	*assemble.File
 	parts   []int
-	tensors []patch.Tensor
+	tensors []safetensors.Tensor
 	plan    patch.Plan
 	lacking []*block
 	pays    bool
@@ -208,15 +209,15 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	}
 	if err := parallel.For(ctx, len(targets), filesAtOnce, func(ctx context.Context, i int) error {
 		src := &hubFile{ctx: ctx, hub: f.Hub, sum: targets[i].SHA256}
-		targets[i].tensors, _ = patch.ReadTensors(src, targets[i].Size) // a malformed file has none
+		targets[i].tensors, _ = safetensors.ReadTensors(src, targets[i].Size) // a malformed file has none
 		return src.err
 	}); err != nil {
 		return nil, err
 	}
-	held := map[patch.Identity]patch.Held{}
+	held := map[safetensors.Identity]patch.BaseTensor{}
 	for _, t := range targets {
 		for _, tensor := range t.tensors {
-			held[tensor.Identity] = patch.Held{}
+			held[tensor.Identity] = patch.BaseTensor{}
 		}
 	}
 	f.paths = map[string]string{}
@@ -224,7 +225,7 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 		f.paths[b.ETag] = b.Path
 		for _, tensor := range localTensors(b) {
 			if h, needed := held[tensor.Identity]; needed && h.Base == "" {
-				held[tensor.Identity] = patch.Held{Base: b.ETag, Tensor: tensor}
+				held[tensor.Identity] = patch.BaseTensor{Base: b.ETag, Tensor: tensor}
 			}
 		}
 	}
@@ -235,13 +236,13 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 }
 
 // localTensors returns nothing for a file that cannot be read as safetensors.
-func localTensors(b folder.Base) []patch.Tensor {
+func localTensors(b folder.Base) []safetensors.Tensor {
 	src, err := os.Open(b.Path)
 	if err != nil {
 		return nil
 	}
 	defer src.Close()
-	tensors, _ := patch.ReadTensors(src, b.Size)
+	tensors, _ := safetensors.ReadTensors(src, b.Size)
 	return tensors
 }
 
