@@ -70,8 +70,8 @@ func TestAllTheWaitsOfAHeadShareOneTurn(t *testing.T) {
 		began := time.Now()
 		serveOnce(func(_ http.ResponseWriter, r *http.Request) error {
 			for range 5 {
-				held, cancel := Hold(r)
-				<-held.Done()
+				waiting, cancel := LimitWait(r)
+				<-waiting.Done()
 				cancel()
 			}
 			return remote.ErrUnavailable
@@ -92,7 +92,7 @@ func TestAnOldClientsHeadIsEndedAfterAMinute(t *testing.T) {
 				break
 			}
 		}
-		if took := time.Since(began); took != holdTime {
+		if took := time.Since(began); took != controlWait {
 			t.Errorf("the redirects went on for %v", took)
 		}
 	})
