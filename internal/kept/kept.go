@@ -14,16 +14,14 @@
 package kept
 
 import (
-	"encoding/binary"
 	"iter"
 	"math"
 	"math/bits"
 
-	"github.com/cespare/xxhash/v2"
-
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
+	"granary/internal/rendezvous"
 )
 
 // Keeper returns the stager that keeps a generation, by rendezvous hashing. It reports false if no stager is up.
@@ -33,10 +31,7 @@ func Keeper(roster *remote.Roster, gen uint64) (keeper remote.Member, ok bool) {
 		if m.Role != storage.Stager || !m.Up || m.Lost || m.Draining {
 			continue
 		}
-		var key [16]byte
-		binary.LittleEndian.PutUint64(key[:], uint64(m.ID))
-		binary.LittleEndian.PutUint64(key[8:], gen)
-		if score := xxhash.Sum64(key[:]); score >= best {
+		if score := rendezvous.Score(uint64(m.ID), gen); score >= best {
 			keeper, best, ok = m, score, true
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"granary/internal/fsync"
 )
 
 // scansAtOnce is how many buckets are read side by side.
@@ -49,7 +51,7 @@ func (s *Store) load() (err error) {
 			room, err := s.count(b)
 			held.Add(room)
 			// A killed process may have renamed a piece into the bucket without syncing it, and a list must show only synced pieces.
-			return errors.Join(err, s.sync(s.bucket(b)))
+			return errors.Join(err, fsync.Dir(s.fs, s.bucket(b)))
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -117,7 +119,7 @@ func (s *Store) prepare() error {
 	}
 	for d := s.root; ; d = filepath.Dir(d) {
 		// We cannot have made a folder that is closed to us or on a read-only file system, so it needs no sync.
-		if err := s.sync(d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+		if err := fsync.Dir(s.fs, d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 		if d == filepath.Dir(d) {

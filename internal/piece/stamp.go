@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/fsync"
 )
 
 const stampPrefix = "stamp_"
@@ -60,7 +62,7 @@ func (f Folder) Stamp() (uint64, error) {
 	for _, disk := range old {
 		err = errors.Join(err, f.fs.Remove(f.path(disk)))
 	}
-	return disk, errors.Join(err, syncDir(f.fs, f.dir))
+	return disk, errors.Join(err, fsync.Dir(f.fs, f.dir))
 }
 
 // stamps lists the disk ids in the owner's stamps, and fails if another node has stamped the folder.

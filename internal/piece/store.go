@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/clock"
+	"granary/internal/fsync"
 	"granary/internal/linux"
 	"granary/internal/pool"
 	"granary/internal/rpc"
@@ -154,7 +155,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err != nil {
 		s.discard(tmp, p)
 	} else {
-		err = s.sync(s.bucket(p.Name.Gen >> bucketBits))
+		err = fsync.Dir(s.fs, s.bucket(p.Name.Gen>>bucketBits))
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
@@ -239,7 +240,7 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 		if err := s.fs.MkdirAll(s.bucket(b), 0o700); err != nil {
 			return err
 		}
-		if err := s.sync(s.root); err != nil {
+		if err := fsync.Dir(s.fs, s.root); err != nil {
 			return err
 		}
 		s.buckets[b] = true
@@ -318,16 +319,6 @@ func (s *Store) charged(n Name) int64 {
 }
 
 func charge(size int64) int64 { return (max(size, 1) + diskBlock - 1) / diskBlock * diskBlock }
-
-func (s *Store) sync(dir string) error { return syncDir(s.fs, dir) }
-
-func syncDir(fsys vfs.FS, dir string) error {
-	d, err := fsys.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
 
 // tmp is the folder for one incarnation's unfinished pieces. If it vanishes, the incarnation has ended.
 func (s *Store) tmp(boot uint64) string {

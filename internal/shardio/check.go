@@ -47,7 +47,9 @@ func (f *Fleet) CopyToStager(ctx context.Context, g storage.Generation, attempt 
 	if err != nil {
 		return Placement{}, err
 	}
-	return f.sendToStager(ctx, to, g, attempt, write, []int{index})
+	s := &stagerWrite{fleet: f, to: to, gen: g, attempt: attempt, indexes: []int{index}, write: write}
+	err = s.Run(ctx)
+	return s.sent, err
 }
 
 // reseal reads and verifies one shard, and returns a function that writes it as the given attempt's.

@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 )
 
@@ -34,46 +35,41 @@ func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdWithin)
 	defer cancel()
-	type outcome struct {
-		Placement
-		err error
-	}
-	untried, outcomes, running, whole := f.holdingStagers(), make(chan outcome), 0, 0
-	ask := func() {
-		if len(untried) == 0 || ctx.Err() != nil {
-			return
+	q := hedge.NewQuorum(storage.Copies, f.holdingStagers(), func(to remote.Member) *stagerWrite {
+		return &stagerWrite{fleet: f, to: to, gen: g, attempt: attempt, indexes: indexes, write: encoder.WriteShard}
+	})
+	askAnother := func() {
+		if ctx.Err() == nil {
+			q.Start(ctx)
 		}
-		to := untried[0]
-		untried, running = untried[1:], running+1
-		go func() {
-			sent, err := f.sendToStager(ctx, to, g, attempt, encoder.WriteShard, indexes)
-			outcomes <- outcome{sent, err}
-		}()
 	}
 	began := time.Now()
 	for range storage.Copies {
-		ask()
+		askAnother()
 	}
-	for late := (<-chan time.Time)(nil); running > 0; {
+	var late <-chan time.Time // it starts to tick when the first stager has finished
+	for q.Missing() > 0 && q.InFlight() > 0 {
 		select {
 		case <-late:
-			if whole+running < storage.Copies+spareStagers {
-				ask()
+			if q.InFlight() < q.Missing()+spareStagers {
+				askAnother()
 			}
-		case o := <-outcomes:
-			held.Receipts, held.Strays, running = append(held.Receipts, o.Receipts...), append(held.Strays, o.Strays...), running-1
-			if o.err != nil {
-				err = errors.Join(err, o.err)
-				ask()
-			} else if whole++; whole == 1 {
+		case o := <-q.Ended():
+			q.Settle(o)
+			held.Add(o.Transfer.sent)
+			if o.Err != nil {
+				err = errors.Join(err, o.Err)
+				askAnother()
+			} else if late == nil {
 				late = time.Tick(max(time.Since(began), spareStagerAfter))
-			} else if whole == storage.Copies {
-				cancel()
 			}
 		}
 	}
-	if whole < storage.Copies {
-		return held, errors.Join(fmt.Errorf("only %d stagers hold the shards of generation %d", whole, g.Ref.Gen), err)
+	for _, o := range q.Stop() {
+		held.Add(o.Transfer.sent)
+	}
+	if q.Missing() > 0 {
+		return held, errors.Join(fmt.Errorf("only %d stagers hold the shards of generation %d", storage.Copies-q.Missing(), g.Ref.Gen), err)
 	}
 	return held, nil
 }
@@ -85,19 +81,32 @@ func (f *Fleet) holdingStagers() []remote.Member {
 	return stagers
 }
 
-func (f *Fleet) sendToStager(ctx context.Context, to remote.Member, g storage.Generation, attempt uint64, write func(io.Writer, int) error, indexes []int) (sent Placement, _ error) {
-	for _, index := range indexes {
-		at := storage.Location{Node: to.ID, Gen: g.Ref.Gen, Attempt: attempt, Index: uint8(index)}
-		receipt, err := f.client.Put(ctx, to.Peer(), piece.Put{Name: piece.NameAt(at), Len: erasure.ShardLen(g.Ref), Repair: true},
-			func(w io.Writer) error { return write(w, index) }, func(int64) {})
-		if err == nil && receipt.Boot != to.BootID {
-			err = fmt.Errorf("%s: %w", to.Name, errOtherBoot)
+// stagerWrite sends shards to one stager, which is to hold them.
+type stagerWrite struct {
+	fleet   *Fleet
+	to      remote.Member
+	gen     storage.Generation
+	attempt uint64
+	indexes []int
+	write   func(w io.Writer, index int) error
+
+	sent Placement // what Run has written, even if it failed
+}
+
+// Run implements hedge.Transfer. It sends the shards one after another, and stops at the first failure.
+func (s *stagerWrite) Run(ctx context.Context) error {
+	for _, index := range s.indexes {
+		at := storage.Location{Node: s.to.ID, Gen: s.gen.Ref.Gen, Attempt: s.attempt, Index: uint8(index)}
+		receipt, err := s.fleet.client.Put(ctx, s.to.Peer(), piece.Put{Name: piece.NameAt(at), Len: erasure.ShardLen(s.gen.Ref), Repair: true},
+			func(w io.Writer) error { return s.write(w, index) }, func(int64) {})
+		if err == nil && receipt.Boot != s.to.BootID {
+			err = fmt.Errorf("%s: %w", s.to.Name, errOtherBoot)
 		}
 		if err != nil {
-			sent.Strays = append(sent.Strays, at)
-			return sent, err
+			s.sent.Strays = append(s.sent.Strays, at)
+			return err
 		}
-		sent.Receipts = append(sent.Receipts, storage.Receipt{Node: to.ID, BootID: receipt.Boot, Index: at.Index})
+		s.sent.Receipts = append(s.sent.Receipts, storage.Receipt{Node: s.to.ID, BootID: receipt.Boot, Index: at.Index})
 	}
-	return sent, nil
+	return nil
 }

@@ -38,6 +38,13 @@ type Placement struct {
 	Unkept []storage.Location
 }
 
+// Add appends what the same attempt wrote in another step.
+func (p *Placement) Add(more Placement) {
+	p.Receipts = append(p.Receipts, more.Receipts...)
+	p.Strays = append(p.Strays, more.Strays...)
+	p.Unkept = append(p.Unkept, more.Unkept...)
+}
+
 // Place codes the shards of g at indexes, or all 30 if there are none, and puts
 // them on different hosts within the failure-domain cap. A late shard is sent to
 // a spare host too. stored is the body and then the table. A receipt counts only

@@ -26,7 +26,7 @@ func (s *Stager) copyHeld(ctx context.Context, g storage.Generation, attempt uin
 		for _, holder := range holders {
 			from := g.WithHeld(func(h storage.HeldShard) bool { return h.Index == i && h.Piece.Node == holder })
 			wrote, err := s.fleet.CopyToStager(ctx, from, attempt, int(i), self)
-			all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
+			all.Add(wrote)
 			if err == nil {
 				break
 			}

@@ -136,7 +136,7 @@ func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.G
 		}
 	}
 	placed, err := s.fleet.Place(ctx, g, attempt, stored, indexes)
-	placed.Receipts, placed.Strays = append(placed.Receipts, held.Receipts...), append(placed.Strays, held.Strays...)
+	placed.Add(held)
 	return placed, err
 }
 
@@ -159,8 +159,7 @@ func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64,
 		if shardio.Damaged(err) {
 			result.Bad = append(result.Bad, shardio.Location(from, int(i)))
 		}
-		all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
-		all.Unkept = append(all.Unkept, wrote.Unkept...)
+		all.Add(wrote)
 		for _, r := range wrote.Receipts {
 			to, _ := s.Cluster.Roster().Member(r.Node)
 			g.Shards[i] = storage.Piece{Node: r.Node, Attempt: attempt, NodeStarts: to.Starts}

@@ -1,9 +1,7 @@
 package cache
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync"
@@ -16,6 +14,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/rendezvous"
 	"granary/internal/rpc"
 )
 
@@ -67,13 +66,7 @@ type gateway struct {
 
 func gatewayOf(n storage.Node) gateway { return gateway{n.Peer(), xxhash.Sum64String(n.Name)} }
 
-func (g gateway) score(s share) uint64 {
-	var b [24]byte
-	binary.LittleEndian.PutUint64(b[:], g.seed)
-	binary.LittleEndian.PutUint64(b[8:], s.gen)
-	binary.LittleEndian.PutUint64(b[16:], uint64(s.number))
-	return xxhash.Sum64(b[:])
-}
+func (g gateway) score(s share) uint64 { return rendezvous.Score(g.seed, s.gen, uint64(s.number)) }
 
 func newPeers(client *rpc.Client, members membership) *peers {
 	return &peers{rpc: client, members: members, started: time.Now(), silence: silenceLimit}
@@ -134,12 +127,7 @@ func (p *peers) inherited(s share) bool {
 func (p *peers) ranked(s share) (above, below []gateway) {
 	v := p.current()
 	all := slices.DeleteFunc(slices.Clone(v.others), func(g gateway) bool { return !p.usable(g) })
-	slices.SortFunc(all, func(a, b gateway) int { return cmp.Compare(b.score(s), a.score(s)) })
-	n := 0
-	for n < len(all) && all[n].score(s) > v.self.score(s) {
-		n++
-	}
-	return all[:n], all[n:]
+	return rendezvous.Rank(all, v.self.score(s), func(g gateway) uint64 { return g.score(s) })
 }
 
 // lender is a gateway to ask for pages. One that does not outrank us is asked only for what it already holds.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 )
 
@@ -66,60 +66,41 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 	}
 }
 
-// race is one try at three copies. It first reserves room on three stagers, all
-// or none, so that uploads never sit on part of the room and starve each other.
-// Then it sends the bytes. In both phases a stager that fails is replaced at
-// once, and one that lags behind the first to finish is joined by a spare.
+// race is one try at writing three copies of a bundle. It has two phases.
 //
-// When the gateway's own link is the limit, some copy always lags and spares make it
-// worse. So spares come out of a budget, unless a copy is far behind.
+// First it reserves room on three stagers. If it cannot get all three it gives back those that it
+// has, so that uploads never sit on parts of the room and starve each other. Then it sends the
+// bytes. In both phases a stager that fails is replaced at once, and one that is late gets a spare.
+//
+// When the gateway's own link is the limit, some copy always lags, and spares make that worse. So
+// spares come out of a budget, unless a copy is far behind.
 type race struct {
 	*Writer
-	put    piece.Put
-	in     *incoming
-	spares []remote.Member
-	events chan event
-	send   chan struct{} // closed once three stagers have reserved room
-	wait   sync.WaitGroup
-
-	running  map[catalog.NodeID]*running
-	reserved map[catalog.NodeID]bool
+	put      piece.Put
+	in       *incoming
+	quorum   *hedge.Quorum[remote.Member, *stagerCopy]
+	reserved chan *stagerCopy // each copy sends itself here once its stager has reserved room
+	send     chan struct{}    // closed once three stagers have reserved room
 	receipts []storage.Receipt
 }
 
-// running is a copy under way.
-type running struct {
-	to     remote.Member // as the roster last had it
-	cancel context.CancelFunc
-	// unneeded means that it was ended because three others had reserved room first.
-	unneeded bool
-}
-
-// event says that a stager has reserved room, or else that its copy has ended.
-type event struct {
-	node     catalog.NodeID
-	reserved bool
-	boot     uint64
-	err      error
-}
-
-// race returns errNoRoom, or calls reserved and sends the copies.
+// race tries once to write three copies. If three stagers reserve room, it calls reserved and sends
+// the bytes. Otherwise it returns errNoRoom.
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
-	r := &race{Writer: w, put: put, in: in, spares: w.stagers.ranked(put.Name.Gen), send: make(chan struct{}),
-		running: map[catalog.NodeID]*running{}, reserved: map[catalog.NodeID]bool{}}
-	r.events = make(chan event, 4*len(r.spares)) // two for each try, and an unneeded stager can get a second
-	ctx, cancel := context.WithCancel(ctx)
-	defer r.wait.Wait() // nothing may read the buffer after this returns
-	defer cancel()
+	stagers := w.stagers.ranked(put.Name.Gen)
+	r := &race{Writer: w, put: put, in: in, send: make(chan struct{})}
+	r.reserved = make(chan *stagerCopy, 2*len(stagers)) // a stager is asked twice at most, so no send blocks
+	r.quorum = hedge.NewQuorum(storage.Copies, stagers, r.newCopy)
+	defer r.quorum.Stop() // nothing may read the buffer after this function returns
 	if err := r.reserve(ctx); err != nil {
 		return nil, err
 	}
 	reserved()
 	// Busy stagers all answer late, so many may have been asked. If they too got the bytes, they would be busier still.
-	for id, c := range r.running {
-		c.unneeded = !r.reserved[id]
+	for c := range r.quorum.Running() {
+		c.unneeded = !c.hasRoom
 		if c.unneeded {
-			c.cancel()
+			r.quorum.Cancel(c)
 		}
 	}
 	close(r.send)
@@ -130,19 +111,22 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 	return r.receipts, in.checkAgain()
 }
 
+// reserve waits until three stagers have reserved room.
 func (r *race) reserve(ctx context.Context) error {
 	late, limit := time.NewTicker(reserveLate), time.After(reserveFor)
 	defer late.Stop()
-	for len(r.reserved) < storage.Copies {
-		if !r.fill(ctx) {
+	for r.reservations() < storage.Copies {
+		if !r.quorum.Fill(ctx) {
 			return errNoRoom
 		}
 		select {
-		case e := <-r.events:
-			r.note(e)
+		case c := <-r.reserved:
+			c.hasRoom = true
+		case o := <-r.quorum.Ended():
+			r.settle(o)
 		case <-late.C:
-			for range storage.Copies - len(r.reserved) {
-				r.start(ctx)
+			for range storage.Copies - r.reservations() {
+				r.quorum.Start(ctx)
 			}
 		case <-limit:
 			return errNoRoom
@@ -151,6 +135,16 @@ func (r *race) reserve(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reservations counts the copies in flight whose stagers have reserved room.
+func (r *race) reservations() (n int) {
+	for c := range r.quorum.Running() {
+		if c.hasRoom {
+			n++
+		}
+	}
+	return n
 }
 
 // finish waits for three receipts. The time that the first takes decides when the others are late.
@@ -159,59 +153,57 @@ func (r *race) finish(ctx context.Context) error {
 	var late, overdue, limit <-chan time.Time
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
-	for whole := r.in.whole; len(r.receipts) < storage.Copies; {
-		if !r.fill(ctx) {
+	for whole := r.in.whole; r.quorum.Missing() > 0; {
+		if !r.quorum.Fill(ctx) {
 			return errSpoilt
 		}
 		select {
 		case <-whole:
 			whole, limit = nil, time.After(copyFor)
-		case e := <-r.events:
-			r.note(e)
-			if e.boot != 0 && len(r.receipts) == 1 {
+		case o := <-r.quorum.Ended():
+			r.settle(o)
+			if o.Err == nil && len(r.receipts) == 1 {
 				took := time.Since(began)
 				late, overdue = time.After(max(copyLate, took/2)), time.After(time.Second+3*took)
 			}
 		case <-late:
-			for n := storage.Copies - len(r.receipts); n > 0 && r.stagers.budget.Spend(); n-- {
+			for n := r.quorum.Missing(); n > 0 && r.stagers.budget.Spend(); n-- {
 				r.startSpare(ctx)
 			}
 		case <-overdue:
-			for range storage.Copies - len(r.receipts) {
+			for range r.quorum.Missing() {
 				r.startSpare(ctx)
 			}
 			overdue = time.After(time.Since(began))
 		case <-watch.C:
 			r.watch(ctx)
 		case <-limit:
-			for id := range r.running {
-				r.stagers.shun(id)
-			}
+			r.shunUnfinished()
 			return errSpoilt
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	for id := range r.running {
-		r.stagers.shun(id)
-	}
+	r.shunUnfinished()
 	r.stagers.budget.Earn(1)
 	return nil
 }
 
-// watch acts on what the leader knows of the stagers. A machine that loses power closes no connection,
-// and if all three do, no copy lags behind another. A copy whose stager has started again can never
-// finish, so it is ended. One whose stager has gone silent may yet, so it gets a spare.
+// watch acts on what the leader knows of the stagers. It is needed because a machine that loses
+// power closes no connection, and if all three stagers lose power, no copy lags behind another.
+//
+// A copy whose stager has restarted can never finish, so it is cancelled. One whose stager has only
+// gone silent may still finish, so it gets a spare.
 func (r *race) watch(ctx context.Context) {
 	roster, silent := r.cluster.Roster(), 0
-	for id, c := range r.running {
-		now, _ := roster.Member(id)
-		if now.BootID != c.to.BootID {
-			c.cancel()
-		} else if c.to.Up && !now.Up {
+	for c := range r.quorum.Running() {
+		now, _ := roster.Member(c.to.ID)
+		if now.BootID != c.lastSeen.BootID {
+			r.quorum.Cancel(c)
+		} else if c.lastSeen.Up && !now.Up {
 			silent++
 		}
-		c.to = now
+		c.lastSeen = now
 	}
 	for range silent {
 		r.startSpare(ctx)
@@ -219,73 +211,71 @@ func (r *race) watch(ctx context.Context) {
 }
 
 func (r *race) startSpare(ctx context.Context) {
-	if r.start(ctx) {
+	if r.quorum.Start(ctx) {
 		sparesStarted.Inc()
 	}
 }
 
-func (r *race) note(e event) {
-	if e.reserved {
-		r.reserved[e.node] = true
+func (r *race) shunUnfinished() {
+	for c := range r.quorum.Running() {
+		r.stagers.shun(c.to.ID)
+	}
+}
+
+// settle takes note of a copy that has ended.
+func (r *race) settle(o hedge.Outcome[*stagerCopy]) {
+	r.quorum.Settle(o)
+	c := o.Transfer
+	if o.Err == nil {
+		r.receipts = append(r.receipts, storage.Receipt{Node: c.to.ID, BootID: c.receipt.Boot, Index: storage.CopyIndex})
 		return
 	}
-	if c := r.running[e.node]; c.unneeded && e.err != nil {
-		r.spares = append(r.spares, c.to)
+	if c.unneeded {
+		r.quorum.Retry(c.lastSeen)
 	}
-	delete(r.running, e.node)
-	delete(r.reserved, e.node)
-	if e.err == nil {
-		r.receipts = append(r.receipts, storage.Receipt{Node: e.node, BootID: e.boot, Index: storage.CopyIndex})
-	} else if !errors.Is(e.err, piece.ErrFull) {
-		r.stagers.shun(e.node)
+	if !errors.Is(o.Err, piece.ErrFull) {
+		r.stagers.shun(c.to.ID)
 	}
 }
 
-// fill starts copies until three are running or done, and reports whether it could.
-func (r *race) fill(ctx context.Context) bool {
-	for len(r.running)+len(r.receipts) < storage.Copies {
-		if !r.start(ctx) {
-			return false
-		}
-	}
-	return true
+// stagerCopy is one copy of the bundle on its way to one stager.
+type stagerCopy struct {
+	race    *race
+	to      remote.Member
+	receipt piece.Receipt // set if Run succeeds
+
+	// Only the race's goroutine uses the remaining fields.
+	lastSeen remote.Member // the stager as the roster last described it
+	hasRoom  bool          // the stager has reserved room
+	unneeded bool          // the copy was cancelled because three other stagers reserved room first
 }
 
-func (r *race) start(ctx context.Context) bool {
-	if len(r.spares) == 0 {
-		return false
+func (r *race) newCopy(to remote.Member) *stagerCopy {
+	if now, ok := r.cluster.Roster().Member(to.ID); ok {
+		to = now // the stager may have restarted since the race began
 	}
-	m := r.spares[0]
-	r.spares = r.spares[1:]
-	if now, ok := r.cluster.Roster().Member(m.ID); ok {
-		m = now // it may have started again since the race began
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	r.running[m.ID] = &running{to: m, cancel: cancel}
-	r.stagers.load(m.ID, r.put.Len)
-	r.wait.Go(func() {
-		defer cancel()
-		receipt, err := r.copy(ctx, m)
-		r.stagers.load(m.ID, -r.put.Len)
-		r.events <- event{node: m.ID, boot: receipt.Boot, err: err}
-	})
-	return true
+	r.stagers.load(to.ID, r.put.Len)
+	return &stagerCopy{race: r, to: to, lastSeen: to}
 }
 
-func (r *race) copy(ctx context.Context, to remote.Member) (piece.Receipt, error) {
-	upload, err := r.store.Create(ctx, to.Peer(), r.put)
+// Run implements hedge.Transfer. It reserves room, waits until three stagers have done so, and sends the bytes.
+func (c *stagerCopy) Run(ctx context.Context) error {
+	r := c.race
+	defer r.stagers.load(c.to.ID, -r.put.Len)
+	upload, err := r.store.Create(ctx, c.to.Peer(), r.put)
 	if err != nil {
-		return piece.Receipt{}, err
+		return err
 	}
 	defer upload.Abort()
-	r.events <- event{node: to.ID, reserved: true}
+	r.reserved <- c
 	select {
 	case <-r.send:
 	case <-ctx.Done():
-		return piece.Receipt{}, ctx.Err()
+		return ctx.Err()
 	}
 	if err := r.in.copyTo(ctx, upload); err != nil {
-		return piece.Receipt{}, err
+		return err
 	}
-	return upload.Commit()
+	c.receipt, err = upload.Commit()
+	return err
 }
