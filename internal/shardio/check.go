@@ -56,7 +56,7 @@ func (f *Fleet) CopyToStager(ctx context.Context, g storage.Generation, attempt 
 func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64, index int) (func(io.Writer, int) error, error) {
 	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
 	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
-		return coder.CopyShard(shard, r, shardOf(shardName(g, index)), f.keyOf(attempt))
+		return coder.CopyShard(shard, r, shardOf(shardName(g, index)), sealingKey(g, attempt))
 	}); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/erasure"
 	"granary/internal/format/erasure/erasuretest"
 	"granary/internal/must"
+	"granary/internal/piece"
 )
 
 func TestReceiptCountsOnlyOnceItsShardIsReadBack(t *testing.T) {
@@ -57,13 +58,13 @@ func TestHostThatKeepsNothingIsNamedAndNotAskedAgain(t *testing.T) {
 	}
 }
 
-func TestShardsStayReadableByTheFirstReleaseUntilTheUpgradeEnds(t *testing.T) {
+func TestOnlyBackupsAreSealedWithTheGenerationsKey(t *testing.T) {
 	r := newRig(t, 30)
-	for version, released := range map[catalog.Version]bool{catalog.V1: true, catalog.V2: false} {
-		r.version = func() catalog.Version { return version }
+	for lastID, generationKeyed := range map[uint64]bool{piece.Reserved: true, 0: false} {
+		r.lastID = lastID
 		g, stored := r.placeNew(5000)
-		if bytes.Equal(must.Get(os.ReadFile(r.path(g, 17))), erasuretest.Shards(g.Ref, g.Key, stored)[17]) != released {
-			t.Errorf("at version %d, the shard has the other format", version)
+		if bytes.Equal(must.Get(os.ReadFile(r.path(g, 17))), erasuretest.Shards(g.Ref, g.Key, stored)[17]) != generationKeyed {
+			t.Errorf("the shard of generation %#x has the other format", g.Ref.Gen)
 		}
 	}
 }

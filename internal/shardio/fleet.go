@@ -29,7 +29,6 @@ type Fleet struct {
 
 	client     piece.Client
 	roster     func() *remote.Roster
-	version    func() catalog.Version
 	puts, gets *direction
 	widenings  *hedge.Budget // in blocks: see mayWiden
 }
@@ -51,22 +50,15 @@ func newDirection(op string, alike float64) *direction {
 func New(c *remote.Client) *Fleet {
 	f := NewWithRoster(c.RPC, c.Roster)
 	f.Self = func() catalog.NodeID { return c.Self().ID }
-	f.version = c.Version
 	c.Report(ScoresReport, func() any { return f.Scores() })
 	return f
 }
 
 // NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
 func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
-	return &Fleet{client: piece.Client{RPC: client}, roster: roster, version: func() catalog.Version { return catalog.V1 },
+	return &Fleet{client: piece.Client{RPC: client}, roster: roster,
 		puts: newDirection("put", 0), gets: newDirection("get", gain),
 		widenings: &hedge.Budget{Spares: budgetShare * 10, Per: 10, Burst: 5 * budgetBurst}}
-}
-
-// WritingAt makes a new fleet write shards as a cluster of that version does, and returns it.
-func (f *Fleet) WritingAt(version catalog.Version) *Fleet {
-	f.version = func() catalog.Version { return version }
-	return f
 }
 
 // Damaged reports whether err shows that a host lacks a shard or has wrong
@@ -83,9 +75,10 @@ func quote(last error) string {
 	return fmt.Sprintf(" (last error: %v)", last)
 }
 
-// keyOf says which key seals the shards of an attempt. Nodes of the first release can open only erasure.GenerationKey.
-func (f *Fleet) keyOf(attempt uint64) uint64 {
-	if f.version() < catalog.V2 {
+// sealingKey says which key seals the shards that an attempt writes. A bundle's shards get the attempt's own key.
+// A segment of a backup gets its generation's key, because its attempt number never changes and so would add nothing.
+func sealingKey(g storage.Generation, attempt uint64) uint64 {
+	if g.Ref.Gen&piece.Reserved != 0 {
 		return erasure.GenerationKey
 	}
 	return attempt

@@ -29,7 +29,7 @@ const (
 //
 // A stager is late only by comparison with the first that finished. When all are busy, spares would make them busier.
 func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held Placement, _ error) {
-	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, f.keyOf(attempt))
+	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, sealingKey(g, attempt))
 	if err != nil {
 		return held, err
 	}

@@ -56,7 +56,7 @@ func (f *Fleet) Place(ctx context.Context, g storage.Generation, attempt uint64,
 			indexes = append(indexes, i)
 		}
 	}
-	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, f.keyOf(attempt))
+	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, sealingKey(g, attempt))
 	if err != nil {
 		return Placement{}, err
 	}

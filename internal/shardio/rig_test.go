@@ -72,7 +72,6 @@ func refusingURL(t *testing.T) string {
 // forget makes the fleet one that has seen nothing yet.
 func (r *rig) forget() {
 	r.Fleet = NewWithRoster(rpc.NewClient(rpc.NewSecret(), "test"), func() *remote.Roster { return remote.NewRoster(r.members, r.domainCap) })
-	r.version = func() catalog.Version { return catalog.Latest }
 }
 
 // faults are the ways in which a host fails without its roster entry saying so.

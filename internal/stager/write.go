@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
@@ -130,7 +129,7 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 
 // writeShards puts shards on hosts, unless the job asks for stagers and those take them.
 func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held shardio.Placement, err error) {
-	if job.Hold && s.Cluster.Version() >= catalog.V2 {
+	if job.Hold {
 		if held, err = s.fleet.Hold(ctx, g, attempt, stored, indexes); err == nil || errors.Is(err, erasure.ErrMemory) {
 			return held, err
 		}

@@ -1,10 +1,7 @@
 package cache
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"granary/internal/format/bundle"
 	"granary/internal/must"
@@ -64,37 +59,18 @@ func TestPushedBytesThatHaveChangedAreNotCached(t *testing.T) {
 	}
 }
 
-func TestOwnerOfTheFirstReleaseIsPassedOver(t *testing.T) {
+func TestOwnerThatKnowsNoRouteIsPassedOver(t *testing.T) {
 	r := newRig(t)
 	nodes := r.joinMany(3, 256*mib)
 	s := r.ownedBy(nodes[0], 4*PageLen)
-	released := func(w http.ResponseWriter, req *http.Request) http.ResponseWriter {
+	ignorant := func(w http.ResponseWriter, req *http.Request) http.ResponseWriter {
 		if strings.HasPrefix(req.URL.Path, "/v1/") {
 			t.Errorf("it was asked for %s", req.URL.Path)
 		}
 		req.URL.Path = "/unknown"
 		return w
 	}
-	nodes[0].fault.Store(&released)
+	nodes[0].fault.Store(&ignorant)
 	stampede(nodes[1:], s)
 	r.wantSent(4 * PageLen)
-}
-
-func TestGatewayOfTheFirstReleaseGetsPagesWithChecksums(t *testing.T) {
-	r := newRig(t)
-	n, s := r.join(MinSize), r.store(PageLen+5000)
-	request := must.Get(cbor.Marshal(pagesRequest{Span: span{s.ref, 0, 2}}))
-	resp := must.Get(http.Post(n.server.URL+"/v1/cache/pages", "", bytes.NewReader(request)))
-	defer resp.Body.Close()
-	for page := range slices.Chunk(s.body, PageLen) {
-		var head struct{ Len, Sum uint32 }
-		for head.Len == 0 {
-			must.Do(binary.Read(resp.Body, binary.LittleEndian, &head))
-		}
-		got := make([]byte, head.Len)
-		must.Get(io.ReadFull(resp.Body, got))
-		if !bytes.Equal(got, page) || head.Sum != bundle.Checksum(page) {
-			t.Fatal("the record is not as the first release expects")
-		}
-	}
 }

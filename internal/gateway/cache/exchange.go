@@ -26,15 +26,9 @@ import (
 // of the page they belong to. With a length of zero, the second word is a signal.
 // The third word of a signalWaiting is the bytes that have arrived for the page's fill so far, which
 // lets the caller wait for as long as that makes progress. Earlier releases send zero, and ignore it.
-//
-// Gateways of the first release ask at summedPagesPath, and get the page's checksum in
-// place of its edges. We never ask them, since their pages cannot be checked.
 const (
 	pagesPath = "/v2/cache/pages"
 	recordLen = 12
-
-	summedPagesPath = "/v1/cache/pages"
-	summedRecordLen = 8
 )
 
 // pingMethod is answered by a gateway that serves pagesPath.
@@ -94,7 +88,6 @@ type pagesRequest struct {
 // Register adds the routes that other gateways call.
 func (c *Cache) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+pagesPath, c.servePages)
-	mux.HandleFunc("POST "+summedPagesPath, c.servePages)
 	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	loadMethod.Handle(mux, c.serveLoad)
 }
@@ -109,10 +102,10 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	s := req.Span
 	var awaited atomic.Int64 // the index of the page that is to be sent next
 	awaited.Store(int64(s.First))
-	out := newRecordWriter(w, r.URL.Path == summedPagesPath, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
+	out := newRecordWriter(w, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
-	reader.summing, reader.atOnce = out.summed, req.AtOnce
+	reader.atOnce = req.AtOnce
 	if req.HeldOnly {
 		reader.end, reader.heldOnly = s.First, true
 	}
@@ -133,13 +126,12 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 type recordWriter struct {
 	mu     sync.Mutex
 	w      http.ResponseWriter
-	summed bool
 	timer  *time.Timer
 	closed bool
 }
 
-func newRecordWriter(w http.ResponseWriter, summed bool, arrived func() int64) *recordWriter {
-	out := &recordWriter{w: w, summed: summed}
+func newRecordWriter(w http.ResponseWriter, arrived func() int64) *recordWriter {
+	out := &recordWriter{w: w}
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, uint32(arrived())) }) // if this fails, so does the next page's write
@@ -147,9 +139,6 @@ func newRecordWriter(w http.ResponseWriter, summed bool, arrived func() int64) *
 }
 
 func (o *recordWriter) writePart(p part) error {
-	if o.summed {
-		return o.write(p.data, p.sum, 0)
-	}
 	return o.write(p.data, p.edges.Start, p.edges.End)
 }
 
@@ -161,9 +150,6 @@ func (o *recordWriter) write(data []byte, second, third uint32) error {
 	}
 	le := binary.LittleEndian
 	head := le.AppendUint32(le.AppendUint32(le.AppendUint32(nil, uint32(len(data))), second), third)
-	if o.summed {
-		head = head[:summedRecordLen]
-	}
 	control := http.NewResponseController(o.w)
 	deadlineErr := control.SetWriteDeadline(time.Now().Add(giveUpAfter))
 	_, headErr := o.w.Write(head)

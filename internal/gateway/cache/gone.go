@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -22,9 +21,6 @@ const passPoll = 5 * time.Second
 func (c *Cache) FollowCleanup(ctx context.Context, cluster *remote.Client) error {
 	var done time.Time
 	for ; ctx.Err() == nil; clock.Sleep(ctx, passPoll) {
-		if cluster.Version() < catalog.V2 {
-			continue
-		}
 		last, err := remote.Peek(ctx, cluster, files.GetLastCleanup{})
 		if err == nil && !last.Equal(done) {
 			if err = c.forgetGone(ctx, cluster); err == nil {

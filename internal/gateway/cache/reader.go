@@ -27,7 +27,6 @@ type reader struct {
 	first, end int
 	ahead      int      // the first page that readAhead has not looked for
 	exposing   bool     // its parts have extents
-	summing    bool     // its parts have checksums
 	heldOnly   bool     // it neither starts a fill nor waits for one
 	atOnce     bool     // its fills may take a whole share, whatever is pinned
 	holder     rpc.Peer // a gateway that is known to have the pages, if any
@@ -79,7 +78,6 @@ type part struct {
 	data   []byte
 	extent bulksend.Extent
 	edges  bundle.Edges // of the whole page
-	sum    uint32       // of the whole page, if the reader is summing
 }
 
 // visit passes fn bytes [from, to) of page i.
@@ -102,9 +100,6 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 // their share of memory, it gives a copy of at most spareLen bytes. It returns how many it gave.
 func (r *reader) give(p *page, from, to int, fn func(part) error) (n int, err error) {
 	out := part{data: p.data[from:to], edges: p.edges}
-	if r.summing {
-		out.sum = bundle.Checksum(p.data)
-	}
 	r.mu.Lock()
 	lent := r.memory.lend(p)
 	if lent && r.exposing {

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +16,6 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
-	"granary/internal/rpc"
 )
 
 // A push gives up on the hosts after this many answers in a row, a second apart, in which none of its top-ups has
@@ -68,9 +66,7 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
 	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
 		left, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
-		if rpc.Status(err) == http.StatusNotFound {
-			break
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		stalled++

@@ -38,7 +38,7 @@ func Index(c *remote.Client, repo catalog.RepoID, sums []catalog.SHA256) {
 
 // inSteps sends a command until it is done with all the files. Before version 2 the commit does everything.
 func inSteps(ctx context.Context, c *remote.Client, sums []catalog.SHA256, step func([]catalog.SHA256, bool) catalog.Command[files.Stepped]) (err error) {
-	for last := (files.Stepped{}); len(sums) > 0 && err == nil && c.Version() >= catalog.V2; sums = sums[last.Done:] {
+	for last := (files.Stepped{}); len(sums) > 0 && err == nil; sums = sums[last.Done:] {
 		last, err = remote.Do(remote.InAnyOrder(ctx), c, step(sums[:min(len(sums), files.StepFiles)], last.Resume))
 	}
 	return err

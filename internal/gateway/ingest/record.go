@@ -64,9 +64,7 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	if err := p.finish(ctx); err != nil {
 		return err
 	}
-	if s.Cluster.Version() >= catalog.V2 {
-		r.Listed = files.ListedChunks(len(r.Bundles), r.Terms)
-	}
+	r.Listed = files.ListedChunks(len(r.Bundles), r.Terms)
 	r.Bundles, r.Terms = list.terms(slices.Clip(r.Bundles))
 	r.Indirect = true
 	return nil

@@ -55,9 +55,6 @@ func (p urlPass) requested(header string) ([]byteRange, error) {
 	_, size := p.places()
 	ranges, err := parseRanges(header, size)
 	for i, wanted := range ranges {
-		if !p.covers(wanted) {
-			return nil, api.Invalid("the URL does not cover bytes %d-%d: a proxy may widen ranges only once the cluster's upgrade is finished", wanted.From, wanted.To-1)
-		}
 		if i > 0 && wanted.From < ranges[i-1].To {
 			return nil, api.Invalid("ranges must be in order and must not overlap")
 		}
@@ -140,7 +137,7 @@ func (p urlPass) moved(ranges []byteRange, ref bundle.Ref, table bundle.Table) (
 	after, _ := next.places()
 	for _, r := range ranges {
 		i := slices.Index(before, r)
-		if i < 0 || p.released || table.Lacks(chunks[i].Start, chunks[i].End) {
+		if i < 0 || table.Lacks(chunks[i].Start, chunks[i].End) {
 			return p, nil, errStoredAnew
 		}
 		moved = append(moved, after[i])

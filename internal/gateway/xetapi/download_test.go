@@ -38,10 +38,8 @@ type pullRig struct {
 	file       files.Located
 }
 
-func newPullRig(t *testing.T) *pullRig { return newPullRigAt(t, catalog.Latest) }
-
-func newPullRigAt(t *testing.T, version catalog.Version) *pullRig {
-	r := &pullRig{Rig: ingesttest.NewAt(t, version)}
+func newPullRig(t *testing.T) *pullRig {
+	r := &pullRig{Rig: ingesttest.New(t)}
 	r.server = New(r.Store)
 	mux := http.NewServeMux()
 	r.server.Register(mux)
@@ -213,13 +211,7 @@ func TestEveryRangeOfAURLHoldsOnlyItsOwnChunks(t *testing.T) {
 }
 
 func TestSignedURLOpensOnlyItsRanges(t *testing.T) {
-	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) { opensOnlyItsRanges(t, version) })
-	}
-}
-
-func opensOnlyItsRanges(t *testing.T, version catalog.Version) {
-	r := newPullRigAt(t, version)
+	r := newPullRig(t)
 	f := r.twoRanges()
 	first, second := f.Ranges[0].Bytes, f.Ranges[1].Bytes
 
@@ -230,14 +222,6 @@ func opensOnlyItsRanges(t *testing.T, version catalog.Version) {
 		part, alone := must.Get(parts.NextPart()), r.get(f.URL, want.text())
 		if !bytes.Equal(must.Get(io.ReadAll(part)), alone.body) || part.Header.Get("Content-Range") != alone.header.Get("Content-Range") {
 			t.Fatalf("part %s differs from the same range alone", want.text())
-		}
-	}
-
-	if version == catalog.V1 { // later URLs have no offsets for the gaps
-		for _, gap := range []string{"", interval{first.Start, first.End + 1}.text(), interval{second.Start - 1, second.End}.text(), interval{first.Start, second.End}.text()} {
-			if got := r.get(f.URL, gap); got.status != http.StatusBadRequest {
-				t.Errorf("bytes=%s: status %d", gap, got.status)
-			}
 		}
 	}
 
@@ -285,19 +269,6 @@ func FuzzParseRanges(f *testing.F) {
 			}
 		}
 	})
-}
-
-// A released gateway's 403 came while the terms were the same, and they changed before the client asked again.
-func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
-	r := newPullRig(t)
-	ingesttest.Do(r.Rig, files.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
-	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
-		t.Fatalf("the same plan got status %d", got.status)
-	}
-	r.pushAnew(r.purge())
-	if got := r.reconstruct(2, ""); got.status != http.StatusServiceUnavailable {
-		t.Fatalf("another plan got status %d", got.status)
-	}
 }
 
 // purge leaves nothing for a push to build on.

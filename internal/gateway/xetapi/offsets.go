@@ -1,23 +1,15 @@
 package xetapi
 
-import "slices"
-
 // A URL serves its pass's spans end to end, and its offsets count only their bytes. The chunks
 // between them may be another file's, and have no offset. So a proxy that asks for more than its
 // client did, as one that caches fixed pieces does, can be given whatever it asks for.
-//
-// A URL of the first release's form counts the bundle's whole body, and refuses the gaps.
 
 // places returns where each span lies in what the URL serves, and the size of that.
 func (p urlPass) places() (places []byteRange, size int64) {
 	places = make([]byteRange, len(p.Spans))
 	for i, s := range p.Spans {
-		if p.releasedPath {
-			places[i], size = byteRange{From: s.From, To: s.To}, int64(p.Ref.BodyLen)
-		} else {
-			places[i] = byteRange{From: size, To: size + s.To - s.From}
-			size = places[i].To
-		}
+		places[i] = byteRange{From: size, To: size + s.To - s.From}
+		size = places[i].To
 	}
 	return places, size
 }
@@ -32,9 +24,4 @@ func (p urlPass) inBundle(r byteRange) (parts []byteRange) {
 		}
 	}
 	return parts
-}
-
-// covers reports whether a range of the URL has no gap.
-func (p urlPass) covers(r byteRange) bool {
-	return !p.releasedPath || slices.ContainsFunc(p.Spans, func(own chunkRange) bool { return own.From <= r.From && r.To <= own.To })
 }

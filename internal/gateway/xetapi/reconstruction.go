@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
@@ -60,10 +59,6 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: g.Pass.Repo, Hash: hash})
 		if err != nil {
 			return err
-		}
-		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
-		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), clock.Now()) {
-			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
 		}
 		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
 		if err != nil {
@@ -120,7 +115,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 		}
 	}
 
-	expires, releasedPath := clock.Now().Add(passLifetime).Unix(), s.cluster.Version() < catalog.V2
+	expires := clock.Now().Add(passLifetime).Unix()
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -142,8 +137,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 			}
 			scattered := isScattered(table, used[b])
 			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
-				p := urlPass{Expires: expires, Holder: holder, File: file.SHA256, Ref: ref, Spans: spansOf(table, group),
-					Scattered: scattered, releasedPath: releasedPath}
+				p := urlPass{Expires: expires, Holder: holder, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
 				if indexes[0] < soon && fetches[b] == nil {
 					s.expect(ctx, p, -1)
 				}

@@ -48,8 +48,6 @@ type Server struct {
 	urls      signed.Codec[urlPass]
 	paths     signed.Codec[content]
 
-	releasedURLs signed.Codec[releasedPass]
-
 	mu     sync.Mutex
 	offers *simplelru.LRU[offerID, *offer]
 }
@@ -64,7 +62,6 @@ func New(store *ingest.Store) *Server {
 		paths:  signed.New[content](store.Secret, "bundle path"),
 	}
 	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
-	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
 	return s
 }
 

@@ -56,9 +56,7 @@ type urlPass struct {
 	// Scattered is what cache.Scattered says of all that the file uses of the bundle.
 	Scattered bool
 
-	released     bool // it was made by the first release, and names neither a user nor chunks
-	releasedPath bool // its URL has the first release's form, whose offsets are the bundle's own
-	redirected   bool // its URL names the encoding of a later generation
+	redirected bool // its URL names the encoding of a later generation
 }
 
 // chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
@@ -83,26 +81,13 @@ const (
 
 // signedURL is the URL of a pass, without the hub's address.
 func (s *Server) signedURL(p urlPass) string {
-	name := s.contentName(p, p.Ref)
-	if p.releasedPath {
-		name = s.releasedURLs.Sign(p.forReleasedGateway())
-	}
-	return dataPath + name + "?pass=" + s.urls.Sign(p)
+	return dataPath + s.contentName(p, p.Ref) + "?pass=" + s.urls.Sign(p)
 }
 
 // openURL is the reverse of signedURL. It also takes a URL of the first release.
 func (s *Server) openURL(r *http.Request) (urlPass, bool) {
-	name, query := r.PathValue("bundle"), r.URL.Query()
-	old, isReleased := s.releasedURLs.Open(name)
-	if !query.Has("pass") {
-		return old.upgraded(), isReleased
-	}
-	p, ok := s.urls.Open(query.Get("pass"))
-	if isReleased {
-		p.releasedPath = true
-		return p, ok && old.Ref == p.Ref
-	}
-	asked, _, redirected := strings.Cut(name, "-")
+	p, ok := s.urls.Open(r.URL.Query().Get("pass"))
+	asked, _, redirected := strings.Cut(r.PathValue("bundle"), "-")
 	p.redirected = redirected
 	return p, ok && slices.Contains(s.namesOf(p, p.Ref), asked)
 }
@@ -113,7 +98,7 @@ func (s *Server) openURL(r *http.Request) (urlPass, bool) {
 func (s *Server) redirected(w http.ResponseWriter, r *http.Request, p urlPass, sent bundle.Ref) bool {
 	_, encoding, other := strings.Cut(r.PathValue("bundle"), "-") // openURL has checked the first part
 	named := !other && sent.TableSum == p.Ref.TableSum || other && sent.TableSum != p.Ref.TableSum && slices.Contains(s.namesOf(p, sent), encoding)
-	if p.releasedPath || named {
+	if named {
 		return false
 	}
 	w.Header().Set("Cache-Control", "no-store")
@@ -133,13 +118,11 @@ func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 	if err != nil {
 		return err
 	}
-	if !p.released {
-		if p.Holder.User == 0 && !s.AnonymousRead {
-			return errNoLongerOpen
-		}
-		if err := p.Holder.Holds(ctx, s.cluster); err != nil {
-			return err
-		}
+	if p.Holder.User == 0 && !s.AnonymousRead {
+		return errNoLongerOpen
+	}
+	if err := p.Holder.Holds(ctx, s.cluster); err != nil {
+		return err
 	}
 	_, err = remote.Granted(ctx, s.cluster, files.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
 	return err

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"strings"
 	"testing"
-	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/bundle"
@@ -28,47 +25,44 @@ func (r *pullRig) firstRange() (url, bytes string) {
 func (r *pullRig) resigned(url string, change func(*urlPass)) string {
 	_, text, _ := strings.Cut(url, "?pass=")
 	p, _ := r.server.urls.Open(text)
-	_, p.releasedPath = r.server.releasedURLs.Open(path.Base(pathOf(url)))
 	change(&p)
 	return r.url + r.server.signedURL(p)
 }
 
 func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) {
-	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
-		r := newPullRigAt(t, version)
-		ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
-		private := func(private bool) {
-			ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
-		}
-		annURL, bytes := r.firstRange()
-		private(false)
-		r.token = r.tokenFor("bob", bob, r.file.Repo)
-		bobURL, _ := r.firstRange()
-		want := func(when, url string, status int) {
-			t.Helper()
-			if got := r.get(url, bytes); got.status != status {
-				t.Errorf("version %d, %s: status %d, want %d: %.200s", version, when, got.status, status, got.body)
-			}
-		}
-
-		want("public", bobURL, http.StatusPartialContent)
-		private(true)
-		want("private", bobURL, http.StatusNotFound)
-		private(false)
-		want("public again", bobURL, http.StatusPartialContent)
-		ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
-		want("revoked", bobURL, http.StatusUnauthorized)
-
-		ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
-		want("renamed", annURL, http.StatusPartialContent)
-		to := r.purge()
-		want("purged", annURL, http.StatusNotFound)
-		r.pushAnew(to)
-		want("pushed in other bundles", annURL, http.StatusPartialContent)
-		want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
-		ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
-		want("deleted", annURL, http.StatusNotFound)
+	r := newPullRig(t)
+	ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
+	private := func(private bool) {
+		ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
 	}
+	annURL, bytes := r.firstRange()
+	private(false)
+	r.token = r.tokenFor("bob", bob, r.file.Repo)
+	bobURL, _ := r.firstRange()
+	want := func(when, url string, status int) {
+		t.Helper()
+		if got := r.get(url, bytes); got.status != status {
+			t.Errorf("%s: status %d, want %d: %.200s", when, got.status, status, got.body)
+		}
+	}
+
+	want("public", bobURL, http.StatusPartialContent)
+	private(true)
+	want("private", bobURL, http.StatusNotFound)
+	private(false)
+	want("public again", bobURL, http.StatusPartialContent)
+	ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
+	want("revoked", bobURL, http.StatusUnauthorized)
+
+	ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+	want("renamed", annURL, http.StatusPartialContent)
+	to := r.purge()
+	want("purged", annURL, http.StatusNotFound)
+	r.pushAnew(to)
+	want("pushed in other bundles", annURL, http.StatusPartialContent)
+	want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
+	ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
+	want("deleted", annURL, http.StatusNotFound)
 }
 
 func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
@@ -117,46 +111,14 @@ func TestURLFollowsOnlyChunksThatItNamesAndThatRemain(t *testing.T) {
 		pass    urlPass
 		follows bool
 	}{
-		"its chunk remains":                {urlPass{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
-		"one of its chunks was dropped":    {urlPass{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
-		"the first release named no chunk": {urlPass{Spans: []chunkRange{{To: 100}}, released: true}, false},
+		"its chunk remains":             {urlPass{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
+		"one of its chunks was dropped": {urlPass{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
 	} {
 		whole, _ := c.pass.places()
 		next, _, err := c.pass.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
 		if c.follows && (err != nil || next.Spans[0] != chunkRange{Start: 2, End: 3, From: 100, To: 400}) || !c.follows && !errors.Is(err, errStoredAnew) {
 			t.Errorf("%s: spans %v, error %v", name, next.Spans, err)
 		}
-	}
-}
-
-func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
-	r := newPullRigAt(t, catalog.V1)
-	f := r.twoRanges() // the second lies at the bundle's own offsets only in this form of URL
-	url, whole := f.URL, f.Ranges[1].Bytes.text()
-	want := r.get(url, whole).body
-	if !bytes.Equal(want, r.stored(f.Ranges[1].Chunks)) {
-		t.Fatal("the URL gave other chunks")
-	}
-	withoutQuery, _, _ := strings.Cut(url, "?")
-	old, ok := r.server.releasedURLs.Open(path.Base(withoutQuery))
-	if !ok || old.Ref != r.file.Refs[0] || old.Of.Terms == r.file.Digest() {
-		t.Fatalf("a released gateway would refuse %+v, or answer 403 once it has expired", old)
-	}
-
-	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.Latest})
-	old.Of.Terms = r.file.Digest()
-	for _, url := range []string{url, r.url + dataPath + r.server.releasedURLs.Sign(old)} {
-		if !bytes.Equal(r.get(url, whole).body, want) {
-			t.Errorf("%s gave other bytes", url)
-		}
-	}
-	old.Expires = time.Now().Unix() - 1
-	if got := r.get(r.url+dataPath+r.server.releasedURLs.Sign(old), whole); got.status != http.StatusGone {
-		t.Errorf("an expired URL of the first release: status %d", got.status)
-	}
-	url, _ = r.firstRange()
-	if _, released := r.server.releasedURLs.Open(path.Base(pathOf(url))); released {
-		t.Errorf("after the upgrade the URL is %s", url)
 	}
 }
 

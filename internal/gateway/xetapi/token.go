@@ -158,7 +158,7 @@ func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, err
 	ctx, cancel := api.Hold(r)
 	defer cancel()
 	s.files.Dedup.NoteUse(g.Pass.User, g.Pass.Repo)
-	epoch, err := s.epoch(ctx, g.Pass.User)
+	epoch, err := remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: g.Pass.User})
 	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
 	t.sign(s, g, life)
 	return t, err
@@ -176,24 +176,11 @@ func (t *token) setHeaders(set func(name, value string)) {
 	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
 }
 
-// epoch returns the number that ends a user's casUrl. A new number gives the user's clients an
-// empty cache.
-func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
-	if s.cluster.Version() < catalog.V2 {
-		return remote.Fresh(ctx, s.cluster, storage.GetEpoch{})
-	}
-	return remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: user})
-}
-
 // newEpoch moves the user past the epoch of the casUrl that the request was sent to.
 // During an upgrade it has to move everyone, since released gateways know only one epoch.
 func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
 	era := r.PathValue("era")
 	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
-	var cmd catalog.Command[struct{}] = storage.NewUserEpoch{User: user, Seen: seen}
-	if s.cluster.Version() < catalog.V2 {
-		cmd = storage.ForgetBundles{Epoch: seen}
-	}
-	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, cmd)
+	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, storage.NewUserEpoch{User: user, Seen: seen})
 	return err
 }

@@ -19,6 +19,7 @@ import (
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/ingest"
@@ -56,6 +57,10 @@ func New(t testing.TB) *Rig { return NewAt(t, catalog.Latest) }
 // NewAt is New for a cluster whose upgrade has got no further than the given version.
 func NewAt(t testing.TB, version catalog.Version) *Rig {
 	control := remotetest.NewAt(t, version)
+	// There are no hosts, so the leader can top up no bundle.
+	leaderapi.TopUpMethod.Handle(control.Mux, func(_ context.Context, asked leaderapi.TopUp) (leaderapi.ToppedUp, error) {
+		return leaderapi.ToppedUp{Stuck: asked.Gens}, nil
+	})
 	c := control.Client(t, "operator")
 	for i := range 5 {
 		s, mux := must.Get(piece.Open(t.TempDir(), 0)), http.NewServeMux()
