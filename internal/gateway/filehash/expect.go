@@ -76,13 +76,11 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 			return err
 		}
 		previous := predecessors(head, sizes)
-		if s.BuildsOn != nil {
-			var refs []bundle.Ref
-			for _, f := range previous {
-				refs = append(refs, f.Refs...)
-			}
-			s.BuildsOn(ctx, to.User, refs)
+		var refs []bundle.Ref
+		for _, f := range previous {
+			refs = append(refs, f.Refs...)
 		}
+		s.Dedup.WillReuse(ctx, to.User, refs)
 		if err := s.Dedup.LoadTables(ctx, previous); err != nil {
 			return err
 		}

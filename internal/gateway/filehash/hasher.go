@@ -15,7 +15,6 @@
 package filehash
 
 import (
-	"context"
 	"net/http"
 	"runtime"
 	"sync"
@@ -26,7 +25,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
-	"granary/internal/format/bundle"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
@@ -53,8 +51,6 @@ type Config struct {
 	// Memory sizes the work that is done on a guess, which takes half of it at most. The
 	// other half is for reading ahead of the hash.
 	Memory int64
-	// BuildsOn, if set, is told which stored bundles an announced upload is likely to reuse.
-	BuildsOn func(context.Context, catalog.UserID, []bundle.Ref)
 }
 
 // Hasher is one gateway's part in hashing files.

@@ -1,6 +1,11 @@
 package fileread
 
-import "context"
+import (
+	"context"
+
+	"granary/internal/catalog/files"
+	"granary/internal/parallel"
+)
 
 // Prefetch loads bytes [from, to) into the cache, so that reading them will not wait for hosts.
 func (r *Reader) Prefetch(ctx context.Context, l Layout, from, to int64) error {
@@ -16,4 +21,28 @@ func (r *Reader) Prefetch(ctx context.Context, l Layout, from, to int64) error {
 		}
 	}
 	return nil
+}
+
+// Warm loads the terms of a file that start within bytes [from, to), each into the cache of the gateway that owns it.
+func (r *Reader) Warm(ctx context.Context, f files.Located, from, to int64) error {
+	l, err := r.Layout(ctx, f)
+	if err != nil {
+		return err
+	}
+	var terms []files.Term
+	var at int64
+	for _, t := range l.Terms {
+		if from <= at && at < to {
+			terms = append(terms, t)
+		}
+		at += int64(t.Size)
+	}
+	return parallel.For(ctx, len(terms), 8, func(ctx context.Context, i int) error {
+		t := terms[i]
+		table, err := r.cache.Table(ctx, l.Refs[t.Bundle])
+		if err != nil {
+			return err
+		}
+		return r.cache.Warm(ctx, l.Refs[t.Bundle], table.Offset(int(t.Start)), table.Offset(int(t.End)))
+	})
 }

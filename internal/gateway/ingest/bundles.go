@@ -18,19 +18,19 @@ import (
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	ref, err := s.stage(ctx, to, hash, size, body, received)
 	if err == nil {
-		s.Hasher.Announce(to, ref)
+		s.hasher.Announce(to, ref)
 	}
 	return err
 }
 
 func (s *Store) stage(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) (bundle.Ref, error) {
-	return s.Staging.Put(remote.InAnyOrder(ctx), upload.Upload{
-		Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.Cache.Add,
+	return s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{
+		Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received, Checked: s.cache.Add,
 	})
 }
 
 // AwaitRoom returns when staging can take the user's uploads, or has had no room for too long.
-func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.Staging.AwaitRoom(ctx, to.Flow()) }
+func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.staging.AwaitRoom(ctx, to.Flow()) }
 
 func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, body []byte) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, upload.MaxWait, upload.ErrFull)

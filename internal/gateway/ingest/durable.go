@@ -29,7 +29,7 @@ var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_re
 // of pieces. Call it when a commit is refused with storage.NotDurable, then retry.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
+		short, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
 			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
 		})
 		if err == nil {
@@ -65,7 +65,7 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 // topUp waits for the generations' missing shards, and returns the generations that will not get them soon.
 func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
 	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
-		left, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
+		left, err := remote.Call(ctx, s.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
 		if err != nil {
 			return nil, err
 		}
@@ -80,30 +80,15 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 
 // restage gives a bundle three staged copies again.
 func (s *Store) restage(ctx context.Context, to upload.Target, ref bundle.Ref) error {
-	table, err := s.Cache.Table(ctx, ref)
+	table, err := s.cache.Table(ctx, ref)
 	if err != nil {
 		return err
 	}
 	restagedBytes.Add(float64(ref.BodyLen))
-	return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
-		return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
+	return s.staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
+		return s.cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
 			body = body[copy(body, frames):]
 			return nil
 		})
 	})
-}
-
-// announce tells the leader that a user is building on these bundles. It starts to top them
-// up, and repairs them early from then on. If this fails, a later push waits a little longer.
-func (s *Store) announce(ctx context.Context, user catalog.UserID, refs []bundle.Ref) {
-	gens := make([]uint64, len(refs))
-	for i, ref := range refs {
-		gens[i] = ref.Gen
-	}
-	slices.Sort(gens)
-	for batch := range slices.Chunk(slices.Compact(gens), leaderapi.MaxTopUp) {
-		if _, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: batch}); err != nil {
-			return
-		}
-	}
 }

@@ -62,7 +62,7 @@ func (x *index) makeRoom() {
 
 // learn adds the file's chunks in bytes [from, to), as far as there is room.
 func (x *index) learn(ctx context.Context, f files.Located, from, to int64) error {
-	l, err := x.store.Reader.Layout(ctx, f)
+	l, err := x.store.reader.Layout(ctx, f)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (x *index) learn(ctx context.Context, f files.Located, from, to int64) erro
 			x.learnt[id], fresh.Terms, room = true, append(fresh.Terms, t), room-int(t.End-t.Start)
 		}
 	}
-	return x.store.Reader.EachTerm(ctx, fresh, func(i int, table bundle.Table) error {
+	return x.store.reader.EachTerm(ctx, fresh, func(i int, table bundle.Table) error {
 		t := fresh.Terms[i]
 		hash := x.bundles[f.Bundles[t.Bundle]]
 		for c := t.Start; c < t.End; c++ {
@@ -89,7 +89,7 @@ func (x *index) learn(ctx context.Context, f files.Located, from, to int64) erro
 // guess learns the part of each file of the repository's head that lies near offset.
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		head, err := x.store.Dedup.Head(ctx, x.to)
+		head, err := x.store.finder.Head(ctx, x.to)
 		for i := 0; i < len(head) && err == nil; i++ {
 			err = x.learn(ctx, head[i], offset-guessReach, offset+2*guessReach)
 		}
@@ -100,7 +100,7 @@ func (x *index) guess(ctx context.Context, offset int64) {
 // ask learns the file that holds a sampled chunk, if there is one.
 func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
-		f, err := x.store.Dedup.FindChunk(ctx, x.to, chunk)
+		f, err := x.store.finder.FindChunk(ctx, x.to, chunk)
 		if err != nil {
 			return err
 		}

@@ -83,14 +83,14 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 	if err := memory.Expect(ctx, PutMemory(min(size, seamsLen))+partsMemory); err != nil {
 		return err
 	}
-	found, err := s.Dedup.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
+	found, err := s.finder.FindAll(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: parts, Retired: true})
 	if err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(found, func(f files.Located) bool { return f.Repo == 0 }); i >= 0 {
 		return invalid("part %d was not uploaded, or has been cleaned up", i+1)
 	}
-	whole, err := s.Reader.Joined(ctx, found)
+	whole, err := s.reader.Joined(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (s *Store) sumOfParts(ctx context.Context, id prefixID, parts []catalog.SHA
 	sha, hashed := s.resume(id)
 	if sha == nil || hashed != named {
 		sha = sha256.New()
-		err = s.Reader.Copy(ctx, sha, whole, 0, id.size)
+		err = s.reader.Copy(ctx, sha, whole, 0, id.size)
 	}
 	return catalog.SHA256(sha.Sum(nil)), err
 }
@@ -126,7 +126,7 @@ func (s *Store) sumOfParts(ctx context.Context, id prefixID, parts []catalog.SHA
 // join takes the parts' chunks as they are, except at the seams. A part's last chunk was cut short, so
 // the bytes from its start are read and cut again, until a cut falls on one that the next part has too.
 func (f *fileWriter) join(ctx context.Context, whole fileread.Layout, parts []files.Located) error {
-	reader := f.packer.store.Reader
+	reader := f.packer.store.reader
 	var uncut bytes.Buffer
 	var at, partEnd int64
 	err := reader.EachTerm(ctx, whole, func(i int, table bundle.Table) error {

@@ -72,8 +72,8 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	stageDone("check")
 
 	g, gctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.Hasher.Sum(gctx, to, files) })
-	g.Go(func() error { s.announce(gctx, to.User, refsOf(bundles)); return nil })
+	g.Go(func() error { return s.hasher.Sum(gctx, to, files) })
+	g.Go(func() error { s.finder.WillReuse(gctx, to.User, refsOf(bundles)); return nil })
 	g.Go(func() error { return s.strengthen(gctx, to, short) })
 	if err := g.Wait(); err != nil {
 		return err
@@ -125,7 +125,7 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 		}
 	}
 	for batch := range slices.Chunk(hashes, queryBatch) {
-		found, err := remote.Read(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
+		found, err := remote.Read(ctx, s.cluster, storage.GetBundles{Hashes: batch})
 		if err != nil {
 			return nil, err
 		}
@@ -145,7 +145,7 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		}
 	}
 	for batch := range slices.Chunk(singles, queryBatch) {
-		allowed, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
+		allowed, err := remote.ReadEach(ctx, s.cluster, batch, func(some []xet.Hash) catalog.Query[[]bool] {
 			return repos.MayUseSingles{User: user, Hashes: some}
 		})
 		if err != nil {
@@ -213,7 +213,7 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	}
 	defer tables.Release(fileread.TablesMemory(d.Refs))
 	var id identifier
-	err := s.Reader.EachTerm(ctx, stored, func(i int, table bundle.Table) error {
+	err := s.reader.EachTerm(ctx, stored, func(i int, table bundle.Table) error {
 		t := f.Terms[i]
 		start, end := int(t.Start), int(t.End)
 		if end > table.Chunks() || table.Lacks(start, end) || table.DecodedOffset(end)-table.DecodedOffset(start) != int(t.Size) ||
@@ -233,24 +233,6 @@ func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]
 	}
 	d.Hash, d.Samples = id.finish()
 	return d, nil
-}
-
-// identifier derives a file's hash and dedup samples from its chunks.
-type identifier struct {
-	tree    xet.Tree
-	samples []uint64
-}
-
-func (id *identifier) add(hash xet.Hash, size int) {
-	id.tree.Add(hash, size)
-	if len(id.samples) == 0 || hash.Sampled() && len(id.samples) < files.MaxSamples {
-		id.samples = append(id.samples, files.Sample(hash))
-	}
-}
-
-func (id *identifier) finish() (xet.Hash, []uint64) {
-	slices.Sort(id.samples)
-	return id.tree.FileHash(), slices.Compact(id.samples)
 }
 
 var stageSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{

@@ -144,7 +144,7 @@ func TestTheWaitForPlacementIsShort(t *testing.T) {
 	f, _ := send(r, ann, 1, 10).file(0, 10)
 	f.Terms[0].Listed = true
 	CommitManifest(r, ann, f)
-	r.PlacementWait = time.Minute
+	r.SetPlacementWait(time.Minute)
 	for name, c := range map[string]struct{ upload, check time.Duration }{
 		"a share of the upload":   {10 * time.Second, 0},
 		"what the check has left": {time.Hour, time.Minute - 200*time.Millisecond},

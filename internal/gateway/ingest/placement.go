@@ -25,7 +25,7 @@ func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadB
 	const pollEvery = 25 * time.Millisecond
 	began := time.Now()
 	defer func() { stageSeconds.WithLabelValues("placement").Observe(time.Since(began).Seconds()) }()
-	wait := min(s.PlacementWait-began.Sub(manifestArrived), time.Duration(placementShare*float64(began.Sub(uploadBegan))))
+	wait := min(s.placementWait-began.Sub(manifestArrived), time.Duration(placementShare*float64(began.Sub(uploadBegan))))
 	if wait < leastPlacementWait {
 		return
 	}
@@ -33,7 +33,7 @@ func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadB
 	defer cancel()
 	for hashes := newBundles(manifest); len(hashes) > 0 && ctx.Err() == nil; {
 		batch := hashes[:min(len(hashes), dedup.SumsPerQuery)]
-		found, err := remote.Peek(ctx, s.Cluster, storage.GetBundles{Hashes: batch})
+		found, err := remote.Peek(ctx, s.cluster, storage.GetBundles{Hashes: batch})
 		if err == nil && !slices.ContainsFunc(found, func(b storage.Bundle) bool { return !b.Placed }) {
 			hashes = hashes[len(batch):]
 		} else {

@@ -7,9 +7,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 )
 
@@ -38,7 +36,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 			rows += 8 + len(fileList[n].Bundles) + len(fileList[n].Terms)/16 + len(fileList[n].Samples)
 		}
 		err := remote.InHalves(fileList[:n], func(some []files.File) error {
-			_, err := remote.Do(ctx, s.Cluster, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
+			_, err := remote.Do(ctx, s.cluster, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
 			return err
 		})
 		if err != nil {
@@ -68,37 +66,6 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	r.Bundles, r.Terms = list.terms(slices.Clip(r.Bundles))
 	r.Indirect = true
 	return nil
-}
-
-// Find returns the files that the user may commit to the repository without
-// sending them, in order, with the zero FileInfo for the others. Those that the
-// user can read in another repository are copied into this one.
-func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error) {
-	infos := make([]files.FileInfo, 0, len(sums))
-	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		err := s.Dedup.EachFound(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch}, func(found []files.Located) error {
-			for _, f := range found {
-				infos = append(infos, f.FileInfo)
-			}
-			elsewhere := slices.DeleteFunc(found, func(f files.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
-			return s.Copy(ctx, to, elsewhere...)
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return infos, nil
-}
-
-// Copy records files of other repositories in this one. The caller checks that the user can read
-// them.
-func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Located) error {
-	files := make([]files.File, len(from))
-	for i, f := range from {
-		files[i] = f.File
-		files[i].NewBytes = 0
-	}
-	return s.recordFiles(ctx, to, files)
 }
 
 // eachOnce drops the repeats of a file. Each would write the same rows again, and

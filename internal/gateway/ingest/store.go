@@ -18,9 +18,7 @@ import (
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/upload"
-	"granary/internal/kept"
 	"granary/internal/must"
-	"granary/internal/rpc"
 )
 
 const (
@@ -33,37 +31,32 @@ type Config struct {
 	Cluster *remote.Client
 	Staging *upload.Writer
 	Cache   *cache.Cache
-	Kept    *kept.Client
-	Secret  *rpc.Signing
-	// CacheSize is the size of Cache, which limits how much is read ahead.
-	CacheSize int64
-	// Memory sizes the work that is done ahead of an upload, on a guess. Requests reserve their own
-	// memory: see package memory.
-	Memory int64
+	Reader  *fileread.Reader
+	Dedup   *dedup.Finder
+	Hasher  *filehash.Hasher
 	// PlacementWait is the longest that a manifest waits for its bundles to reach the hosts.
 	PlacementWait time.Duration
 }
 
-// Store is one gateway's way to add files. It also holds the parts that it is built on.
+// Store adds files to the hub, on behalf of one gateway. Package fileread reads them.
 type Store struct {
-	Config
-	Reader *fileread.Reader
-	Dedup  *dedup.Finder
-	Hasher *filehash.Hasher
+	cluster       *remote.Client
+	staging       *upload.Writer
+	cache         *cache.Cache
+	reader        *fileread.Reader
+	finder        *dedup.Finder
+	hasher        *filehash.Hasher
+	placementWait time.Duration
 
 	prefixes *lru.Cache[prefixID, prefix]
 }
 
 // New returns a Store.
 func New(cfg Config) *Store {
-	reader := fileread.New(cfg.Cache, cfg.CacheSize)
-	finder := dedup.New(cfg.Cluster, reader, cfg.Secret)
-	s := &Store{Config: cfg, Reader: reader, Dedup: finder, prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes))}
-	s.Hasher = filehash.New(filehash.Config{
-		Cluster: cfg.Cluster, Cache: cfg.Cache, Files: reader, Dedup: finder, Kept: cfg.Kept, CacheSize: cfg.CacheSize, Memory: cfg.Memory,
-		BuildsOn: s.announce,
-	})
-	return s
+	return &Store{
+		cluster: cfg.Cluster, staging: cfg.Staging, cache: cfg.Cache, reader: cfg.Reader, finder: cfg.Dedup, hasher: cfg.Hasher,
+		placementWait: cfg.PlacementWait, prefixes: must.Get(lru.New[prefixID, prefix](maxPrefixes)),
+	}
 }
 
 func invalid(format string, args ...any) error {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
@@ -24,6 +25,7 @@ import (
 	"granary/internal/gateway/signed"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
+	"granary/internal/rpc"
 )
 
 const (
@@ -37,16 +39,26 @@ const (
 	urlLife = 7 * 24 * time.Hour
 )
 
+// Config is what a gateway gives its Server.
+type Config struct {
+	Cluster *remote.Client
+	Secret  *rpc.Signing
+	Uploads *ingest.Store
+	// Xet issues the tokens for clients that would rather upload through the Xet API.
+	Xet *xetapi.Server
+}
+
 // Server is the LFS API of one gateway.
 type Server struct {
-	files   *ingest.Store
+	cluster *remote.Client
+	uploads *ingest.Store
 	xet     *xetapi.Server
 	tickets signed.Codec[ticket]
 }
 
-// New returns a server that stores through store, and sends clients that speak Xet to xet.
-func New(store *ingest.Store, xet *xetapi.Server) *Server {
-	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
+// New returns a Server.
+func New(cfg Config) *Server {
+	return &Server{cluster: cfg.Cluster, uploads: cfg.Uploads, xet: cfg.Xet, tickets: signed.New[ticket](cfg.Secret, "lfs upload")}
 }
 
 type batchRequest struct {
@@ -132,8 +144,8 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	}
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	t := ticket{Pass: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
-	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
+	t := ticket{Caller: api.NewPass(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
+	stored, err := s.uploads.Find(ctx, t.Caller.Target(t.Rev), sums)
 	if err != nil {
 		return err
 	}
@@ -143,7 +155,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 			missing += o.Size
 		}
 	}
-	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.files.Cluster}, repo, missing); err != nil {
+	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.cluster}, repo, missing); err != nil {
 		return err
 	}
 

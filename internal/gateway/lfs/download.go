@@ -20,7 +20,7 @@ func (s *Server) downloads(r *http.Request, repo repos.Repo, asked []object, sum
 	objects := make([]object, len(asked))
 	return objects, parallel.For(ctx, len(asked), atOnce, func(ctx context.Context, i int) error {
 		objects[i] = object{OID: asked[i].OID, Size: asked[i].Size}
-		switch _, err := remote.Stable(ctx, s.files.Cluster, files.GetFile{Repo: repo.ID, SHA256: sums[i]}); {
+		switch _, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: repo.ID, SHA256: sums[i]}); {
 		case err == nil:
 			objects[i].Actions = map[string]action{"download": {Href: api.BaseURL(r) + repo.Path() + ".git/info/lfs/objects/" + sums[i].String()}}
 		case catalog.CodeOf(err) == catalog.NotFound:
@@ -34,7 +34,7 @@ func (s *Server) downloads(r *http.Request, repo repos.Repo, asked []object, sum
 }
 
 func (s *Server) whyMissing(r *http.Request, repo catalog.RepoID, sum catalog.SHA256) (*objectError, error) {
-	why, err := api.WhyRemoved(api.Lookup{Request: r, Cluster: s.files.Cluster}, repo, sum)
+	why, err := api.WhyRemoved(api.Lookup{Request: r, Cluster: s.cluster}, repo, sum)
 	if why.Path == "" {
 		return &objectError{http.StatusNotFound, "the repository does not have this file, or it was permanently deleted"}, err
 	}

@@ -17,7 +17,7 @@ import (
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/upload"
-	"granary/internal/gateway/xetapi"
+	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
 
@@ -30,7 +30,8 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{Rig: ingesttest.New(t)}
-	r.server, r.ann = New(r.Store, xetapi.New(r.Store)), r.User("ann")
+	r.server = New(Config{Cluster: r.Cluster, Secret: r.Secret, Uploads: r.Store, Xet: xetapitest.New(r.Rig)})
+	r.ann = r.User("ann")
 	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
 	r.server.Register(mux)
 	mux.Handle("/batch", api.Handler(func(w http.ResponseWriter, req *http.Request) error {

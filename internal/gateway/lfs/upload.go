@@ -20,7 +20,7 @@ const uploadPath = "/api/lfs/upload"
 // file of its own that is never committed, and its ETag is that file's SHA-256.
 type ticket struct {
 	_        struct{} `cbor:",toarray"`
-	Pass     api.Pass
+	Caller   api.Pass
 	Rev      string
 	SHA256   catalog.SHA256
 	Size     int64
@@ -55,7 +55,7 @@ func (s *Server) signedURL(serve func(http.ResponseWriter, *http.Request, ticket
 		if !ok || clock.Now().Unix() > t.Expires {
 			return api.Errorf(http.StatusForbidden, "the upload URL is wrong or has expired")
 		}
-		if _, err := t.Pass.Check(r, s.files.Cluster); err != nil {
+		if _, err := t.Caller.Check(r, s.cluster); err != nil {
 			return err
 		}
 		return serve(w, r, t)
@@ -72,9 +72,9 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, t ticket) error {
 
 // store stores the body, which is the whole file or one part, and returns its SHA-256.
 func (s *Server) store(r *http.Request, t ticket) (catalog.SHA256, error) {
-	to := t.Pass.Target(t.Rev)
+	to := t.Caller.Target(t.Rev)
 	if t.PartSize == 0 {
-		_, err := s.files.Put(r.Context(), to, ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256})
+		_, err := s.uploads.Put(r.Context(), to, ingest.Input{Body: r.Body, Size: t.Size, SHA256: t.SHA256})
 		return t.SHA256, err
 	}
 	n, _ := strconv.Atoi(r.URL.Query().Get("part"))
@@ -82,7 +82,7 @@ func (s *Server) store(r *http.Request, t ticket) (catalog.SHA256, error) {
 		return catalog.SHA256{}, api.Invalid("this upload has parts 1 to %d", t.parts())
 	}
 	offset := int64(n-1) * t.PartSize
-	return s.files.PutPart(r.Context(), to, t.SHA256, ingest.Input{Body: r.Body, Size: min(t.PartSize, t.Size-offset), Offset: offset})
+	return s.uploads.PutPart(r.Context(), to, t.SHA256, ingest.Input{Body: r.Body, Size: min(t.PartSize, t.Size-offset), Offset: offset})
 }
 
 func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) error {
@@ -106,7 +106,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, t ticket) erro
 		}
 		parts[p.Number-1] = sum
 	}
-	if err := s.files.Join(r.Context(), t.Pass.Target(t.Rev), parts, t.SHA256, t.Size); err != nil {
+	if err := s.uploads.Join(r.Context(), t.Caller.Target(t.Rev), parts, t.SHA256, t.Size); err != nil {
 		return err
 	}
 	return api.JSON(w, http.StatusOK, struct{}{})

@@ -15,18 +15,17 @@ package xetapi
 
 import (
 	"net/http"
-	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
+	"granary/internal/rpc"
 )
 
 // Prefix starts every path of the Xet API.
@@ -34,35 +33,36 @@ const Prefix = "/api/xet/"
 
 const upgradeAdvice = "this-hf_xet-is-too-old--install-1.3.2-or-later"
 
-// Server is the Xet API of one gateway.
-type Server struct {
+// Config is what a gateway gives its Server.
+type Config struct {
+	Cluster   *remote.Client
+	Secret    *rpc.Signing
+	Uploads   *ingest.Store
+	Dedup     *dedup.Finder
+	Downloads *download.Server
 	// AnonymousRead admits the tokens of callers who had no Hub token.
 	AnonymousRead bool
+}
 
-	cluster *remote.Client
-	cache   *cache.Cache
-	files   *ingest.Store
+// Server is the Xet API of one gateway.
+type Server struct {
+	cluster       *remote.Client
+	uploads       *ingest.Store
+	finder        *dedup.Finder
+	downloads     *download.Server
+	anonymousRead bool
 
 	clusterID []byte
 	tokens    signed.Codec[grant]
-	urls      signed.Codec[urlPass]
-	paths     signed.Codec[content]
-
-	mu     sync.Mutex
-	offers *simplelru.LRU[offerID, *offer]
+	offers    *offers
 }
 
-// New returns a server that works through store.
-func New(store *ingest.Store) *Server {
-	s := &Server{
-		clusterID: store.Secret.Seed[:4],
-		cluster:   store.Cluster, cache: store.Cache, files: store,
-		tokens: signed.New[grant](store.Secret, "xet token"),
-		urls:   signed.New[urlPass](store.Secret, "bundle url with holder"),
-		paths:  signed.New[content](store.Secret, "bundle path"),
+// New returns a Server.
+func New(cfg Config) *Server {
+	return &Server{
+		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
+		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
 	}
-	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
-	return s
 }
 
 // Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
@@ -72,9 +72,9 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(accounts.Read, s.dedup))
-	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction((*plan).firstVersion)))
-	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(func(p *plan) any { return p })))
-	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
+	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(download.URLPerRange)))
+	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(download.RangesPerURL)))
+	s.downloads.Register(mux)
 	mux.Handle("POST "+base+"/v1/telemetry", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	}))
@@ -88,6 +88,17 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
 	}))
+}
+
+// reconstruction returns the handler that gives a file's reconstruction in one form.
+func (s *Server) reconstruction(form download.Form) func(http.ResponseWriter, *http.Request, grant) error {
+	return func(w http.ResponseWriter, r *http.Request, g grant) error {
+		hash, err := pathHash(r)
+		if err != nil {
+			return err
+		}
+		return s.downloads.Reconstruct(w, r, g.Caller, hash, form)
+	}
 }
 
 func pathHash(r *http.Request) (xet.Hash, error) {

@@ -15,6 +15,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/download"
 	"granary/internal/gateway/upload"
 )
 
@@ -34,8 +35,8 @@ const (
 // grant is the content of a Xet token. It opens one repository's files (but see renew), and
 // only for as long as the Hub token that it came from would.
 type grant struct {
-	_    struct{} `cbor:",toarray"`
-	Pass api.Pass
+	_      struct{} `cbor:",toarray"`
+	Caller api.Pass
 	// Hint is a write token's revision, and a read token's repository by name. They share a field because
 	// released gateways accept no further one.
 	Hint    string
@@ -46,17 +47,17 @@ type grant struct {
 // target says where the holder's uploads go.
 func (g grant) target() upload.Target {
 	if !g.Write {
-		return g.Pass.Target("")
+		return g.Caller.Target("")
 	}
-	return g.Pass.Target(g.Hint)
+	return g.Caller.Target(g.Hint)
 }
 
 // needs admits requests whose token has the scope, and whose pass still holds.
 func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
-		r, err := g.Pass.Check(r, s.cluster)
+		r, err := g.Caller.Check(r, s.cluster)
 		if catalog.CodeOf(err) == repos.RepoNotFound && !g.Write && g.Hint != "" {
-			g.Pass, err = s.renew(r, g)
+			g.Caller, err = s.renew(r, g)
 		}
 		if err != nil {
 			return err
@@ -73,13 +74,11 @@ func (s *Server) renew(r *http.Request, g grant) (api.Pass, error) {
 	kind, name := repos.SplitPath(g.Hint)
 	repo, err := remote.Fresh(ctx, s.cluster, repos.GetRepo{Type: kind, Name: name})
 	if err != nil {
-		return g.Pass, err
+		return g.Caller, err
 	}
-	g.Pass.Repo = repo.ID
-	return g.Pass, g.Pass.Holds(ctx, s.cluster)
+	g.Caller.Repo = repo.ID
+	return g.Caller, g.Caller.Holds(ctx, s.cluster)
 }
-
-var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
 
 // signedFor admits requests whose token has the scope. serve must check the pass before it reveals
 // anything.
@@ -89,8 +88,8 @@ func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter
 		if !ok || clock.Now().Sub(time.Unix(0, g.Expires)) > tokenSlack {
 			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
 		}
-		if g.Pass.User == 0 && !s.AnonymousRead {
-			return errNoLongerOpen
+		if g.Caller.User == 0 && !s.anonymousRead {
+			return download.ErrNoAnonymous
 		}
 		if scope > accounts.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
@@ -101,7 +100,7 @@ func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter
 
 // ReadToken answers xet-read-token for a caller who may read the repository.
 func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, _ string) error {
-	t, err := s.issue(r, grant{Pass: api.NewPass(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
+	t, err := s.issue(r, grant{Caller: api.NewPass(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
 	if err != nil {
 		return err
 	}
@@ -120,7 +119,7 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	}
 	t.setHeaders(w.Header().Set)
 	stop := keepAlive(w, "application/json", " ")
-	s.files.AwaitRoom(r.Context(), g.target())
+	s.uploads.AwaitRoom(r.Context(), g.target())
 	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
@@ -141,7 +140,7 @@ func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string)
 	if len(rev) > maxRevHint {
 		rev = ""
 	}
-	return grant{Pass: api.NewPass(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
+	return grant{Caller: api.NewPass(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
 }
 
 // token is the reply. Python reads it from the headers, and Rust from the body.
@@ -157,9 +156,9 @@ type token struct {
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()
-	s.files.Dedup.NoteUse(g.Pass.User, g.Pass.Repo)
-	epoch, err := remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: g.Pass.User})
-	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
+	s.finder.NoteUse(g.Caller.User, g.Caller.Repo)
+	epoch, err := remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: g.Caller.User})
+	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Caller.User, epoch)}
 	t.sign(s, g, life)
 	return t, err
 }

@@ -19,8 +19,8 @@ func TestADeletedRepositorysTokenOpensOnlyWhatANewOneWould(t *testing.T) {
 	create := repos.CreateRepo{User: ann, Type: repos.Model, Name: name}
 	deleted := ingesttest.Do(r.Rig, create).ID
 	ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: deleted})
-	pass := api.Pass{User: bob, Repo: deleted, Token: accounts.HashToken("bob")}
-	r.token = r.server.tokens.Sign(grant{Pass: pass, Hint: name, Expires: time.Now().UnixNano()})
+	caller := api.Pass{User: bob, Repo: deleted, Token: accounts.HashToken("bob")}
+	r.token = r.server.tokens.Sign(grant{Caller: caller, Hint: name, Expires: time.Now().UnixNano()})
 	want := func(status int, when string) {
 		t.Helper()
 		if got := r.reconstruct(2, ""); got.status != status {

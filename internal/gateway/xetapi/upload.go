@@ -40,7 +40,7 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 		return tooLong("bundle", upload.MaxBody)
 	}
 	var stop func() bool
-	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
+	err = s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
 		stop = keepAlive(w, "application/json", " ")
 	})
 	inserted := object{"was_inserted": true}
@@ -124,15 +124,15 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
 	defer cancel()
 	began := time.Now()
-	err := s.files.AddManifest(ctx, g.target(), manifest)
+	err := s.uploads.AddManifest(ctx, g.target(), manifest)
 	if err == nil {
 		// The upload has lasted at least since its token was issued, and any gateway can tell when that was.
-		s.files.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
+		s.uploads.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
 	}
 	if catalog.CodeOf(err) != files.BundleMissing {
 		return err
 	}
 	// A bundle that is stored takes longer to refuse, since its table must be read.
 	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // newEpoch reports a context that has ended
-	return cmp.Or(s.newEpoch(ctx, r, g.Pass.User), err)
+	return cmp.Or(s.newEpoch(ctx, r, g.Caller.User), err)
 }

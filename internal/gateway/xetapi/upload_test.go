@@ -32,7 +32,7 @@ type uploadRig struct {
 
 func newUploadRig(t *testing.T) *uploadRig {
 	r := &uploadRig{Rig: ingesttest.New(t)}
-	r.server, r.ann = New(r.Store), r.User("ann")
+	r.server, r.ann = newServer(r.Rig, false), r.User("ann")
 	mux, auth := http.NewServeMux(), &api.Auth{Cluster: r.Cluster}
 	r.server.Register(mux)
 	for scope, issue := range map[string]func(http.ResponseWriter, *http.Request, api.Caller, repos.Repo, string) error{

@@ -22,6 +22,9 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/filehash"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/upload"
 	"granary/internal/kept"
@@ -34,6 +37,13 @@ import (
 // Rig is a hub with no hosts, so every bundle stays staged.
 type Rig struct {
 	*ingest.Store
+	Cluster *remote.Client
+	Secret  *rpc.Signing
+	Cache   *cache.Cache
+	Reader  *fileread.Reader
+	Dedup   *dedup.Finder
+	Hasher  *filehash.Hasher
+
 	T       testing.TB
 	Control *remotetest.Control
 	// Stalled makes the gateway leave other gateways' calls unanswered, except those to its cache.
@@ -88,10 +98,12 @@ func (r *Rig) Gateway(name string) *Rig {
 		mux.ServeHTTP(w, req)
 	}))
 	must.Do(c.Join(t.Context(), storage.Node{Name: name, Role: storage.Gateway, URL: peer.URL, BootID: 1}))
-	g.Store = ingest.New(ingest.Config{
-		Cluster: c, Staging: upload.New(c, 0), Kept: kept.NewClient(c.RPC, c.Roster), Secret: r.Control.Secret.Signing(), CacheSize: cacheSize,
-		Cache: must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))})),
-	})
+	g.Cluster, g.Secret = c, r.Control.Secret.Signing()
+	g.Cache = must.Get(cache.New(cache.Config{Dir: t.TempDir(), Size: cacheSize, Cluster: c, Origin: bundleread.New(c, shardio.New(c))}))
+	g.Reader = fileread.New(g.Cache, cacheSize)
+	g.Dedup = dedup.New(c, g.Reader, g.Secret)
+	g.Hasher = filehash.New(filehash.Config{Cluster: c, Cache: g.Cache, Files: g.Reader, Dedup: g.Dedup, Kept: kept.NewClient(c.RPC, c.Roster), CacheSize: cacheSize})
+	g.Store = ingest.New(ingest.Config{Cluster: c, Staging: upload.New(c, 0), Cache: g.Cache, Reader: g.Reader, Dedup: g.Dedup, Hasher: g.Hasher})
 	g.Hasher.Register(mux)
 	g.Dedup.Register(mux)
 	g.Cache.Register(mux)

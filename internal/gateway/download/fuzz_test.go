@@ -1,4 +1,4 @@
-package xetapi
+package download
 
 import (
 	"slices"
@@ -9,10 +9,10 @@ import (
 func FuzzARangeOfAURLReadsOnlyItsSpans(f *testing.F) {
 	f.Add([]byte{3, 4, 0, 9, 7, 1}, "bytes=2-6,-3")
 	f.Fuzz(func(t *testing.T, layout []byte, header string) {
-		var p urlPass
+		var p urlClaims
 		var served []int64 // the bundle's offset for each of the URL's
 		var at int64
-		for pair := range slices.Chunk(layout[:min(len(layout)/2, rangesPerPass)*2], 2) {
+		for pair := range slices.Chunk(layout[:min(len(layout)/2, rangesPerURL)*2], 2) {
 			at += int64(pair[0])
 			span := chunkRange{From: at, To: at + 1 + int64(pair[1]%16)}
 			for p.Spans = append(p.Spans, span); at < span.To; at++ {

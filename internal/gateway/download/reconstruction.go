@@ -1,4 +1,4 @@
-package xetapi
+package download
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/memory"
@@ -47,35 +48,43 @@ type plan struct {
 	Bundles map[string][]planFetch `json:"xorbs"`
 }
 
-// reconstruction serves a file's plan in the form that one version of the API wants.
-func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, *http.Request, grant) error {
-	return func(w http.ResponseWriter, r *http.Request, g grant) error {
-		hash, err := pathHash(r)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := api.Hold(r)
-		defer cancel()
-		file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: g.Pass.Repo, Hash: hash})
-		if err != nil {
-			return err
-		}
-		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
-		if err != nil {
-			return err
-		}
-		if len(ranges) > 1 {
-			return api.Invalid("a reconstruction covers one range")
-		}
-		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
-		if goneOrUnreadable(err) {
-			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
-		} else if err != nil {
-			return err
-		}
-		w.Header().Set("Cache-Control", "private, no-store")
-		return api.JSON(w, http.StatusOK, form(plan))
+// Form is one of the two ways in which the Xet API writes a reconstruction.
+type Form int
+
+const (
+	// URLPerRange is the form of /v1/reconstructions.
+	URLPerRange Form = iota
+	// RangesPerURL is the form of /v2/reconstructions.
+	RangesPerURL
+)
+
+// Reconstruct answers a request for the reconstruction of the file with this Xet hash, or of the part
+// in the request's Range header. The caller's access to the repository must have been checked.
+func (s *Server) Reconstruct(w http.ResponseWriter, r *http.Request, caller api.Pass, hash xet.Hash, form Form) error {
+	ctx, cancel := api.Hold(r)
+	defer cancel()
+	file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: caller.Repo, Hash: hash})
+	if err != nil {
+		return err
 	}
+	ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
+	if err != nil {
+		return err
+	}
+	if len(ranges) > 1 {
+		return api.Invalid("a reconstruction covers one range")
+	}
+	plan, err := s.plan(ctx, caller, file, ranges[0], api.BaseURL(r))
+	if goneOrUnreadable(err) {
+		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "private, no-store")
+	if form == URLPerRange {
+		return api.JSON(w, http.StatusOK, plan.withURLPerRange())
+	}
+	return api.JSON(w, http.StatusOK, plan)
 }
 
 const (
@@ -85,8 +94,8 @@ const (
 	expectedSoon = 256 << 20
 )
 
-func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, want byteRange, base string) (*plan, error) {
-	l, err := s.files.Reader.Layout(ctx, file)
+func (s *Server) plan(ctx context.Context, caller api.Pass, file files.Located, want byteRange, base string) (*plan, error) {
+	l, err := s.reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +124,7 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 		}
 	}
 
-	expires := clock.Now().Add(passLifetime).Unix()
+	expires := clock.Now().Add(urlLifetime).Unix()
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -136,12 +145,12 @@ func (s *Server) plan(ctx context.Context, holder api.Pass, file files.Located, 
 				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
 			scattered := isScattered(table, used[b])
-			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
-				p := urlPass{Expires: expires, Holder: holder, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
+			for group := range slices.Chunk(merged(chunks), rangesPerURL) {
+				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
 				if indexes[0] < soon && fetches[b] == nil {
-					s.expect(ctx, p, -1)
+					s.expect(ctx, c, -1)
 				}
-				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), p.planRanges()})
+				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(c), c.planRanges()})
 			}
 			return nil
 		})
@@ -187,9 +196,9 @@ func spansOf(table bundle.Table, chunks []interval) (spans []chunkRange) {
 	return spans
 }
 
-func (p urlPass) planRanges() (ranges []planRange) {
-	places, _ := p.places()
-	for i, s := range p.Spans {
+func (c urlClaims) planRanges() (ranges []planRange) {
+	places, _ := c.places()
+	for i, s := range c.Spans {
 		ranges = append(ranges, planRange{interval{s.Start, s.End}, interval{int(places[i].From), int(places[i].To) - 1}})
 	}
 	return ranges
@@ -197,7 +206,7 @@ func (p urlPass) planRanges() (ranges []planRange) {
 
 // firstVersion returns the plan in the form of the API's first version, with a URL beside each
 // range.
-func (p *plan) firstVersion() any {
+func (p *plan) withURLPerRange() any {
 	type fetch struct {
 		Chunks interval `json:"range"`
 		URL    string   `json:"url"`

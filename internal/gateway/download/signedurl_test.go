@@ -1,4 +1,4 @@
-package xetapi
+package download
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ func (r *pullRig) firstRange() (url, bytes string) {
 	return f.URL, f.Ranges[0].Bytes.text()
 }
 
-func (r *pullRig) resigned(url string, change func(*urlPass)) string {
+func (r *pullRig) resigned(url string, change func(*urlClaims)) string {
 	_, text, _ := strings.Cut(url, "?pass=")
 	p, _ := r.server.urls.Open(text)
 	change(&p)
@@ -60,7 +60,7 @@ func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) 
 	want("purged", annURL, http.StatusNotFound)
 	r.pushAnew(to)
 	want("pushed in other bundles", annURL, http.StatusPartialContent)
-	want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
+	want("and the old bundle is gone", r.resigned(annURL, func(p *urlClaims) { p.Ref.Gen += 1000 }), http.StatusGone)
 	ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
 	want("deleted", annURL, http.StatusNotFound)
 }
@@ -69,11 +69,11 @@ func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 	r := newPullRig(t)
 	url, whole := r.firstRange()
 	want := r.get(url, whole).body
-	same := r.resigned(url, func(p *urlPass) { p.Ref.Gen += 1000 })
+	same := r.resigned(url, func(p *urlClaims) { p.Ref.Gen += 1000 })
 	if !bytes.Equal(r.get(same, whole).body, want) || !bytes.Equal(r.get(same, "10-19").body, want[10:20]) {
 		t.Error("a generation with the same encoding gave other bytes")
 	}
-	other := r.resigned(url, func(p *urlPass) {
+	other := r.resigned(url, func(p *urlClaims) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To = 100, 200
 	})
@@ -88,7 +88,7 @@ func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 func TestLaterRangesMoveWithAnEarlierOnesEncoding(t *testing.T) {
 	r := newPullRig(t)
 	f := r.twoRanges()
-	earlier := r.resigned(f.URL, func(p *urlPass) {
+	earlier := r.resigned(f.URL, func(p *urlClaims) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To, p.Spans[1].From, p.Spans[1].To = 0, 100, 500, 600
 	})
@@ -108,14 +108,14 @@ func TestURLFollowsOnlyChunksThatItNamesAndThatRemain(t *testing.T) {
 		compacted = compacted.Append(xet.Hash{}, make([]byte, size), make([]byte, 500))
 	}
 	for name, c := range map[string]struct {
-		pass    urlPass
+		claims  urlClaims
 		follows bool
 	}{
-		"its chunk remains":             {urlPass{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
-		"one of its chunks was dropped": {urlPass{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
+		"its chunk remains":             {urlClaims{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
+		"one of its chunks was dropped": {urlClaims{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
 	} {
-		whole, _ := c.pass.places()
-		next, _, err := c.pass.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
+		whole, _ := c.claims.places()
+		next, _, err := c.claims.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
 		if c.follows && (err != nil || next.Spans[0] != chunkRange{Start: 2, End: 3, From: 100, To: 400}) || !c.follows && !errors.Is(err, errStoredAnew) {
 			t.Errorf("%s: spans %v, error %v", name, next.Spans, err)
 		}
@@ -147,7 +147,7 @@ func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
 		t.Errorf("two callers got %s and %s", annURL, bobURL)
 	}
 
-	earlier := r.resigned(annURL, func(p *urlPass) { p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{} })
+	earlier := r.resigned(annURL, func(p *urlClaims) { p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{} })
 	sent := r.ask(http.MethodGet, earlier, whole)
 	next := r.url + sent.Header().Get("Location")
 	if sent.Code != http.StatusTemporaryRedirect || pathOf(earlier) == pathOf(annURL) || pathOf(next) == pathOf(annURL) {
@@ -162,7 +162,7 @@ func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
 		strings.Replace(annURL, "?", "-1?", 1),
 	} {
 		if got := r.ask(http.MethodGet, wrong, whole); got.Code < 400 {
-			t.Errorf("%s, whose path is not its pass's, got status %d", wrong, got.Code)
+			t.Errorf("%s, whose path is not that of its claims, got status %d", wrong, got.Code)
 		}
 	}
 }

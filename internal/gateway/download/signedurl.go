@@ -1,4 +1,4 @@
-package xetapi
+package download
 
 import (
 	"net/http"
@@ -16,7 +16,7 @@ import (
 )
 
 // dataPath starts every signed URL. The name of its content follows, and the pass is in the query.
-const dataPath = Prefix + "data/"
+const dataPath = "/api/xet/data/"
 
 // content is what a URL's path stands for: some chunks of a bundle, end to end. It is the same
 // whoever asks, and a pass opens all of it, so a caching proxy may ignore the query and fetch any
@@ -30,26 +30,26 @@ type content struct {
 
 // namesOf names p's chunks as a generation encodes them. It gives one name, or two while the
 // cluster's key is being rotated.
-func (s *Server) namesOf(p urlPass, in bundle.Ref) []string {
-	return s.paths.Names(content{Hash: in.Hash, TableSum: in.TableSum, Spans: p.Spans})
+func (s *Server) namesOf(c urlClaims, in bundle.Ref) []string {
+	return s.paths.Names(content{Hash: in.Hash, TableSum: in.TableSum, Spans: c.Spans})
 }
 
 // contentName names p's chunks as a generation sends them. It has a second part if that is encoded
 // differently from p's own.
-func (s *Server) contentName(p urlPass, sent bundle.Ref) string {
-	name := s.namesOf(p, p.Ref)[0]
-	if sent.TableSum != p.Ref.TableSum {
-		name += "-" + s.namesOf(p, sent)[0]
+func (s *Server) contentName(c urlClaims, sent bundle.Ref) string {
+	name := s.namesOf(c, c.Ref)[0]
+	if sent.TableSum != c.Ref.TableSum {
+		name += "-" + s.namesOf(c, sent)[0]
 	}
 	return name
 }
 
 // urlPass is what a signed URL carries: one caller's permission to read some chunks of a file, and
 // where they lay in the bundle's generation when the URL was made.
-type urlPass struct {
+type urlClaims struct {
 	_       struct{} `cbor:",toarray"`
 	Expires int64    // Unix time
-	Holder  api.Pass
+	Caller  api.Pass
 	File    catalog.SHA256
 	Ref     bundle.Ref
 	Spans   []chunkRange
@@ -66,50 +66,30 @@ type chunkRange struct {
 	From, To   int64
 }
 
-// byteRange is bytes [From, To) of a file, a bundle's body or what a URL serves.
-type byteRange struct {
-	_        struct{} `cbor:",toarray"`
-	From, To int64
-}
-
 const (
 	// passLifetime limits how long a leaked URL is of use. A download that outlasts it fails.
-	passLifetime = 7 * 24 * time.Hour
+	urlLifetime = 7 * 24 * time.Hour
 	// rangesPerPass keeps a URL under 3 KiB.
-	rangesPerPass = 100
+	rangesPerURL = 100
 )
 
 // signedURL is the URL of a pass, without the hub's address.
-func (s *Server) signedURL(p urlPass) string {
-	return dataPath + s.contentName(p, p.Ref) + "?pass=" + s.urls.Sign(p)
+func (s *Server) signedURL(c urlClaims) string {
+	return dataPath + s.contentName(c, c.Ref) + "?pass=" + s.urls.Sign(c)
 }
 
 // openURL is the reverse of signedURL. It also takes a URL of the first release.
-func (s *Server) openURL(r *http.Request) (urlPass, bool) {
-	p, ok := s.urls.Open(r.URL.Query().Get("pass"))
+func (s *Server) openURL(r *http.Request) (urlClaims, bool) {
+	c, ok := s.urls.Open(r.URL.Query().Get("pass"))
 	asked, _, redirected := strings.Cut(r.PathValue("bundle"), "-")
-	p.redirected = redirected
-	return p, ok && slices.Contains(s.namesOf(p, p.Ref), asked)
-}
-
-// redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
-// path of the first release is left alone: reconstructions seldom share one, and a gateway
-// of that release would not know the new one.
-func (s *Server) redirected(w http.ResponseWriter, r *http.Request, p urlPass, sent bundle.Ref) bool {
-	_, encoding, other := strings.Cut(r.PathValue("bundle"), "-") // openURL has checked the first part
-	named := !other && sent.TableSum == p.Ref.TableSum || other && sent.TableSum != p.Ref.TableSum && slices.Contains(s.namesOf(p, sent), encoding)
-	if named {
-		return false
-	}
-	w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(w, r, dataPath+s.contentName(p, sent)+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
-	return true
+	c.redirected = redirected
+	return c, ok && slices.Contains(s.namesOf(c, c.Ref), asked)
 }
 
 // stillAllowed refuses a pass whose token, access or file is gone. It needs one confirmation,
 // which requests share, and queries the leader only after some right has been withdrawn.
-func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
-	if clock.Now().Unix() > p.Expires {
+func (s *Server) stillAllowed(r *http.Request, c urlClaims) error {
+	if clock.Now().Unix() > c.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")
 	}
 	ctx, cancel := api.Hold(r)
@@ -118,12 +98,12 @@ func (s *Server) stillAllowed(r *http.Request, p urlPass) error {
 	if err != nil {
 		return err
 	}
-	if p.Holder.User == 0 && !s.AnonymousRead {
-		return errNoLongerOpen
+	if c.Caller.User == 0 && !s.anonymousRead {
+		return ErrNoAnonymous
 	}
-	if err := p.Holder.Holds(ctx, s.cluster); err != nil {
+	if err := c.Caller.Holds(ctx, s.cluster); err != nil {
 		return err
 	}
-	_, err = remote.Granted(ctx, s.cluster, files.GetFile{Repo: p.Holder.Repo, SHA256: p.File})
+	_, err = remote.Granted(ctx, s.cluster, files.GetFile{Repo: c.Caller.Repo, SHA256: c.File})
 	return err
 }

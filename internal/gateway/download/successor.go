@@ -1,0 +1,81 @@
+package download
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"granary/internal/catalog/files"
+	"granary/internal/format/bundle"
+	"granary/internal/gateway/api"
+)
+
+var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
+
+// sendFromSuccessor sends the same chunks from the generation that has replaced the
+// pass's, or returns failure if none has. They may be compressed differently there,
+// and so have another length than was asked for. The stock client decodes what it gets.
+func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange, failure error) error {
+	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, files.GetFile{Repo: c.Caller.Repo, SHA256: c.File})
+	if err != nil {
+		return err
+	}
+	i := slices.Index(file.Bundles, c.Ref.Hash)
+	if i < 0 {
+		return errStoredAnew
+	}
+	ref := file.Refs[i]
+	if ref == c.Ref {
+		return failure
+	}
+	next := c
+	next.Ref = ref
+	if ref.TableSum != c.Ref.TableSum {
+		table, err := s.cache.Table(r.Context(), ref)
+		if err != nil {
+			return err
+		}
+		if next, ranges, err = c.moved(ranges, ref, table); err != nil {
+			return err
+		}
+	}
+	if s.redirected(w, r, c, ref) {
+		return nil
+	}
+	return s.send(w, r, next, ranges)
+}
+
+// moved finds the pass's chunks, and the ranges', in another generation. Each range must be one of
+// the pass's spans exactly, since the client would join a part of one to bytes of the old encoding.
+func (c urlClaims) moved(ranges []byteRange, ref bundle.Ref, table bundle.Table) (next urlClaims, moved []byteRange, _ error) {
+	var chunks []interval
+	for _, s := range c.Spans {
+		chunks = append(chunks, interval{s.Start, s.End})
+	}
+	next = c
+	next.Ref, next.Spans = ref, spansOf(table, chunks)
+	before, _ := c.places()
+	after, _ := next.places()
+	for _, r := range ranges {
+		i := slices.Index(before, r)
+		if i < 0 || table.Lacks(chunks[i].Start, chunks[i].End) {
+			return c, nil, errStoredAnew
+		}
+		moved = append(moved, after[i])
+	}
+	return next, moved, nil
+}
+
+// redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
+// path of the first release is left alone: reconstructions seldom share one, and a gateway
+// of that release would not know the new one.
+func (s *Server) redirected(w http.ResponseWriter, r *http.Request, c urlClaims, sent bundle.Ref) bool {
+	_, encoding, other := strings.Cut(r.PathValue("bundle"), "-") // openURL has checked the first part
+	named := !other && sent.TableSum == c.Ref.TableSum || other && sent.TableSum != c.Ref.TableSum && slices.Contains(s.namesOf(c, sent), encoding)
+	if named {
+		return false
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(w, r, dataPath+s.contentName(c, sent)+"?"+r.URL.RawQuery, http.StatusTemporaryRedirect)
+	return true
+}

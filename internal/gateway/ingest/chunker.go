@@ -1,0 +1,206 @@
+package ingest
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/format/xet"
+	"granary/internal/pool"
+)
+
+// windowLen is how much is read, cut, hashed and compressed at a time.
+const (
+	windowLen    = 4 << 20
+	frameRoomLen = windowLen + (windowLen/xet.MinChunkLen+1)*xet.FrameHeaderLen
+)
+
+var (
+	windows    pool.Of[[windowLen]byte]
+	frameRooms pool.Of[[frameRoomLen]byte]
+	encoders   pool.Of[xet.Encoder]
+)
+
+// writer chunks the files of one Put.
+type writer struct {
+	index   *index
+	packer  *packer
+	guessed int64 // the stretch of guessReach bytes that the index was last prepared for
+}
+
+type chunk struct {
+	data  []byte
+	hash  xet.Hash
+	frame []byte // empty if the chunk is stored already
+}
+
+// A filler adds all of a file's chunks to its writer, and returns the file's SHA-256.
+type filler func(*fileWriter, context.Context) (catalog.SHA256, error)
+
+// write stores one file's chunks.
+func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Located, _ pendingTerms, err error) {
+	d, f := &files.Located{}, &fileWriter{writer: w, in: in}
+	if d.SHA256, err = fill(f, ctx); err != nil {
+		return nil, nil, err
+	}
+	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
+		return nil, nil, changed(in.SHA256, d.SHA256)
+	}
+	d.Size, d.NewBytes, d.Home = in.Size, min(f.newBytes, in.Size), w.packer.store.cluster.Self().ID
+	d.Hash, d.Samples = f.id.finish()
+	return d, f.pendingTerms, nil
+}
+
+// readBody is the filler for an input's Body. Reading and cutting run a window ahead of the rest. A SHA-256
+// is the slowest step that cores cannot share, so nothing else waits in line with it.
+func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
+	queue, sums := make(chan []chunk, 1), []hash.Hash{sha256.New()}
+	if f.in.whole != nil {
+		sums = append(sums, f.in.whole)
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error {
+		for chunks := range queue {
+			var hashing sync.WaitGroup
+			for _, sha := range sums {
+				hashing.Go(func() {
+					for i := range chunks {
+						sha.Write(chunks[i].data)
+					}
+				})
+			}
+			err := f.store(ctx, chunks)
+			hashing.Wait()
+			if err != nil {
+				return err
+			}
+			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
+		}
+		return nil
+	})
+	g.Go(func() error {
+		defer close(queue)
+		return cutAll(ctx, f.in, queue)
+	})
+	err := g.Wait()
+	return catalog.SHA256(sums[0].Sum(nil)), err
+}
+
+// cutAll sends the input's chunks, a window at a time.
+func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
+	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
+	for left := in.Size; left > 0; {
+		window := windows.Get()
+		fresh := window[copy(window[:], carry):]
+		fresh = fresh[:min(int64(len(fresh)), left)]
+		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return wrongSize(in.Size)
+		} else if err != nil {
+			return err
+		}
+		left -= int64(len(fresh))
+
+		var chunks []chunk
+		rest := window[:len(carry)+len(fresh)]
+		for len(rest) >= xet.MaxChunkLen || left == 0 && len(rest) > 0 {
+			n := xet.Cut(rest)
+			chunks, rest = append(chunks, chunk{data: rest[:n]}), rest[n:]
+		}
+		carry = append(carry[:0], rest...)
+		select {
+		case queue <- chunks:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if n, _ := io.ReadFull(in.Body, make([]byte, 1)); n > 0 {
+		return wrongSize(in.Size)
+	}
+	return nil
+}
+
+// fileWriter is a writer's progress through one file.
+type fileWriter struct {
+	*writer
+	in           Input
+	done         int64
+	newBytes     int64
+	id           identifier
+	pendingTerms pendingTerms
+}
+
+func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
+	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
+	f.prepareIndex(ctx, chunks)
+	room := frameRooms.Get()
+	defer frameRooms.Put(room)
+	for i, rest := 0, room[:]; i < len(chunks); i++ {
+		n := xet.FrameHeaderLen + len(chunks[i].data)
+		chunks[i].frame, rest = rest[:0:n], rest[n:]
+	}
+	eachChunk(chunks, func(c *chunk) {
+		if _, ok := f.index.chunks[c.hash]; !ok {
+			e := encoders.Get()
+			c.frame = e.Append(c.frame, c.data, xet.ChooseScheme(c.data))
+			encoders.Put(e)
+		}
+	})
+	for _, c := range chunks {
+		at, ok := f.index.chunks[c.hash]
+		if !ok {
+			var err error
+			if at, err = f.packer.add(ctx, c.hash, c.frame, len(c.data)); err != nil {
+				return err
+			}
+			f.index.chunks[c.hash] = at
+			f.newBytes += int64(len(c.data))
+		}
+		f.add(at, c.hash, len(c.data))
+	}
+	return nil
+}
+
+// add appends a stored chunk to the file.
+func (f *fileWriter) add(at position, hash xet.Hash, size int) {
+	f.pendingTerms.add(at, size)
+	f.id.add(hash, size)
+	f.done += int64(size)
+}
+
+// prepareIndex learns the files that are likely to hold these chunks.
+func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) {
+	offset := f.in.Offset + f.done
+	if stretch := offset / guessReach; stretch != f.guessed {
+		f.guessed = stretch
+		f.index.makeRoom()
+		f.index.guess(ctx, offset)
+	}
+	for i, c := range chunks {
+		// A file of one chunk saves too little to be worth a query.
+		first := i == 0 && offset == 0 && len(chunks) > 1
+		if _, ok := f.index.chunks[c.hash]; !ok && (first || c.hash.Sampled()) {
+			f.index.ask(ctx, c.hash, offset)
+		}
+	}
+}
+
+func eachChunk(chunks []chunk, do func(*chunk)) {
+	workers := min(runtime.GOMAXPROCS(0), 8, len(chunks))
+	var wg sync.WaitGroup
+	for first := range workers {
+		wg.Go(func() {
+			for i := first; i < len(chunks); i += workers {
+				do(&chunks[i])
+			}
+		})
+	}
+	wg.Wait()
+}

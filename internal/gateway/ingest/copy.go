@@ -1,0 +1,43 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/upload"
+)
+
+// Find returns the files that the user may commit to the repository without
+// sending them, in order, with the zero FileInfo for the others. Those that the
+// user can read in another repository are copied into this one.
+func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error) {
+	infos := make([]files.FileInfo, 0, len(sums))
+	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
+		err := s.finder.EachFound(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch}, func(found []files.Located) error {
+			for _, f := range found {
+				infos = append(infos, f.FileInfo)
+			}
+			elsewhere := slices.DeleteFunc(found, func(f files.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
+			return s.Copy(ctx, to, elsewhere...)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return infos, nil
+}
+
+// Copy records files of other repositories in this one. The caller checks that the user can read
+// them.
+func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Located) error {
+	files := make([]files.File, len(from))
+	for i, f := range from {
+		files[i] = f.File
+		files[i].NewBytes = 0
+	}
+	return s.recordFiles(ctx, to, files)
+}

@@ -1,0 +1,5 @@
+package ingest
+
+import "time"
+
+func (s *Store) SetPlacementWait(d time.Duration) { s.placementWait = d }

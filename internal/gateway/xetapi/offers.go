@@ -1,0 +1,75 @@
+package xetapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"granary/internal/catalog"
+	"granary/internal/gateway/upload"
+	"granary/internal/must"
+)
+
+// offerID is one client's interest in one repository's head.
+type offerID struct {
+	to     upload.Target
+	client string
+	repo   catalog.RepoID
+}
+
+// offer tracks whether a client has been sent a head yet. The client chunks several files at once,
+// and any file that gets a miss before the head is in the client's index sends its chunks again.
+// So the head goes to every query until one answer has arrived and had time to be indexed.
+type offer struct{ until time.Time }
+
+// offerAgain is when a client that keeps running is offered the head again, since others may have moved it.
+const offerAgain = 5 * time.Minute
+
+// clientID names a client's cache. The stock client takes a new token for each commit, but keeps its session.
+func clientID(r *http.Request, g grant) string {
+	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
+}
+
+// indexingTime is how long a slow client, at 10 MB/s, takes to index an answer.
+func indexingTime(answerLen int) time.Duration {
+	return 50*time.Millisecond + time.Duration(answerLen)*100*time.Nanosecond
+}
+
+// offers remembers the offers that this gateway has made lately.
+type offers struct {
+	mu   sync.Mutex
+	byID *simplelru.LRU[offerID, *offer]
+}
+
+func newOffers() *offers {
+	return &offers{byID: must.Get(simplelru.NewLRU[offerID, *offer](4096, nil))}
+}
+
+// openOffer returns the offer that is being made to a client, or nil if the client has the head
+// already.
+func (s *offers) open(id offerID) *offer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, ok := s.byID.Get(id)
+	if !ok || !o.until.IsZero() && time.Since(o.until) > offerAgain {
+		o = &offer{}
+		s.byID.Add(id, o)
+	}
+	if !o.until.IsZero() && time.Now().After(o.until) {
+		return nil
+	}
+	return o
+}
+
+// close ends an offer after the given time, unless its end is set already.
+func (s *offers) close(o *offer, after time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o.until.IsZero() {
+		o.until = time.Now().Add(after)
+	}
+}
