@@ -69,7 +69,8 @@ func (t *target) checkUpTo(filled int64) error {
 		if err := t.checkFrame(); err != nil {
 			return err
 		}
-		for t.checked = t.frameEnd(); t.next < len(t.parts)-1 && t.starts[t.next+1] <= t.checked; t.next++ {
+		t.checked = t.frameEnd()
+		for ; t.next < len(t.parts)-1 && t.starts[t.next+1] <= t.checked; t.next++ {
 			if t.done != nil {
 				t.done(bundle.Edges{Start: t.edges[t.next], End: t.edges[t.next+1]})
 			}

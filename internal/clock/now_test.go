@@ -25,8 +25,8 @@ func TestNowFollowsReadingsAndIgnoresTheMachinesClock(t *testing.T) {
 	expectAhead(t, 0)
 
 	// An answer that was held up for an hour shows an old time, and proves nothing wrong.
-	held := Read(time.Now().Add(-time.Hour), time.Now().Add(-time.Hour-time.Second))
-	Follow(held)
+	delayed := Read(time.Now().Add(-time.Hour), time.Now().Add(-time.Hour-time.Second))
+	Follow(delayed)
 	expectAhead(t, 0)
 	Follow(ahead(-day))
 	expectAhead(t, -day)

@@ -144,14 +144,14 @@ func (c *Client) settle(ctx context.Context, k *keeper, err error) {
 }
 
 // Held returns the pages of ref's body that its keeper has.
-func (c *Client) Held(ctx context.Context, ref bundle.Ref) Pages {
+func (c *Client) PagesOf(ctx context.Context, ref bundle.Ref) Pages {
 	k := c.keeperOf(ref.Gen)
 	if k == nil {
 		return Pages{}
 	}
 	asking, cancel := k.watch(ctx, 0)
 	defer cancel()
-	pages, err := heldMethod.Call(asking, c.rpc, k.Peer, ref)
+	pages, err := pagesMethod.Call(asking, c.rpc, k.Peer, ref)
 	c.settle(ctx, k, err)
 	return pages
 }
@@ -272,7 +272,7 @@ func (b *lentBody) Close() error {
 // again, though it stays for a grace. If it was worth keeping, then so is fresh.
 func (c *Client) Replace(ctx context.Context, old, fresh bundle.Ref) {
 	advice := []Advice{{Gen: old.Gen, Spare: AllPages}}
-	if c.Held(ctx, old) != (Pages{}) {
+	if c.PagesOf(ctx, old) != (Pages{}) {
 		advice = append(advice, Advice{Gen: fresh.Gen, Wanted: AllPages})
 	}
 	c.Advise(ctx, advice)

@@ -21,9 +21,9 @@ func FuzzTransfer(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := parse(gen, must.Get(url.Parse(got.url(rpc.Peer{}))))
-		if err != nil || again != got || min(got.off, got.n, got.body, got.table) < 0 || got.off+got.n > maxPages*PageLen {
-			t.Fatalf("%+v was accepted, and came back as %+v (%v)", got, again, err)
+		proven, err := parse(gen, must.Get(url.Parse(got.url(rpc.Peer{}))))
+		if err != nil || proven != got || min(got.off, got.n, got.body, got.table) < 0 || got.off+got.n > maxPages*PageLen {
+			t.Fatalf("%+v was accepted, and came back as %+v (%v)", got, proven, err)
 		}
 	})
 }

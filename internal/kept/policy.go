@@ -34,9 +34,9 @@ const (
 // built on is read back only into free room, after the backlog has drained, and only once. Once a copy
 // has been displaced twice, nothing is read back into the room that the backlog takes, until calmAfter.
 type policy struct {
-	copies                   map[uint64]*entry             // by generation
-	spare, once, back, again list.List                     // of entries, oldest first
-	owedOnce, owedAgain      *simplelru.LRU[uint64, Pages] // by generation
+	copies                            map[uint64]*entry             // by generation
+	spare, unproven, returned, proven list.List                     // of entries, oldest first
+	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // by generation
 
 	leastRoom int64     // that the backlog has left
 	calmAt    time.Time // leastRoom holds until then
@@ -56,23 +56,23 @@ type entry struct {
 
 func newPolicy() *policy {
 	return &policy{copies: map[uint64]*entry{},
-		owedOnce:  must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil)),
-		owedAgain: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
+		owedUnproven: must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil)),
+		owedProven:   must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
 }
 
 // owe notes that these pages of a copy are being displaced.
 func (p *policy) owe(e *entry, pages Pages, now time.Time) {
-	owed := p.owedAgain
-	if e.queue == &p.once {
-		owed = p.owedOnce
+	owed := p.owedProven
+	if e.queue == &p.unproven {
+		owed = p.owedUnproven
 	}
-	if now.Sub(e.used) < staleAfter && (owed == p.owedAgain || !e.displaced) && pages != (Pages{}) {
+	if now.Sub(e.used) < staleAfter && (owed == p.owedProven || !e.displaced) && pages != (Pages{}) {
 		addOwed(owed, e.gen, pages)
 	}
 }
 
 // refuse notes that there was no room for these pages.
-func (p *policy) refuse(gen uint64, pages Pages) { addOwed(p.owedOnce, gen, pages) }
+func (p *policy) refuse(gen uint64, pages Pages) { addOwed(p.owedUnproven, gen, pages) }
 
 func addOwed(owed *simplelru.LRU[uint64, Pages], gen uint64, pages Pages) {
 	before, _ := owed.Peek(gen)
@@ -91,7 +91,7 @@ func (p *policy) squeeze(e *entry, room int64, now time.Time) {
 
 // settle notes that pages are back, or are not needed any more.
 func (p *policy) settle(gen uint64, pages Pages) {
-	for _, owed := range []*simplelru.LRU[uint64, Pages]{p.owedOnce, p.owedAgain} {
+	for _, owed := range []*simplelru.LRU[uint64, Pages]{p.owedUnproven, p.owedProven} {
 		if left, _ := owed.Peek(gen); left.Minus(pages) == (Pages{}) {
 			owed.Remove(gen)
 		} else {
@@ -107,17 +107,18 @@ func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen ui
 	}
 	room -= xet.MaxBundleLen + room/16 // with less to spare, the next upload would displace them again
 	switch {
-	case p.owedAgain.Len() > 0:
-		for at := p.once.Front(); at != nil && size > room; at = at.Next() {
+	case p.owedProven.Len() > 0:
+		for at := p.unproven.Front(); at != nil && size > room; at = at.Next() {
 			size -= at.Value.(*entry).size
 		}
-		if ok = size <= room; ok {
-			gen, pages, _ = p.owedAgain.GetOldest()
+		ok = size <= room
+		if ok {
+			gen, pages, _ = p.owedProven.GetOldest()
 			p.want(p.add(gen, now), now)
-			p.owedAgain.Remove(gen)
+			p.owedProven.Remove(gen)
 		}
-	case p.owedOnce.Len() > 0 && size <= room && !backlog:
-		gen, pages, ok = p.owedOnce.RemoveOldest()
+	case p.owedUnproven.Len() > 0 && size <= room && !backlog:
+		gen, pages, ok = p.owedUnproven.RemoveOldest()
 		p.add(gen, now).displaced = true
 	}
 	return gen, pages, ok
@@ -127,23 +128,24 @@ func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen ui
 func (p *policy) add(gen uint64, now time.Time) *entry {
 	e := p.copies[gen]
 	if e == nil {
-		e = &entry{gen: gen, used: now, queue: &p.once, displaced: p.owedOnce.Contains(gen) || p.owedAgain.Contains(gen)}
-		e.place, p.copies[gen] = p.once.PushBack(e), e
+		e = &entry{gen: gen, used: now, queue: &p.unproven, displaced: p.owedUnproven.Contains(gen) || p.owedProven.Contains(gen)}
+		e.place, p.copies[gen] = p.unproven.PushBack(e), e
 	}
 	return e
 }
 
 func (p *policy) want(e *entry, now time.Time) {
 	e.queue.Remove(e.place)
-	e.queue = &p.again
+	e.queue = &p.proven
 	if e.displaced {
-		e.queue = &p.back
+		e.queue = &p.returned
 	}
 	e.used, e.place = now, e.queue.PushBack(e)
 }
 
 func (p *policy) setSpare(e *entry, spare Pages) {
-	switch e.spare = spare; {
+	e.spare = spare
+	switch {
 	case spare == Pages{} && e.inSpare != nil:
 		p.spare.Remove(e.inSpare)
 		e.inSpare = nil
@@ -163,19 +165,19 @@ func (p *policy) victim(now time.Time, forUpload, backlog bool) (*entry, Pages) 
 	if spare := oldest(&p.spare); spare != nil {
 		return spare, spare.spare
 	}
-	once, back, again := oldest(&p.once), oldest(&p.back), oldest(&p.again)
-	for _, e := range []*entry{back, again} {
-		if e != nil && now.Sub(e.used) > staleAfter && (once == nil || e.used.Before(once.used)) {
+	unproven, returned, proven := oldest(&p.unproven), oldest(&p.returned), oldest(&p.proven)
+	for _, e := range []*entry{returned, proven} {
+		if e != nil && now.Sub(e.used) > staleAfter && (unproven == nil || e.used.Before(unproven.used)) {
 			return e, AllPages
 		}
 	}
-	if once == nil && forUpload {
-		return cmp.Or(back, again), AllPages
+	if unproven == nil && forUpload {
+		return cmp.Or(returned, proven), AllPages
 	}
-	if once != nil && backlog && now.Sub(once.used) <= staleAfter {
-		return p.once.Back().Value.(*entry), AllPages
+	if unproven != nil && backlog && now.Sub(unproven.used) <= staleAfter {
+		return p.unproven.Back().Value.(*entry), AllPages
 	}
-	return once, AllPages
+	return unproven, AllPages
 }
 
 func oldest(l *list.List) *entry {

@@ -20,7 +20,7 @@ const (
 	copyPath = "/v1/kept/"
 
 	adviseMethod rpc.Method[[]Advice, struct{}] = "/v1/kept-advice"
-	heldMethod   rpc.Method[bundle.Ref, Pages]  = "/v1/kept-pages"
+	pagesMethod  rpc.Method[bundle.Ref, Pages]  = "/v1/kept-pages"
 	// Drop makes a stager delete its kept copies.
 	Drop rpc.Method[struct{}, struct{}] = "/v1/kept-drop"
 
@@ -35,7 +35,9 @@ func (s *Shelf) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+copyPath+"{gen}", route(s.serveGet))
 	mux.HandleFunc("PUT "+copyPath+"{gen}", route(s.servePut))
 	adviseMethod.Handle(mux, func(_ context.Context, advice []Advice) (struct{}, error) { return struct{}{}, s.advise(advice) })
-	heldMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) { return s.held(ref.Gen, int(ref.BodyLen)), nil })
+	pagesMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) {
+		return s.pagesOf(ref.Gen, int(ref.BodyLen)), nil
+	})
 	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.drop() })
 }
 

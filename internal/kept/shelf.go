@@ -57,7 +57,7 @@ type Shelf struct {
 // NewShelf gives the store's idle room to a shelf. keeps reports whether this stager is a generation's keeper.
 func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
 	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: newPolicy()}
-	s.dir = store.Let(s)
+	s.dir = store.SetTenant(s)
 	s.GiveWay()
 	return s
 }
@@ -126,8 +126,8 @@ func (s *Shelf) advise(advice []Advice) error {
 // drop deletes every copy, and owes none.
 func (s *Shelf) drop() error {
 	s.mu.Lock()
-	s.policy.owedOnce.Purge()
-	s.policy.owedAgain.Purge()
+	s.policy.owedUnproven.Purge()
+	s.policy.owedProven.Purge()
 	s.mu.Unlock()
 	return s.Forget(s.Generations()...)
 }
@@ -197,7 +197,7 @@ func (s *Shelf) ReadWhole(gen uint64, dst []byte) error {
 }
 
 // held returns the pages that are here, of the generation's first n bytes.
-func (s *Shelf) held(gen uint64, n int) (pages Pages) {
+func (s *Shelf) pagesOf(gen uint64, n int) (pages Pages) {
 	f, err := s.open(gen)
 	if err != nil {
 		return pages
@@ -281,7 +281,7 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 			if forUpload {
 				s.policy.squeeze(e, room, time.Now())
 			}
-			s.policy.owe(e, s.held(e.gen, e.length), time.Now())
+			s.policy.owe(e, s.pagesOf(e.gen, e.length), time.Now())
 		}
 		if err := s.trim(e, pages); err != nil {
 			slog.Warn("cannot delete a kept copy", "generation", e.gen, "error", err)

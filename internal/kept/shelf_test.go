@@ -131,8 +131,8 @@ func TestCopiesAreNoPiecesAndSurviveARestart(t *testing.T) {
 			t.Errorf("the store counts or lists kept copies: %+v", h)
 		}
 		must.Do(errors.Join(r.read(1, 0, uploadLen), r.read(2, PageLen+1, 3*PageLen), r.read(2, bodyLen, uploadLen)))
-		if held := r.Held(t.Context(), refOf(2)); held != pages(1, 3) || !errors.Is(r.read(2, PageLen, 3*PageLen+1), ErrMiss) {
-			t.Errorf("a copy with holes claims the pages %b", held)
+		if got := r.PagesOf(t.Context(), refOf(2)); got != pages(1, 3) || !errors.Is(r.read(2, PageLen, 3*PageLen+1), ErrMiss) {
+			t.Errorf("a copy with holes claims the pages %b", got)
 		}
 		must.Do(r.store.Delete(piece.CopyName(1, 1))) // as a sweep that comes late would
 		r.restart()
@@ -168,7 +168,7 @@ func TestUploadsTakeSparePagesThenOneOffsThenWantedCopies(t *testing.T) {
 
 	r.stage(101)
 	r.expect(1, 2, 3, 4)
-	if r.Held(t.Context(), refOf(3)) != pages(3, 4) {
+	if r.PagesOf(t.Context(), refOf(3)) != pages(3, 4) {
 		t.Error("the spare pages are still there")
 	}
 	must.Do(r.read(3, 3*PageLen, uploadLen))
@@ -203,7 +203,7 @@ func TestWhatAFillDisplacesOrIsRefusedIsOwed(t *testing.T) {
 	r.fill(6, 0, 4)
 	r.shelf.mu.Lock()
 	defer r.shelf.mu.Unlock()
-	if owed := r.shelf.policy.owedOnce.Keys(); !slices.Equal(owed, []uint64{1, 6}) {
+	if owed := r.shelf.policy.owedUnproven.Keys(); !slices.Equal(owed, []uint64{1, 6}) {
 		t.Errorf("generations %v are owed", owed)
 	}
 }
@@ -249,7 +249,7 @@ func TestACompactedBundleTakesItsOldGenerationsRankAndRoom(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) { // a loaded keeper may be passed over
 		r.Replace(t.Context(), refOf(3), refOf(4))
 		r.shelf.mu.Lock()
-		told := r.shelf.policy.again.Len() == 4
+		told := r.shelf.policy.proven.Len() == 4
 		r.shelf.mu.Unlock()
 		if told || time.Now().After(deadline) {
 			break
@@ -257,8 +257,8 @@ func TestACompactedBundleTakesItsOldGenerationsRankAndRoom(t *testing.T) {
 	}
 	r.place(5, 6)
 	r.expect(1, 2, 4, 6)
-	if held := r.shelf.held(4, bodyLen); held != pages(0, 4) {
-		t.Errorf("the new generation has the pages %b", held)
+	if got := r.shelf.pagesOf(4, bodyLen); got != pages(0, 4) {
+		t.Errorf("the new generation has the pages %b", got)
 	}
 }
 
@@ -371,7 +371,7 @@ func TestOneFailedReadDoesNotHideAKeeperThatAnswers(t *testing.T) {
 	if r.read(1, 0, uploadLen) == nil {
 		t.Fatal("a failed read gave bytes")
 	}
-	if held := r.Held(t.Context(), refOf(1)); held != pages(0, 4) {
-		t.Errorf("straight after a failed read, the keeper seems to hold %b", held)
+	if got := r.PagesOf(t.Context(), refOf(1)); got != pages(0, 4) {
+		t.Errorf("straight after a failed read, the keeper seems to hold %b", got)
 	}
 }

@@ -83,7 +83,7 @@ func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (ListPage, err
 
 func (p ListPage) answers(r Range) bool {
 	for _, piece := range p.Pieces {
-		if !r.holds(piece.Name) || piece.Size < 0 {
+		if !r.includes(piece.Name) || piece.Size < 0 {
 			return false
 		}
 		r.After = &piece.Name

@@ -41,7 +41,7 @@ type Range struct {
 	Limit          int   // 0 means MaxBatch
 }
 
-func (r Range) holds(n Name) bool {
+func (r Range) includes(n Name) bool {
 	return n.Gen >= r.FromGen && n.Gen < r.ToGen && (r.After == nil || n.Compare(*r.After) > 0)
 }
 

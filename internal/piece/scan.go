@@ -37,7 +37,7 @@ func (s *Store) load() (err error) {
 	if err != nil {
 		return err
 	}
-	var held atomic.Int64
+	var stored atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(scansAtOnce)
 	buckets := map[uint64]bool{}
@@ -49,7 +49,7 @@ func (s *Store) load() (err error) {
 		buckets[b] = true
 		group.Go(func() error {
 			room, err := s.count(b)
-			held.Add(room)
+			stored.Add(room)
 			// A killed process may have renamed a piece into the bucket without syncing it, and a list must show only synced pieces.
 			return errors.Join(err, fsync.Dir(s.fs, s.bucket(b)))
 		})
@@ -58,7 +58,7 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	// A folder with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
-	if s.folder != nil && held.Load() == 0 {
+	if s.folder != nil && stored.Load() == 0 {
 		if disk, err = s.folder.Stamp(); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (s *Store) load() (err error) {
 	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
 		return err
 	}
-	s.boot, s.disk, s.held, s.buckets = boot, disk, held.Load(), buckets
+	s.boot, s.disk, s.stored, s.buckets = boot, disk, stored.Load(), buckets
 	return nil
 }
 
@@ -77,18 +77,18 @@ func (s *Store) Recount() error {
 	s.mu.Lock()
 	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
 	s.mu.Unlock()
-	var held int64
+	var stored int64
 	for _, b := range buckets {
 		room, err := s.count(b)
 		if err != nil {
 			return err
 		}
-		held += room
+		stored += room
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.boot == boot && s.changes == changes && !s.lacks(s.tmp(boot)) {
-		s.held = held
+		s.stored = stored
 	}
 	return nil
 }
@@ -183,7 +183,7 @@ func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
 	var pieces []Info
 	for _, entry := range entries {
 		n, ok := parseName(entry)
-		if !ok || n.Gen>>bucketBits != b || !r.holds(n) {
+		if !ok || n.Gen>>bucketBits != b || !r.includes(n) {
 			continue
 		}
 		info, err := s.fs.Stat(s.path(n))
@@ -192,7 +192,8 @@ func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if pieces = append(pieces, Info{n, info.Size()}); len(pieces) == limit {
+		pieces = append(pieces, Info{n, info.Size()})
+		if len(pieces) == limit {
 			break
 		}
 	}

@@ -25,12 +25,12 @@ import (
 )
 
 const (
-	formatPrefix = "pieces-v"
-	formatDir    = formatPrefix + "1"
-	bucketBits   = 16      // generations that agree above these bits share a folder
-	diskBlock    = 4 << 10 // a piece is charged in whole blocks, as the disk charges it
-	keptBack     = 8       // one part in this many of the capacity is for repair alone
-	copyBuffer   = 256 << 10
+	formatPrefix  = "pieces-v"
+	formatDir     = formatPrefix + "1"
+	bucketBits    = 16      // generations that agree above these bits share a folder
+	diskBlock     = 4 << 10 // a piece is charged in whole blocks, as the disk charges it
+	repairReserve = 8       // one part in this many of the capacity is for repair alone
+	copyBuffer    = 256 << 10
 )
 
 // Store is a folder of pieces with a hard capacity.
@@ -58,7 +58,7 @@ type Store struct {
 	mu       sync.Mutex // also orders renames and removals, so that held is exact
 	boot     uint64
 	disk     uint64          // from the stamp, or zero
-	held     int64           // the room that finished pieces take
+	stored   int64           // the room that finished pieces take
 	changes  uint64          // counts the changes to held, for Recount
 	reserved int64           // the room promised to Puts under way
 	headroom int64           // the part of that which they will not write
@@ -96,19 +96,19 @@ func (s *Store) Health() (rpc.Health, error) {
 }
 
 func (s *Store) health() (rpc.Health, error) {
-	if err := s.follow(); err != nil {
+	if err := s.reloadIfReplaced(); err != nil {
 		return rpc.Health{}, err
 	}
 	disk, err := s.fs.GetDiskUsage(s.root)
 	if err != nil {
 		return rpc.Health{}, err
 	}
-	return rpc.Health{Boot: s.boot, Used: s.held + s.reserved, Capacity: min(s.capacity, s.held+s.tenant.Size()+int64(disk.AvailBytes)),
+	return rpc.Health{Boot: s.boot, Used: s.stored + s.reserved, Capacity: min(s.capacity, s.stored+s.tenant.Size()+int64(disk.AvailBytes)),
 		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0, Supports: rpc.Supported}, nil
 }
 
 // follow starts a new incarnation if the folder has been emptied or swapped. The caller holds s.mu.
-func (s *Store) follow() error {
+func (s *Store) reloadIfReplaced() error {
 	if !s.lacks(s.tmp(s.boot)) {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (s *Store) lacks(path string) bool {
 func Room(h rpc.Health, repair bool) int64 {
 	room := h.Capacity - h.Used
 	if !repair {
-		room -= h.Capacity / keptBack
+		room -= h.Capacity / repairReserve
 	}
 	return max(room, 0) / diskBlock * diskBlock
 }
@@ -252,7 +252,7 @@ func (s *Store) publish(tmp string, p Put, size int64) error {
 	if err := s.fs.Rename(tmp, s.path(p.Name)); err != nil {
 		return err
 	}
-	s.held += charge(size) - replaced
+	s.stored += charge(size) - replaced
 	s.changes++
 	s.reserved -= charge(p.Len)
 	s.headroom -= p.Headroom
@@ -297,14 +297,14 @@ func (s *Store) remove(n Name) error {
 func (s *Store) release(n Name, dispose func(path string) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.follow(); err != nil {
+	if err := s.reloadIfReplaced(); err != nil {
 		return err
 	}
 	freed := s.charged(n)
 	if err := dispose(s.path(n)); err != nil {
 		return err
 	}
-	s.held = max(s.held-freed, 0)
+	s.stored = max(s.stored-freed, 0)
 	s.changes++
 	return nil
 }

@@ -17,7 +17,7 @@ type Tenant interface {
 }
 
 // Let gives the idle room to a tenant, and returns the folder for its files. Call it before any other use of the store.
-func (s *Store) Let(t Tenant) (dir string) {
+func (s *Store) SetTenant(t Tenant) (dir string) {
 	s.tenant = t
 	return filepath.Join(filepath.Dir(s.root), "kept")
 }
@@ -35,7 +35,7 @@ func (s *Store) IdleRoom() int64 {
 	if s.capacity == math.MaxInt64 {
 		return max(free/2, 0)
 	}
-	return max(min(s.capacity-s.held-s.reserved+s.headroom, free-free/16), 0)
+	return max(min(s.capacity-s.stored-s.reserved+s.headroom, free-free/16), 0)
 }
 
 // MoveOut turns a piece into a file of the tenant's.

@@ -26,25 +26,25 @@ func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8
 	s := &shelves[shift][steps-5]
-	held := s.take()
-	if held == nil {
-		held = new(make([]byte, steps<<shift))
-		_ = unix.Madvise(*held, linux.HugePages) // only a hint
+	buffer := s.take()
+	if buffer == nil {
+		buffer = new(make([]byte, steps<<shift))
+		_ = unix.Madvise(*buffer, linux.HugePages) // only a hint
 	}
-	return (*held)[:n], func() { s.put(held) }
+	return (*buffer)[:n], func() { s.put(buffer) }
 }
 
-func (s *shelf) take() (held *[]byte) {
+func (s *shelf) take() (buffer *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for last := len(s.idle) - 1; last >= 0 && held == nil; last-- {
-		held, s.idle = s.idle[last].Value(), s.idle[:last]
+	for last := len(s.idle) - 1; last >= 0 && buffer == nil; last-- {
+		buffer, s.idle = s.idle[last].Value(), s.idle[:last]
 	}
-	return held
+	return buffer
 }
 
-func (s *shelf) put(held *[]byte) {
+func (s *shelf) put(buffer *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.idle = append(s.idle, weak.Make(held))
+	s.idle = append(s.idle, weak.Make(buffer))
 }

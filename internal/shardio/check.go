@@ -75,7 +75,7 @@ func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64
 // fetch passes one whole shard to read.
 func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read func(io.Reader) error) error {
 	size := erasure.ShardLen(g.Ref)
-	return f.withHolder(ctx, g, index, size, func(ctx context.Context, host rpc.Peer) error {
+	return f.withHost(ctx, g, index, size, func(ctx context.Context, host rpc.Peer) error {
 		body, err := f.client.Get(ctx, host, shardName(g, index), 0, size)
 		if err != nil {
 			return err
@@ -90,8 +90,8 @@ func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read
 }
 
 // withHolder runs call on the host of a shard, with a deadline long enough to read size bytes.
-func (f *Fleet) withHolder(ctx context.Context, g storage.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
-	host, ok := holder(f.roster(), g, index)
+func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
+	host, ok := hostOf(f.roster(), g, index)
 	if !ok {
 		return fmt.Errorf("no known host has shard %d of generation %d", index, g.Ref.Gen)
 	}
@@ -104,7 +104,7 @@ func (f *Fleet) withHolder(ctx context.Context, g storage.Generation, index int,
 // SpotCheck reads and authenticates a shard's last block, which is a few kilobytes
 // that no host can make up. Damaged tells whether an error is the shard's fault.
 func (f *Fleet) SpotCheck(ctx context.Context, g storage.Generation, index int) error {
-	return f.withHolder(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
+	return f.withHost(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
 		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))
 	})
 }

@@ -70,7 +70,7 @@ func TestOnlyBackupsAreSealedWithTheGenerationsKey(t *testing.T) {
 }
 
 func (r *rig) path(g storage.Generation, index int) string {
-	f := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
+	f := must.Get(r.hostOf(g, index).store.Open(shardName(g, index)))
 	defer f.Close()
 	return f.Name()
 }
@@ -96,7 +96,7 @@ func TestSalvageFindsTenRightShards(t *testing.T) {
 				}
 			}
 			if c.want == nil && name != "all parity" {
-				faults["stalled"](r.holder(g, erasure.Shards-1))
+				faults["stalled"](r.hostOf(g, erasure.Shards-1))
 			}
 			dst := make([]byte, 1000)
 			err := r.Salvage(r.ctx, g, flipped-500, dst, func() error {

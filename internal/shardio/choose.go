@@ -40,14 +40,14 @@ func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes 
 	}
 	now, ours := time.Now(), f.share(roster)
 	for _, m := range roster.Members {
-		slot, holder := slots[m.ID]
-		if m.Role != storage.Host || !m.Up || m.Avoided || m.Lost || m.Draining || holder && !g.Shards[slot].Missing ||
+		slot, listed := slots[m.ID]
+		if m.Role != storage.Host || !m.Up || m.Avoided || m.Lost || m.Draining || listed && !g.Shards[slot].Missing ||
 			piece.Room(rpc.Health{Used: m.Used, Capacity: m.Capacity}, g.Placed) < size {
 			continue
 		}
 		c := &candidate{Member: m, foreign: !ours(m.ID), slot: -1}
 		f.price(c, size, now)
-		if holder {
+		if listed {
 			c.slot, c.tries = slot, 1 // it has lost a shard of this bundle before
 		}
 		hosts = append(hosts, c)

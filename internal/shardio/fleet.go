@@ -85,7 +85,7 @@ func sealingKey(g storage.Generation, attempt uint64) uint64 {
 }
 
 // holder returns the host of a shard, and false if g lists none that the roster knows.
-func holder(roster *remote.Roster, g storage.Generation, index int) (remote.Member, bool) {
+func hostOf(roster *remote.Roster, g storage.Generation, index int) (remote.Member, bool) {
 	if index < 0 || index >= len(g.Shards) {
 		return remote.Member{}, false
 	}

@@ -128,9 +128,9 @@ func TestCheckAndCopy(t *testing.T) {
 	}
 	r.expectRead(moved, stored, 0, len(stored))
 
-	r.holder(g, 1).Set(sim.Change{Corrupt: new(1.0)})
-	r.holder(g, 2).store.Delete(shardName(g, 2))
-	faults["failing"](r.holder(g, 3))
+	r.hostOf(g, 1).Set(sim.Change{Corrupt: new(1.0)})
+	r.hostOf(g, 2).store.Delete(shardName(g, 2))
+	faults["failing"](r.hostOf(g, 3))
 	for index, damaged := range map[int]bool{1: true, 2: true, 3: false} {
 		_, copyErr := r.Copy(r.ctx, g, 99, index)
 		_, checkErr := r.Check(r.ctx, g, index)

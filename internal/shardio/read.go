@@ -52,8 +52,8 @@ func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, 
 	r.stripes = make([]stripe, r.end-r.first)
 	blocks := 0
 	for s := r.first; s < r.end; s++ {
-		from, to := r.coder.Holders(s, off, n)
-		r.stripe(s).holders, blocks = 1<<to-1<<from, blocks+to-from
+		from, to := r.coder.Covering(s, off, n)
+		r.stripe(s).covering, blocks = 1<<to-1<<from, blocks+to-from
 	}
 	r.direct = len(r.stripes) <= directStripes && blocks < len(r.stripes)*erasure.Data
 	r.widening = len(r.stripes)*erasure.Data - blocks
@@ -111,13 +111,13 @@ type shardSet uint32
 
 // stripe collects the blocks of one stripe until it can be decoded.
 type stripe struct {
-	holders, have shardSet // the data shards that hold the wanted bytes, and the shards whose blocks have arrived
-	blocks        [erasure.Shards]*erasure.Block
+	covering, have shardSet // the data shards that hold the wanted bytes, and the shards whose blocks have arrived
+	blocks         [erasure.Shards]*erasure.Block
 }
 
 // decodable reports whether these shards' blocks give the wanted part of the stripe.
 func (s *stripe) decodable(set shardSet) bool {
-	return set&s.holders == s.holders || bits.OnesCount32(uint32(set)) >= erasure.Data
+	return set&s.covering == s.covering || bits.OnesCount32(uint32(set)) >= erasure.Data
 }
 
 func (s *stripe) decoded() bool { return s.decodable(s.have) }

@@ -57,7 +57,7 @@ func TestReadSurvivesTwentyBadHosts(t *testing.T) {
 			r := newRig(t, 30)
 			g, stored := r.placeNew(testBody)
 			for i := range 20 {
-				fault(r.holder(g, i))
+				fault(r.hostOf(g, i))
 			}
 			for _, span := range [][2]int{{0, len(stored)}, {70_000, 100}, {testBody, 4444}} {
 				r.forget()
@@ -79,7 +79,7 @@ func TestLongReadSurvivesMixedFaults(t *testing.T) {
 	changes := []sim.Change{{Stall: new(1.0)}, {Error: new(1.0)}, {Corrupt: new(1.0)}, {Latency: new(time.Hour)}, {Bandwidth: new(int64(200))}}
 	for _, bad := range []int{0, 3, 12, 20} {
 		for _, i := range rng.Perm(erasure.Shards)[:bad] {
-			r.holder(g, i).Set(changes[rng.IntN(len(changes))])
+			r.hostOf(g, i).Set(changes[rng.IntN(len(changes))])
 		}
 		r.forget()
 		r.expectRead(g, stored, 0, len(stored))
@@ -118,8 +118,8 @@ func TestNineShardsAreUnreadable(t *testing.T) {
 	r := newRig(t, 30)
 	g, stored := r.placeNew(testBody)
 	for i := range 7 {
-		faults["dead"](r.holder(g, i))
-		r.holder(g, 7+i).store.Delete(shardName(g, 7+i))
+		faults["dead"](r.hostOf(g, i))
+		r.hostOf(g, 7+i).store.Delete(shardName(g, 7+i))
 		g.Shards[14+i].Node = 0
 	}
 	damaged, err := r.Read(r.ctx, g, 0, stored, nil)
@@ -136,7 +136,7 @@ func TestShortReadsRoundASlowishHostStayWithinABudget(t *testing.T) {
 		r.gets.current(r.members[g.Shards[0].Node-1].Name, time.Now().Add(time.Hour)).latency = latency
 		for range 1000 {
 			read := &reading{Fleet: r.Fleet, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), end: 1,
-				stripes: []stripe{{holders: 1}}, direct: true, widening: erasure.Data - 1}
+				stripes: []stripe{{covering: 1}}, direct: true, widening: erasure.Data - 1}
 			r.widenings.Earn(1)
 			read.rankShards()
 			if !read.direct {

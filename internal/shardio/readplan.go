@@ -18,7 +18,7 @@ import (
 const maxStrikes = 6
 
 // trial is the seconds that a stream gets to show its pace.
-const trial = 2.0
+const timeToProve = 2.0
 
 // shardState is what one read knows of one shard.
 type shardState struct {
@@ -48,7 +48,7 @@ func (r *reading) rankShards() {
 	var costs []float64
 	for i := range r.shards {
 		shard := &r.shards[i]
-		shard.host, shard.usable = holder(roster, r.gen, i)
+		shard.host, shard.usable = hostOf(roster, r.gen, i)
 		if !shard.usable {
 			continue
 		}
@@ -67,7 +67,7 @@ func (r *reading) rankShards() {
 		for _, st := range r.stripes {
 			for i, shard := range r.shards[:erasure.Data] {
 				usual := costs[erasure.Data-1] + shard.queued
-				if r.direct && st.holders&(1<<i) != 0 && shard.cost > gain*usual {
+				if r.direct && st.covering&(1<<i) != 0 && shard.cost > gain*usual {
 					r.direct = shard.cost < gain*usual+failurePenalty && !r.mayWiden()
 				}
 			}
@@ -109,7 +109,7 @@ func (r *reading) Plan(ctx context.Context) error {
 	defer func() { r.underWay = true }()
 	now := time.Now()
 	for s := r.firstGap(r.next); s < r.end; s = r.firstGap(s) {
-		if r.direct && r.openHolder(ctx, s) {
+		if r.direct && r.openCovering(ctx, s) {
 			continue
 		}
 		r.direct = false
@@ -169,8 +169,8 @@ func (r *reading) prefers(a, b *shardState) bool {
 }
 
 // openHolder opens a data shard that stripe s lacks, if that one has not been tried.
-func (r *reading) openHolder(ctx context.Context, s int) bool {
-	lacking := r.stripe(s).holders &^ r.expected(s)
+func (r *reading) openCovering(ctx context.Context, s int) bool {
+	lacking := r.stripe(s).covering &^ r.expected(s)
 	for i := range erasure.Data {
 		if lacking&(1<<i) == 0 {
 			continue
@@ -179,7 +179,7 @@ func (r *reading) openHolder(ctx context.Context, s int) bool {
 			return false
 		}
 		end := r.end
-		for r.stripe(end-1).holders&(1<<i) == 0 {
+		for r.stripe(end-1).covering&(1<<i) == 0 {
 			end--
 		}
 		r.open(ctx, i, s, end)
@@ -234,7 +234,7 @@ func (r *reading) Judge() error {
 		}
 		redo, wasLate := t.total-t.done, s.late
 		// A few hosts may all be slow by chance. If a fair sample of them stays slow, the whole fleet is.
-		unlucky := untried > 0 && (tried < smallestPack || t.age < trial)
+		unlucky := untried > 0 && (tried < smallestPack || t.age < timeToProve)
 		behind := pack.late(t, redo) || unlucky && pack.capped(usual).late(t, redo)
 		if behind && r.direct { // see rankShards
 			behind = t.age > gain*(usual.time(t.total)+r.shards[s.index].queued) && r.mayWiden()
@@ -245,7 +245,8 @@ func (r *reading) Judge() error {
 		}
 	}
 	for _, s := range streams {
-		if wasLate := s.late; s.at < s.end && r.stripe(s.at).decoded() {
+		if s.at < s.end && r.stripe(s.at).decoded() {
+			wasLate := s.late
 			s.late = true
 			if wasLate || r.firstGap(r.next) == r.end {
 				s.drop()
@@ -268,7 +269,7 @@ func (r *reading) dropSurplus(streams []*stream, now time.Time) {
 		if s.late || s.dropped || r.needs(s) {
 			continue
 		}
-		if now.Sub(s.start).Seconds() < trial {
+		if now.Sub(s.start).Seconds() < timeToProve {
 			return
 		}
 		s.drop()

@@ -21,7 +21,7 @@ type script struct {
 }
 
 func newScript(f *Fleet) *script {
-	r := &reading{Fleet: f, end: 1, stripes: []stripe{{holders: 1<<erasure.Data - 1}}, lastTick: time.Now()}
+	r := &reading{Fleet: f, end: 1, stripes: []stripe{{covering: 1<<erasure.Data - 1}}, lastTick: time.Now()}
 	for i := range r.shards {
 		r.shards[i] = shardState{host: remote.Member{Node: storage.Node{Name: fmt.Sprint("host-", i)}}, usable: true, cost: jitter}
 	}

@@ -119,11 +119,11 @@ func (r *rig) record(g storage.Generation, p Placement) storage.Generation {
 	return g
 }
 
-func (r *rig) holder(g storage.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
+func (r *rig) hostOf(g storage.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
 
 // rot damages the block at off in a shard on disk.
 func (r *rig) rot(g storage.Generation, index int, off int64) {
-	piece := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
+	piece := must.Get(r.hostOf(g, index).store.Open(shardName(g, index)))
 	defer piece.Close()
 	f := must.Get(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
 	defer f.Close()

@@ -25,7 +25,7 @@ const (
 )
 
 // heldBlocks is one shard's blocks of the stripes being salvaged.
-type heldBlocks struct {
+type shardBlocks struct {
 	index  int
 	blocks []*erasure.Block // nil if the shard could not be read
 }
@@ -39,23 +39,23 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	defer cancel()
-	arrivals := make(chan heldBlocks, len(g.Shards))
+	arrivals := make(chan shardBlocks, len(g.Shards))
 	for i := range g.Shards {
 		fetches.Go(func() {
-			held := heldBlocks{index: i}
-			if host, ok := holder(f.roster(), g, i); ok {
-				held.blocks, _ = f.readBlocks(fetching, coder, host.Peer(), shardName(g, i), first, end) // one that fails is left out
+			shard := shardBlocks{index: i}
+			if host, ok := hostOf(f.roster(), g, i); ok {
+				shard.blocks, _ = f.readBlocks(fetching, coder, host.Peer(), shardName(g, i), first, end) // one that fails is left out
 			}
-			arrivals <- held
+			arrivals <- shard
 		})
 	}
 
-	var have []heldBlocks
-	rebuilds := func(ten []heldBlocks) bool {
+	var have []shardBlocks
+	rebuilds := func(ten []shardBlocks) bool {
 		for s := first; s < end; s++ {
 			var blocks [erasure.Shards]*erasure.Block
-			for _, held := range ten {
-				blocks[held.index] = held.blocks[s-first]
+			for _, shard := range ten {
+				blocks[shard.index] = shard.blocks[s-first]
 			}
 			if coder.Decode(dst, off, s, &blocks) != nil {
 				return false
@@ -67,9 +67,9 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 	defer ticker.Stop()
 	for waiting, searched := len(g.Shards), 0; waiting > 0; {
 		select {
-		case held := <-arrivals:
-			if held.blocks != nil {
-				have = append(have, held)
+		case shard := <-arrivals:
+			if shard.blocks != nil {
+				have = append(have, shard)
 			}
 			waiting--
 			if waiting > 0 {
@@ -98,10 +98,10 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 
 // likelySets yields some of the 30 million sets of ten shards. A flipped bit makes one
 // data shard wrong, and any of the parity shards that the same attempt coded from it.
-func likelySets(g storage.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] {
+func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks] {
 	const atRandom = 500
-	return func(yield func([]heldBlocks) bool) {
-		all := slices.SortedFunc(slices.Values(have), func(a, b heldBlocks) int { return a.index - b.index })
+	return func(yield func([]shardBlocks) bool) {
+		all := slices.SortedFunc(slices.Values(have), func(a, b shardBlocks) int { return a.index - b.index })
 		if !yield(all[:erasure.Data]) || len(all) == erasure.Data {
 			return
 		}
@@ -116,7 +116,7 @@ func likelySets(g storage.Generation, have []heldBlocks) iter.Seq[[]heldBlocks] 
 			}
 		}
 		// Ten that were written at about the same time.
-		slices.SortStableFunc(all, func(a, b heldBlocks) int { return cmp.Compare(g.Shards[a.index].Attempt, g.Shards[b.index].Attempt) })
+		slices.SortStableFunc(all, func(a, b shardBlocks) int { return cmp.Compare(g.Shards[a.index].Attempt, g.Shards[b.index].Attempt) })
 		for i, round := 0, slices.Concat(all, all); i < len(all); i++ {
 			if !yield(round[i:][:erasure.Data]) {
 				return

@@ -58,8 +58,8 @@ func (s *scores) current(host string, now time.Time) *score {
 		h = &score{at: now}
 		s.hosts[host] = h
 	}
-	if passed := now.Sub(h.at); passed >= time.Second {
-		keep := math.Exp(-passed.Seconds() / (forgetting << h.relapses).Seconds())
+	if elapsed := now.Sub(h.at); elapsed >= time.Second {
+		keep := math.Exp(-elapsed.Seconds() / (forgetting << h.relapses).Seconds())
 		h.latency, h.pace = fade(h.latency, s.usual.latency, keep), fade(h.pace, s.usual.pace, keep)
 		h.penalty, h.at = h.penalty*keep*keep, now
 	}

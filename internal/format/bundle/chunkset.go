@@ -20,7 +20,8 @@ func Chunks(from, to int) (s ChunkSet) {
 
 // Add puts in chunks [from, to), in place. It leaves out any that no bundle can have.
 func (s *ChunkSet) Add(from, to int) {
-	if from, to = max(from, 0), min(to, xet.MaxBundleChunks); from >= to {
+	from, to = max(from, 0), min(to, xet.MaxBundleChunks)
+	if from >= to {
 		return
 	}
 	*s = append(*s, make([]byte, max((to+7)/8-len(*s), 0))...)

@@ -109,7 +109,7 @@ func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) 
 			shards[i] = b.plain(st)
 		}
 	}
-	from, to := c.Holders(stripe, off, int64(len(dst)))
+	from, to := c.Covering(stripe, off, int64(len(dst)))
 	var missing [Data]bool
 	for i := from; i < to; i++ {
 		missing[i] = have[i] == nil

@@ -74,7 +74,7 @@ func (s *sample) read(off, n int64, choose func(stripe int) []int) ([]byte, erro
 	return dst, nil
 }
 
-func TestAnyRangeFromAnyTenOrItsHolders(t *testing.T) {
+func TestAnyRangeFromAnyTenOrThoseThatCoverIt(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, body := range []int{1, 9, 10, 11, 91, StripeLen - 1, StripeLen, StripeLen + 1, 2*StripeLen + 12345} {
 		for _, table := range []int{56, bundle.MaxTableLen, StripeLen + 3} {
@@ -91,7 +91,7 @@ func TestAnyRangeFromAnyTenOrItsHolders(t *testing.T) {
 				off, n := r[0], r[1]
 				for _, choose := range []func(int) []int{
 					func(int) []int { return rng.Perm(Shards)[:Data] },
-					func(stripe int) []int { from, to := s.Holders(stripe, off, n); return allIndexes()[from:to] },
+					func(stripe int) []int { from, to := s.Covering(stripe, off, n); return allIndexes()[from:to] },
 				} {
 					if got, err := s.read(off, n, choose); err != nil || !bytes.Equal(got, s.stored[off:off+n]) {
 						t.Fatalf("%d+%d: %d bytes at %d are wrong: %v", body, table, n, off, err)
@@ -169,7 +169,8 @@ func TestFormatIsAsDocumented(t *testing.T) {
 		for number, stripe := range [][]byte{s.stored[:1234], s.stored[1234:]} {
 			block := make([]byte, (len(stripe)+9)/10)
 			for at, b := range stripe {
-				if j := at / len(block); i >= 10 {
+				j := at / len(block)
+				if i >= 10 {
 					block[at%len(block)] ^= mul(inverse[i^j], b)
 				} else if i == j {
 					block[at%len(block)] = b

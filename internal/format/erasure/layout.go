@@ -88,7 +88,7 @@ func (l Layout) ShardOffset(s int) int64 {
 
 // Holders returns the data shards [from, to) whose blocks of stripe s overlap
 // the n bytes at off, which must overlap the stripe.
-func (l Layout) Holders(s int, off, n int64) (from, to int) {
+func (l Layout) Covering(s int, off, n int64) (from, to int) {
 	st := l.Stripe(s)
 	first, last := max(off-st.Off, 0), min(off+n-st.Off, int64(st.Len))-1
 	return int(first) / st.BlockLen(), int(last)/st.BlockLen() + 1

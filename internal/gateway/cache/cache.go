@@ -116,7 +116,7 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 func (c *Cache) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.stop)()
 	var workers sync.WaitGroup
-	workers.Go(func() { each(c.ctx, c.memory.slots.scrapped, func(struct{}) { c.emptyScrap() }) })
+	workers.Go(func() { each(c.ctx, c.memory.slots.hasUnwanted, func(struct{}) { c.emptyUnwanted() }) })
 	workers.Go(c.disk.removeUnchecked)
 	for range 8 {
 		workers.Go(func() { each(c.ctx, c.unsaved, c.save) })
@@ -149,7 +149,7 @@ func (c *Cache) Drop() {
 }
 
 // holds reports whether a page is in memory, on its way there, or on disk. The caller holds mu.
-func (c *Cache) holds(k key) bool {
+func (c *Cache) has(k key) bool {
 	_, saved := c.policy.find(k)
 	return saved || c.memory.pages[k] != nil
 }

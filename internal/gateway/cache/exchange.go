@@ -38,7 +38,7 @@ const (
 	signalWaiting = iota // the page is still on its way, so a slow origin does not look like a stalled gateway
 	signalGone
 	signalUnreadable
-	signalNotHeld
+	signalNotCached
 )
 
 const (
@@ -46,9 +46,9 @@ const (
 	silenceLimit = 4 * time.Second
 )
 
-var errNotHeld = errors.New("the gateway does not hold the page")
+var errNotCached = errors.New("the gateway has not cached the page")
 
-var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotHeld: errNotHeld}
+var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotCached: errNotCached}
 
 // span is the pages [First, End) of a bundle. The table comes in a span of its own.
 type span struct {
@@ -80,9 +80,9 @@ func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
 }
 
 type pagesRequest struct {
-	Span     span
-	HeldOnly bool // the gateway must not fetch pages that it lacks
-	AtOnce   bool // as in reader
+	Span       span
+	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch pages that it lacks
+	AtOnce     bool // as in reader
 }
 
 // Register adds the routes that other gateways call.
@@ -106,8 +106,8 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
 	reader.atOnce = req.AtOnce
-	if req.HeldOnly {
-		reader.end, reader.heldOnly = s.First, true
+	if req.CachedOnly {
+		reader.end, reader.cachedOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
 		awaited.Store(int64(i))
@@ -168,10 +168,10 @@ func (o *recordWriter) close() {
 // read fills pages from another gateway, checks each, and calls done with its edges.
 func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
-		return errNotHeld
+		return errNotCached
 	}
 	defer func() {
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotHeld) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCached) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
 			p.shun(from.Peer, err)
 		}
 	}()
@@ -180,7 +180,7 @@ func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCh
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly, atOnce})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly, atOnce})
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (f *fill) run() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for _, p := range all {
-			f.memory.markRead(p)
+			f.memory.dropUnreadPin(p)
 		}
 	})
 }
@@ -162,5 +162,5 @@ func (c *Cache) failed(p *page, err error) {
 	p.err = err
 	close(p.ready)
 	c.memory.forget(p)
-	c.memory.markRead(p)
+	c.memory.dropUnreadPin(p)
 }

@@ -79,7 +79,7 @@ func Scattered(ranges iter.Seq2[int, int]) bool {
 
 // SendFrames is Send for a range of those that Scattered has approved.
 func (c *Cache) SendFrames(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
-	if c.Holds(ref, off, end) {
+	if c.Has(ref, off, end) {
 		return c.Send(ctx, ref, off, end, send)
 	}
 	table, err := c.Table(ctx, ref)
@@ -103,7 +103,7 @@ func (f *fill) cutFrames(ctx context.Context, done func(bundle.Edges)) {
 		p := f.pages[0]
 		off, rest := f.check.start(p.index), p.data
 		r := f.newReader(grid{ref: f.ref}, 0, 0)
-		r.heldOnly = true
+		r.cachedOnly = true
 		err := r.walk(ctx, off, off+p.len, func(in part) error {
 			rest = rest[copy(rest, in.data):]
 			return nil

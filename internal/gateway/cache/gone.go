@@ -14,13 +14,13 @@ import (
 )
 
 // passPoll is how often a gateway asks whether a cleanup pass has ended.
-const passPoll = 5 * time.Second
+const cleanupPoll = 5 * time.Second
 
 // FollowCleanup deletes the pages of generations that are gone, at the start and after each cleanup pass, until ctx
 // ends. Otherwise a purged file's bytes could stay on this disk for as long as nothing displaced them.
 func (c *Cache) FollowCleanup(ctx context.Context, cluster *remote.Client) error {
 	var done time.Time
-	for ; ctx.Err() == nil; clock.Sleep(ctx, passPoll) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, cleanupPoll) {
 		last, err := remote.Peek(ctx, cluster, files.GetLastCleanup{})
 		if err == nil && !last.Equal(done) {
 			if err = c.forgetGone(ctx, cluster); err == nil {

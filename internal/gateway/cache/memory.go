@@ -161,7 +161,7 @@ func (m *memory) takeBack(p *page) {
 }
 
 // markRead drops the pin that kept p for its first reader.
-func (m *memory) markRead(p *page) {
+func (m *memory) dropUnreadPin(p *page) {
 	if p.unread {
 		p.unread = false
 		m.unpin(p)
@@ -205,7 +205,7 @@ func (m *memory) trim() {
 	}
 }
 
-func (m *memory) mayHoldUnsaved() bool { return m.unsaved < m.inUse()/4 }
+func (m *memory) mayPinUnsaved() bool { return m.unsaved < m.inUse()/4 }
 
 func (m *memory) free(p *page) {
 	if p.data == nil {
@@ -238,12 +238,12 @@ func (c *Cache) allocate(p *page) {
 }
 
 // emptyScrap empties the slots that are not wanted, which is too slow to do under mu.
-func (c *Cache) emptyScrap() {
+func (c *Cache) emptyUnwanted() {
 	slots := &c.memory.slots
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(slots.scrap) > 0 {
-		s := pop(&slots.scrap)
+	for len(slots.unwanted) > 0 {
+		s := pop(&slots.unwanted)
 		c.mu.Unlock()
 		s.empty()
 		c.mu.Lock()

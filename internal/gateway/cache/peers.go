@@ -133,7 +133,7 @@ func (p *peers) ranked(s share) (above, below []gateway) {
 // lender is a gateway to ask for pages. One that does not outrank us is asked only for what it already holds.
 type lender struct {
 	rpc.Peer
-	heldOnly bool
+	cachedOnly bool
 }
 
 const (
@@ -143,9 +143,9 @@ const (
 )
 
 // lenders lists the gateways to try before the origin.
-func (p *peers) lenders(s share, holder rpc.Peer) (list []lender) {
-	if holder.URL != "" {
-		list = append(list, lender{holder, true})
+func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
+	if source.URL != "" {
+		list = append(list, lender{source, true})
 	}
 	above, below := p.ranked(s)
 	for _, g := range above[:min(len(above), maxOwnersTried)] {
@@ -160,7 +160,7 @@ func (p *peers) lenders(s share, holder rpc.Peer) (list []lender) {
 		asked = 1
 	}
 	for _, g := range below[:min(len(below), asked)] {
-		if g.Peer != holder {
+		if g.Peer != source {
 			list = append(list, lender{g.Peer, true})
 		}
 	}

@@ -80,7 +80,8 @@ func (p *policy) use(k key, c claim, now time.Time) bool {
 		e.move(p.entrance(c))
 		return true
 	}
-	for e.move(&p.again); p.again.bytes > p.capacity/2; {
+	e.move(&p.again)
+	for p.again.bytes > p.capacity/2 {
 		p.again.oldest().move(&p.once)
 	}
 	return true
@@ -94,7 +95,8 @@ func (p *policy) admit(f file, c claim, now time.Time) (evicted []file, ok bool)
 		if old := p.again.oldest(); seen && c == owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
 			v = old // a page that has come back was used again too, so it may displace such a page
 		}
-		if ok = v != nil; ok {
+		ok = v != nil
+		if ok {
 			switch {
 			case now.Sub(v.used) > staleAfter:
 			case c != v.claim:

@@ -68,8 +68,8 @@ func (t *trace) release(pages int, spread, seconds, jitter float64) *trace {
 }
 
 func (t *trace) loop(pages int) *trace {
-	for pass := -2; pass < 5; pass++ {
-		t.pull(100*float64(pass), 90, firstOfNew, pages)
+	for round := -2; round < 5; round++ {
+		t.pull(100*float64(round), 90, firstOfNew, pages)
 	}
 	return t
 }

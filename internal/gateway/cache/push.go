@@ -22,7 +22,7 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	var pages []*page // all are created first, so that a reader who comes meanwhile waits for them
 	c.mu.Lock()
 	for i := tableIndex; i < pagesIn(len(body)); i++ {
-		if !c.holds(keyOf(ref, i)) {
+		if !c.has(keyOf(ref, i)) {
 			pages = append(pages, c.memory.create(grid{ref: ref}, i, owned))
 		}
 	}

@@ -92,13 +92,13 @@ func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) e
 }
 
 // Holds reports whether this gateway has bytes [off, end) of the body, or is fetching them.
-func (c *Cache) Holds(ref bundle.Ref, off, end int) bool { return c.holdsIn(grid{ref: ref}, off, end) }
+func (c *Cache) Has(ref bundle.Ref, off, end int) bool { return c.hasIn(grid{ref: ref}, off, end) }
 
-func (c *Cache) holdsIn(g grid, off, end int) bool {
+func (c *Cache) hasIn(g grid, off, end int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, last := g.pagesOf(off, end); i < last; i++ {
-		if !c.holds(keyOf(g.ref, i)) {
+		if !c.has(keyOf(g.ref, i)) {
 			return false
 		}
 	}
@@ -123,9 +123,9 @@ func (c *Cache) expect(g grid, ranges iter.Seq2[int, int]) {
 	ref := g.ref
 	var runs []span // ranges are joined where their pages touch or share a block, to be fetched together
 	for off, end := range ranges {
-		if len(runs) == 0 && c.holdsIn(g, end-1, end) {
+		if len(runs) == 0 && c.hasIn(g, end-1, end) {
 			return
-		} else if g.frames != nil && c.Holds(ref, off, end) {
+		} else if g.frames != nil && c.Has(ref, off, end) {
 			continue
 		}
 		first, end := g.pagesOf(off, end)
@@ -139,7 +139,7 @@ func (c *Cache) expect(g grid, ranges iter.Seq2[int, int]) {
 		r := c.newReader(g, s.First, s.End)
 		c.mu.Lock()
 		for i := s.First; i < s.End; {
-			if spare := int(((c.memory.inUse()-leastInUse)/2 - c.memory.pinned) / PageLen); c.holds(keyOf(ref, i)) || spare < 1 {
+			if spare := int(((c.memory.inUse()-leastInUse)/2 - c.memory.pinned) / PageLen); c.has(keyOf(ref, i)) || spare < 1 {
 				i++
 			} else {
 				i = r.startFill(i, spare)

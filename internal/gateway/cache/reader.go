@@ -27,9 +27,9 @@ type reader struct {
 	first, end int
 	ahead      int      // the first page that readAhead has not looked for
 	exposing   bool     // its parts have extents
-	heldOnly   bool     // it neither starts a fill nor waits for one
+	cachedOnly bool     // it neither starts a fill nor waits for one
 	atOnce     bool     // its fills may take a whole share, whatever is pinned
-	holder     rpc.Peer // a gateway that is known to have the pages, if any
+	source     rpc.Peer // a gateway that is known to have the pages, if any
 }
 
 func (c *Cache) newReader(g grid, first, end int) *reader {
@@ -57,7 +57,8 @@ func (r *reader) load(ctx context.Context) error {
 		r.mu.Lock()
 		k := keyOf(r.ref, i)
 		_, saved := r.policy.find(k)
-		if saved = saved && r.memory.pages[k] == nil; saved {
+		saved = saved && r.memory.pages[k] == nil
+		if saved {
 			r.readAhead(i)
 		}
 		r.mu.Unlock()
@@ -132,11 +133,11 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			return nil, err
 		}
 		r.mu.Lock()
-		if p := r.memory.pages[k]; r.heldOnly && (!r.holds(k) || p != nil && p.filling) {
+		if p := r.memory.pages[k]; r.cachedOnly && (!r.has(k) || p != nil && p.filling) {
 			r.mu.Unlock()
-			return nil, errNotHeld
+			return nil, errNotCached
 		}
-		if !r.holds(k) {
+		if !r.has(k) {
 			r.ahead = r.startFill(i, max(r.window(), 1))
 		}
 		p, f, fromFile := r.memory.pages[k], file{}, false
@@ -145,7 +146,7 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			p = r.memory.create(r.grid, i, claim)
 		} else {
 			r.memory.pin(p)
-			r.memory.markRead(p)
+			r.memory.dropUnreadPin(p)
 		}
 		p.claim = claim
 		r.readAhead(i)
@@ -204,7 +205,7 @@ func (r *reader) readAhead(i int) {
 		if r.ahead-i > window || window < leastWorthwhile {
 			return
 		}
-		if r.holds(keyOf(r.ref, r.ahead)) {
+		if r.has(keyOf(r.ref, r.ahead)) {
 			r.ahead++
 		} else {
 			r.ahead = r.startFill(r.ahead, window)
@@ -216,8 +217,8 @@ func (r *reader) readAhead(i int) {
 // after them. Only a fill from the origin goes on into the next share. The caller holds mu.
 func (r *reader) startFill(i, n int) int {
 	first, claim := r.share(i), r.claimTo(i)
-	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.holder), arrived: new(atomic.Int64)}
-	for room := n * PageLen; room > 0 && i < r.end && !r.holds(keyOf(r.ref, i)); i++ {
+	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.source), arrived: new(atomic.Int64)}
+	for room := n * PageLen; room > 0 && i < r.end && !r.has(keyOf(r.ref, i)); i++ {
 		if s := r.share(i); s != first && (len(f.from) > 0 || !r.peers.owns(s)) {
 			break
 		}

@@ -25,7 +25,7 @@ func (c *Cache) note(p *page) {
 	default:
 		return
 	}
-	if m := c.memory; m.mayHoldUnsaved() {
+	if m := c.memory; m.mayPinUnsaved() {
 		p.unsaved = true
 		m.unsaved += p.cost()
 		m.pin(p)
@@ -36,7 +36,7 @@ func (c *Cache) note(p *page) {
 func (c *Cache) diskIsBehind() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.memory.mayHoldUnsaved()
+	return !c.memory.mayPinUnsaved()
 }
 
 // save writes p to disk if it is still in memory and the policy wants it.

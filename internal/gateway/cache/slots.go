@@ -25,12 +25,12 @@ type slot struct {
 // old memory to the sockets. Slots lie a huge page apart, because the kernel may
 // zero a huge page in place when a hole covers only part of it.
 type slots struct {
-	fd       int
-	size     int64
-	warm     []slot // slots that are ready for use
-	scrap    []slot // slots that were exposed or are surplus, and wait to be emptied
-	cold     []slot // slots that have no memory
-	scrapped chan struct{}
+	fd          int
+	size        int64
+	warm        []slot // slots that are ready for use
+	unwanted    []slot // slots that were exposed or are surplus, and wait to be emptied
+	cold        []slot // slots that have no memory
+	hasUnwanted chan struct{}
 }
 
 const (
@@ -49,7 +49,7 @@ func newSlots() (slots, error) {
 	if err = unix.Ftruncate(fd, fileLen); err != nil {
 		err = errors.Join(fmt.Errorf("the cache needs `ulimit -f unlimited`: %w", err), unix.Close(fd))
 	}
-	return slots{fd: fd, scrapped: make(chan struct{}, 1)}, err
+	return slots{fd: fd, hasUnwanted: make(chan struct{}, 1)}, err
 }
 
 // get returns a slot, which the caller prepares.
@@ -57,8 +57,8 @@ func (s *slots) get() slot {
 	switch {
 	case len(s.warm) > 0:
 		return pop(&s.warm)
-	case len(s.scrap) > 0:
-		return pop(&s.scrap)
+	case len(s.unwanted) > 0:
+		return pop(&s.unwanted)
 	case len(s.cold) == 0:
 		mustHaveMemory(s.grow())
 	}
@@ -97,9 +97,9 @@ func (s *slots) put(one slot, keep bool) {
 		s.warm = append(s.warm, one)
 		return
 	}
-	s.scrap = append(s.scrap, one)
+	s.unwanted = append(s.unwanted, one)
 	select {
-	case s.scrapped <- struct{}{}:
+	case s.hasUnwanted <- struct{}{}:
 	default:
 	}
 }

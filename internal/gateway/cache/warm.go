@@ -13,7 +13,7 @@ import (
 // loadRequest asks a gateway to bring pages into its cache.
 type loadRequest struct {
 	Span   span
-	Holder rpc.Peer // a gateway that is known to have the pages, if any
+	Source rpc.Peer `cbor:"Holder"` // a gateway that is known to have the pages, if any
 }
 
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
@@ -23,7 +23,7 @@ func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error
 	if err != nil {
 		return struct{}{}, err
 	}
-	r.holder = req.Holder
+	r.source = req.Source
 	return struct{}{}, r.load(ctx)
 }
 

@@ -155,7 +155,8 @@ func (d *Finder) endAtSample(ctx context.Context, f *files.Located, room *semaph
 		t := l.Terms[i]
 		kept := files.Term{Bundle: t.Bundle, Start: t.Start, End: t.Start}
 		for ; kept.End < t.End; kept.End, chunks = kept.End+1, chunks+1 {
-			if ended = ended || chunks >= querySpacing && table.Hash(int(kept.End)).Sampled(); ended {
+			ended = ended || chunks >= querySpacing && table.Hash(int(kept.End)).Sampled()
+			if ended {
 				break
 			}
 			kept.Size += uint32(fileread.ChunkSize(table, int(kept.End)))

@@ -25,7 +25,8 @@ const (
 
 // guess runs job in the background, unless the user has too many running. It does not wait for memory.
 func (s *Hasher) guess(user catalog.UserID, job func(context.Context) error) {
-	if user = user.Share(); s.guessing.TryAcquire(uint64(user), 1) {
+	user = user.Share()
+	if s.guessing.TryAcquire(uint64(user), 1) {
 		go func() {
 			defer s.guessing.Release(uint64(user), 1)
 			ctx, cancel := context.WithTimeout(context.Background(), guessFor)

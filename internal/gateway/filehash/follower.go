@@ -87,8 +87,8 @@ func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous f
 		}
 		f.guess = p.guess
 		if f.digest == nil {
-			trail, _ := s.trails.Get(id.previous)
-			f.digest = resume(trail, s.sharedPrefix(ctx, previous, f.guess), f.size)
+			saved, _ := s.savedByFile.Get(id.previous)
+			f.digest = resume(saved, s.sharedPrefix(ctx, previous, f.guess), f.size)
 		}
 		err = s.advance(ctx, id.flow, f.digest, f.guess, "ahead")
 	}
@@ -96,14 +96,14 @@ func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous f
 }
 
 // stop ends the follower, and returns its guess and the marks that it left while hashing that.
-func (f *follower) stop() (fileread.Layout, []mark) {
+func (f *follower) stop() (fileread.Layout, []savedState) {
 	f.cancel()
 	<-f.done
 	if f.digest == nil {
 		return fileread.Layout{}, nil
 	}
-	f.digest.mark()
-	return f.guess, f.digest.trail
+	f.digest.save()
+	return f.guess, f.digest.saved
 }
 
 func (fs *followers) add(id followerID, f *follower) bool {

@@ -58,7 +58,7 @@ type Hasher struct {
 	Config
 	scanner     *fileread.Scanner
 	hashing     *semaphore.Weighted // counts files
-	trails      *lru.Cache[catalog.SHA256, []mark]
+	savedByFile *lru.Cache[catalog.SHA256, []savedState]
 	guessing    *fair.Pool // counts background jobs
 	guessMemory *memory.Budget
 	followers   followers
@@ -74,7 +74,7 @@ func New(cfg Config) *Hasher {
 		scanner: fileread.NewScanner(cfg.Files, cfg.Kept, cfg.Cluster.Roster, 2*quarter),
 		// More files than cores are hashed at once, since one that is not cached mostly waits.
 		hashing:     semaphore.NewWeighted(int64(max(4*runtime.GOMAXPROCS(0), 2*filesAtOnce))),
-		trails:      must.Get(lru.New[catalog.SHA256, []mark](maxTrails)),
+		savedByFile: must.Get(lru.New[catalog.SHA256, []savedState](maxSavedFiles)),
 		guessing:    fair.NewPool(guessesAtOnce),
 		guessMemory: memory.NewBudget(quarter),
 		followFrom:  defaultFollowFrom,
@@ -90,4 +90,4 @@ func (s *Hasher) Register(mux *http.ServeMux) {
 }
 
 // Drop forgets the saved states.
-func (s *Hasher) Drop() { s.trails.Purge() }
+func (s *Hasher) Drop() { s.savedByFile.Purge() }

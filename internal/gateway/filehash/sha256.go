@@ -26,13 +26,13 @@ var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 const (
 	// A trail is the marks of one file, in order. It has about marksPerFile at most, of 140 bytes
 	// each.
-	marksPerFile = 128
-	minMarkGap   = 2 << 20
-	maxTrails    = 4096
+	statesPerFile = 128
+	minStateGap   = 2 << 20
+	maxSavedFiles = 4096
 )
 
 // mark is SHA-256's state after some of a file's bytes.
-type mark struct {
+type savedState struct {
 	offset int64
 	state  []byte
 }
@@ -43,20 +43,20 @@ type digest struct {
 	sha          hash.Hash
 	offset, next int64
 	gap          int64
-	trail        []mark
+	saved        []savedState
 }
 
 // resume returns a digest for a file of the given size whose first shared bytes are those of the
 // trail's file. It starts at the last mark within them.
-func resume(trail []mark, shared, size int64) *digest {
-	h := &digest{sha: sha256.New(), gap: max(size/marksPerFile, minMarkGap)}
-	for _, m := range trail {
+func resume(saved []savedState, shared, size int64) *digest {
+	h := &digest{sha: sha256.New(), gap: max(size/statesPerFile, minStateGap)}
+	for _, m := range saved {
 		if m.offset > shared {
 			break
 		}
 		h.offset = m.offset
 		if m.offset >= h.next {
-			h.trail, h.next = append(h.trail, m), m.offset+h.gap/2
+			h.saved, h.next = append(h.saved, m), m.offset+h.gap/2
 		}
 		must.Do(h.sha.(encoding.BinaryUnmarshaler).UnmarshalBinary(m.state))
 	}
@@ -68,14 +68,14 @@ func (h *digest) Write(p []byte) (int, error) {
 	h.sha.Write(p)
 	h.offset += int64(len(p))
 	if h.offset >= h.next {
-		h.mark()
+		h.save()
 	}
 	return len(p), nil
 }
 
-func (h *digest) mark() {
+func (h *digest) save() {
 	state := must.Get(h.sha.(encoding.BinaryMarshaler).MarshalBinary())
-	h.trail, h.next = append(h.trail, mark{h.offset, state}), h.offset+h.gap
+	h.saved, h.next = append(h.saved, savedState{h.offset, state}), h.offset+h.gap
 }
 
 // fileVersion is a recorded file, with its terms.
@@ -99,9 +99,9 @@ const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
 func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
 	size := req.File.Size()
 	h := resume(nil, 0, size)
-	consider := func(l fileread.Layout, trail []mark) {
-		if len(trail) > 0 && trail[len(trail)-1].offset > h.offset {
-			if other := resume(trail, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
+	consider := func(l fileread.Layout, saved []savedState) {
+		if len(saved) > 0 && saved[len(saved)-1].offset > h.offset {
+			if other := resume(saved, s.sharedPrefix(ctx, l, req.File), size); other.offset > h.offset {
 				h = other
 			}
 		}
@@ -109,8 +109,8 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	if f := s.followers.take(followerID{req.Flow, req.Previous.SHA256}); f != nil {
 		consider(f.stop())
 	}
-	trail, _ := s.trails.Get(req.Previous.SHA256)
-	consider(req.Previous.Layout, trail)
+	saved, _ := s.savedByFile.Get(req.Previous.SHA256)
+	consider(req.Previous.Layout, saved)
 
 	sumBytes.WithLabelValues("skipped").Add(float64(h.offset))
 	if err := s.advance(ctx, req.Flow, h, req.File, "after"); err != nil {
@@ -118,7 +118,7 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	}
 	sum = catalog.SHA256(h.sha.Sum(nil))
 	if size >= largeFile {
-		s.trails.Add(sum, slices.Clip(h.trail))
+		s.savedByFile.Add(sum, slices.Clip(h.saved))
 	}
 	return sum, nil
 }

@@ -178,10 +178,10 @@ func (s *Hasher) answers(ctx context.Context, gateway rpc.Peer) bool {
 type overlaps struct {
 	versions []fileVersion
 	homes    []catalog.NodeID
-	byBundle map[uint64][]holding // by generation
+	byBundle map[uint64][]headTerm // by generation
 }
 
-type holding struct {
+type headTerm struct {
 	version    int
 	start, end uint32
 }
@@ -189,8 +189,8 @@ type holding struct {
 // overlaps indexes the target's head. It leaves out whatever it cannot read, since the result only
 // guides a choice.
 func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
-	const maxHoldings = 1024 // of one bundle, which bounds the work of closest
-	o := &overlaps{byBundle: map[uint64][]holding{}}
+	const maxTermsPerBundle = 1024 // of one bundle, which bounds the work of closest
+	o := &overlaps{byBundle: map[uint64][]headTerm{}}
 	head, _ := s.Dedup.Head(ctx, to)
 	for _, f := range head {
 		if f.Size < largeFile {
@@ -201,8 +201,8 @@ func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
 			break
 		}
 		for _, t := range l.Terms {
-			if gen := l.Refs[t.Bundle].Gen; len(o.byBundle[gen]) < maxHoldings {
-				o.byBundle[gen] = append(o.byBundle[gen], holding{len(o.versions), t.Start, t.End})
+			if gen := l.Refs[t.Bundle].Gen; len(o.byBundle[gen]) < maxTermsPerBundle {
+				o.byBundle[gen] = append(o.byBundle[gen], headTerm{len(o.versions), t.Start, t.End})
 			}
 		}
 		o.versions, o.homes = append(o.versions, fileVersion{f.SHA256, l}), append(o.homes, f.Home)

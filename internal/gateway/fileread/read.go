@@ -199,15 +199,15 @@ func (r *Reader) frames(ctx context.Context, l Layout, fn func(frames []byte) er
 // reader calls consumed after each term.
 func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
 	budget := min(r.cacheSize/8/r.readers.Load(), maxReadAhead) + 1
-	room, passed := semaphore.NewWeighted(budget), make(chan files.Term, termsAhead)
+	room, started := semaphore.NewWeighted(budget), make(chan files.Term, termsAhead)
 	go func() {
-		defer close(passed)
+		defer close(started)
 		for i, t := range l.Terms {
 			if room.Acquire(ctx, min(int64(t.Size), budget)) != nil {
 				return
 			}
 			select {
-			case passed <- t:
+			case started <- t:
 			case <-ctx.Done():
 				return
 			}
@@ -218,7 +218,7 @@ func (r *Reader) readAhead(ctx context.Context, l Layout) (consumed func()) {
 		}
 	}()
 	return func() {
-		if t, ok := <-passed; ok {
+		if t, ok := <-started; ok {
 			room.Release(min(int64(t.Size), budget))
 		}
 	}

@@ -86,7 +86,7 @@ func (c *scan) run(ctx context.Context, l Layout, fn func(frames []byte) error) 
 		for i := 0; i < len(b.parts) && err == nil; i++ {
 			p := b.parts[i]
 			joiner.Seek(p.table, p.off)
-			if err = c.pass(ctx, p, func(data []byte) error { return joiner.Join(data, fn) }); err != nil {
+			if err = c.deliver(ctx, p, func(data []byte) error { return joiner.Join(data, fn) }); err != nil {
 				cancel()
 			}
 		}
@@ -98,7 +98,7 @@ func (c *scan) run(ctx context.Context, l Layout, fn func(frames []byte) error) 
 	return cmp.Or(err, planErr)
 }
 
-func (c *scan) pass(ctx context.Context, p part, fn func([]byte) error) error {
+func (c *scan) deliver(ctx context.Context, p part, fn func([]byte) error) error {
 	if p.source == inCache {
 		scannedBytes.WithLabelValues("cache").Add(float64(p.end - p.off))
 		return c.files.cache.Bytes(ctx, p.ref, p.off, p.end, fn)

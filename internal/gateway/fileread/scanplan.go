@@ -129,7 +129,8 @@ func (c *scan) plan(ctx context.Context, l Layout, start func(*batch) error) err
 			if !b.far() {
 				most = 2 * nearLen
 			}
-			if off = s.end; off%length == 0 || b.memory() >= int64(most) || len(b.parts) == partsPerBatch {
+			off = s.end
+			if off%length == 0 || b.memory() >= int64(most) || len(b.parts) == partsPerBatch {
 				if err := start(b); err != nil {
 					return err
 				}
@@ -143,19 +144,19 @@ func (c *scan) plan(ctx context.Context, l Layout, start func(*batch) error) err
 // locator returns a function that says where a stretch is. It asks each generation's keeper what
 // it has only once, unless a keeper's answer has since proved wrong.
 func (c *scan) locator(ctx context.Context) func(stretch) source {
-	held, doubts := map[uint64]kept.Pages{}, int64(0)
+	keptPages, doubts := map[uint64]kept.Pages{}, int64(0)
 	return func(s stretch) source {
-		if c.files.cache.Holds(s.ref, s.off, s.end) {
+		if c.files.cache.Has(s.ref, s.off, s.end) {
 			return inCache
 		}
 		if now := c.doubts.Load(); now != doubts {
 			doubts = now
-			clear(held)
+			clear(keptPages)
 		}
-		pages, asked := held[s.ref.Gen]
+		pages, asked := keptPages[s.ref.Gen]
 		if !asked {
-			pages = c.copies.Held(ctx, s.ref)
-			held[s.ref.Gen] = pages
+			pages = c.copies.PagesOf(ctx, s.ref)
+			keptPages[s.ref.Gen] = pages
 		}
 		if (kept.Pages{}).With(s.frames()).Minus(pages).Count() == 0 {
 			return atKeeper

@@ -133,7 +133,8 @@ func (f *fileWriter) join(ctx context.Context, whole fileread.Layout, parts []fi
 		t := whole.Terms[i]
 		for c := t.Start; c < t.End; c++ {
 			size := fileread.ChunkSize(table, int(c))
-			for at += int64(size); partEnd < at; parts = parts[1:] {
+			at += int64(size)
+			for ; partEnd < at; parts = parts[1:] {
 				partEnd, f.newBytes = partEnd+parts[0].Size, f.newBytes+parts[0].NewBytes
 			}
 			if uncut.Len() == 0 && (at < partEnd || at == f.in.Size) {

@@ -62,7 +62,7 @@ func (b *Budget) acquireForRead(ctx context.Context, user uint64, least, amount 
 // mayHoldOnly reports whether a request may hold the amount although it may need more later, and
 // notes it if so. Such requests hold at most half of the Pool, and no two are of one user. So
 // once all others have ended, any one of them can have a whole share, and they cannot deadlock.
-func (b *Budget) mayHoldOnly(a *Account, amount int64) bool {
+func (b *Budget) mayReserveOnly(a *Account, amount int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	g := b.growing[a.user]

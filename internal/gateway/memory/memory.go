@@ -56,14 +56,14 @@ type Account struct {
 	patience time.Duration
 	Terms
 
-	mu         sync.Mutex
-	user       uint64
-	used, held int64
-	pool       *fair.Pool // that what is held came from
-	growing    bool       // the budget counts it among those that hold less than they may need
-	closed     bool
-	repeatable bool
-	outgrown   int64 // what a repeatable request needed and could not have at once
+	mu             sync.Mutex
+	user           uint64
+	used, reserved int64
+	pool           *fair.Pool // that what is held came from
+	growing        bool       // the budget counts it among those that hold less than they may need
+	closed         bool
+	repeatable     bool
+	outgrown       int64 // what a repeatable request needed and could not have at once
 }
 
 // Terms are set, if at all, before a request's first reservation.
@@ -100,7 +100,7 @@ func with(ctx context.Context, f func(*Account) error) error {
 // have no token.
 func Identify[ID ~uint64](ctx context.Context, user ID) {
 	_ = with(ctx, func(a *Account) error {
-		if a.held == 0 && !a.growing {
+		if a.reserved == 0 && !a.growing {
 			a.user = uint64(user)
 		}
 		return nil
@@ -119,7 +119,7 @@ func use(ctx context.Context, n, room int64) error {
 		if total, most := a.used+n, a.budget.Share(); total > most {
 			return fmt.Errorf("%w: %d MiB, against %d MiB. Ask for less at a time, or have its --memory raised", ErrTooLarge, total>>20+1, most>>20)
 		}
-		err := a.hold(ctx, a.used+n, room)
+		err := a.reserve(ctx, a.used+n, room)
 		if err == nil {
 			a.used += n
 		}
@@ -130,7 +130,7 @@ func use(ctx context.Context, n, room int64) error {
 // Expect reserves n more bytes, or as many as one user can have, so that a later Use need not
 // wait.
 func Expect(ctx context.Context, n int64) error {
-	return with(ctx, func(a *Account) error { return a.hold(ctx, min(a.used+n, a.budget.Share()), 0) })
+	return with(ctx, func(a *Account) error { return a.reserve(ctx, min(a.used+n, a.budget.Share()), 0) })
 }
 
 // Grow sets the reservation to n bytes beyond what is used, for a request that may come to need
@@ -145,14 +145,14 @@ func Grow(ctx context.Context, n, most int64) error {
 			return nil
 		}
 		// Nothing is known of what a request has held since before it began to grow.
-		known := a.growing || a.held == 0 || a.held >= total
-		if known && total < most && a.budget.mayHoldOnly(a, total) {
+		known := a.growing || a.reserved == 0 || a.reserved >= total
+		if known && total < most && a.budget.mayReserveOnly(a, total) {
 			a.growing = true
 			a.shrink(total)
-			return a.hold(ctx, total, 0)
+			return a.reserve(ctx, total, 0)
 		}
 		defer a.budget.stopGrowing(a)
-		return a.hold(ctx, most, 0)
+		return a.reserve(ctx, most, 0)
 	})
 }
 
@@ -190,12 +190,12 @@ func Repeatable(ctx context.Context, work func() error) error {
 	}
 }
 
-func (a *Account) hold(ctx context.Context, total, room int64) error {
-	if total <= max(a.held, unreserved) {
+func (a *Account) reserve(ctx context.Context, total, room int64) error {
+	if total <= max(a.reserved, unreserved) {
 		return nil
 	}
 	patience := growWithin
-	if a.held == 0 || a.growing {
+	if a.reserved == 0 || a.growing {
 		patience = a.patience
 	} else if a.repeatable {
 		patience = 0
@@ -211,12 +211,12 @@ func (a *Account) hold(ctx context.Context, total, room int64) error {
 	if errors.Is(err, fair.ErrCrowded) {
 		return fmt.Errorf("%w: %w", ErrBusy, err)
 	} else if err != nil {
-		if a.held > 0 {
+		if a.reserved > 0 {
 			a.outgrown = total
 		}
 		return err
 	}
-	a.held += amount
+	a.reserved += amount
 	reservedBytes.Add(float64(amount))
 	a.shrink(total)
 	return nil
@@ -226,8 +226,8 @@ func (a *Account) hold(ctx context.Context, total, room int64) error {
 func (a *Account) acquire(ctx context.Context, total, room int64) (amount int64, err error) {
 	amount = min(total+room, a.budget.Share())
 	switch {
-	case a.held > 0:
-		return total - a.held, a.pool.Extend(ctx, a.user, total-a.held)
+	case a.reserved > 0:
+		return total - a.reserved, a.pool.Extend(ctx, a.user, total-a.reserved)
 	case a.Reads:
 		a.pool, amount, err = a.budget.acquireForRead(ctx, a.user, total, amount)
 		return amount, err
@@ -240,10 +240,10 @@ func (a *Account) shrink(total int64) {
 	if total <= unreserved {
 		total = 0
 	}
-	if spare := a.held - total; spare > 0 {
+	if spare := a.reserved - total; spare > 0 {
 		a.pool.Release(a.user, spare)
 		reservedBytes.Sub(float64(spare))
-		a.held = total
+		a.reserved = total
 	}
 }
 
@@ -257,10 +257,10 @@ func (a *Account) Answering(n int64) {
 }
 
 // Holds reports whether the request has anything reserved.
-func (a *Account) Holds() bool {
+func (a *Account) HasReservation() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.held > 0
+	return a.reserved > 0
 }
 
 // Close returns everything.

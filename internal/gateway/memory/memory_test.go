@@ -62,7 +62,7 @@ func TestAnAnswerHoldsOnlyItsSize(t *testing.T) {
 			ctx, a := open(t, budget, 1)
 			err := Expect(ctx, 50*mib)
 			a.Answering(mib)
-			if err != nil || !a.Holds() {
+			if err != nil || !a.HasReservation() {
 				t.Fatalf("got %v, or the answer holds nothing", err)
 			}
 		}

@@ -94,7 +94,8 @@ func (in *incoming) receive(body io.Reader, hash xet.Hash) error {
 		}
 	}
 	close(filled)
-	if bad := <-verdict; err == nil {
+	bad := <-verdict
+	if err == nil {
 		return bad
 	}
 	return fmt.Errorf("reading the bundle: %w", err)

@@ -35,7 +35,7 @@ type memory struct {
 	spare    map[int][][]byte // by size
 	released chan struct{}
 
-	kept sync.Map // buffers set aside by keep, as *[]byte by resend
+	awaitingResend sync.Map // buffers set aside by keep, as *[]byte by resend
 }
 
 // resend names a bundle that its client is about to send again.
@@ -46,16 +46,16 @@ type resend struct {
 }
 
 // keptFor covers the stock client's pause before its first two retries.
-const keptFor = 12 * time.Second
+const setAsideFor = 12 * time.Second
 
 // keep sets a lent buffer aside until it is claimed or keptFor has passed.
-func (m *memory) keep(r resend, buf []byte) {
-	if _, taken := m.kept.LoadOrStore(r, &buf); taken {
+func (m *memory) setAside(r resend, buf []byte) {
+	if _, taken := m.awaitingResend.LoadOrStore(r, &buf); taken {
 		m.release(r.flow, buf)
 		return
 	}
-	time.AfterFunc(keptFor, func() {
-		if m.kept.CompareAndDelete(r, &buf) {
+	time.AfterFunc(setAsideFor, func() {
+		if m.awaitingResend.CompareAndDelete(r, &buf) {
 			m.release(r.flow, buf)
 		}
 	})
@@ -63,7 +63,7 @@ func (m *memory) keep(r resend, buf []byte) {
 
 // claim returns the buffer that was kept for r, or nil.
 func (m *memory) claim(r resend) []byte {
-	if buf, ok := m.kept.LoadAndDelete(r); ok {
+	if buf, ok := m.awaitingResend.LoadAndDelete(r); ok {
 		return *buf.(*[]byte)
 	}
 	return nil
@@ -81,8 +81,8 @@ func bufferSize(n int64) int {
 }
 
 func (m *memory) allows(flow Flow, size int64) bool {
-	left, held := m.budget-m.lent-size, m.byFlow[flow]
-	return left >= 0 && (held == 0 || left >= (held+size)/2)
+	left, lent := m.budget-m.lent-size, m.byFlow[flow]
+	return left >= 0 && (lent == 0 || left >= (lent+size)/2)
 }
 
 // exhausted reports whether a flow that has no memory could not have a full bundle's worth.
@@ -158,5 +158,5 @@ func (m *memory) account(flow Flow, delta int64) {
 	if m.byFlow[flow] == 0 {
 		delete(m.byFlow, flow)
 	}
-	memoryHeld.Add(float64(delta))
+	memoryLent.Add(float64(delta))
 }

@@ -53,7 +53,7 @@ var (
 		Help: "Copies sent to a spare stager because another was late or failed."})
 	waiting = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_waiting_bundles",
 		Help: "Bundles held until staging has room."})
-	memoryHeld = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_memory_bytes",
+	memoryLent = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_staging_memory_bytes",
 		Help: "Gateway memory that holds bundles being uploaded."})
 )
 
@@ -160,7 +160,7 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	if buf, err = w.memory.acquire(ctx, u.Flow, u.Len); err != nil {
 		return nil, err
 	}
-	w.memory.keep(again, buf)
+	w.memory.setAside(again, buf)
 	return nil, ErrResend
 }
 

@@ -78,7 +78,7 @@ func (r *rig) put(flow Flow, body []byte, hash xet.Hash) (bundle.Ref, error) {
 }
 
 // copies reads each copy that the catalog counts, and checks it against body.
-func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
+func (r *rig) copies(ref bundle.Ref, body []byte) (stagers []*stager) {
 	r.Helper()
 	r.control.View(func(v *catalog.View) {
 		g, _ := storage.GenerationByID(v, ref.Gen)
@@ -91,14 +91,14 @@ func (r *rig) copies(ref bundle.Ref, body []byte) (holders []*stager) {
 				r.Errorf("the copy on %s differs: %v", s.node.Name, err)
 			}
 			if storage.NodeByID(v, p.Node).Counts(p) {
-				holders = append(holders, s)
+				stagers = append(stagers, s)
 			}
 		}
 	})
-	if len(holders) < storage.Copies {
-		r.Errorf("%d copies count", len(holders))
+	if len(stagers) < storage.Copies {
+		r.Errorf("%d copies count", len(stagers))
 	}
-	return holders
+	return stagers
 }
 
 func (r *rig) used() (sum int64) {
@@ -260,15 +260,15 @@ func TestOneFlowLeavesMemoryForOthers(t *testing.T) {
 	m := newMemory(9 << 20)
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
-	var held [][]byte
+	var lent [][]byte
 	for buf, err := m.acquire(gone, Flow{}, 1<<20); err == nil; buf, err = m.acquire(gone, Flow{}, 1<<20) {
-		held = append(held, buf)
+		lent = append(lent, buf)
 	}
-	if len(held) != 6 {
-		t.Fatalf("one flow got %d of 9 buffers", len(held))
+	if len(lent) != 6 {
+		t.Fatalf("one flow got %d of 9 buffers", len(lent))
 	}
 	m.release(Flow{User: 2}, must.Get(m.acquire(gone, Flow{User: 2}, 2<<20)))
-	for _, buf := range held {
+	for _, buf := range lent {
 		m.release(Flow{}, buf)
 	}
 	must.Get(m.acquire(gone, Flow{}, 8<<20))

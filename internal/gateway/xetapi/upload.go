@@ -44,12 +44,12 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 		stop = keepAlive(w, "application/json", " ")
 	})
 	inserted := object{"was_inserted": true}
-	switch held := stop != nil && stop(); {
-	case held && err == nil:
+	switch started := stop != nil && stop(); {
+	case started && err == nil:
 		api.AppendJSON(w, inserted)
-	case held:
+	case started:
 		// An answer that ends with no JSON makes the client send the bundle again.
-		slog.Warn("a held bundle must be sent again", "request", api.RequestID(w), "err", err)
+		slog.Warn("a bundle that had to wait must be sent again", "request", api.RequestID(w), "err", err)
 	case err == nil:
 		return api.JSON(w, http.StatusOK, inserted)
 	default:
