@@ -5,7 +5,7 @@ import (
 	"io"
 )
 
-// fromKept fills the rest of the target from the generation's kept copy, as far as that is right.
+// fromKept fills the rest of the target from the generation's kept copy. It stops at the first frame that is wrong.
 func (r *Reader) fromKept(ctx context.Context, t *target) error {
 	return r.Kept.Read(ctx, t.ref, int(t.checked), int(t.end()-t.checked), func(stream io.Reader) error {
 		filled := t.checked

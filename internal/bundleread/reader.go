@@ -1,9 +1,9 @@
-// Package bundleread reads a generation from where it is stored: a staged copy, a kept one, or
-// else any ten shards. Every byte that it hands over has been checked against the chunk table.
+// Package bundleread reads a generation from wherever it is stored: a staged copy, a kept copy, or any ten shards.
+// Every byte that it returns has been checked against the chunk table.
 //
-// A read is widened to whole frames, since only those can be checked. A frame that comes
-// out of its shards wrong is rebuilt from other sets of ten. Damaged pieces are reported
-// to the leader. A read that fails looks the generation up again, in case its pieces moved.
+// A read is widened to whole frames, since only those can be checked. If a frame comes out of its shards wrong, it
+// is rebuilt from other sets of ten. Damaged pieces are reported to the leader. A read that fails looks the
+// generation up again, in case its pieces have moved.
 package bundleread
 
 import (
@@ -34,13 +34,14 @@ var (
 
 // Reader reads generations. It is safe for concurrent use.
 type Reader struct {
-	// Kept is its client for kept copies. Share it, so that all work learns which keepers have failed.
+	// Kept is the Reader's client for kept copies. Other code in the process should use it too, so that they all
+	// learn which keepers have failed.
 	Kept *kept.Client
 
 	cluster *remote.Client
 	store   piece.Client
 	fleet   *shardio.Fleet
-	telling chan struct{} // bounds the reports under way
+	telling chan struct{} // limits how many reports of damaged pieces are under way
 	records recent[uint64, storage.Generation]
 	tables  recent[bundle.Ref, bundle.Table]
 }
@@ -82,9 +83,10 @@ func (r *Reader) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error
 	return t, nil
 }
 
-// Read fills the buffers of dst, none of them empty, with the body's bytes from off, and checks
-// them against its table. If done is not nil it is called as each buffer in turn becomes final,
-// by one goroutine at a time. A final buffer is never written again, and none is after Read returns.
+// Read fills the buffers of dst, one after another, with the body's bytes from off on, and checks them against the
+// table. No buffer may be empty. If done is not nil, it is called with each buffer's edges as soon as that buffer
+// is final, in order and by one goroutine at a time. A final buffer is never written again, and no buffer is
+// written after Read returns.
 func (r *Reader) Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
 	end := off
 	for _, b := range dst {
@@ -108,8 +110,8 @@ func (r *Reader) Stored(ctx context.Context, ref bundle.Ref, dst []byte) error {
 	return r.Read(ctx, ref, table, 0, [][]byte{dst[:ref.BodyLen]}, nil)
 }
 
-// read fills t from the pieces in the remembered record. If that fails, it asks
-// the catalog and tries again, for as long as the answer keeps changing.
+// read fills t. It first tries the pieces that the generation had when it was last looked up. If that fails, it
+// asks the catalog and tries again, for as long as the answer keeps changing.
 func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 	var failure error
 	tried, ok := r.records.Get(ref.Gen)
@@ -161,7 +163,8 @@ func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation
 	return g, nil
 }
 
-// try reads from staging first, which is nearer and costs the hosts nothing. It waits at most stall for silent copies.
+// try fills t from the pieces that g lists. It reads from stagers first, since they are faster and that costs the
+// hosts nothing. It waits at most stall for staged copies that are silent.
 func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall time.Duration) error {
 	if t.end() == t.checked {
 		return nil
@@ -178,7 +181,8 @@ func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall
 	if r.fromKept(ctx, t) == nil {
 		return nil
 	}
-	// If most hosts have gone, held shards are needed, and any one of their stagers may be the last that answers.
+	// If most hosts have gone, the read needs the held shards. Any one of the stagers that hold them may be the
+	// only one that answers, so try each.
 	for _, stager := range r.holdersOf(g) {
 		through := g.WithHeld(func(h storage.HeldShard) bool { return r.inReach(h.Piece) }).
 			WithHeld(func(h storage.HeldShard) bool { return h.Piece.Node == stager })
@@ -189,7 +193,8 @@ func (r *Reader) try(ctx context.Context, g storage.Generation, t *target, stall
 	return r.fromShards(ctx, g, t)
 }
 
-// holdersOf lists the stagers that hold shards of g, with those that are in doubt last.
+// holdersOf lists the stagers that hold shards of g. Those that are down, or whose shards are marked missing, come
+// last.
 func (r *Reader) holdersOf(g storage.Generation) (stagers []catalog.NodeID) {
 	for _, sure := range []bool{true, false} {
 		for _, h := range g.Held {

@@ -8,7 +8,8 @@ import (
 	"granary/internal/must"
 )
 
-// recent is a cache whose entries hold for keptFor. The library's own expiring cache starts a goroutine that never ends.
+// recent is an LRU cache whose entries expire after keptFor. The library has an expiring cache of its own, but that
+// starts a goroutine which never ends.
 type recent[K comparable, V any] struct{ *lru.Cache[K, dated[V]] }
 
 type dated[V any] struct {

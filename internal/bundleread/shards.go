@@ -18,9 +18,9 @@ var wrongRebuilds = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_wr
 
 // fromShards fills the rest of the target from the hosts.
 //
-// The head, the caller's parts and the tail are read side by side, each by a read
-// of its own. A head or tail is short, so it costs a block or two from the hosts
-// that hold those bytes, where one longer read would take ten more at each end.
+// The target's head, the caller's buffers and its tail are read in parallel, each by a read of its own. A head or
+// tail is short, so reading it takes a block or two from the data shards that contain it. One longer read would
+// instead take ten more blocks at each end.
 func (r *Reader) fromShards(ctx context.Context, g storage.Generation, t *target) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var reads sync.WaitGroup
@@ -88,7 +88,8 @@ func (r *Reader) checkOrSalvage(ctx context.Context, g storage.Generation, t *ta
 		off, frame := t.checked, make([]byte, t.frameEnd()-t.checked)
 		err := r.fleet.Salvage(ctx, g, off, frame, func() error { return t.put(off, frame) })
 		slog.Warn("a chunk came out of its shards wrong, so others were tried", "generation", g.Ref.Gen, "offset", off, "error", err)
-		// Only the whole bundle shows which shards are wrong, so a stager compares them all with it.
+		// Only the whole bundle shows which shards are wrong. So report them all, and a stager will compare each
+		// with it.
 		r.report(shardio.Locations(g))
 		if err != nil {
 			return err

@@ -21,23 +21,24 @@ import (
 )
 
 const (
-	// batchLen is how much is read from a copy between checks. It holds any table or frame.
+	// batchLen is how much is read from a copy between checks. Any table or frame fits in it.
 	batchLen = 384 << 10
-	// One more copy is read whenever fewer than hedgeBytes have arrived in hedgeAfter.
+	// The read starts on one more copy whenever fewer than hedgeBytes have arrived within hedgeAfter.
 	hedgeAfter = 150 * time.Millisecond
 	hedgeBytes = 2 << 20
 	// A read from copies fails when nothing arrives for this long. It gives up sooner if there are shards to turn to.
 	stallAlone      = 20 * time.Second
 	stallWithShards = time.Second
-	// A remembered record may list copies that placement has freed since, so the catalog is soon asked again.
+	// A record that was looked up earlier may list copies that have been deleted since, so a read that uses one
+	// gives up soon and asks the catalog.
 	stallRemembered = 3 * hedgeAfter
 )
 
 var batches pool.Of[[batchLen]byte]
 
-// race reads one range from staged copies. Each runner reads from one stager into
-// a buffer of its own, checks the bytes, and gives the target those that it still
-// lacks. So a second runner can join at any point, and a bad copy spoils nothing.
+// race reads one range from staged copies. It is a hedge.Race. Each of its runners reads from one stager into a
+// buffer of its own, checks the bytes, and copies those that the target still lacks. So another runner can join at
+// any point, and a bad copy spoils nothing.
 type race struct {
 	*Reader
 	stall   time.Duration // how long the read may go without progress
@@ -72,7 +73,8 @@ func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target
 	if g.Placed {
 		c.stall = min(stall, stallWithShards)
 	}
-	// With nowhere else to turn, a read goes on while any bytes arrive, however long a whole batch takes.
+	// If there are no shards to fall back on, the read goes on as long as any bytes arrive, however long a whole
+	// batch takes.
 	if c.stall == stallAlone {
 		ctx = piece.WithProgress(ctx, func(int) { c.arriving.Store(true) })
 	}
@@ -82,7 +84,8 @@ func (r *Reader) fromCopies(ctx context.Context, g storage.Generation, t *target
 	return hedge.Run(ctx, c, c.results, hedgeAfter)
 }
 
-// copiesOf lists the copies at random, with those that are missing or on absent stagers last.
+// copiesOf lists the staged copies in random order, except that those which are missing or whose stagers are down
+// come last.
 func (r *Reader) copiesOf(g storage.Generation) []stagedCopy {
 	var copies []stagedCopy
 	for at, p := range g.Pieces() {

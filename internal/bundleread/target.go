@@ -6,14 +6,14 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// target is the memory that a read fills. It covers whole frames, or else the whole
-// table, and its bytes are checked where they lie, so no copy follows the check.
+// target is the memory that a read fills. It covers whole frames, or else the whole table. Its bytes are checked
+// where they lie, so no copy follows the check in which a bit could flip.
 type target struct {
 	ref   bundle.Ref
 	table bundle.Table // nil when the table is what is being read
 
-	// parts are a head, the caller's buffers, and a tail. The head and tail hold the rest
-	// of the two frames that the caller's range cuts, and may be empty.
+	// parts are a head, then the caller's buffers, and then a tail. The caller's range may start and end inside
+	// frames, and the head and tail take the rest of those two frames. Either may be empty.
 	parts   [][]byte
 	starts  []int64  // each part's offset in the stored bundle, and then the end of the last
 	edges   []uint32 // the edge at each of those offsets; see bundle.Edges
@@ -63,7 +63,8 @@ func (t *target) frameEnd() int64 {
 	return int64(t.table.Offset(t.table.ChunkAt(int(t.checked)) + 1))
 }
 
-// checkUpTo checks the frames that end by byte filled. It stops at a wrong one, which may be filled again.
+// checkUpTo checks the frames that end at or before byte filled, and calls done for the buffers that are then
+// final. It stops at the first wrong frame, which the caller may fill again.
 func (t *target) checkUpTo(filled int64) error {
 	for t.checked < t.end() && t.frameEnd() <= filled {
 		if err := t.checkFrame(); err != nil {
@@ -94,7 +95,8 @@ func (t *target) checkFrame() (err error) {
 	return nil
 }
 
-// put copies in the bytes of b that the target still lacks, and checks them. b is whole frames, and lies at off.
+// put copies the bytes of b that the target still lacks, and checks them. b must be whole frames, and lies at off
+// in the stored bundle.
 func (t *target) put(off int64, b []byte) error {
 	end := off + int64(len(b))
 	if t.checked >= end {

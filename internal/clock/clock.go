@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Sleep waits for d, or until ctx ends and then says why.
+// Sleep waits for d. If ctx ends first, it returns early with the cause.
 func Sleep(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
@@ -15,8 +15,9 @@ func Sleep(ctx context.Context, d time.Duration) error {
 	return context.Cause(ctx)
 }
 
-// Rest is how long to pause after work that began then, so that the pause is a multiple of the work. It is bounded,
-// because a process that was frozen meanwhile would take the freeze for work, and be idle for several times as long.
+// Rest returns how long to pause after some work that started at began, so that the pause is that multiple of the
+// work's time. It returns no more than most. Otherwise a process that was frozen during the work would count the
+// freeze as work, and be idle for several times as long.
 func Rest(began time.Time, multiple int, most time.Duration) time.Duration {
 	return min(time.Duration(multiple)*time.Since(began), most)
 }

@@ -10,11 +10,12 @@ import (
 // Tolerance is how far a clock may be off before it counts as wrong.
 const Tolerance = time.Minute
 
-// Every clock is kept as its origin: what it would have shown when this process started, going by the monotonic
-// clock since. So comparing two takes no reading of the time, which a stall could spoil.
+// Each clock is represented by its origin, which is what it would have shown when this process started. Its time
+// now is its origin plus the monotonic time since then. Two clocks can thus be compared without reading the time,
+// so a stall of this process cannot make them seem to differ.
 var (
 	started   = time.Now()
-	origin    atomic.Pointer[time.Time] // of the cluster's time, once it has been set
+	origin    atomic.Pointer[time.Time] // the origin of the cluster's time, or nil before the first Follow
 	following sync.Mutex
 	shift     atomic.Int64
 )
@@ -37,14 +38,15 @@ func Wall() time.Time { return time.Now().Round(0).Add(time.Duration(shift.Load(
 // Shift simulates a machine whose clock is ahead by d. Only package sim and tests call it.
 func Shift(d time.Duration) { shift.Store(int64(d)) }
 
-// Reading is what a clock showed at some moment during a call.
+// Reading is what another clock showed at some unknown moment during a call.
 type Reading struct {
-	earliest time.Time // its origin is from this to took later
+	earliest time.Time // the clock's origin lies between earliest and earliest plus took
 	took     time.Duration
 	received time.Time
 }
 
-// Read returns the Reading from a call that began at asked, by time.Now, and has just been answered.
+// Read returns the Reading from a call that has just been answered. shown is the time in the answer, and asked is
+// what time.Now gave when the call began.
 func Read(shown, asked time.Time) Reading {
 	now := time.Now()
 	return Reading{shown.Round(0).Add(started.Sub(now)), now.Sub(asked), now}
@@ -59,14 +61,14 @@ func ReadWall() Reading {
 // Age is the time since the answer came.
 func (r Reading) Age() time.Duration { return time.Since(r.received) }
 
-// Offset is how far the clock is ahead of Now at least, or behind it if negative. So a slow answer makes no clock
-// look wrong.
+// Offset returns the least by which the clock can be ahead of Now, or behind it if negative. So a slow answer never
+// makes a clock look wrong.
 func (r Reading) Offset() time.Duration {
 	ours := currentOrigin()
 	return r.nearest(ours).Sub(ours)
 }
 
-// Follow moves Now as little as makes it agree with the reading.
+// Follow moves the cluster's time by the least amount that makes it agree with the reading.
 func Follow(r Reading) {
 	following.Lock()
 	defer following.Unlock()
@@ -84,7 +86,7 @@ func currentOrigin() time.Time {
 	return ReadWall().earliest
 }
 
-// Median returns the middle one of some readings, and how many are close to it.
+// Median sorts the readings, and returns the middle one and how many are within twice the Tolerance of it.
 func Median(readings []Reading) (median Reading, agreeing int) {
 	ours := currentOrigin()
 	slices.SortFunc(readings, func(a, b Reading) int { return a.nearest(ours).Compare(b.nearest(ours)) })

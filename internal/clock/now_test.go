@@ -24,7 +24,7 @@ func TestNowFollowsReadingsAndIgnoresTheMachinesClock(t *testing.T) {
 	Shift(-9 * day)
 	expectAhead(t, 0)
 
-	// An answer that was held up for an hour shows an old time, and proves nothing wrong.
+	// An answer that was delayed for an hour shows an old time, and proves nothing wrong.
 	delayed := Read(time.Now().Add(-time.Hour), time.Now().Add(-time.Hour-time.Second))
 	Follow(delayed)
 	expectAhead(t, 0)

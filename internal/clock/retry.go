@@ -26,8 +26,8 @@ func Doubling(first, longest time.Duration) Pause {
 	return func(failures int) time.Duration { return min(first<<min(failures-1, 20), longest) }
 }
 
-// Tries runs a loop's body up to most times, with a pause between, and gives it the number of earlier tries.
-// The first try is always made. No other is made once ctx has ended.
+// Tries yields the number of earlier tries, up to most times, and pauses between them. The first try is always
+// made, but no other once ctx has ended.
 func Tries(ctx context.Context, most int, pause Pause) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for made := 1; yield(made-1) && made < most && Sleep(ctx, pause(made)) == nil; {
@@ -36,7 +36,7 @@ func Tries(ctx context.Context, most int, pause Pause) iter.Seq[int] {
 	}
 }
 
-// Retry calls try as Tries would, until it succeeds. It returns the last error.
+// Retry calls try until it succeeds, up to most times and with a pause between. It returns the last error.
 func Retry(ctx context.Context, most int, pause Pause, try func() error) (err error) {
 	for range Tries(ctx, most, pause) {
 		if err = try(); err == nil {

@@ -2,17 +2,17 @@ package hedge
 
 import "sync"
 
-// Budget rations spares, so that they cannot add much to an overload. It starts
-// full, and is safe for concurrent use.
+// Budget limits how many spares are started, so that they cannot add much to an overload. It starts full, and is
+// safe for concurrent use.
 type Budget struct {
-	Spares, Per int // every Per transfers earn this many Spares
+	Spares, Per int // every Per ordinary transfers earn this many spares
 	Burst       int // the most spares that can be saved up
 
 	mu   sync.Mutex
 	debt int // each spare adds Per, and each transfer takes off Spares
 }
 
-// Earn credits ordinary transfers.
+// Earn adds to the budget for this many ordinary transfers.
 func (b *Budget) Earn(transfers int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -22,7 +22,7 @@ func (b *Budget) Earn(transfers int) {
 // Spend reports whether a spare may start, and charges for it if so.
 func (b *Budget) Spend() bool { return b.SpendOn(1) }
 
-// SpendOn is Spend for several spares that are of use only together.
+// SpendOn is like Spend, for several spares that are of use only together.
 func (b *Budget) SpendOn(spares int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -33,7 +33,7 @@ func (b *Budget) SpendOn(spares int) bool {
 	return true
 }
 
-// Fine charges the price of some spares, or all that is left.
+// Fine takes the price of this many spares from the budget, or empties it if it has less.
 func (b *Budget) Fine(spares int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

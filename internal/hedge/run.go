@@ -1,5 +1,10 @@
-// Package hedge has what all hedged transfers share. To hedge is to start a spare
-// beside a transfer that is late, and to take whichever finishes first.
+// Package hedge keeps a few slow nodes from delaying work that is spread over many. To hedge is to start a spare
+// transfer beside one that is late, and to take whichever finishes first.
+//
+//   - Run is the loop for a Race, whose own rules decide at each tick which transfers are late.
+//   - Quorum sends the same data to nodes until enough of them have it.
+//   - Budget limits the spares, so that they do not make an overload worse.
+//   - Cutoff cancels the slowest calls of many, once enough have been answered.
 package hedge
 
 import (
@@ -7,8 +12,8 @@ import (
 	"time"
 )
 
-// A Race is the state of some transfers and their spares. It decides, and Run
-// does the waiting. Run calls its methods from one goroutine, so they need no lock.
+// A Race is the state of some transfers and their spares. It makes the decisions, and Run does the waiting. Run
+// calls all its methods from one goroutine, so they need no lock.
 type Race[Event any] interface {
 	// Done reports whether the race has its result.
 	Done() bool

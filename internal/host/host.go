@@ -1,5 +1,5 @@
-// Package host is the role that holds encrypted shards. It is trusted with
-// nothing and calls nobody, so it is a piece store and no more.
+// Package host is the role that stores encrypted shards. A host is trusted with nothing and calls nobody, so it is
+// just a piece store.
 package host
 
 import "granary/internal/piece"

@@ -24,20 +24,20 @@ import (
 var readBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_kept_read_bytes_total",
 	Help: "Bytes asked of kept copies, by result: hit, miss, corrupt, or failed if the stager gave no answer."}, []string{"result"})
 
-// ErrMiss means that the keeper lacks some of the bytes, or is not being asked for now.
+// ErrMiss means that the keeper lacks some of the bytes, or has failed lately and so was not asked.
 var ErrMiss = errors.New("no kept copy has those bytes")
 
 const (
 	// A read gives up when its keeper has sent nothing for silentFor, to it or to any other read. A
 	// keeper that is merely busy is thus waited for, since the hosts would be slower still.
 	silentFor = 400 * time.Millisecond
-	// slowest is the least speed of one transfer, in bytes a second, after a first second.
+	// slowest is the lowest speed, in bytes a second, that a transfer may have after its first second.
 	slowest = 4 << 20
 	// probeEvery is how often a keeper that has failed is asked whether it is back.
 	probeEvery = 250 * time.Millisecond
 )
 
-// Client reads and fills kept copies. No caller depends on it: every failure is a miss.
+// Client reads and fills kept copies. No caller needs it to succeed, since the bytes can always be read from the hosts.
 type Client struct {
 	rpc     *rpc.Client
 	roster  func() *remote.Roster
@@ -54,7 +54,7 @@ type keeper struct {
 	rpc.Peer
 	mu      sync.Mutex
 	heard   time.Time // when it last sent anything
-	failed  bool      // it is not asked until it answers a probe
+	failed  bool      // a call has failed, so it is not asked again until it answers a probe
 	probeAt time.Time
 	verdict chan struct{} // closed once the first probe after its latest failure has ended
 }
@@ -71,8 +71,8 @@ func (k *keeper) silence() time.Duration {
 	return time.Since(k.heard)
 }
 
-// awaitVerdict waits for the first probe after a failure, which takes silentFor at most. A scan
-// that finds no keeper plans a whole bundle from the hosts, which is too much to pay for one late read.
+// awaitVerdict waits for the first probe after a failure, which takes silentFor at most. It is worth the wait: a
+// reader that finds no keeper reads a whole bundle from the hosts, which is too much to pay for one late answer.
 func (k *keeper) awaitVerdict() {
 	k.mu.Lock()
 	verdict := k.verdict
@@ -117,7 +117,7 @@ func (c *Client) keeperOf(gen uint64) *keeper {
 	return nil
 }
 
-// probe sends empty advice. A stager of the first release refuses it, and so stays out of use.
+// probe sends a keeper empty advice, and puts it back in use if it answers.
 func (c *Client) probe(k *keeper) {
 	ctx, cancel := context.WithTimeout(context.Background(), silentFor)
 	defer cancel()
@@ -128,7 +128,8 @@ func (c *Client) probe(k *keeper) {
 	}
 }
 
-// settle passes over a keeper whose call failed through no fault of the caller's, and probes it at once.
+// settle takes note of how a call to a keeper ended. If it failed, and the caller's context had not ended, the
+// keeper is taken out of use and probed at once.
 func (c *Client) settle(ctx context.Context, k *keeper, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -143,7 +144,7 @@ func (c *Client) settle(ctx context.Context, k *keeper, err error) {
 	}()
 }
 
-// Held returns the pages of ref's body that its keeper has.
+// PagesOf returns the pages of ref's body that its keeper has.
 func (c *Client) PagesOf(ctx context.Context, ref bundle.Ref) Pages {
 	k := c.keeperOf(ref.Gen)
 	if k == nil {
@@ -156,8 +157,8 @@ func (c *Client) PagesOf(ctx context.Context, ref bundle.Ref) Pages {
 	return pages
 }
 
-// Read passes consume a stream of n stored bytes of ref, from off. consume must check them, and
-// return an error that wraps bundle.ErrCorrupt if they are wrong.
+// Read calls consume with a stream of n stored bytes of ref, from off on. consume must check them, and return an
+// error that wraps bundle.ErrCorrupt if they are wrong.
 func (c *Client) Read(ctx context.Context, ref bundle.Ref, off, n int, consume func(io.Reader) error) error {
 	k, result := c.keeperOf(ref.Gen), "failed"
 	defer func() { readBytes.WithLabelValues(result).Add(float64(n)) }()
@@ -228,7 +229,7 @@ func (c *Client) Fill(ctx context.Context, ref bundle.Ref, table bundle.Table, o
 	}
 }
 
-// put returns only when nothing reads its buffers any more, since the caller may reuse them.
+// put sends one part. It returns only when nothing reads part and table any more, since the caller may reuse them.
 func (c *Client) put(ctx context.Context, k *keeper, t transfer, part, table []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience(t.n))
 	defer cancel()
@@ -268,8 +269,8 @@ func (b *lentBody) Close() error {
 	return nil
 }
 
-// Replace tells the keepers that compaction has put fresh in old's place. No push will read old
-// again, though it stays for a grace. If it was worth keeping, then so is fresh.
+// Replace tells the keepers that compaction has replaced generation old with fresh. No push will read old again,
+// although it stays on the hosts for a while. If old had a kept copy, fresh should get one too.
 func (c *Client) Replace(ctx context.Context, old, fresh bundle.Ref) {
 	advice := []Advice{{Gen: old.Gen, Spare: AllPages}}
 	if c.PagesOf(ctx, old) != (Pages{}) {
@@ -278,7 +279,7 @@ func (c *Client) Replace(ctx context.Context, old, fresh bundle.Ref) {
 	c.Advise(ctx, advice)
 }
 
-// Advise passes each piece of advice to its generation's keeper.
+// Advise sends each piece of advice to its generation's keeper.
 func (c *Client) Advise(ctx context.Context, advice []Advice) {
 	byKeeper := map[*keeper][]Advice{}
 	for _, a := range advice {

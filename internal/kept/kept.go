@@ -1,16 +1,17 @@
-// Package kept lets idle staging room hold one copy of the placed bundles that a next push will
-// need, so that its SHA-256 check does not have to read them from the hosts.
+// Package kept uses idle room in staging to cache the bundles that the next push will need. A push's SHA-256 check
+// reads all the chunks that it reuses, and a copy on a stager is much faster to read than shards on the hosts.
 //
-// A kept copy is only a cache. The catalog does not know of it, no promise counts it, and whoever
-// reads it checks it against the chunk table. It lies on the generation's keeper, a stager that
-// every node can work out from the roster. It gets there in one of four ways:
+// A kept copy is only a cache. The catalog does not know of it, it does not count towards durability, and whoever
+// reads it checks it against the chunk table. It lies on the generation's keeper, which is a stager that every node
+// can work out from the roster. It gets there in one of four ways:
 //
-//   - Uploads favour the keeper, whose staged copy is renamed instead of deleted.
+//   - Uploads prefer the keeper for one of their staged copies. Once the bundle is placed, that copy is renamed
+//     instead of deleted.
 //   - If the keeper had no staged copy, the stager that placed the bundle sends it one.
-//   - A check that had to read pages elsewhere sends it those pages.
-//   - What an upload has displaced, the keeper reads back from the hosts when there is room again.
+//   - A SHA-256 check that had to read pages from elsewhere sends it those pages.
+//   - If uploads have displaced a copy, the keeper reads it back from the hosts when there is room again.
 //
-// Shelf is the stager's side, and Client everyone else's.
+// Shelf is the stager's side, and Client is everyone else's.
 package kept
 
 import (
@@ -38,10 +39,11 @@ func Keeper(roster *remote.Roster, gen uint64) (keeper remote.Member, ok bool) {
 	return keeper, ok
 }
 
-// PageLen is the unit in which a copy is filled and trimmed. It is what one read of ten shards gives.
+// PageLen is the unit in which a copy is filled and evicted. It is one stripe, which is what reading one block from
+// each of ten shards gives.
 const PageLen = erasure.StripeLen
 
-// Pages is a set of the pages of one stored bundle. It has room for the longest.
+// Pages is a set of the pages of one stored bundle. It is large enough for the longest bundle.
 type Pages [2]uint64
 
 // AllPages stands for a whole bundle of any length.
@@ -66,7 +68,8 @@ func (p Pages) Minus(q Pages) Pages { return Pages{p[0] &^ q[0], p[1] &^ q[1]} }
 // Count is the number of pages.
 func (p Pages) Count() int { return bits.OnesCount64(p[0]) + bits.OnesCount64(p[1]) }
 
-// Runs yields the byte ranges of the runs of pages within the first n bytes, cut at multiples of longest.
+// Runs yields the byte range of each run of consecutive pages in the set. It stops after n bytes, and splits runs
+// at each multiple of longest.
 func (p Pages) Runs(n, longest int) iter.Seq2[int, int] {
 	return func(yield func(off, end int) bool) {
 		for i := 0; i < maxPages && i*PageLen < n; i++ {
@@ -86,9 +89,9 @@ func (p Pages) Runs(n, longest int) iter.Seq2[int, int] {
 
 func (p Pages) has(i int) bool { return p[i/64]&(1<<(i%64)) != 0 }
 
-// Advice is what a push has shown about one generation.
+// Advice tells a keeper what a push has shown about the pages of one generation.
 type Advice struct {
 	Gen    uint64
-	Wanted Pages // the new version has them, so the next push will read them
-	Spare  Pages // only the version that it replaces had them
+	Wanted Pages // the pushed version uses these, so the next push will probably read them
+	Spare  Pages // only the version that was replaced used these, so they can go
 }

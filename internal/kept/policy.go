@@ -12,45 +12,54 @@ import (
 )
 
 const (
-	// staleAfter is how long a copy may go unwanted before its training run is taken to have ended.
+	// staleAfter is how long after the last push that wanted a copy its training run is taken to have ended.
 	staleAfter = 6 * time.Hour
-	// calmAfter is how long a backlog that has come twice must stay away before its room is read into again.
+	// calmAfter is how long room stays empty after uploads have displaced the same copy twice. Uploads that come in
+	// bursts would otherwise displace it again as soon as it had been read back.
 	calmAfter = 10 * time.Minute
 )
 
-// policy orders the copies for eviction. It does no I/O and reads no clock. These go, in turn:
+// policy decides which copies to evict, and which to read back. It does no I/O and reads no clock.
 //
-//  1. spare pages, which only replaced versions had;
-//  2. copies that pushes built on, but not within staleAfter;
-//  3. copies that no push has built on, which may be one-off uploads: the oldest first, but a backlog
-//     takes the newest, so that its own bundles do not flush the first versions that came before it;
-//  4. copies that have been displaced before, so that a backlog which comes and goes always takes the same ones;
-//  5. the other copies, least recently wanted first.
+// A copy is proven once a push has built on it, and unproven until then, since it may come from a one-off upload. A
+// backlog is a time when uploads arrive faster than the hosts take them, and so need the room. Copies are evicted
+// in this order:
 //
-// Reads change nothing, so pulls have no say. Only an upload displaces the last two kinds. If a fill
-// could, runs that push in turn and do not all fit would each evict the next one's checkpoint.
+//  1. Spare pages, which only replaced versions used.
+//  2. Proven copies that no push has wanted within staleAfter.
+//  3. Unproven copies, the oldest first. During a backlog the newest go first, so that the backlog's own bundles do
+//     not flush out the first versions of models that came before it.
+//  4. Proven copies that have been displaced before, so that a backlog which comes and goes always takes the same
+//     ones.
+//  5. The other proven copies, the least recently wanted first.
 //
-// A copy that is displaced or refused is owed, and is read back when there is room. One that no push has
-// built on is read back only into free room, after the backlog has drained, and only once. Once a copy
-// has been displaced twice, nothing is read back into the room that the backlog takes, until calmAfter.
+// Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last two kinds. If
+// filling another copy could, then training runs that push in turn, and do not all fit, would each evict the next
+// one's checkpoint.
+//
+// Pages that are evicted, or refused for lack of room, are owed: they are read back when there is room again. An
+// unproven copy is read back only once, only into free room, and only when there is no backlog. After a copy has
+// been displaced twice, nothing is read back into the room that the backlog took until calmAfter has gone by.
 type policy struct {
-	copies                            map[uint64]*entry             // by generation
-	spare, unproven, returned, proven list.List                     // of entries, oldest first
+	copies map[uint64]*entry // the pages to read back, by generation
+	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
+	// other three, of which returned has the proven copies that have been displaced before.
+	spare, unproven, returned, proven list.List
 	owedUnproven, owedProven          *simplelru.LRU[uint64, Pages] // by generation
 
-	leastRoom int64     // that the backlog has left
-	calmAt    time.Time // leastRoom holds until then
+	leastRoom int64     // the least room that the recent backlog has left for copies
+	calmAt    time.Time // until this time, copies are read back only up to leastRoom
 }
 
 type entry struct {
 	gen       uint64
-	size      int64 // on disk
+	size      int64 // the room that its file takes on disk
 	displaced bool  // it has been displaced before
 	length    int
 	spare     Pages
 	used      time.Time
 
-	queue          *list.List // once, back or again
+	queue          *list.List // the list that it is in: unproven, returned or proven
 	place, inSpare *list.Element
 }
 
@@ -60,7 +69,7 @@ func newPolicy() *policy {
 		owedProven:   must.Get(simplelru.NewLRU[uint64, Pages](maxCopies/2, nil))}
 }
 
-// owe notes that these pages of a copy are being displaced.
+// owe notes that these pages of a copy are being evicted, and should be read back if they are still worth it.
 func (p *policy) owe(e *entry, pages Pages, now time.Time) {
 	owed := p.owedProven
 	if e.queue == &p.unproven {
@@ -71,7 +80,7 @@ func (p *policy) owe(e *entry, pages Pages, now time.Time) {
 	}
 }
 
-// refuse notes that there was no room for these pages.
+// refuse notes that there was no room for these pages, so they should be read back later.
 func (p *policy) refuse(gen uint64, pages Pages) { addOwed(p.owedUnproven, gen, pages) }
 
 func addOwed(owed *simplelru.LRU[uint64, Pages], gen uint64, pages Pages) {
@@ -79,7 +88,8 @@ func addOwed(owed *simplelru.LRU[uint64, Pages], gen uint64, pages Pages) {
 	owed.Add(gen, before.Plus(pages))
 }
 
-// squeeze notes that uploads have left only this much room, and so are displacing a copy.
+// squeeze notes that copy e is being evicted because uploads have left only this much room for copies. If e has
+// been displaced before, that starts or extends a time in which copies stay within the lowest such room.
 func (p *policy) squeeze(e *entry, room int64, now time.Time) {
 	if now.Before(p.calmAt) {
 		room = min(room, p.leastRoom)
@@ -89,7 +99,7 @@ func (p *policy) squeeze(e *entry, room int64, now time.Time) {
 	p.leastRoom, p.calmAt = room, now.Add(calmAfter)
 }
 
-// settle notes that pages are back, or are not needed any more.
+// settle notes that these pages are no longer owed, because they are back or are not needed any more.
 func (p *policy) settle(gen uint64, pages Pages) {
 	for _, owed := range []*simplelru.LRU[uint64, Pages]{p.owedUnproven, p.owedProven} {
 		if left, _ := owed.Peek(gen); left.Minus(pages) == (Pages{}) {
@@ -100,12 +110,14 @@ func (p *policy) settle(gen uint64, pages Pages) {
 	}
 }
 
-// nextOwed returns pages to read back, and makes their entry. size is what the copies take, of the room.
+// nextOwed chooses the next pages to read back, if there is room for them, and makes an entry for their copy. room
+// is how many bytes all copies together may take, and size is how many they take now. Proven copies come first, and
+// may use the room of unproven ones.
 func (p *policy) nextOwed(size, room int64, backlog bool, now time.Time) (gen uint64, pages Pages, ok bool) {
 	if now.Before(p.calmAt) {
 		room = min(room, p.leastRoom)
 	}
-	room -= xet.MaxBundleLen + room/16 // with less to spare, the next upload would displace them again
+	room -= xet.MaxBundleLen + room/16 // leave some room free, or the next upload would displace the pages again
 	switch {
 	case p.owedProven.Len() > 0:
 		for at := p.unproven.Front(); at != nil && size > room; at = at.Next() {
@@ -134,6 +146,7 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 	return e
 }
 
+// want notes that a push has built on a copy, which makes it proven.
 func (p *policy) want(e *entry, now time.Time) {
 	e.queue.Remove(e.place)
 	e.queue = &p.proven
@@ -160,7 +173,8 @@ func (p *policy) remove(e *entry) {
 	delete(p.copies, e.gen)
 }
 
-// victim returns the pages that go next, or a nil entry if none may.
+// victim returns the copy to evict from next, and which of its pages. The entry is nil if nothing may be evicted.
+// forUpload says that an upload needs the room, and not another copy.
 func (p *policy) victim(now time.Time, forUpload, backlog bool) (*entry, Pages) {
 	if spare := oldest(&p.spare); spare != nil {
 		return spare, spare.spare

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A GET of copyPath and a generation returns n bytes from off. A PUT carries n bytes of the body
-	// from off, and then the table, which lies at body and has the length table.
+	// copyPath is followed by a generation's number, and has the fields of a transfer in its query. A GET returns n
+	// bytes from off. A PUT carries n bytes of the body from off, followed by the whole table.
 	copyPath = "/v1/kept/"
 
 	adviseMethod rpc.Method[[]Advice, struct{}] = "/v1/kept-advice"
@@ -41,7 +41,7 @@ func (s *Shelf) Register(mux *http.ServeMux) {
 	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.drop() })
 }
 
-// transfer is the numbers in the URL of a GET or PUT.
+// transfer describes a GET or PUT: n bytes from off, of a generation whose body and table have these lengths.
 type transfer struct {
 	gen                 uint64
 	off, n, body, table int

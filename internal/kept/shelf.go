@@ -37,24 +37,24 @@ const (
 	writeSlack = 32 << 10
 )
 
-// Shelf is the kept copies of one stager. It is the piece.Tenant of that stager's store.
+// Shelf stores the kept copies of one stager. It is the piece.Tenant of that stager's store.
 //
-// A copy is a sparse file, named by its generation and laid out like a staged copy. The file system
-// knows which parts it has, so reads take no lock and a restart loses only the advice. Nothing is
-// synced: whatever a crash leaves wrong fails its reader's check, and is written again.
+// A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system
+// knows which parts of it exist, so reads need no lock, and a restart forgets only the advice. Nothing is synced:
+// whatever a crash leaves wrong fails its reader's check, and is written again.
 type Shelf struct {
 	store *piece.Store
 	dir   string
 	keeps func(gen uint64) bool
-	size  atomic.Int64  // of the files, and of a write under way
+	size  atomic.Int64  // the room that the files take, with that of a write under way
 	fills chan struct{} // bounds the fills that are in memory
 
-	mu     sync.Mutex // held through every change to the files
+	mu     sync.Mutex // locked during every change to the files
 	boot   uint64     // the store's incarnation in which the folder was read
 	policy *policy
 }
 
-// NewShelf gives the store's idle room to a shelf. keeps reports whether this stager is a generation's keeper.
+// NewShelf returns a shelf that uses the store's idle room. keeps reports whether this stager is a generation's keeper.
 func NewShelf(store *piece.Store, keeps func(gen uint64) bool) *Shelf {
 	s := &Shelf{store: store, keeps: keeps, fills: make(chan struct{}, 4), policy: newPolicy()}
 	s.dir = store.SetTenant(s)
@@ -70,7 +70,8 @@ func (s *Shelf) GiveWay() {
 	_ = s.change(func() error { return s.makeRoom(true) }) // a disk that cannot delete fails the upload too
 }
 
-// Take implements piece.Tenant. A generation that was never placed is taken too, until Forget.
+// Take implements piece.Tenant. It turns a staged copy into a kept one, if this stager is its keeper. That includes
+// the copy of an upload that was abandoned, which stays until Forget is called.
 func (s *Shelf) Take(n piece.Name) {
 	if n.Index != piece.Copy || !s.keeps(n.Gen) {
 		return
@@ -84,7 +85,7 @@ func (s *Shelf) Take(n piece.Name) {
 	})
 }
 
-// Generations lists those that have a copy.
+// Generations lists the generations that have a copy here.
 func (s *Shelf) Generations() []uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -112,7 +113,7 @@ func (s *Shelf) advise(advice []Advice) error {
 			if s.policy.copies[a.Gen] == nil && (a.Wanted == Pages{} || !s.keeps(a.Gen)) {
 				continue
 			}
-			e := s.policy.add(a.Gen, now) // a push's new bundles are wanted before they are placed
+			e := s.policy.add(a.Gen, now) // the advice about a push's new bundles comes before their copies do, so make an entry now
 			s.policy.setSpare(e, e.spare.Plus(a.Spare).Minus(a.Wanted))
 			if a.Wanted != (Pages{}) {
 				s.policy.want(e, now)
@@ -123,7 +124,7 @@ func (s *Shelf) advise(advice []Advice) error {
 	})
 }
 
-// drop deletes every copy, and owes none.
+// drop deletes every copy, and forgets those that were to be read back.
 func (s *Shelf) drop() error {
 	s.mu.Lock()
 	s.policy.owedUnproven.Purge()
@@ -132,7 +133,8 @@ func (s *Shelf) drop() error {
 	return s.Forget(s.Generations()...)
 }
 
-// Owed returns pages that were displaced or refused, and for which there is room again, for the caller to Fill.
+// Owed returns pages that were evicted or refused, and for which there is room again. The caller should read them
+// from the hosts and call Fill.
 func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
 	if _, err := s.store.Health(); err != nil {
 		return 0, pages, false
@@ -142,7 +144,8 @@ func (s *Shelf) Owed() (gen uint64, pages Pages, ok bool) {
 	return s.policy.nextOwed(s.Size(), s.store.IdleRoom(), s.backlog(), time.Now())
 }
 
-// backlog reports whether uploads take more of the store than they do while the hosts keep up.
+// backlog reports whether uploads are arriving faster than the hosts take them, going by the room that staged
+// copies take.
 func (s *Shelf) backlog() bool {
 	health, err := s.store.Health()
 	return err == nil && health.Used > health.Capacity/16
@@ -173,7 +176,7 @@ func (s *Shelf) Fill(gen uint64, off int, body []byte, bodyLen int, table []byte
 	})
 }
 
-// open opens the generation's kept copy. Until it is placed, its staged copy stands in.
+// open opens the generation's staged copy if it still has one here, and otherwise its kept copy.
 func (s *Shelf) open(gen uint64) (*os.File, error) {
 	f, err := s.store.Open(piece.CopyName(gen, gen))
 	if errors.Is(err, piece.ErrNotFound) {
@@ -196,7 +199,7 @@ func (s *Shelf) ReadWhole(gen uint64, dst []byte) error {
 	return err
 }
 
-// held returns the pages that are here, of the generation's first n bytes.
+// pagesOf returns the pages that are here, among the generation's first n bytes.
 func (s *Shelf) pagesOf(gen uint64, n int) (pages Pages) {
 	f, err := s.open(gen)
 	if err != nil {
@@ -215,7 +218,7 @@ func (s *Shelf) pagesOf(gen uint64, n int) (pages Pages) {
 	return pages
 }
 
-// holeAfter returns where the bytes that the file has from off come to an end.
+// holeAfter returns the offset of the file's first hole at or after off. The end of the file counts as a hole.
 func holeAfter(f *os.File, off int) int {
 	hole, err := f.Seek(int64(off), unix.SEEK_HOLE)
 	if err != nil {
@@ -224,7 +227,8 @@ func holeAfter(f *os.File, off int) int {
 	return int(hole)
 }
 
-// change runs do under the lock, with an index that matches the folder. It fails if the folder is another node's.
+// change calls do with the lock taken, after loading the folder again if it has been replaced. It fails if the
+// folder is another node's.
 func (s *Shelf) change(do func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -292,7 +296,7 @@ func (s *Shelf) makeRoom(forUpload bool) error {
 	return nil
 }
 
-// trim frees pages of a copy. If the file system cannot make holes, the whole copy goes.
+// trim evicts pages of a copy. If the file system cannot punch holes, it deletes the whole copy.
 func (s *Shelf) trim(e *entry, pages Pages) error {
 	if pages != AllPages && punch(s.path(e.gen), pages) == nil {
 		s.policy.setSpare(e, Pages{})

@@ -42,7 +42,8 @@ func StartWriting(fd int, off, n int64) error {
 	return unix.SyncFileRange(fd, off, n, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-// Dependent describes a child process that has a group of its own, and is killed when its parent ends.
+// Dependent returns the attributes for a child process that has a process group of its own, and is killed when its
+// parent ends.
 func Dependent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }

@@ -4,7 +4,7 @@ package linux
 
 import "syscall"
 
-// These only let the binary build. Require keeps them from being used.
+// These constants and functions only let the binary build. Require keeps them from being used.
 const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateWrite = 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                   { panic(Require()) }

@@ -1,7 +1,7 @@
-// Package linux holds the system calls that only Linux has.
+// Package linux wraps the system calls that only Linux has.
 //
-// Nodes run only on Linux, but the binary also builds for other systems, so that the operator's
-// commands work there. On those, Require refuses to start a node, and nothing else here is reached.
+// Nodes run only on Linux, but the binary also builds for other systems, so that the operator's commands work
+// there. On those, Require refuses to start a node, and nothing else here is reached.
 package linux
 
 import (

@@ -1,4 +1,5 @@
-// Package must is for calls that fail only if the caller is wrong, and for setting up tests.
+// Package must turns errors into panics. It is for calls that can fail only through a bug in the caller, and for
+// setting up tests.
 package must
 
 // Get returns v, and panics on an error.

@@ -1,4 +1,4 @@
-// Package parallel runs the steps of a loop side by side.
+// Package parallel runs the steps of a loop in parallel.
 package parallel
 
 import (
@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// For runs do for 0 to n-1, at most limit at a time, and stops at the first error.
+// For calls do for each i from 0 to n-1, with at most limit calls running at once. At the first error it cancels
+// the other calls, starts no more, and returns that error.
 func For(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
 	g, running := errgroup.WithContext(ctx)
 	g.SetLimit(limit)

@@ -23,11 +23,12 @@ const (
 // caller checks the bytes of a piece.
 type Client struct {
 	RPC *rpc.Client
-	// Cores, if set, bounds how many long listings are decoded at once. A slow node holds no place in it.
+	// Cores, if set, limits how many long listings are decoded at once. It is acquired only after a reply has
+	// arrived, so a slow node delays no others.
 	Cores *semaphore.Weighted
 }
 
-// longReply is the size from which decoding a reply takes a place in Client.Cores.
+// longReply is the size of the smallest reply that Client.Cores applies to.
 const longReply = 16 << 10
 
 // Get opens n bytes of a piece, from off. The reader yields exactly that many,
@@ -62,14 +63,14 @@ func (c Client) Delete(ctx context.Context, peer rpc.Peer, names []Name) error {
 	return nil
 }
 
-// Stamp calls Store.Stamp on a node whose health says that it wants one.
+// Stamp calls Store.Stamp on a node that has reported WantsStamp in its health.
 func (c Client) Stamp(ctx context.Context, peer rpc.Peer, boot uint64) error {
 	_, err := call(ctx, c, peer, stampMethod, boot, maxSmallReply)
 	return err
 }
 
-// List returns the first page of r. It checks that the names are in r and in strict
-// order, and that a page with More is full, so paging always advances.
+// List returns the first page of r. It checks that the names are in r and in strict order, and that a page with
+// More is full. A lying node thus cannot keep its caller paging without progress.
 func (c Client) List(ctx context.Context, peer rpc.Peer, r Range) (ListPage, error) {
 	page, err := call(ctx, c, peer, listMethod, r, maxPageReply)
 	if err != nil {
@@ -91,7 +92,7 @@ func (p ListPage) answers(r Range) bool {
 	return len(p.Pieces) == r.limit() || len(p.Pieces) < r.limit() && !p.More
 }
 
-// Probe is rpc.Probe for a node that is not trusted.
+// Probe calls rpc.Probe on a node that is not trusted, and refuses figures that make no sense.
 func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 	h, err := call(ctx, c, peer, rpc.Probe, struct{}{}, maxSmallReply)
 	const most = 1 << 50 // so that a sum over all hosts cannot overflow

@@ -14,11 +14,12 @@ import (
 	"granary/internal/rpc"
 )
 
-// Digest stands for the names and sizes of a set of pieces. It is the sum of their digests, so a piece
-// can be added or taken away in any order. It finds accidents: a host that lies can as well lie in a listing.
+// Digest sums up the names and sizes of a set of pieces. It is the sum of the single pieces' digests, so pieces can
+// be added or taken away in any order. It is meant to find accidents only, since a host that lies could just as
+// well lie in a full listing.
 type Digest uint64
 
-// Digest is the digest of one piece. It is wire form.
+// Digest returns the digest of one piece. Nodes compare digests, so every release must compute the same.
 func (p Info) Digest() Digest {
 	var b [25]byte
 	binary.BigEndian.PutUint64(b[0:], p.Name.Gen)
@@ -34,11 +35,11 @@ type Digests struct {
 	Sums []Digest
 }
 
-// DigestMethod is Store.Digests. Nodes of the first release answer it with 404.
+// DigestMethod calls Store.Digests.
 const DigestMethod rpc.Method[[]Range, Digests] = "/v1/digests"
 
-// Digests sums up the pieces that a listing of each range would show. It reads the disk every
-// time, because files can vanish under a running store. It ignores the ranges' limits.
+// Digests returns, for each range, the digest of the pieces that a full listing of it would show. It ignores the
+// ranges' limits. It reads the disk every time, because files can vanish under a running store.
 func (s *Store) Digests(ctx context.Context, ranges []Range) (Digests, error) {
 	type part struct {
 		of     int

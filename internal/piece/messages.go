@@ -8,7 +8,7 @@ import (
 var (
 	// ErrFull means that the store has no room for the piece.
 	ErrFull = errors.New("no room for the piece")
-	// ErrNotFound means that the store does not hold the piece.
+	// ErrNotFound means that the store does not have the piece.
 	ErrNotFound = errors.New("no such piece")
 	// ErrShort means that the piece ends before the range that was asked for.
 	ErrShort = errors.New("the piece is too short")
@@ -19,16 +19,16 @@ type Put struct {
 	Name   Name
 	Len    int64 // the piece's length, which is reserved before the first byte is read
 	AtMost bool  // Len is only an upper bound, and the piece may end sooner
-	Repair bool  // the piece may use the part of the capacity that is kept back for repair
+	Repair bool  // the piece may use the part of the capacity that is reserved for repair
 
-	Headroom int64 // the part of Len that must be free but will not be written, so the tenant may keep it
+	Headroom int64 // the part of Len that must be free but will not be written, so the Tenant need not give it up
 
-	keepOld bool // a piece of the same name must not change
+	keepOld bool // if a piece of the same name exists, it must not change
 }
 
 // Receipt says that a piece is synced to disk.
 type Receipt struct {
-	Boot uint64 // the incarnation of the store that holds it
+	Boot uint64 // the incarnation of the store that synced it
 }
 
 // MaxBatch is the most pieces in one page of a list, or in one delete request.

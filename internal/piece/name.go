@@ -1,8 +1,8 @@
-// Package piece keeps pieces on the disk of a host or stager, serves them to
-// other nodes, and holds the client for those routes.
+// Package piece stores pieces on the disk of a host or stager, and serves them to other nodes. It also has the
+// client for those routes.
 //
-// A piece is a shard or a staged copy, and its Name is also its file's name. Store says
-// how a piece is made durable, and Folder how a node knows that a folder is its own.
+// A piece is a shard or a staged copy, and its Name is also the name of its file. The comment on Store explains how
+// a piece is made durable, and that on Folder how a node knows that a folder is its own.
 package piece
 
 import (

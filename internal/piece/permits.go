@@ -9,11 +9,12 @@ import (
 	"granary/internal/rpc"
 )
 
-// Reserved is the bit that marks the pieces of the catalog's backups, in both Gen and Attempt.
-// The catalog never counts that high, so no sweep condemns them.
+// Reserved is the bit that is set in both Gen and Attempt for the pieces of the catalog's backups. The catalog's
+// own numbers never get that high, so it never condemns those pieces as strays.
 const Reserved = 1 << 63
 
-// permit refuses a piece that is not for the caller's role. Besides, only the cluster's key can replace a piece.
+// permit refuses a request for a piece that the caller's role has no business with. There is one further rule,
+// which servePut enforces: only a caller with the cluster's key can replace a piece.
 func permit(r *http.Request, name Name) error {
 	switch from := rpc.From(r.Context()); {
 	case from.Role == rpc.Control:

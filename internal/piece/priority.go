@@ -12,22 +12,25 @@ import (
 )
 
 const (
-	// While users are reading, the first usersPart of each priorityPeriod is theirs alone.
+	// While any user's read is under way, background reads pause for the first usersPart of each priorityPeriod.
 	priorityPeriod = time.Second
 	usersPart      = 750 * time.Millisecond
 	// A read of at most shortRead bytes never waits. That covers the last block of
 	// a shard, which a placement reads back while a push may be waiting for it.
 	shortRead = 16 << 10
-	// A background read sends steps that take about stepTime, so that it stops soon on a link of any speed.
+	// A background read is sent in steps that each take about stepTime, so that it can pause promptly on a link of
+	// any speed.
 	stepTime  = 20 * time.Millisecond
 	leastStep = 256
 )
 
-// priority makes the background reads of a store's shards give way to users' reads. Gateways read for users.
-// Stagers and control nodes read for repair, audits, compaction, backups and kept copies.
+// priority makes the background reads of a store's shards give way to users' reads. A read is a user's if it comes
+// from a gateway. Stagers and control nodes read in the background, for repair, audits, compaction, backups and
+// kept copies.
 //
-// Only the host sees all who share its link, so the order is kept here. It is not strict: repair
-// keeps a quarter of the time, or a steady stream of pulls, or one frozen gateway, could stop it for good.
+// Only the host sees everyone who shares its link, so the priority is enforced here. It is not strict, and
+// background reads keep a quarter of the time. Otherwise a steady stream of pulls, or one frozen gateway, could
+// stop repair for good.
 type priority struct {
 	mu    sync.Mutex
 	users int
@@ -63,14 +66,14 @@ func isShort(r *http.Request) bool {
 	return err == nil && last-first < shortRead
 }
 
-// yielding is a shard that is being sent for background work.
+// yielding reads a shard for background work, and pauses whenever the moment is reserved for users.
 type yielding struct {
 	io.ReadSeeker
 	ctx      context.Context
 	priority *priority
 
 	step   int       // the length of the last Read
-	readAt time.Time // when that returned; the time since then went on sending it
+	readAt time.Time // when the last Read returned; the time since then was spent on sending its bytes
 }
 
 func (y *yielding) Read(p []byte) (int, error) {

@@ -7,9 +7,10 @@ import (
 
 type progressKey struct{}
 
-// WithProgress returns a context under which every Get tells watch how many bytes have just arrived, as well
-// as any earlier watcher. So whoever limits the time of a read can tell a slow one from one that has stopped,
-// long before any of its bytes can be checked. Several goroutines may call watch at once, and it must not block.
+// WithProgress returns a context under which every Get calls watch with the number of bytes that have just arrived.
+// Any watchers that ctx had already are still called too. It lets whoever limits the time of a read tell a slow
+// read from one that has stopped, long before any of its bytes can be checked. Several goroutines may call watch at
+// once, and it must not block.
 func WithProgress(ctx context.Context, watch func(n int)) context.Context {
 	return context.WithValue(ctx, progressKey{}, func(n int) {
 		watch(n)

@@ -19,7 +19,7 @@ import (
 	"granary/internal/fsync"
 )
 
-// scansAtOnce is how many buckets are read side by side.
+// scansAtOnce is how many buckets are read in parallel.
 const scansAtOnce = 16
 
 // load starts an incarnation: it removes unfinished pieces and counts the others.
@@ -57,7 +57,8 @@ func (s *Store) load() (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// A folder with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
+	// A folder without pieces is a new disk, and is stamped at once. One that has pieces and no stamp was written
+	// by the first release, and waits for Store.Stamp.
 	if s.folder != nil && stored.Load() == 0 {
 		if disk, err = s.folder.Stamp(); err != nil {
 			return err
@@ -71,8 +72,9 @@ func (s *Store) load() (err error) {
 	return nil
 }
 
-// Recount gives back the room of pieces that the disk has lost or cut short, which no delete
-// would do. It counts without the lock, and drops its result if a piece came or went meanwhile.
+// Recount counts the pieces on disk again, and so frees the room of any that the disk has lost or cut short.
+// Deleting them would not, since their sizes are no longer known. It counts without the lock, and discards its
+// result if a piece was added or removed meanwhile.
 func (s *Store) Recount() error {
 	s.mu.Lock()
 	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
@@ -118,7 +120,8 @@ func (s *Store) prepare() error {
 		return err
 	}
 	for d := s.root; ; d = filepath.Dir(d) {
-		// We cannot have made a folder that is closed to us or on a read-only file system, so it needs no sync.
+		// Skip a folder that this process may not open, or that is on a read-only file system. It cannot have been
+		// created here, so it needs no sync.
 		if err := fsync.Dir(s.fs, d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
@@ -158,7 +161,8 @@ func (s *Store) List(r Range) (page ListPage, _ error) {
 	return page, nil
 }
 
-// inOneIncarnation gives read the buckets in order. It fails if the incarnation ends before read has returned.
+// inOneIncarnation calls read with the numbers of all buckets, in order. It fails if the incarnation ends before
+// read has returned, since read may then have seen parts of two folders.
 func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64, _ error) {
 	s.mu.Lock()
 	h, err := s.health()

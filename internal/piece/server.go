@@ -76,8 +76,9 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) erro
 	defer f.Close()
 	var content io.ReadSeeker = f
 	switch {
-	case name.Index == Copy: // staged copies are read in the background only to get them out of staging
-	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway: // by its name, since a gateway may hold the cluster's key
+	case name.Index == Copy: // staged copies never give way, because reading them in the background is what frees staging
+	// The role is taken from the caller's name and not from its key, since a gateway may run with the cluster's key.
+	case rpc.RoleOf(rpc.Caller(r)) == rpc.Gateway:
 		defer s.priority.enter()()
 	case !isShort(r):
 		content = &yielding{ReadSeeker: f, ctx: r.Context(), priority: &s.priority}
@@ -104,9 +105,9 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, name Name) erro
 	return nil
 }
 
-// putBody expires a stalled PUT, and tells the sender in interim responses how
-// much has arrived. The sender cannot see that for itself: socket buffers can
-// swallow a whole shard. The first report also says that the room is reserved.
+// putBody reads the body of a PUT. It ends a PUT that has stalled, and tells the sender in interim responses how
+// much has arrived. The sender cannot see that for itself, because socket buffers can swallow a whole shard. The
+// first response also tells it that the room is reserved.
 type putBody struct {
 	w        http.ResponseWriter
 	body     io.Reader

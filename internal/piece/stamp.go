@@ -23,11 +23,11 @@ var ErrForeign = errors.New("wrong folder")
 // Owner is the node that a folder belongs to.
 type Owner struct{ Cluster, Node string }
 
-// Folder is a node's folder, of any role.
+// Folder is the folder of a node of any role.
 //
-// Its stamp is an empty file named stamp_CLUSTER_NODE_DISK, where DISK is random
-// and tells one folder of the node from the next. A file name is written whole
-// or not at all, and has no content in which a byte could flip.
+// A stamp says whose folder it is. The stamp is an empty file named stamp_CLUSTER_NODE_DISK, where DISK is a random
+// id that tells one folder of the node from the next. Everything is in the name because a name is written whole or
+// not at all, and the file has no content in which a byte could flip.
 type Folder struct {
 	fs    vfs.FS
 	dir   string
@@ -47,7 +47,7 @@ func (f Folder) Disk() (uint64, error) {
 	return disks[0], nil
 }
 
-// Stamp marks the folder as its owner's with a new disk id, and returns that.
+// Stamp stamps the folder as its owner's, with a new disk id, and returns that id.
 func (f Folder) Stamp() (uint64, error) {
 	old, err := f.stamps()
 	if err != nil {
@@ -103,8 +103,8 @@ func parseStamp(name string) (owner Owner, disk uint64, ok bool) {
 	return Owner{parts[0], parts[1]}, disk, err == nil && fmt.Sprintf("%016x", disk) == parts[2]
 }
 
-// Stamp marks a folder of the first release as this node's. The leader calls it
-// once the pieces that it listed in the given incarnation have matched the catalog.
+// Stamp stamps a folder that the first release wrote, and that therefore has pieces but no stamp. The leader calls
+// it after it has listed the pieces in incarnation boot, and found that they match the catalog.
 func (s *Store) Stamp(boot uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -27,24 +27,24 @@ import (
 const (
 	formatPrefix  = "pieces-v"
 	formatDir     = formatPrefix + "1"
-	bucketBits    = 16      // generations that agree above these bits share a folder
-	diskBlock     = 4 << 10 // a piece is charged in whole blocks, as the disk charges it
-	repairReserve = 8       // one part in this many of the capacity is for repair alone
+	bucketBits    = 16      // a bucket is a folder for the pieces of all generations that differ only in this many low bits
+	diskBlock     = 4 << 10 // a piece's size is rounded up to whole blocks, as on the disk
+	repairReserve = 8       // one part in this many of the capacity is reserved for repair
 	copyBuffer    = 256 << 10
 )
 
-// Store is a folder of pieces with a hard capacity.
+// Store is a folder of pieces that never grows beyond a set capacity.
 //
-// The file system is the only index. The format's version, and each piece's
-// name and size, are folder and file metadata, and the store never parses a
-// file's contents, so no flipped byte can stop it. Readers check what they read.
+// The file system is the only index. The format's version is in a folder's name, and each piece's name and size are
+// those of its file. The store never parses a file's contents, so no flipped byte can stop it. Readers check what
+// they read.
 //
-// A piece is written under tmp, synced, renamed into its bucket, and the bucket
-// is synced: it is either whole or absent, and a Receipt outlives a power cut.
-// Deletes are not synced, since a piece that comes back is a stray, and is swept.
+// A piece is written under tmp, synced, and renamed into its bucket, which is then synced too. So a piece is either
+// whole or absent, and a Receipt survives a power cut. Deletes are not synced: a piece that comes back after a
+// power cut is a stray, which the leader finds and deletes again.
 //
-// An incarnation, which Boot names, is a time in which the folder has lost nothing that the
-// store could notice. A new one begins at every start, and when the folder is emptied or swapped
+// An incarnation is a period in which the folder has lost nothing that the store could notice. It is identified by
+// a random number, called Boot. A new one begins at every start, and whenever the folder is emptied or swapped
 // under a running store. While the folder has another node's stamp, the store refuses everything.
 type Store struct {
 	fs       vfs.FS
@@ -55,20 +55,20 @@ type Store struct {
 	idle     time.Duration // a PUT that sends nothing for this long loses its reservation
 	priority priority
 
-	mu       sync.Mutex // also orders renames and removals, so that held is exact
+	mu       sync.Mutex // it also covers renames and removals, so that stored is exact
 	boot     uint64
-	disk     uint64          // from the stamp, or zero
+	disk     uint64          // the disk id in the folder's stamp, or zero
 	stored   int64           // the room that finished pieces take
-	changes  uint64          // counts the changes to held, for Recount
+	changes  uint64          // how often stored has changed, for Recount
 	reserved int64           // the room promised to Puts under way
-	headroom int64           // the part of that which they will not write
-	buckets  map[uint64]bool // the folders that exist and are synced
+	headroom int64           // the part of reserved that they will not write
+	buckets  map[uint64]bool // the buckets whose folders exist and are synced
 }
 
 // OpenFolder opens or creates the store in a node's folder. A capacity of 0 means the whole disk.
 func OpenFolder(f Folder, capacity int64) (*Store, error) { return open(f.fs, f.dir, capacity, &f) }
 
-// Open is OpenFolder for a store that knows nothing of stamps, like those of the first release.
+// Open is like OpenFolder, for a store that neither checks nor writes a stamp. Tests and benchmarks use it.
 func Open(dir string, capacity int64) (*Store, error) { return open(vfs.Default, dir, capacity, nil) }
 
 func open(fsys vfs.FS, dir string, capacity int64, folder *Folder) (*Store, error) {
@@ -107,12 +107,14 @@ func (s *Store) health() (rpc.Health, error) {
 		Disk: s.disk, WantsStamp: s.folder != nil && s.disk == 0, Supports: rpc.Supported}, nil
 }
 
-// follow starts a new incarnation if the folder has been emptied or swapped. The caller holds s.mu.
+// reloadIfReplaced starts a new incarnation if the folder has been emptied or swapped. The caller must have locked
+// s.mu.
 func (s *Store) reloadIfReplaced() error {
 	if !s.lacks(s.tmp(s.boot)) {
 		return nil
 	}
-	// A swap is several renames. Making the folder again between two of them would spoil it.
+	// Swapping folders takes several renames, between which the folder does not exist. Creating it then would spoil
+	// the swap, so wait briefly for it to come back.
 	for range clock.Tries(context.Background(), 51, clock.Steady(10*time.Millisecond)) {
 		if !s.lacks(filepath.Dir(s.root)) {
 			break
@@ -126,7 +128,7 @@ func (s *Store) lacks(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// Room is the length of the longest piece that a store in this health accepts.
+// Room returns the length of the longest piece that a store which reports h would accept.
 func Room(h rpc.Health, repair bool) int64 {
 	room := h.Capacity - h.Used
 	if !repair {
@@ -148,7 +150,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	if err == nil {
 		err = s.publish(tmp, p, size)
 	}
-	if errors.Is(err, errTaken) && s.sameBytes(tmp, s.path(p.Name)) { // the sender missed the answer to an earlier try
+	if errors.Is(err, errTaken) && s.sameBytes(tmp, s.path(p.Name)) { // the sender is repeating a PUT whose answer it missed
 		p.keepOld = false
 		err = s.publish(tmp, p, size)
 	}
@@ -206,7 +208,8 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 	return size, f.Sync()
 }
 
-// writeBehind has the disk start on a piece while the rest is still arriving, so that little is left for the sync.
+// writeBehind makes the disk start writing a piece while the rest is still arriving, so that the final sync has
+// little left to do.
 type writeBehind struct {
 	file             vfs.File
 	written, started int64
@@ -283,7 +286,8 @@ func (s *Store) Delete(names ...Name) error {
 }
 
 func (s *Store) remove(n Name) error {
-	// Freeing a large file's blocks is slow, and happens at the last close. Holding the file open delays that until after the unlock.
+	// Freeing a large file's blocks is slow, and happens when the file is last closed. Keeping it open here delays
+	// that until s.mu has been unlocked.
 	if f, err := s.fs.Open(s.path(n)); err == nil {
 		defer f.Close()
 	}
@@ -293,7 +297,7 @@ func (s *Store) remove(n Name) error {
 	return nil
 }
 
-// release has dispose take a piece's file away, and gives back its room.
+// release calls dispose to delete or move a piece's file, and then counts the piece's room as free.
 func (s *Store) release(n Name, dispose func(path string) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -309,7 +313,7 @@ func (s *Store) release(n Name, dispose func(path string) error) error {
 	return nil
 }
 
-// charged is what the piece counts for, or 0 if it is absent.
+// charged returns the room that a piece takes, or 0 if it is absent.
 func (s *Store) charged(n Name) int64 {
 	info, err := s.fs.Stat(s.path(n))
 	if err != nil {

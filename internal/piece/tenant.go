@@ -5,25 +5,27 @@ import (
 	"path/filepath"
 )
 
-// Tenant keeps files of its own in a store's idle room. They are no pieces: no list shows them, and
-// Health counts their room as free.
+// A Tenant keeps files of its own in the room that a store's pieces do not need at the moment. Those files are not
+// pieces: no listing shows them, and Health counts their room as free.
 type Tenant interface {
 	// Size is the room that its files take. It must not block.
 	Size() int64
-	// GiveWay returns once Size is within IdleRoom. The store calls it between reserving room and writing there.
+	// GiveWay deletes files until Size is within the store's IdleRoom. The store calls it after it has reserved
+	// room for a piece, and before it writes there.
 	GiveWay()
-	// Take is called before a piece is deleted, and may use MoveOut on it.
+	// Take is called before a piece is deleted. The tenant may then call MoveOut to keep the file for itself.
 	Take(Name)
 }
 
-// Let gives the idle room to a tenant, and returns the folder for its files. Call it before any other use of the store.
+// SetTenant lets a tenant use the store's idle room, and returns the folder for its files. Call it before any other
+// use of the store.
 func (s *Store) SetTenant(t Tenant) (dir string) {
 	s.tenant = t
 	return filepath.Join(filepath.Dir(s.root), "kept")
 }
 
-// IdleRoom is how much the tenant may hold now. It never lets the tenant fill the disk, and with no
-// capacity set it leaves half of the free space, since the disk may have other users.
+// IdleRoom is how much room the tenant's files may take now. It never lets the tenant fill the disk. If the store
+// has no set capacity, the tenant gets only half of the free space, since the disk may have other users.
 func (s *Store) IdleRoom() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -16,12 +16,12 @@ import (
 
 var errEarlyReceipt = errors.New("the node gave a receipt before it had the piece")
 
-// Put sends the piece that write produces, without waiting a round trip to hear
-// whether there is room. If write fails, nothing is kept. Each write goes
-// straight to the socket, and write has returned when Put does.
+// Put sends the piece that write produces. It starts at once, without waiting a round trip to hear whether there is
+// room. If write fails, the node stores nothing. Each of its writes goes straight to the socket, and it has
+// returned by the time that Put does.
 //
-// progress, unless nil, gets the number of bytes that the node claims to have
-// received. Its first call says that the room is reserved. It must not block.
+// If progress is not nil, it is called with the number of bytes that the node claims to have received. Its first
+// call means that the room is reserved. It must not block.
 func (c Client) Put(ctx context.Context, peer rpc.Peer, p Put, write func(io.Writer) error, progress func(received int64)) (Receipt, error) {
 	return c.put(ctx, peer, p, func(_ context.Context, w io.Writer) error { return write(w) }, progress)
 }
@@ -61,12 +61,12 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	return receipt, err
 }
 
-// pushBody is a request body that writes itself. net/http hands a chunked body
-// the connection through WriteTo, which saves a copy and seven system calls in eight.
+// pushBody is a request body that is written instead of read. For a chunked body, net/http calls WriteTo with the
+// connection. Writing there directly saves a copy, and seven of every eight system calls.
 type pushBody struct {
 	ctx   context.Context
 	write func(context.Context, io.Writer) error
-	mu    sync.Mutex // held while write runs
+	mu    sync.Mutex // locked while write runs
 	whole bool
 }
 
@@ -83,7 +83,8 @@ func (b *pushBody) WriteTo(w io.Writer) (int64, error) {
 
 func (b *pushBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
-// finish waits for write, which cannot start once ctx is done, and reports whether it succeeded.
+// finish waits for write to return if it is running, and reports whether it succeeded. ctx must have ended, so that
+// write cannot start later.
 func (b *pushBody) finish() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -97,7 +98,7 @@ type Upload struct {
 	last    chan struct{} // closed by Commit
 	done    chan struct{} // closed once receipt and err are set
 	cancel  context.CancelFunc
-	mu      sync.Mutex // held during a write to conn
+	mu      sync.Mutex // locked during a write to conn
 	receipt Receipt
 	err     error
 }

@@ -10,18 +10,19 @@ import (
 	"granary/internal/linux"
 )
 
-// shelf holds the idle buffers of one size, until they are taken or collected. A sync.Pool would
-// keep one aside for each processor, which is all of them when they are few and large.
+// shelf keeps the idle buffers of one size, until they are reused or the garbage collector frees them. A sync.Pool
+// would set one buffer aside for each processor where the others cannot take it. With only a few large buffers,
+// that would be all of them.
 type shelf struct {
 	mu   sync.Mutex
 	idle []weak.Pointer[[]byte]
 }
 
-// shelves has four sizes to each doubling, so a buffer is at most a quarter too long.
+// shelves has four sizes for each power of two, so a buffer is at most a quarter longer than was asked for.
 var shelves [33][4]shelf
 
-// Bytes returns n bytes that may hold old data. They are reused,
-// because the kernel's work on fresh memory costs more than coding and sealing its contents.
+// Bytes returns a buffer of n bytes, which may contain old data, and a function that gives it back. Buffers are
+// reused because the kernel's work on fresh memory costs more than coding and sealing its contents.
 func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8

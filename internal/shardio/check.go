@@ -16,13 +16,14 @@ import (
 	"granary/internal/rpc"
 )
 
-// Check reads one whole shard from its host, authenticates it, and returns its fingerprints.
-// Damaged tells whether an error is the shard's fault.
+// Check reads one whole shard from its host, authenticates it, and returns its fingerprints. Use Damaged to tell
+// whether an error means that the shard is bad.
 func (f *Fleet) Check(ctx context.Context, g storage.Generation, index int) (erasure.Fingerprints, error) {
 	return f.Gather(ctx, g, index, nil)
 }
 
-// Gather is Check, but also copies a data shard's bytes to their places in the stored bundle, if one is given.
+// Gather is like Check. If stored is not nil and the shard is a data shard, it also copies the shard's bytes to
+// their places in stored.
 func (f *Fleet) Gather(ctx context.Context, g storage.Generation, index int, stored []byte) (got erasure.Fingerprints, err error) {
 	err = f.fetch(ctx, g, index, func(r io.Reader) (err error) {
 		got, err = erasure.NewCoder(g.Ref, g.Key).Gather(stored, r, shardOf(shardName(g, index)))
@@ -31,8 +32,8 @@ func (f *Fleet) Gather(ctx context.Context, g storage.Generation, index int, sto
 	return got, err
 }
 
-// Copy verifies one shard and places it on another host, which takes a tenth of the reading
-// that rebuilding it does. An error that matches Damaged is about the shard that was read.
+// Copy reads one shard, authenticates it and places it on another host. That reads a tenth as much as rebuilding
+// the shard would. If Damaged is true of the error, the shard that was read is bad.
 func (f *Fleet) Copy(ctx context.Context, g storage.Generation, attempt uint64, index int) (Placement, error) {
 	write, err := f.reseal(ctx, g, attempt, index)
 	if err != nil {
@@ -41,7 +42,7 @@ func (f *Fleet) Copy(ctx context.Context, g storage.Generation, attempt uint64, 
 	return f.place(ctx, g, attempt, []int{index}, write)
 }
 
-// CopyToStager is Copy for a shard that a stager is to hold.
+// CopyToStager is like Copy, but gives the shard to a stager to hold.
 func (f *Fleet) CopyToStager(ctx context.Context, g storage.Generation, attempt uint64, index int, to remote.Member) (Placement, error) {
 	write, err := f.reseal(ctx, g, attempt, index)
 	if err != nil {
@@ -52,7 +53,8 @@ func (f *Fleet) CopyToStager(ctx context.Context, g storage.Generation, attempt 
 	return s.sent, err
 }
 
-// reseal reads and verifies one shard, and returns a function that writes it as the given attempt's.
+// reseal reads and authenticates one shard, and seals it with the given attempt's key. It returns a function that
+// writes the result.
 func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64, index int) (func(io.Writer, int) error, error) {
 	coder, shard := erasure.NewCoder(g.Ref, g.Key), bytes.NewBuffer(make([]byte, 0, erasure.ShardLen(g.Ref)))
 	if err := f.fetch(ctx, g, index, func(r io.Reader) error {
@@ -72,7 +74,7 @@ func (f *Fleet) reseal(ctx context.Context, g storage.Generation, attempt uint64
 	}, nil
 }
 
-// fetch passes one whole shard to read.
+// fetch requests one whole shard, and calls read with the stream.
 func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read func(io.Reader) error) error {
 	size := erasure.ShardLen(g.Ref)
 	return f.withHost(ctx, g, index, size, func(ctx context.Context, host rpc.Peer) error {
@@ -89,7 +91,7 @@ func (f *Fleet) fetch(ctx context.Context, g storage.Generation, index int, read
 	})
 }
 
-// withHolder runs call on the host of a shard, with a deadline long enough to read size bytes.
+// withHost calls call with the host of a shard, and a deadline that is long enough to read size bytes.
 func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, size int64, call func(context.Context, rpc.Peer) error) error {
 	host, ok := hostOf(f.roster(), g, index)
 	if !ok {
@@ -101,8 +103,8 @@ func (f *Fleet) withHost(ctx context.Context, g storage.Generation, index int, s
 	return call(ctx, host.Peer())
 }
 
-// SpotCheck reads and authenticates a shard's last block, which is a few kilobytes
-// that no host can make up. Damaged tells whether an error is the shard's fault.
+// SpotCheck reads and authenticates a shard's last block. That is only a few kilobytes, and a host that has lost
+// the shard cannot make them up. Use Damaged to tell whether an error means that the shard is bad.
 func (f *Fleet) SpotCheck(ctx context.Context, g storage.Generation, index int) error {
 	return f.withHost(ctx, g, index, 0, func(ctx context.Context, host rpc.Peer) error {
 		return f.readLastBlock(ctx, erasure.NewCoder(g.Ref, g.Key), host, shardName(g, index))

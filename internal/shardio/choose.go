@@ -17,10 +17,10 @@ import (
 type candidate struct {
 	remote.Member
 	cost    float64 // lower is better
-	foreign bool    // it is in another stager's share
+	foreign bool    // another stager should use it first; see share
 	taken   bool    // it has, or is being sent, a shard
-	slot    int     // if it has lost a shard of this bundle, that index, which is the only one it may take; otherwise -1
-	tries   int     // sends to it that failed or lost their race
+	slot    int     // the only shard that it may take, because the catalog lists that one as missing from it; or -1 for any
+	tries   int     // how many sends to it have failed or been overtaken
 	retryAt time.Time
 }
 
@@ -35,7 +35,7 @@ func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes 
 	for i, p := range g.Shards {
 		slots[p.Node] = i
 		if m, _ := roster.Member(p.Node); m.Counts(p) && (!slices.Contains(indexes, i) || len(indexes) > 1) {
-			staying[m.Domain]++ // the catalog counts a shard that is moving until its own receipt comes
+			staying[m.Domain]++ // a shard that is moving counts at its old host until the catalog has its new receipt
 		}
 	}
 	now, ours := time.Now(), f.share(roster)
@@ -48,18 +48,19 @@ func (f *Fleet) candidates(roster *remote.Roster, g storage.Generation, indexes 
 		c := &candidate{Member: m, foreign: !ours(m.ID), slot: -1}
 		f.price(c, size, now)
 		if listed {
-			c.slot, c.tries = slot, 1 // it has lost a shard of this bundle before
+			c.slot, c.tries = slot, 1 // it has lost a shard of this bundle before, so other hosts come first
 		}
 		hosts = append(hosts, c)
 	}
 	return hosts, staying
 }
 
-// share divides the hosts among the stagers, and returns a test for those of this stager.
+// share divides the hosts among the stagers, and returns a function that reports whether a host is in this stager's
+// share.
 //
-// A stager sees only its own load. If it chose from all hosts, one of its 30 would nearly
-// always be busy with another stager's shard, which doubles the bundle's time. Within
-// its own share it knows which hosts are idle, and only it has to learn which are slow.
+// A stager sees only the load that it causes itself. If it chose from all hosts, one of its 30 would nearly always
+// be busy with another stager's shard, which doubles the time to place the bundle. Within its own share it knows
+// which hosts are idle, and no other stager has to learn which of them are slow.
 func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 	var stagers, rank uint64
 	for _, m := range roster.Members {
@@ -77,20 +78,20 @@ func (f *Fleet) share(roster *remote.Roster) func(catalog.NodeID) bool {
 	}
 }
 
-// price sets a host's cost from its expected time, which covers speed and load. A random
-// factor spreads data over all hosts that are about as good, since otherwise every
-// stager would fill the same best 30. A fuller host costs more, so that hosts of
-// different sizes fill at about the same time.
+// price sets a host's cost, starting from the time that it is expected to take at its speed and load. A random
+// factor spreads the data over all hosts that are about as good, since otherwise every stager would fill the same
+// best 30. A fuller host costs more, so that hosts of different sizes fill up at about the same time.
 func (f *Fleet) price(c *candidate, size int64, now time.Time) {
 	fullness := float64(c.Used) / float64(c.Capacity)
 	c.cost = (f.puts.expect(c.Name, size, now) + jitter) * (1 + rand.Float64()/2 + fullness/2)
 	if c.foreign {
-		c.cost *= 1.6 // it now ranks after an idle host of our share, and before a busy one
+		c.cost *= 1.6 // this ranks it after an idle host of this stager's share, and before a busy one
 	}
 }
 
-// cheapest returns the best free host that allowed accepts, or nil.
-// pending says that a host was passed over only because its pause has not ended.
+// cheapest returns the best host that has no shard yet and that allowed accepts, or nil. Hosts that have failed
+// less often come first. pending reports that some host was skipped only because it is still pausing after a
+// failure.
 func cheapest(hosts []*candidate, now time.Time, allowed func(*candidate) bool) (best *candidate, pending bool) {
 	for _, c := range hosts {
 		better := best == nil || c.tries < best.tries || c.tries == best.tries && c.cost < best.cost

@@ -1,11 +1,11 @@
-// Package shardio writes and reads shards on hosts that may be slow, dead or
-// lying, and never waits for the slowest of them.
+// Package shardio writes and reads shards on hosts that may be slow, dead or lying, and never waits for the slowest
+// of them.
 //
-// A placement or a read is one hedge.Run, which alone touches its state. Each request
-// for a shard is a transfer, with a goroutine that only reports progress. At every
-// tick, the rules in late.go compare each transfer with the others of its bundle, and
-// a late one gets a spare on another host. Every transfer that ends updates its
-// host's score, by which later placements and reads choose their hosts.
+// Placing a bundle (place.go) and reading a range (read.go) each run as one hedge.Run loop, which alone touches
+// their state. Each request for a shard is a transfer, whose goroutine only moves bytes and reports its progress.
+// At every tick, the rules in late.go compare each transfer with the others of the same bundle, and a late one gets
+// a spare on another host. When a transfer ends it updates its host's score (scores.go), by which later placements
+// and reads choose their hosts.
 package shardio
 
 import (
@@ -24,16 +24,16 @@ import (
 
 // Fleet is one process's view of the hosts. Share it, so that all work learns from the same scores.
 type Fleet struct {
-	// Self returns the id of the stager that this process is. It may be nil, and must be set before use.
+	// Self returns this process's id, if it is a stager. It may be nil, and must not change once the fleet is in use.
 	Self func() catalog.NodeID
 
 	client     piece.Client
 	roster     func() *remote.Roster
 	puts, gets *direction
-	widenings  *hedge.Budget // in blocks: see mayWiden
+	widenings  *hedge.Budget // the extra blocks that short reads may fetch to avoid slow hosts; see mayWiden
 }
 
-// direction is what the fleet knows of either its puts or its gets.
+// direction is what the fleet has learnt about transfers in one direction, which is either puts or gets.
 type direction struct {
 	op string // the label in metrics
 	*scores
@@ -54,7 +54,7 @@ func New(c *remote.Client) *Fleet {
 	return f
 }
 
-// NewWithRoster returns a fleet that needs no control node. It writes shards that every release can read.
+// NewWithRoster returns a fleet that takes its hosts from the given function, and so needs no control node.
 func NewWithRoster(client *rpc.Client, roster func() *remote.Roster) *Fleet {
 	return &Fleet{client: piece.Client{RPC: client}, roster: roster,
 		puts: newDirection("put", 0), gets: newDirection("get", gain),
@@ -67,7 +67,8 @@ func Damaged(err error) bool {
 	return errors.Is(err, piece.ErrNotFound) || errors.Is(err, piece.ErrShort) || errors.Is(err, bundle.ErrCorrupt)
 }
 
-// quote formats a host's error for the end of a message. It is not wrapped, or the whole would match Damaged.
+// quote formats a host's error for the end of a message. It is quoted instead of wrapped, because otherwise Damaged
+// could be true of the whole operation's error.
 func quote(last error) string {
 	if last == nil {
 		return ""
@@ -84,7 +85,7 @@ func sealingKey(g storage.Generation, attempt uint64) uint64 {
 	return attempt
 }
 
-// holder returns the host of a shard, and false if g lists none that the roster knows.
+// hostOf returns the host of a shard. It reports false if g lists none that the roster knows.
 func hostOf(roster *remote.Roster, g storage.Generation, index int) (remote.Member, bool) {
 	if index < 0 || index >= len(g.Shards) {
 		return remote.Member{}, false

@@ -17,17 +17,19 @@ import (
 )
 
 const (
-	// spareStagerAfter is the least that a hold waits before it asks each further stager.
+	// spareStagerAfter is the least time that Hold waits before it asks each further stager.
 	spareStagerAfter = 150 * time.Millisecond
-	// spareStagers is enough to get past any two that are stalled.
+	// spareStagers is the most spares that Hold runs at once. It is enough to get past any two stalled stagers.
 	spareStagers = 2
 	holdWithin   = 5 * time.Second
 )
 
-// Hold codes the shards of g at indexes, and syncs all of them on each of three stagers. See storage.HeldShard.
-// stored is the body and then the table. The caller should record the Placement even if there is an error.
+// Hold codes the shards of g at indexes, and syncs all of them on each of three stagers, which hold them until
+// hosts take them. See storage.HeldShard. stored is the body followed by the table. The caller should record the
+// Placement even if there is an error.
 //
-// A stager is late only by comparison with the first that finished. When all are busy, spares would make them busier.
+// No spare starts until one stager has finished, since only that shows that the others are late. If they are all
+// equally busy, spares would just make them busier.
 func (f *Fleet) Hold(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held Placement, _ error) {
 	encoder, err := erasure.NewCoder(g.Ref, g.Key).NewEncoder(stored, indexes, sealingKey(g, attempt))
 	if err != nil {

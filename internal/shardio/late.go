@@ -20,10 +20,10 @@ type progress struct {
 	total    int64
 	finished bool
 
-	readingBack bool // it is a put that has its receipt, and its last block is being read back
+	readingBack bool // it is a put that the host has confirmed, and its last block is being read back
 }
 
-// pace is the seconds that a byte has taken, or +Inf if none has moved.
+// pace is the seconds that each byte has taken so far, or +Inf if none has moved.
 func (p progress) pace() float64 {
 	if !p.answered || p.done == 0 {
 		return math.Inf(1)
@@ -31,8 +31,8 @@ func (p progress) pace() float64 {
 	return (p.age - p.latency) / float64(p.done)
 }
 
-// gap is how long the transfer may be silent only because its link is slow. Bytes come
-// in bursts, such as TLS records, so this is the time of one at the pace that it had.
+// gap is how long the transfer can be silent merely because its link is slow. Bytes arrive in bursts, such as TLS
+// records, so this is the time that one burst takes at the transfer's pace so far.
 func (p progress) gap() float64 {
 	const burst, longest = 16 << 10, 30
 	if p.done == 0 {
@@ -49,12 +49,11 @@ type speed struct {
 
 func (s speed) time(bytes int64) float64 { return s.latency + s.pace*float64(bytes) }
 
-// pack is how the better transfers of one bundle are doing right now, like the leading pack in a race.
+// pack describes how the better transfers of one bundle are doing right now, like the leading pack in a race.
 //
-// A transfer is judged against its pack, not against a timeout. When one host is
-// slow, it falls behind the pack within a fraction of a transfer and is replaced.
-// When all hosts, the network or this process are slow, the pack is slow too. No
-// transfer is then late, and hedging adds nothing to the overload.
+// A transfer is judged against its pack, and not against a timeout. When one host is slow, it falls behind the pack
+// early in its transfer and gets a spare. When all the hosts, the network or this process are slow, the pack is
+// slow too. No transfer is then late, so spares add nothing to the overload.
 type pack struct {
 	speed
 	silence float64
@@ -63,15 +62,16 @@ type pack struct {
 const (
 	// jitter is the delay that scheduling alone can cause.
 	jitter = 0.05
-	// gain is how many times sooner a spare must be expected to finish. Below 2,
-	// a host that merely serves two transfers at once would be replaced.
+	// gain is how many times sooner than a transfer its spare must be expected to finish. If it were below 2, a
+	// host would be replaced merely for serving two transfers at once.
 	gain = 2.0
 	// smallestPack is the fewest transfers that are a fair sample of the fleet.
 	smallestPack = 20
 )
 
-// packOf takes each value from the transfer that ranks a third of the way down, so the
-// pack is sound even if two thirds are bad. The pace is usual's until enough bytes have moved.
+// packOf works out the pack of some transfers. For each measure it ranks them from best to worst, and takes the
+// value a third of the way down. So the pack is sound even if two thirds of the transfers are bad. Until enough of
+// them have moved bytes, it takes the pace from usual.
 func packOf(transfers []progress, usual speed) pack {
 	third := func(otherwise float64, value func(progress) float64) float64 {
 		values := make([]float64, 0, 64)
@@ -90,8 +90,8 @@ func packOf(transfers []progress, usual speed) pack {
 	}
 }
 
-// capped keeps a pack from being more than a few times slower than the usual speed. It is
-// for a pack so small that all of it may be slow by chance, as in a read or a repair.
+// capped returns the pack, but no more than a few times slower than the usual speed. It is for a pack so small that
+// all its hosts may be slow by chance, as in a read or a repair.
 func (p pack) capped(usual speed) pack {
 	const times = 3
 	return pack{speed{min(p.latency, times*usual.latency), min(p.pace, times*usual.pace)}, min(p.silence, usual.latency+jitter)}
@@ -100,7 +100,7 @@ func (p pack) capped(usual speed) pack {
 // late reports whether t should get a spare, which would have to move redo bytes.
 func (p pack) late(t progress, redo int64) bool {
 	whole := p.time(t.total)
-	evidence := jitter + whole/8
+	evidence := jitter + whole/8 // how long a difference must last to mean anything
 	farAway := t.silence > evidence+2*max(p.latency, p.silence)
 	switch {
 	case t.finished:
@@ -110,7 +110,7 @@ func (p pack) late(t progress, redo int64) bool {
 	case t.answered && t.silence > jitter+whole/16+2*p.silence:
 		return true // it has stalled
 	case farAway:
-		return true
+		return true // it has been silent for much longer than the pack took to answer
 	case t.age > (gain+2)*whole+4*jitter+2*p.silence:
 		return true // it keeps claiming progress, and never ends
 	case t.answered && t.age-t.latency > evidence+p.silence:
@@ -119,8 +119,8 @@ func (p pack) late(t progress, redo int64) bool {
 	return false
 }
 
-// hopeless reports whether t is so far behind that noise cannot explain it. A spare
-// for such a transfer replaces it and adds no load, so the budget is not charged.
+// hopeless reports whether t is so far behind that noise cannot explain it. A spare for such a transfer replaces it
+// and so adds no load. It is therefore not charged to the budget.
 func (p pack) hopeless(t progress) bool {
 	return t.age > 1+4*p.silence && p.late(t, t.total) && (t.silence > 1+4*p.silence || t.done > 0 && t.pace() > 4*gain*p.pace)
 }
@@ -130,10 +130,11 @@ func newBudget() *hedge.Budget {
 }
 
 const (
-	// budgetShare is the spares allowed for each shard. It is enough when a fifth of the hosts turn slow at once.
+	// budgetShare is how many spares each ordinary transfer earns. It is enough when a fifth of the hosts turn slow
+	// at once.
 	budgetShare = 0.3
 	budgetBurst = 60
-	// budgetFine is the further cost, in spares, of a spare that lost its race. Where
-	// delays are only noise most spares lose, and the fines soon stop the waste.
+	// budgetFine is how many more spares the budget is charged when a spare turns out not to have been needed. When
+	// delays are only noise, most spares are not, and the fines soon stop the waste.
 	budgetFine = 4
 )

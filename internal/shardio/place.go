@@ -20,21 +20,21 @@ var ErrTooFewHosts = errors.New("too few hosts take shards")
 var errOtherBoot = errors.New("the host has restarted, and the catalog does not know yet")
 
 const (
-	// putSilence is the seconds after which a silent PUT fails, even if its whole pack is silent.
+	// putSilence is the seconds after which a silent PUT fails, even if all the others of its bundle are silent too.
 	putSilence = 15.0
 	// A PUT also fails once it has taken putSilence longer than it would at putSlowest bytes a second.
 	putSlowest = 10 << 10
-	// maxRacing is the most hosts that are sent one shard at once.
+	// maxRacing is the most hosts that are being sent the same shard at one time.
 	maxRacing = 3
 )
 
 // Placement is what an attempt wrote.
 type Placement struct {
 	Receipts []storage.Receipt
-	// Strays are shards that were sent whole but got no accepted receipt, so their hosts may
-	// have kept them. They are condemned once the attempt is closed, and must not be deleted before.
+	// Strays are the shards that were sent whole but have no receipt that counts, so their hosts may have stored
+	// them. They are condemned once the attempt is closed, and must not be deleted before that.
 	Strays []storage.Location
-	// Unkept are the strays whose hosts gave a receipt, and then could not produce them.
+	// Unkept are the strays whose hosts gave a receipt and then failed to return them when they were read back.
 	Unkept []storage.Location
 }
 
@@ -45,11 +45,11 @@ func (p *Placement) Add(more Placement) {
 	p.Unkept = append(p.Unkept, more.Unkept...)
 }
 
-// Place codes the shards of g at indexes, or all 30 if there are none, and puts
-// them on different hosts within the failure-domain cap. A late shard is sent to
-// a spare host too. stored is the body and then the table. A receipt counts only
-// once the end of its shard has been read back from the host. The caller should
-// record the Placement even if there is an error.
+// Place codes the shards of g at indexes, or all 30 if indexes is empty, and puts each on a different host. No
+// failure domain gets more shards than the roster's cap. A shard that is late is sent to a spare host too. A host's
+// receipt counts only once the shard's last block has been read back from it.
+//
+// stored is the body followed by the table. The caller should record the Placement even if there is an error.
 func (f *Fleet) Place(ctx context.Context, g storage.Generation, attempt uint64, stored []byte, indexes []int) (Placement, error) {
 	if len(indexes) == 0 {
 		for i := range erasure.Shards {
@@ -63,20 +63,20 @@ func (f *Fleet) Place(ctx context.Context, g storage.Generation, attempt uint64,
 	return f.place(ctx, g, attempt, indexes, encoder.WriteShard)
 }
 
-// placing is the state of one placement. Only its loop touches it.
+// placing is the state of one placement. It is a hedge.Race, and only the goroutine that runs it touches it.
 type placing struct {
 	*Fleet
 	gen       storage.Generation
-	coder     *erasure.Coder // checks what is read back; the writer has another, so a key that changes in memory is noticed
+	coder     *erasure.Coder // checks what is read back; the encoder has its own, so a key that changes in memory is noticed
 	attempt   uint64
 	size      int64
 	write     func(w io.Writer, index int) error
 	hosts     []*candidate
-	staying   map[string]int // shards by failure domain, apart from those of this placement
+	staying   map[string]int // how many other shards of the bundle each failure domain has
 	domainCap int
 
 	open     []int  // the indexes that have no receipt yet
-	sends    []*put // those that are running or have won
+	sends    []*put // the sends that are running or have succeeded
 	running  int
 	results  chan *put
 	lastTick time.Time
@@ -94,6 +94,7 @@ type put struct {
 	err      error
 }
 
+// place puts the shards that write produces on hosts. It chooses among the hosts that are up when it starts.
 func (f *Fleet) place(ctx context.Context, g storage.Generation, attempt uint64, indexes []int, write func(io.Writer, int) error) (Placement, error) {
 	roster := f.roster()
 	p := &placing{Fleet: f, gen: g, coder: erasure.NewCoder(g.Ref, g.Key), attempt: attempt, size: erasure.ShardLen(g.Ref), write: write,
@@ -126,7 +127,7 @@ func (p *placing) Handle(ctx context.Context, s *put) (replan bool, _ error) {
 	return true, nil
 }
 
-// Plan starts a send for each open shard that has no send on time.
+// Plan starts a send for each shard that has no receipt yet, unless one of its sends is on time.
 func (p *placing) Plan(ctx context.Context) error {
 	now := time.Now()
 	pending := false // some host may be tried again after a pause
@@ -161,7 +162,8 @@ func (p *placing) Plan(ctx context.Context) error {
 	return nil
 }
 
-// domainHasRoom reports whether a failure domain may take this shard. It counts every send that has won or still could.
+// domainHasRoom reports whether a failure domain may take this shard. It counts every send that has succeeded or
+// still could.
 func (p *placing) domainHasRoom(domain string, index int) bool {
 	if domain == "" {
 		return true
@@ -203,7 +205,7 @@ func (p *placing) send(ctx context.Context, index int, host *candidate) {
 	}()
 }
 
-// Judge marks the late sends, and ends those that cannot win.
+// Judge notes which sends are late. It ends those that a spare has overtaken, and those that have stalled.
 func (p *placing) Judge() error {
 	if !punctual(&p.lastTick) {
 		return nil
@@ -239,7 +241,8 @@ func (p *placing) Judge() error {
 	return nil
 }
 
-// settle handles a send that has ended. A winner gives a receipt and ends its rivals. A loser's host is paused.
+// settle handles a send that has ended. The first success for a shard gives its receipt, and cancels the other
+// sends of that shard. After any other ending, the host must pause before it is tried again.
 func (p *placing) settle(s *put) {
 	p.running--
 	failed := s.err != nil && !s.dropped && !s.spoilt

@@ -16,24 +16,22 @@ import (
 // ErrUnreadable means that fewer than 10 hosts would give their shards.
 var ErrUnreadable = errors.New("too few shards can be read")
 
-// Read fills dst with the stored bytes of g from off. The body starts at 0 and
-// the table at g.Ref.BodyLen. Every byte is authenticated, which shows
-// only that a stager sealed it. The caller checks it against the table.
+// Read fills dst with the stored bytes of g from off on. The body starts at 0 and the table at g.Ref.BodyLen. Every
+// byte is authenticated, but that shows only that a stager sealed it, so the caller must still check it against the
+// table.
 //
-// It streams from the hosts that are expected to be fastest: 10 for each half of a
-// long range, and fewer than 10 for a small one. Spares take over wherever a
-// late or failed host stopped.
+// It streams from the hosts that are expected to be fastest: 10 for each half of a long range, and fewer than 10
+// for a short one. If a host is late or fails, spares take over from where it stopped.
 //
-// ready, unless nil, is called with the length of the prefix of dst that is final,
-// each time that grows. It must not block. Nothing writes to dst after Read returns.
+// If ready is not nil, it is called whenever more of dst is final, with the length of that prefix. It must not
+// block. Nothing writes to dst after Read returns.
 //
-// damaged lists the shards found absent or corrupt, with or without an error.
+// damaged lists the shards that were found absent or corrupt, whether or not there is an error.
 func (f *Fleet) Read(ctx context.Context, g storage.Generation, off int64, dst []byte, ready func(n int)) (damaged []storage.Location, err error) {
 	return f.ReadParts(ctx, g, off, [][]byte{dst}, ready)
 }
 
-// ReadParts is Read into consecutive parts, which need not be adjacent in memory.
-// Parts that end where stripes do are the cheapest.
+// ReadParts is like Read, but fills several buffers one after another. It is cheapest if they end where stripes do.
 func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, dst [][]byte, ready func(n int)) (damaged []storage.Location, err error) {
 	var n int64
 	for _, part := range dst {
@@ -72,15 +70,15 @@ func (f *Fleet) ReadParts(ctx context.Context, g storage.Generation, off int64, 
 	return damaged, err
 }
 
-// directStripes is the most stripes of a read that may take only the blocks that hold its range.
+// directStripes is the most stripes that a direct read may span. A direct read fetches only the data blocks that
+// contain its range, instead of ten blocks of each stripe.
 const directStripes = 3
 
-// reading is the state of one read. Only its loop touches it.
+// reading is the state of one read. It is a hedge.Race, and only the goroutine that runs it touches it.
 //
-// The loop keeps one condition true: every stripe still to be decoded has enough
-// blocks, counting those that have arrived and those that streams on time will
-// bring. Starting, hedging, retrying and routing round one rotten block are all
-// the same step: find the first stripe that falls short, and open a stream there.
+// It keeps one condition true: every stripe that is still to be decoded will get enough blocks, counting those that
+// have arrived and those that streams which are on time will bring. Starting, hedging, retrying and avoiding a
+// corrupt block are then all the same step: find the first stripe that falls short, and open a stream there.
 type reading struct {
 	*Fleet
 	gen    storage.Generation
@@ -93,10 +91,10 @@ type reading struct {
 
 	first, next, end int // the stripes wanted are [first, end), and those before next are decoded
 	stripes          []stripe
-	direct           bool // fetch only the data shards that hold the range
-	widening         int  // the further blocks that it takes if it is not direct, or 0 once they are paid for
+	direct           bool // it fetches only the data shards that contain the range
+	widening         int  // how many more blocks it needs if it stops being direct, or 0 once the budget has paid for them
 	shards           [erasure.Shards]shardState
-	finished         []progress // the streams that ended well, which stay part of the pack
+	finished         []progress // the streams that have succeeded, which still count in the pack
 	// underWay is set once the first streams have been opened.
 	underWay      bool
 	running       int
@@ -111,7 +109,7 @@ type shardSet uint32
 
 // stripe collects the blocks of one stripe until it can be decoded.
 type stripe struct {
-	covering, have shardSet // the data shards that hold the wanted bytes, and the shards whose blocks have arrived
+	covering, have shardSet // the data shards that contain the wanted bytes, and the shards whose blocks have arrived
 	blocks         [erasure.Shards]*erasure.Block
 }
 
@@ -124,7 +122,7 @@ func (s *stripe) decoded() bool { return s.decodable(s.have) }
 
 func (r *reading) stripe(s int) *stripe { return &r.stripes[s-r.first] }
 
-// stream is one ranged GET of the stripes from at up to end.
+// stream is one ranged GET from one shard. It has yet to bring the blocks of the stripes [at, end).
 type stream struct {
 	*transfer
 	at, end int

@@ -14,10 +14,11 @@ import (
 	"granary/internal/format/erasure"
 )
 
-// maxStrikes is how many failures at one stripe rule a shard out for it. A corrupt block counts as half that many.
+// maxStrikes is how many failures at one stripe make a read stop asking a shard for that stripe. One corrupt block
+// counts as half that many.
 const maxStrikes = 6
 
-// trial is the seconds that a stream gets to show its pace.
+// timeToProve is the seconds that a stream gets to show its pace.
 const timeToProve = 2.0
 
 // shardState is what one read knows of one shard.
@@ -25,13 +26,13 @@ type shardState struct {
 	host    remote.Member
 	usable  bool    // its host is known, and has not said that the shard is absent or short
 	cost    float64 // lower is better
-	queued  float64 // the seconds that this process's other transfers should keep its host busy
+	queued  float64 // the seconds for which this process's other transfers are expected to keep its host busy
 	stream  *stream // nil unless one is running
-	opened  int     // how many streams were opened, apart from those that ended well
-	served  bool    // a stream of it has ended well
+	opened  int     // how many streams have been opened, not counting those that succeeded
+	served  bool    // one of its streams has succeeded
 	damaged bool
 
-	strikes map[int]int // failures by stripe: a rotten block says nothing of the others
+	strikes map[int]int // its failures by stripe, because one corrupt block says nothing about the others
 	retryAt time.Time
 }
 
@@ -39,8 +40,9 @@ func (s *shardState) canServe(stripe int) bool {
 	return s.usable && s.strikes[stripe] < maxStrikes
 }
 
-// rankShards gives each shard its cost, and gives up a direct read if a host that it needs is slow.
-// One that is only busy with this process's reads is not: ten blocks in place of one would add to the load.
+// rankShards gives each shard its cost. If the read is direct and needs a host that is slow, it stops being direct.
+// A host that is only busy with this process's other reads does not count as slow, because fetching ten blocks in
+// place of one would add to that load.
 func (r *reading) rankShards() {
 	const suspect = 1000 // seconds added to rank a shard after all the others
 	roster, now := r.roster(), time.Now()
@@ -75,8 +77,9 @@ func (r *reading) rankShards() {
 	}
 }
 
-// mayWiden reports whether a direct read may take ten blocks of each stripe, because a host seems slow.
-// It has a budget of its own, since on a busy machine many hosts seem so. One that is far behind needs none.
+// mayWiden reports whether a direct read may switch to fetching ten blocks of each stripe, because one of its hosts
+// seems slow. That has a budget of its own, since on a busy machine many hosts seem slow. A host that is far behind
+// is replaced without asking this.
 func (r *reading) mayWiden() bool {
 	if r.widenings.SpendOn(r.widening) {
 		r.widening = 0
@@ -84,7 +87,7 @@ func (r *reading) mayWiden() bool {
 	return r.widening == 0
 }
 
-// expected is the shards whose blocks of stripe s have arrived, or will from a stream on time.
+// expected returns the shards whose blocks of stripe s have arrived, or will be brought by a stream that is on time.
 func (r *reading) expected(s int) shardSet {
 	set := r.stripe(s).have
 	for i := range r.shards {
@@ -103,8 +106,8 @@ func (r *reading) firstGap(s int) int {
 	return s
 }
 
-// Plan opens streams until no stripe falls short, or no shard is free. It fails
-// if the shards that are left can never give some stripe.
+// Plan opens streams until every stripe will get enough blocks, or no shard is free to be asked. It fails if the
+// shards that are left can never give some stripe.
 func (r *reading) Plan(ctx context.Context) error {
 	defer func() { r.underWay = true }()
 	now := time.Now()
@@ -137,13 +140,13 @@ func (r *reading) Plan(ctx context.Context) error {
 	return nil
 }
 
-// streamEnd returns where a stream should end that starts at stripe s, which is short of blocks.
+// streamEnd returns the stripe at which a new stream should end, if it starts at stripe s.
 //
-// The first streams take half of a long range each, since 20 hosts send it in
-// half the time and 10 are still spare. Later ones take less, so that several
-// spares share what a late host left, and win back the time that it took to notice.
+// The first streams take half of a long range each, since 20 hosts send it in half the time and that still leaves
+// 10 as spares. Later streams take less. Several spares thus share what a late host has left, and win back the time
+// that it took to notice.
 func (r *reading) streamEnd(s int) int {
-	const shortest = 8 // stripes: below this, a request costs more than it saves
+	const shortest = 8 // stripes; for fewer, another request costs more than it saves
 	parts := 2
 	if r.underWay {
 		parts = 6
@@ -158,17 +161,19 @@ func (r *reading) streamEnd(s int) int {
 	return end
 }
 
-// prefers reports whether a is the better shard to open.
+// prefers reports whether shard a is a better choice than b.
 //
-// A cost counts a host's other transfers at the usual speed, which for a short read is next to nothing. It is
-// also as old as this read. So that reads spread out even if the links have just become slow, each transfer
-// that a host has now adds enough to decide between hosts that are otherwise alike.
+// A shard's cost was worked out when the read began, and counts its host's other transfers at the usual speed,
+// which for short reads is next to nothing. If the links have just become slow, reads would then pile up on the
+// same hosts. So each transfer that a host has now adds a little, enough to decide between hosts that are otherwise
+// alike.
 func (r *reading) prefers(a, b *shardState) bool {
 	cost := func(s *shardState) float64 { return s.cost + float64(r.gets.active(s.host.Name))*jitter }
 	return cmp.Or(cmp.Compare(a.opened, b.opened), cmp.Compare(cost(a), cost(b))) < 0
 }
 
-// openHolder opens a data shard that stripe s lacks, if that one has not been tried.
+// openCovering opens a stream from a data shard that a direct read still needs for stripe s. It reports false if
+// that shard is unusable or has been tried already.
 func (r *reading) openCovering(ctx context.Context, s int) bool {
 	lacking := r.stripe(s).covering &^ r.expected(s)
 	for i := range erasure.Data {
@@ -188,8 +193,8 @@ func (r *reading) openCovering(ctx context.Context, s int) bool {
 	return false
 }
 
-// breakStalls fails the streams that have long been silent, so that their hosts
-// can be asked again. It is for when no other shard is left.
+// breakStalls cancels the streams that have long been silent, so that their hosts can be asked again. It is for
+// when no other shard is left to ask.
 func (r *reading) breakStalls(now time.Time) {
 	patience := 0.5 + 4*r.slowestAnswer
 	if r.slowestAnswer == 0 {
@@ -206,7 +211,7 @@ func (r *reading) breakStalls(now time.Time) {
 	}
 }
 
-// Judge marks the late streams, and ends those that have been overtaken and are not needed.
+// Judge notes which streams are late, and ends those that have been overtaken and are not needed.
 func (r *reading) Judge() error {
 	if !punctual(&r.lastTick) {
 		return nil
@@ -233,10 +238,11 @@ func (r *reading) Judge() error {
 			r.slowestAnswer = max(r.slowestAnswer, t.latency)
 		}
 		redo, wasLate := t.total-t.done, s.late
-		// A few hosts may all be slow by chance. If a fair sample of them stays slow, the whole fleet is.
+		// A few hosts may all be slow by chance, so they are also compared with the usual speed. That stops once a
+		// fair sample of hosts has stayed slow, which shows that the whole fleet is.
 		unlucky := untried > 0 && (tried < smallestPack || t.age < timeToProve)
 		behind := pack.late(t, redo) || unlucky && pack.capped(usual).late(t, redo)
-		if behind && r.direct { // see rankShards
+		if behind && r.direct { // a host that is only busy with this process's reads is not late; see rankShards
 			behind = t.age > gain*(usual.time(t.total)+r.shards[s.index].queued) && r.mayWiden()
 		}
 		s.late = behind && (wasLate || r.gets.budget.Spend()) || pack.hopeless(t) || t.silence > 2+4*usual.latency+t.gap()
@@ -258,11 +264,11 @@ func (r *reading) Judge() error {
 	return nil
 }
 
-// dropSurplus ends the spares that have had their trial and are not needed, because the streams that they
-// were to replace are on time again. It goes from the newest stream to the oldest, which has come furthest.
+// dropSurplus ends the spares that are no longer needed, because the streams that they were to replace are on time
+// again. A spare first gets timeToProve. The newest streams go first, since the oldest have come furthest.
 //
-// When the whole fleet slows down, every stream seems late at first and gets a spare, which
-// turns out to be no faster. Left to run, the spares would take two thirds of the links from other reads.
+// When the whole fleet slows down, every stream seems late at first and gets a spare, which turns out to be no
+// faster. If the spares kept running, they would take two thirds of the links from other reads.
 func (r *reading) dropSurplus(streams []*stream, now time.Time) {
 	slices.SortFunc(streams, func(a, b *stream) int { return b.start.Compare(a.start) })
 	for _, s := range streams {
@@ -276,7 +282,7 @@ func (r *reading) dropSurplus(streams []*stream, now time.Time) {
 	}
 }
 
-// needs reports whether some stripe of a stream would fall short without it.
+// needs reports whether some stripe would lack blocks without stream s.
 func (r *reading) needs(s *stream) bool {
 	for at := s.at; at < s.end; at++ {
 		st := r.stripe(at)
@@ -287,7 +293,8 @@ func (r *reading) needs(s *stream) bool {
 	return s.at == s.end // it is about to end by itself
 }
 
-// settle handles a stream that has ended. After a failure the shard gets strikes and a pause.
+// settle handles a stream that has ended. A failure is counted against the shard, which must then pause before it
+// is asked again.
 func (r *reading) settle(s *stream, err error) {
 	shard := &r.shards[s.index]
 	shard.stream, r.running = nil, r.running-1

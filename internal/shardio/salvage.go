@@ -24,14 +24,14 @@ const (
 	salvageTime = 15 * time.Second
 )
 
-// heldBlocks is one shard's blocks of the stripes being salvaged.
+// shardBlocks is one shard's blocks of the stripes that are being salvaged.
 type shardBlocks struct {
 	index  int
 	blocks []*erasure.Block // nil if the shard could not be read
 }
 
-// Salvage is for a short range that Read gave wrongly. It asks all hosts, and fills
-// dst from one set of ten shards after another until check accepts it.
+// Salvage rebuilds a short range for which Read gave bytes that were authentic but wrong. It fetches the range from
+// all the hosts, and then decodes it into dst from one set of ten shards after another, until check accepts it.
 func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, dst []byte, check func() error) error {
 	coder := erasure.NewCoder(g.Ref, g.Key)
 	first, end := coder.StripeAt(off), coder.StripeAt(off+int64(len(dst))-1)+1
@@ -96,8 +96,9 @@ func (f *Fleet) Salvage(ctx context.Context, g storage.Generation, off int64, ds
 	return fmt.Errorf("generation %d: %w", g.Ref.Gen, ErrWrongBytes)
 }
 
-// likelySets yields some of the 30 million sets of ten shards. A flipped bit makes one
-// data shard wrong, and any of the parity shards that the same attempt coded from it.
+// likelySets yields the sets of ten shards that are most worth trying, out of the 30 million that exist. A bit that
+// flipped before sealing makes one data shard wrong, and perhaps the parity shards that the same attempt coded from
+// it.
 func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks] {
 	const atRandom = 500
 	return func(yield func([]shardBlocks) bool) {
@@ -105,7 +106,7 @@ func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks
 		if !yield(all[:erasure.Data]) || len(all) == erasure.Data {
 			return
 		}
-		// The first ten with one replaced.
+		// Try the first ten shards, with each in turn replaced by another.
 		for _, spare := range all[erasure.Data:] {
 			for i := range erasure.Data {
 				ten := slices.Clone(all[:erasure.Data])
@@ -115,7 +116,7 @@ func likelySets(g storage.Generation, have []shardBlocks) iter.Seq[[]shardBlocks
 				}
 			}
 		}
-		// Ten that were written at about the same time.
+		// Try ten shards that were written by the same attempt, or by neighbouring ones.
 		slices.SortStableFunc(all, func(a, b shardBlocks) int { return cmp.Compare(g.Shards[a.index].Attempt, g.Shards[b.index].Attempt) })
 		for i, round := 0, slices.Concat(all, all); i < len(all); i++ {
 			if !yield(round[i:][:erasure.Data]) {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// forgetting is the time in which a host's record fades by a factor of e.
+	// forgetting is the time in which a host's score fades towards the usual by a factor of e.
 	forgetting = 30 * time.Second
-	// maxRelapses bounds how often that time doubles for a host that fails each new try.
+	// maxRelapses is how often that time can double, for a host that fails again each time it is tried.
 	maxRelapses = 3
 	// rateSample is the fewest bytes that say anything of a host's bandwidth.
 	rateSample = 256 << 10
@@ -20,20 +20,19 @@ const (
 	maxPenalty     = 60.0
 )
 
-// scores is what this process has seen of the hosts in one direction.
+// scores is what this process has seen of the hosts' speed, in one direction.
 //
-// A host's record fades towards the fleet's usual speed. A slow host is thus
-// avoided for a while, longer the slower it was, and then gets a real transfer
-// again, which a spare can overtake. There are no probes: real transfers measure
-// exactly what matters, and an idle hub sends nothing.
+// A host's score fades towards the fleet's usual speed. A slow host is thus avoided for a while, the longer the
+// slower it was. Then it gets a real transfer again, which a spare can overtake if it is still slow. There are no
+// probes, because real transfers measure exactly what matters, and an idle hub then sends nothing.
 type scores struct {
 	mu    sync.Mutex
 	hosts map[string]*score
-	usual speed // follows the median of all samples
-	seen  speed // not a speed, but the number of samples behind each field of usual
+	usual speed // it tracks the median of all samples
+	seen  speed // how many samples each field of usual is based on; these are counts, not a speed
 
-	// Hosts that take less than alike times the usual time count as usual. Smaller differences
-	// mostly record past load, and to follow them would crowd each burst onto the hosts that the last one spared.
+	// A host that takes less than alike times the usual time is treated as usual. Such small differences mostly
+	// reflect past load, and following them would crowd each burst onto the hosts that the last burst did not use.
 	alike float64
 }
 
@@ -42,7 +41,7 @@ type score struct {
 	speed              // a field is 0 until it has been measured
 	penalty  float64   // seconds added to its expected time, for failures
 	at       time.Time // when speed and penalty were last faded
-	relapses int       // how often it has failed again after a rest; each success takes one off
+	relapses int       // how often it has failed again after being avoided; each success takes one off
 	blamed   time.Time // when it last failed
 	active   int       // how many transfers this process has under way with it
 }
@@ -66,7 +65,7 @@ func (s *scores) current(host string, now time.Time) *score {
 	return h
 }
 
-// fade moves a known value towards another on a logarithmic scale.
+// fade moves a measured value towards another on a logarithmic scale, keeping that fraction of the distance.
 func fade(value, towards, keep float64) float64 {
 	if value == 0 {
 		return 0
@@ -85,7 +84,8 @@ func (s *scores) speedOf(h *score) speed {
 	return known
 }
 
-// expect is the seconds that host should take for bytes, beside its other transfers.
+// expect returns the seconds that host should take to move this many bytes, while it also serves this process's
+// other transfers.
 func (s *scores) expect(host string, bytes int64, now time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -129,7 +129,8 @@ func (s *scores) begin(host string, now time.Time) int {
 	return h.active
 }
 
-// end learns from a transfer, finished or not. sharing is what begin returned.
+// end updates a host's score from a transfer that has ended, whether or not it finished. sharing is what begin
+// returned for it.
 func (s *scores) end(host string, sharing int, t progress, failed bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -151,7 +152,8 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 		h.relapses = max(h.relapses-1, 0)
 	}
 	known := s.speedOf(h)
-	// An unfinished transfer gives only a lower bound on the time, which counts only if it is worse than was known.
+	// An unfinished transfer gives only a lower bound on the host's time, so it counts only if that is worse than
+	// the score so far.
 	if t.answered || t.latency > known.latency {
 		learn(&h.latency, &s.usual.latency, &s.seen.latency, t.latency)
 	}
@@ -161,7 +163,8 @@ func (s *scores) end(host string, sharing int, t progress, failed bool, now time
 	}
 }
 
-// learn moves a host's value halfway to the sample. It moves the usual value by a bounded step, so that outliers cannot drag it.
+// learn moves a host's value halfway to the sample, on a logarithmic scale. It moves the usual value by only a
+// small step, so that outliers cannot drag it far.
 func learn(host, usual, seen *float64, sample float64) {
 	sample = max(sample, 1e-12)
 	if *host == 0 {
@@ -179,7 +182,7 @@ func (s *scores) report(now time.Time) (slow []HostScore) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	describe := func(name string, v speed, penalty float64) HostScore {
-		failing := penalty >= min(failurePenalty, v.time(fullShard)) // a fading penalty may still be most of its slowness
+		failing := penalty >= min(failurePenalty, v.time(fullShard)) // even a faded penalty may be the main reason why the host counts as slow
 		return HostScore{name, time.Duration(v.latency * float64(time.Second)), int64(1 / v.pace),
 			(v.time(fullShard) + penalty) / s.usual.time(fullShard), failing}
 	}

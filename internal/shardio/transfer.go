@@ -16,9 +16,9 @@ import (
 // tick is how often a placement or read looks for late transfers.
 const tick = 20 * time.Millisecond
 
-// punctual notes a tick, and reports whether transfers can be judged now. A late tick means
-// that this process was held up, and transfers then look silent until their goroutines
-// have run. One late tick in eight passes anyway, so that a busy process still judges.
+// punctual records a tick, and reports whether it came on time, so that transfers can be judged. A late tick means
+// that this process was delayed, and transfers then look silent until their goroutines have run. One late tick in
+// eight counts as punctual anyway, so that a process that is always busy still judges.
 func punctual(last *time.Time) bool {
 	gap := time.Since(*last)
 	*last = time.Now()
@@ -34,15 +34,15 @@ var (
 		Help: "Shard bytes moved to and from hosts."}, []string{"op"})
 )
 
-// transfer is one request for one shard. Its goroutine reports what moves, and
-// the loop that started it owns the other fields.
+// transfer is one request for one shard. Its goroutine reports progress through the fields that mu guards. The loop
+// that started it owns the other fields.
 type transfer struct {
 	host    string
 	index   int
 	total   int64
 	sharing int // how many transfers the host had when this one began
 	cancel  context.CancelCauseFunc
-	late    bool // plans no longer rely on it, though it may still win
+	late    bool // the loop no longer relies on it, though it may still finish first
 	dropped bool // the loop has cancelled it, so its error is not the host's fault
 	ended   bool
 
@@ -77,7 +77,7 @@ func (t *transfer) reach(done int64) {
 	}
 }
 
-// acknowledge notes that a put has its receipt, and is now being read back.
+// acknowledge notes that the host has confirmed a put, which is now being read back.
 func (t *transfer) acknowledge() {
 	t.reach(t.total)
 	t.mu.Lock()
@@ -111,7 +111,7 @@ func (t *transfer) progress(now time.Time) progress {
 	return p
 }
 
-// score ends the transfer and learns from it. failed says that the host is to blame.
+// score ends the transfer, and updates its host's score and the metrics. failed says that the host is to blame.
 func (t *transfer) score(s *direction, failed bool) {
 	now := time.Now()
 	t.ended = true

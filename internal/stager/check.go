@@ -19,11 +19,12 @@ import (
 	"granary/internal/shardio"
 )
 
-// check reads the job's pieces, and if it is asked to, compares the shards with the bundle.
+// check reads the pieces that a job names, and reports which are good. If the job says Rebuild, it also compares
+// each shard with what coding the bundle gives, which finds shards that are authentic but wrong.
 func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	var mu sync.Mutex
 	var reads sync.WaitGroup
-	shards := map[storage.Location]erasure.Fingerprints{} // those that authenticate
+	shards := map[storage.Location]erasure.Fingerprints{} // the fingerprints of the shards that are authentic
 	var stored []byte                                     // the bundle, as its data shards give it
 	if job.Rebuild && leaderapi.HasData(job.Check) {
 		var release func()
@@ -63,8 +64,9 @@ func (s *Stager) check(ctx context.Context, job leaderapi.Job, result *leaderapi
 	return err
 }
 
-// expect says what each shard would hold if the bundle were coded now. It uses the bytes that the data shards gave,
-// if they were all read and match the table. Otherwise it reads the bundle from any shards that do.
+// expect returns the fingerprints that each shard would have if the bundle were coded now. It uses the bytes in
+// stored if all the data shards were read into it and it matches the table. Otherwise it reads the bundle from
+// whichever shards give the right bytes.
 func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, read []storage.Location) (want [erasure.Shards]erasure.Fingerprints, err error) {
 	g := job.Generation
 	coder := erasure.NewCoder(g.Ref, g.Key)
@@ -85,7 +87,8 @@ func (s *Stager) expect(ctx context.Context, job leaderapi.Job, stored []byte, r
 	return coder.Expect(stored)
 }
 
-// compare judges each shard by the bundle, which is checked against its table.
+// compare sorts the shards into right and wrong ones, by comparing them with the bundle after that has been checked
+// against its table.
 func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, shards map[storage.Location]erasure.Fingerprints, result *leaderapi.Result) error {
 	want, err := s.expect(ctx, job, stored, result.Good)
 	result.Broken = errors.Is(err, shardio.ErrWrongBytes)
@@ -105,8 +108,8 @@ func (s *Stager) compare(ctx context.Context, job leaderapi.Job, stored []byte, 
 	return nil
 }
 
-// judge reads a piece until it is good, has been bad twice, or has had four
-// tries. So a byte flipped on the way condemns nothing.
+// judge reads a piece until it is good, has been bad twice, or has had four tries. So a byte that flips on the way
+// does not get a good piece reported.
 func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (got erasure.Fingerprints, err error) {
 	bad := 0
 	for try := range clock.Tries(ctx, 4, clock.Rising(100*time.Millisecond)) {
@@ -119,7 +122,7 @@ func (s *Stager) judge(ctx context.Context, job leaderapi.Job, at storage.Locati
 			return got, err
 		}
 	}
-	return got, cmp.Or(ctx.Err(), err) // a check that was cut short condemns nothing
+	return got, cmp.Or(ctx.Err(), err) // a check that was cut short must not report the piece as bad
 }
 
 func (s *Stager) readPiece(ctx context.Context, job leaderapi.Job, at storage.Location, stored []byte) (erasure.Fingerprints, error) {

@@ -16,7 +16,8 @@ import (
 	"granary/internal/shardio"
 )
 
-// compact stores the job's bundle anew without its dead chunks, and swaps that generation in. See package compaction.
+// compact stores the job's bundle as a new generation without its dead chunks, and has the catalog replace the old
+// generation with it. See package compaction.
 func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leaderapi.Result) error {
 	open, err := remote.Do(ctx, s.Cluster, storage.OpenUpload{Hash: job.Generation.Ref.Hash, Owner: s.Cluster.Self().ID})
 	if err != nil {
@@ -47,8 +48,9 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 		result.Freed = int64(job.Generation.Ref.BodyLen) - int64(fresh.Ref.BodyLen)
 		s.bundles.Kept.Replace(ctx, job.Generation.Ref, fresh.Ref)
 	} else {
-		// The swap may have run though its answer was lost, so the catalog says which shards may go.
-		// If these calls fail, the leader closes the attempt and its inventories find the shards.
+		// The catalog may have accepted the new generation although its answer was lost, so it must be asked which
+		// shards may be deleted. If these calls fail, the leader closes the attempt, and its inventories find the
+		// shards.
 		_, _ = remote.Do(ctx, s.Cluster, storage.CloseAttempts{IDs: []uint64{open.Gen}})
 		_ = s.Cluster.Refresh(ctx)
 		unused = slices.Concat(unused, shards)
@@ -57,7 +59,8 @@ func (s *Stager) compact(ctx context.Context, job leaderapi.Job, result *leadera
 	return err
 }
 
-// writeCompacted places the shards of generation gen, and fills in the rest of the swap.
+// writeCompacted compacts the old generation, and places the result on hosts as generation gen. It fills in the
+// rest of swap.
 func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen uint64, swap *storage.RecordCompaction, result *leaderapi.Result) (wrote shardio.Placement, err error) {
 	stored, release := pool.Bytes(old.Ref.Len())
 	defer release()
@@ -76,7 +79,8 @@ func (s *Stager) writeCompacted(ctx context.Context, old storage.Generation, gen
 	return wrote, err
 }
 
-// readBackWhole fails unless every shard can be read, and is what the bundle that they rebuild gives.
+// readBackWhole reads all 30 shards of a new generation. It fails unless each can be read, and is what coding the
+// bundle gives.
 func (s *Stager) readBackWhole(ctx context.Context, g storage.Generation) error {
 	var found leaderapi.Result
 	err := s.check(ctx, leaderapi.Job{Generation: g, Check: shardio.Locations(g), Rebuild: true}, &found)

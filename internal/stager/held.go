@@ -10,7 +10,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// copyHeld makes this stager one more holder of shards that other stagers hold.
+// copyHeld copies held shards from other stagers to this one, so that each is held once more.
 func (s *Stager) copyHeld(ctx context.Context, g storage.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	roster := s.Cluster.Roster()
 	self, _ := roster.Member(s.Cluster.Self().ID)

@@ -26,7 +26,8 @@ func (s *Stager) keeps(gen uint64) bool {
 	return ok && keeper.ID == s.Cluster.Self().ID
 }
 
-// offerToKeeper sends a bundle that is being placed to its keeper, unless that has a staged copy to rename.
+// offerToKeeper sends a bundle that is being placed to its keeper, unless the keeper has a staged copy that it can
+// keep.
 func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored []byte) {
 	keeper, _ := kept.Keeper(s.Cluster.Roster(), g.Ref.Gen)
 	if !slices.ContainsFunc(g.Copies, func(p storage.Piece) bool { return p.Node == keeper.ID }) {
@@ -34,8 +35,8 @@ func (s *Stager) offerToKeeper(ctx context.Context, g storage.Generation, stored
 	}
 }
 
-// restock reads back what uploads have displaced from the shelf, so that no push has to wait for
-// it. It has one read under way at a time, which leaves most hosts to other work.
+// restock reads back the kept copies that uploads have displaced, so that no push has to wait for them. It runs one
+// read at a time, which leaves most hosts free for other work.
 func (s *Stager) restock(ctx context.Context) {
 	for ctx.Err() == nil {
 		gen, pages, ok := s.shelf.Owed()
@@ -74,8 +75,8 @@ func (s *Stager) readBack(ctx context.Context, gen uint64, pages kept.Pages) err
 	return nil
 }
 
-// watchShelf deletes the kept copies of generations that are gone, and makes way for other users
-// of the disk. The longer a round takes, the longer the pause after it.
+// watchShelf deletes the kept copies of generations that are gone, and shrinks the shelf if something else has
+// filled the disk. The longer a round takes, the longer it pauses afterwards.
 func (s *Stager) watchShelf(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()

@@ -1,10 +1,10 @@
-// Package stager is the role that holds bundles until they are placed. It is a
-// piece store, and it runs the leader's jobs: placing, copying, repair, audits and compaction.
-// Its idle room holds the copies of package kept.
+// Package stager is the role that stores new bundles until they are placed on hosts. It is a piece store, and it
+// also runs the leader's jobs: placing, copying, repair, audits and compaction. Its idle room goes to the copies of
+// package kept.
 //
-// A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces
-// under its name, records the receipts, and deletes the pieces that this condemns. A job
-// that checks only reads, and reports what it found for the leader to act on.
+// A stager polls the leader for jobs. A job that writes opens an attempt, writes pieces under the attempt's number,
+// records their receipts, and deletes the pieces that the catalog then condemns. A job that checks only reads, and
+// reports what it found for the leader to act on.
 package stager
 
 import (
@@ -39,8 +39,8 @@ var jobSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granar
 type Config struct {
 	Name, URL string
 	Folder    piece.Folder
-	Capacity  int64 // of staging; 0 means the whole disk
-	Memory    int64 // for jobs; 0 means 2 GiB
+	Capacity  int64 // the size of staging; 0 means the whole disk
+	Memory    int64 // the memory for jobs; 0 means 2 GiB
 	Cluster   *remote.Client
 }
 
@@ -53,8 +53,8 @@ type Stager struct {
 	fleet   *shardio.Fleet
 	bundles *bundleread.Reader
 
-	// room bounds the bundles held in memory, even if two leaders hand out jobs.
-	// It is half of Memory: the rest is for their parity shards.
+	// room limits the bytes of bundles that jobs have in memory, even if two leaders are handing out jobs. It is
+	// half of Memory. The other half is for the bundles' parity shards.
 	room     *semaphore.Weighted
 	roomSize int64
 	work     sync.WaitGroup
@@ -94,7 +94,9 @@ func (s *Stager) Run(ctx context.Context) error {
 	health, err := s.store.Health()
 	if err == nil {
 		if health.WantsStamp {
-			health.Boot = 0 // the leader assumes that a node which joins for the first time holds nothing, so make it probe this one
+			// The leader assumes that a node which joins for the first time has no pieces. This folder has some, so
+			// leave out the boot id to make the leader probe it.
+			health.Boot = 0
 		}
 		err = s.Cluster.Join(ctx, storage.Node{Name: s.Name, Role: storage.Stager, URL: s.URL, BootID: health.Boot, Disk: health.Disk})
 	}
@@ -112,7 +114,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {
-				clock.Sleep(ctx, time.Second) // the jobs are for the process that has this stager's name now
+				clock.Sleep(ctx, time.Second) // another process has joined under this stager's name, and the jobs are for that one
 			} else if err := s.poll(ctx); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot get jobs", "error", err)
 				clock.Sleep(ctx, time.Second)
@@ -137,8 +139,8 @@ func (s *Stager) watchDisk(ctx context.Context) {
 // cutOffAfter is how long without an answer from any host means that this stager is cut off. Ten probes fit in it.
 const cutOffAfter = 2500 * time.Millisecond
 
-// watchHosts probes hosts at random. The leader's own probes cannot tell it that
-// this stager alone is cut off from them, and a job would take minutes to fail.
+// watchHosts probes hosts at random, so that the stager can tell the leader when it reaches none. The leader's own
+// probes cannot show that this stager alone is cut off, and each job would take minutes to fail.
 func (s *Stager) watchHosts(ctx context.Context) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, cutOffAfter/10) {
 		hosts := slices.DeleteFunc(s.Cluster.Roster().WithRole(storage.Host), func(m remote.Member) bool { return !m.Up })

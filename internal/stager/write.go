@@ -25,7 +25,8 @@ import (
 var memoryFaults = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_stager_memory_faults_total",
 	Help: "Jobs given up because checked bytes had changed in this stager's memory."})
 
-// patience is how long a job may read and write. What it has stored by then is kept.
+// patience is how long a job may spend on reading and writing. The pieces that it has stored by then are still
+// recorded.
 func patience(job leaderapi.Job) time.Duration {
 	const slowest = 512 << 10 // bytes a second
 	return 30*time.Second + time.Duration(job.Generation.Ref.Len()/slowest)*time.Second
@@ -53,8 +54,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 	writing, cancel := context.WithTimeout(ctx, patience(job))
 	wrote, failure := s.write(writing, job, g, attempt, result)
 	cancel()
-	// The job and the attempt each brought their own copy of the record, so a bit that flipped
-	// in one shows as a difference. Shards sealed with a wrong key would all be lost.
+	// The job and the attempt each came with their own copy of the generation's record, so a bit that has flipped
+	// in either shows as a difference. Shards that were sealed with a wrong key could never be read, so they must
+	// not be recorded.
 	if g.Key != job.Generation.Key || g.Ref != job.Generation.Ref {
 		wrote, failure = shardio.Placement{}, erasure.ErrMemory
 	}
@@ -85,7 +87,9 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, result *leaderapi.R
 	return failure
 }
 
-// write stores the job's pieces under the attempt's name.
+// write stores the job's pieces under the attempt's number. The kind of job decides what they are: held shards that
+// are copied to this stager, shards that move between nodes, a staged copy, or shards that are coded from the
+// bundle.
 func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, result *leaderapi.Result) (shardio.Placement, error) {
 	if job.Kind == leaderapi.Copy && len(job.Move) > 0 {
 		return s.copyHeld(ctx, g, attempt, job.Move, result)
@@ -127,7 +131,7 @@ func (s *Stager) write(ctx context.Context, job leaderapi.Job, g storage.Generat
 	return shardio.Placement{Receipts: []storage.Receipt{{Node: s.Cluster.Self().ID, BootID: receipt.Boot, Index: storage.CopyIndex}}}, nil
 }
 
-// writeShards puts shards on hosts, unless the job asks for stagers and those take them.
+// writeShards codes shards and puts them on hosts. If the job asks for held shards, it tries stagers first.
 func (s *Stager) writeShards(ctx context.Context, job leaderapi.Job, g storage.Generation, attempt uint64, stored []byte, indexes []int) (held shardio.Placement, err error) {
 	if job.Hold {
 		if held, err = s.fleet.Hold(ctx, g, attempt, stored, indexes); err == nil || errors.Is(err, erasure.ErrMemory) {
@@ -146,7 +150,8 @@ func attemptOf(g storage.Generation, index uint8) uint64 {
 	return g.Shards[index].Attempt
 }
 
-// move copies shards off draining hosts and off stagers, one at a time so that no two go to one host.
+// move copies shards to new hosts, from draining hosts or from the stagers that hold them. It moves one at a time,
+// so that no two go to the same host.
 func (s *Stager) move(ctx context.Context, g storage.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	for _, i := range indexes {
 		from := g.WithHeld(func(h storage.HeldShard) bool {
@@ -179,7 +184,8 @@ func (s *Stager) deleteIfCondemned(ctx context.Context, pieces []storage.Locatio
 	}
 }
 
-// load fills stored with g's checked bytes, from this stager's disk if it has a good copy.
+// load fills stored with g's checked body and table. It reads this stager's own staged or kept copy if that is
+// good, and otherwise other nodes.
 func (s *Stager) load(ctx context.Context, g storage.Generation, stored []byte, result *leaderapi.Result) error {
 	for at := range g.Pieces() {
 		if at.Node != s.Cluster.Self().ID || at.Index != storage.CopyIndex {

@@ -1,6 +1,6 @@
-// Package bundle describes a stored bundle: the body that was uploaded, followed
-// by a table of its chunks. The catalog holds the table's digest and the table
-// holds a checksum of every chunk, so any part can be checked without the rest.
+// Package bundle describes a stored bundle, which is the body that was uploaded followed by a table of its chunks.
+// The catalog has the table's digest and the table has a checksum of every chunk, so any part can be checked
+// without the rest.
 package bundle
 
 import (
@@ -32,8 +32,9 @@ func (r Ref) Len() int64 { return int64(r.BodyLen) + int64(r.TableLen) }
 // Chunks is the number of entries in the table.
 func (r Ref) Chunks() int { return max(int(r.TableLen)-headerLen, 0) / entryLen }
 
-// A table is a 4-byte version, then for each chunk its hash, the end of its
-// frame in the body, its end after decoding, its frame's CRC-32C, and its lead.
+// A table starts with a 4-byte version. Then it has an entry for each chunk, with the chunk's hash, the offset at
+// which its frame ends in the body, the offset at which it ends after decoding, the CRC-32C of its frame, and its
+// first bytes (see Lead).
 const (
 	tableVersion = 1
 	headerLen    = 4
@@ -49,7 +50,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// Checksum is the CRC-32C of b, as a table holds it for each frame.
+// Checksum is the CRC-32C of b, which is the checksum that a table has for each frame.
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Table is a chunk table in its stored form. A frame is a chunk as it lies in
@@ -88,7 +89,8 @@ func ReadStored(ref Ref, r io.Reader, stored []byte) error {
 	return CheckStored(ref, stored)
 }
 
-// Append returns t with one more chunk, given as stored and as decoded. A nil Table is empty.
+// Append returns t with one more chunk. frame is the chunk as it is stored, and chunk is its decoded bytes. A nil
+// Table is empty.
 func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
 	if len(t) == 0 {
 		t = le.AppendUint32(t, tableVersion)
@@ -115,7 +117,8 @@ func (t Table) Chunks() int { return max(len(t)-headerLen, 0) / entryLen }
 // Hash is chunk i's hash.
 func (t Table) Hash(i int) xet.Hash { return xet.Hash(t.entry(i)) }
 
-// Lead is chunk i's first bytes. A chunk that was edited further on keeps the lead of the one it replaces.
+// Lead returns the first eight bytes of chunk i. An edit further inside a chunk leaves its lead unchanged, so the
+// lead shows which old chunk a new one replaces.
 func (t Table) Lead(i int) uint64 { return le.Uint64(t.entry(i)[entryLen-leadLen:]) }
 
 // Offset is where frame i starts in the body. Offset(Chunks()) is the body's length.
@@ -124,7 +127,7 @@ func (t Table) Offset(i int) int { return t.end(i, 32) }
 // DecodedOffset is the decoded length of the chunks before i.
 func (t Table) DecodedOffset(i int) int { return t.end(i, 36) }
 
-// Check verifies that frames holds exactly the frames of chunks [from, to).
+// Check verifies that frames is exactly the frames of chunks [from, to).
 func (t Table) Check(from, to int, frames []byte) error {
 	if len(frames) != t.Offset(to)-t.Offset(from) {
 		return fmt.Errorf("chunks %d to %d have the wrong length: %w", from, to, ErrCorrupt)

@@ -5,8 +5,9 @@ import (
 	"slices"
 )
 
-// A compacted generation lacks some chunks. Each keeps its number and its decoded length, so files' terms stay as they
-// are. Its frame is empty, and its hash, checksum and lead are zero, so that nothing of its content remains.
+// This file takes chunks out of a bundle, for compaction. A chunk that has been dropped keeps its number and its
+// decoded length, so the terms of files stay valid. Its frame is empty, and its hash, checksum and lead are zero,
+// so nothing of its content remains.
 
 // Dropped lists the chunks that compaction has taken out.
 func (t Table) Dropped() (dropped ChunkSet) {
@@ -44,8 +45,8 @@ func (t Table) without(drop ChunkSet) Table {
 	return out
 }
 
-// Compact takes chunks out of a stored bundle, in place, and returns it as generation gen.
-// The result is checked against the old table, and that against the old Ref.
+// Compact takes chunks out of a stored bundle, in place, and returns the result as generation gen. It checks the
+// remaining chunks against the checksums of the old table, and the old table against the old Ref.
 func Compact(old Ref, stored []byte, drop ChunkSet, gen uint64) (Ref, []byte, error) {
 	was, err := ParseTable(old, slices.Clone(stored[old.BodyLen:]))
 	if err != nil {
@@ -56,7 +57,8 @@ func Compact(old Ref, stored []byte, drop ChunkSet, gen uint64) (Ref, []byte, er
 		out = append(out, stored[was.Offset(from):was.Offset(to)]...)
 	}
 	out = append(out, table...)
-	// The new digest would cover any bit that has flipped in memory, so the table is derived a second time.
+	// If a bit had flipped in the new table, the new digest would make it look right. So the table is derived a
+	// second time and compared.
 	ref := table.Ref(gen, old.Hash)
 	if was.without(drop).Ref(gen, old.Hash) != ref || was.sum() != old.TableSum || int64(len(out)) != ref.Len() {
 		return Ref{}, nil, fmt.Errorf("the chunk table of generation %d changed in memory: %w", old.Gen, ErrCorrupt)

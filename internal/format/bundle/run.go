@@ -6,20 +6,21 @@ import (
 	"sort"
 )
 
-// Edges lets a run of a body that starts or ends inside a frame be checked without
-// the rest of that frame. Each value is the checksum of the cut frame up to the cut.
-// The values must come from a pass that went on to the frame's end and found it right.
-// They then prove as much as the table does. A checksum of the run, made after the
-// check, would not: it would cover any bit that flipped in between.
+// Edges lets a run of a body be checked although it starts or ends inside a frame. Each value is the running
+// checksum of the frame that is cut there, from the frame's start up to the cut.
+//
+// The values must come from a check that went on to the end of that frame and found it right. They then prove as
+// much as the table does. A checksum of the whole run, computed after the check, would not: if a bit flipped in
+// between, it would make the wrong bytes look right.
 type Edges struct{ Start, End uint32 }
 
-// ChunkAt is the chunk whose frame holds byte off of the body, or Chunks() if none does.
+// ChunkAt is the chunk whose frame contains byte off of the body, or Chunks() if none does.
 func (t Table) ChunkAt(off int) int {
 	return sort.Search(t.Chunks(), func(i int) bool { return t.Offset(i+1) > off })
 }
 
-// Scan checks each frame that ends within run, which lies at off in the body. start is
-// the edge at off, and end is the edge after run, to be given to the next Scan.
+// Scan checks each frame that ends within run, which lies at off in the body. start is the edge at off (see Edges).
+// It returns the edge at the end of run, which the next Scan takes as its start.
 func (t Table) Scan(off int, run []byte, start uint32) (end uint32, err error) {
 	end = start
 	for i := t.ChunkAt(off); len(run) > 0; i++ {
@@ -47,7 +48,7 @@ func (t Table) CheckRun(off int, run []byte, edges Edges) error {
 	return err
 }
 
-// EdgeAt returns the edge at byte off of a whole body, and checks the frame that it cuts.
+// EdgeAt returns the edge at byte off of a whole body, after checking the frame that is cut there.
 func (t Table) EdgeAt(body []byte, off int) (uint32, error) {
 	i := t.ChunkAt(off)
 	if t.Offset(i) == off {

@@ -13,7 +13,7 @@ import (
 	"granary/internal/pool"
 )
 
-// BadShardError names a shard whose block is not the one that was sealed. It matches bundle.ErrCorrupt.
+// BadShardError names a shard that has a block which fails authentication. It matches bundle.ErrCorrupt.
 type BadShardError struct{ Index, Stripe int }
 
 func (e *BadShardError) Error() string {
@@ -27,14 +27,15 @@ type Block [MaxSealedLen]byte
 
 var blocks pool.Of[Block]
 
-// Free gives the block back.
+// Free gives the block back to its pool. The caller must not use it afterwards.
 func (b *Block) Free() { blocks.Put(b) }
 
-// plain is the part of the block that holds its content. Sealing and opening happen in place.
+// plain is the part of the block where its content lies. Sealing and opening happen in place.
 func (b *Block) plain(st Stripe) []byte { return b[headerLen : headerLen+st.BlockLen()] }
 
-// code is the 10+20 code. It starts no goroutines, since callers run in parallel already.
-// It caches no inversions, since there are 30 million ways to choose 10 shards.
+// code is the Reed-Solomon code, with 10 data shards and 20 parity shards. It starts no goroutines, since its
+// callers run in parallel already. It caches no inverted matrices, since there are 30 million ways to choose 10
+// shards.
 var code = sync.OnceValue(func() reedsolomon.Encoder {
 	return must.Get(reedsolomon.New(Data, Shards-Data, reedsolomon.WithCauchyMatrix(),
 		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
@@ -45,16 +46,16 @@ type Coder struct {
 	Layout
 	ref     bundle.Ref
 	key     [32]byte
-	sealers sync.Map // by attempt
+	sealers sync.Map // the *sealer of each attempt
 }
 
-// NewCoder returns the coder of ref, whose key is used for no other generation.
+// NewCoder returns the coder of a generation. No other generation may have the same key.
 func NewCoder(ref bundle.Ref, key [32]byte) *Coder {
 	return &Coder{Layout: LayoutOf(ref), ref: ref, key: key}
 }
 
-// ReadBlock reads from r the block that the shard has for stripe, and checks
-// and decrypts it. A wrong block gives a *BadShardError.
+// ReadBlock reads a shard's block of one stripe from r, and authenticates and decrypts it. A wrong block gives a
+// *BadShardError.
 func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) {
 	b := blocks.Get()
 	sealed := b[:c.Stripe(stripe).SealedLen()]
@@ -71,8 +72,8 @@ func (c *Coder) ReadBlock(r io.Reader, shard Shard, stripe int) (*Block, error) 
 	return b, nil
 }
 
-// CopyShard checks the whole shard in r, and writes each block that passes to w,
-// sealed for the given attempt or with GenerationKey.
+// CopyShard reads a whole shard from r and writes it to w, sealed anew with the key of the given attempt, or with
+// GenerationKey. It authenticates each block before it writes it.
 func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) error {
 	received, again, out := blocks.Get(), blocks.Get(), blocks.Get()
 	defer received.Free()
@@ -85,7 +86,8 @@ func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) 
 			return err
 		}
 		sealed := c.sealerOf(attempt).seal(out[:0], from.Index, s, b.plain(st))
-		// What was just sealed is what was received only if it still gives the same bytes under the old key.
+		// A bit could have flipped in the plain bytes before they were sealed. If sealing them with the old key
+		// again gives exactly what was received, none has.
 		same := bytes.Equal(c.openerOf(from, original.Bytes()).seal(again[:0], from.Index, s, b.plain(st)), original.Bytes())
 		b.Free()
 		if !same {
@@ -98,9 +100,9 @@ func (c *Coder) CopyShard(w io.Writer, r io.Reader, from Shard, attempt uint64) 
 	return nil
 }
 
-// Decode fills the part of dst that lies in the stripe, where dst stands for the
-// stored bundle's bytes from off. have holds blocks from ReadBlock by shard
-// index. They must include all the Holders of that part, or else any ten shards.
+// Decode rebuilds the bytes of one stripe that fall within dst, where dst stands for the stored bundle's bytes from
+// off on. have is the stripe's blocks from ReadBlock, by shard index. It must include either the data shards that
+// Covering names, or any ten shards.
 func (c *Coder) Decode(dst []byte, off int64, stripe int, have *[Shards]*Block) error {
 	st := c.Stripe(stripe)
 	var shards [Shards][]byte

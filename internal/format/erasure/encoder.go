@@ -16,14 +16,13 @@ import (
 // sharedFrom is the number of wanted parity shards from which coding all 20 together is cheaper than coding each alone.
 const sharedFrom = 6
 
-// Encoder writes the shards of one bundle, each at its own receiver's pace.
+// Encoder writes the shards of one bundle, each at the pace of its own receiver.
 //
-// Coding all parity in one pass over a stripe is several times cheaper than a
-// pass for each shard, but holding all 30 shards would take three times the
-// bundle. So the first writer to reach a stripe codes it for everyone, and each
-// block is freed as its writer takes it. Memory grows only as far as the writers lag
-// behind the fastest, and a stalled one holds only its own shard. A shard that is
-// written a second time is coded alone.
+// Coding all the parity blocks of a stripe together is several times cheaper than coding each alone. But coding all
+// 30 shards in advance would take three times the bundle's memory. So the first writer to reach a stripe codes it
+// for all of them, and each block is freed when its writer has taken it. Memory thus grows only as far as the
+// writers lag behind the fastest, and a stalled writer ties up only its own shard. A shard that is written a second
+// time is coded alone.
 type Encoder struct {
 	coder   *Coder
 	sealer  *sealer
@@ -34,15 +33,15 @@ type Encoder struct {
 	fate    *flip.Fate
 }
 
-// parity holds one stripe's parity blocks until their writers take them.
+// parity keeps one stripe's parity blocks until their writers take them.
 type parity struct {
 	mu     sync.Mutex
 	coded  bool
 	blocks [Shards]*Block
 }
 
-// NewEncoder prepares to write the shards at indexes, sealed for the given attempt or
-// with GenerationKey. stored is the body and then the table. See Expect for the errors.
+// NewEncoder prepares to write the shards at indexes, sealed with the key of the given attempt, or with
+// GenerationKey. stored is the bundle's body followed by its table. It fails as Expect does.
 func (c *Coder) NewEncoder(stored []byte, indexes []int, attempt uint64) (*Encoder, error) {
 	want, err := c.Expect(stored)
 	if err != nil {
@@ -70,10 +69,11 @@ const blocksPerWrite = 4
 
 var writeBuffers pool.Of[[blocksPerWrite * MaxSealedLen]byte]
 
-// WriteShard writes a whole shard to w. Calls may run at once, and may repeat an index.
+// WriteShard writes a whole shard to w. Several calls may run at once, even for the same index.
 //
-// It fails with ErrMemory before it writes a block that was sealed from wrong bytes. It
-// also does so if a sealed block changes while it waits for w, which must then keep nothing.
+// If a block was sealed from wrong bytes, it fails with ErrMemory before it writes that block. It also fails with
+// ErrMemory if a sealed block changes in memory while w is writing it. After any error, the receiver must discard
+// the shard.
 func (e *Encoder) WriteShard(w io.Writer, index int) (err error) {
 	buf := writeBuffers.Get()
 	defer writeBuffers.Put(buf)
@@ -112,13 +112,15 @@ func (e *Encoder) appendBlock(out []byte, index, s int) ([]byte, error) {
 		e.fate.At(flip.Coded, plain)
 	}
 	out = e.sealer.seal(out, index, s, plain)
-	// The check comes last, so that it sees any flip that the sealing saw.
+	// The check comes after the sealing, so that it catches any bit that had flipped by then.
 	if fingerprint(plain) != e.want[index][s] {
 		return nil, ErrMemory
 	}
 	return out, nil
 }
 
+// takeShared returns a shard's parity block of stripe s, after coding the whole stripe if nobody has yet. It
+// returns nil if the block must be coded alone.
 func (e *Encoder) takeShared(index, s int) *Block {
 	if e.stripes == nil {
 		return nil
@@ -171,11 +173,13 @@ func (e *Encoder) dataBlock(st Stripe, i int) []byte {
 var (
 	// rowCodes has a code for each parity shard alone.
 	rowCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(1) })
-	// halfCodes yield 10 parity shards each, the most for which the library uses its GFNI kernel.
+	// halfCodes has two codes of 10 parity shards each, because the library uses its fast GFNI instructions for no
+	// more than 10.
 	halfCodes = sync.OnceValue(func() []reedsolomon.Encoder { return splitCode(Data) })
 )
 
-// splitCode cuts the code into codes that yield n parity shards each. It gets the code's matrix by coding the identity matrix.
+// splitCode divides the full code into smaller ones, each of which yields n consecutive parity shards. The library
+// does not reveal the code's matrix, so it is recovered by coding the identity matrix.
 func splitCode(n int) (codes []reedsolomon.Encoder) {
 	rows := make([][]byte, Shards)
 	for i := range rows {

@@ -15,16 +15,16 @@ import (
 // ErrMemory means that bytes changed in this process's memory after they had been checked.
 var ErrMemory = errors.New("checked bytes have changed in memory, so this machine may be faulty")
 
-// Fingerprints identifies the content of one shard, with a value for each stripe.
+// Fingerprints identifies the content of one shard, with one value for each stripe.
 //
-// A block's fingerprint is the checksum of its fold: the XOR of its slices of
-// foldLen bytes. Folding and coding are both linear, so coding the folds of the ten
-// data blocks gives the folds of all 30. So the right fingerprint of each parity block
-// follows from checked data, at 3% of the cost of coding the stripe again.
+// A block's fold is the XOR of all its slices of foldLen bytes, and its fingerprint is the checksum of its fold.
+// Folding and coding are both linear, so coding the folds of the ten data blocks gives the folds of all 30 blocks.
+// The right fingerprint of each parity block can thus be computed from checked data, at 3% of the cost of coding
+// the stripe again.
 type Fingerprints []uint32
 
-// foldLen is not a power of two, since faults in memory tend to repeat at such
-// distances, and two equal flips that lie a multiple of foldLen apart cancel out.
+// foldLen is the length of a fold. Two equal flips that lie a multiple of foldLen apart cancel out. Faults in
+// memory tend to repeat at distances that are powers of two, so foldLen is not one.
 const foldLen = 31 * 64
 
 type fold [foldLen]byte
@@ -50,12 +50,12 @@ func fingerprint(block []byte) uint32 {
 	return bundle.Checksum(f[:])
 }
 
-// Expect returns the fingerprints that the shards of stored must have. stored is the
-// body and then the table, and is known to have been right, so a mismatch is ErrMemory.
+// Expect returns the fingerprints that the shards of a bundle must have. stored is the body followed by the table.
+// The caller must have checked it before, so if it no longer matches its table, the error is ErrMemory.
 //
-// Each stripe is folded first and checked against the table afterwards. A bit that
-// flips before the fold fails that check, and one that flips later changes a fingerprint.
-// Data that has no table, such as a backup, is taken as it is.
+// Each stripe is folded first and checked against the table afterwards. A bit that flips before the fold fails that
+// check, and one that flips later makes a shard differ from its fingerprint. Data that has no table, such as a
+// backup, is taken as it is.
 func (c *Coder) Expect(stored []byte) (want [Shards]Fingerprints, err error) {
 	if int64(len(stored)) != c.ref.Len() {
 		return want, fmt.Errorf("the stored bundle has %d bytes, not %d", len(stored), c.ref.Len())
@@ -97,8 +97,9 @@ func (c *Coder) CheckShard(r io.Reader, shard Shard) (Fingerprints, error) {
 	return c.Gather(nil, r, shard)
 }
 
-// Gather is CheckShard, but also copies a data shard's bytes to their places in the stored bundle, if one is given.
-// Only Expect can tell whether they are the right bytes.
+// Gather is like CheckShard. If stored is not nil and the shard is a data shard, it also copies the shard's bytes
+// to their places in stored. They are authentic, but only Expect can tell whether they are the bytes that were
+// uploaded.
 func (c *Coder) Gather(stored []byte, r io.Reader, shard Shard) (Fingerprints, error) {
 	got := make(Fingerprints, c.Stripes())
 	for s := range got {

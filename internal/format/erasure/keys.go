@@ -10,18 +10,19 @@ import (
 	"granary/internal/must"
 )
 
-// Nonces follow from a block's position, so a key must never seal two contents.
+// These are the versions of a sealed block. A block's nonce follows from its position, so one key must never seal
+// two different contents for the same position.
 //
-// A block of version 1 is sealed with its generation's key. The first release did not
-// check what it sealed, so under that key a position may have held wrong bytes, and
-// sealing the right ones there would let hosts forge blocks. A block of version 2 is
-// sealed with a key derived for the attempt that writes it, which no other job uses.
+// A block of version 1 is sealed with its generation's key. The first release wrote all shards so, and did not
+// check what it sealed. It may thus have sealed wrong bytes at some position, and sealing the right ones there with
+// the same key would let hosts forge blocks. So a block of version 2 is sealed with a key that is derived for the
+// attempt that writes it, and that no other job uses.
 const (
 	generationKeyed = 1
 	attemptKeyed    = 2
 )
 
-// GenerationKey, in place of an attempt, seals blocks of version 1.
+// GenerationKey is given in place of an attempt to seal blocks of version 1. Only backups are still written that way.
 const GenerationKey = 0
 
 // Shard names a shard of a generation.
@@ -53,7 +54,7 @@ func (c *Coder) sealerOf(attempt uint64) *sealer {
 	return s
 }
 
-// openerOf returns the sealer that a block of the shard claims to come from.
+// openerOf returns the sealer that can open a block of the shard, going by the version in the block's first byte.
 func (c *Coder) openerOf(shard Shard, sealed []byte) *sealer {
 	if sealed[0] == generationKeyed {
 		return c.sealerOf(GenerationKey)

@@ -1,9 +1,9 @@
-// Package erasure turns a stored bundle into 30 encrypted shards, any 10 of
-// which give back any range of it. It does no I/O. docs/formats.md has the format.
+// Package erasure turns a stored bundle into 30 encrypted shards, any 10 of which give back any range of it. It
+// uses no disk or network itself. docs/formats.md describes the format.
 //
-// Each block is sealed alone, so any range can be read and authenticated without the
-// rest. A seal shows only who wrote a block, so the encoder also checks every block
-// against its expected fingerprint. A bit that flips in memory is thus never stored.
+// A shard is a series of blocks. Each is sealed, which means encrypted and authenticated, by itself, so any range
+// can be read without the rest. A seal shows only who wrote a block, and not that its bytes are right. So the
+// encoder also checks every block against its expected fingerprint, and a bit that flips in memory is never stored.
 package erasure
 
 import "granary/internal/format/bundle"
@@ -11,7 +11,8 @@ import "granary/internal/format/bundle"
 const (
 	// Data is the number of shards that are enough to read a bundle.
 	Data = 10
-	// Shards is the number of shards of a bundle. The first Data hold its bytes as they are.
+	// Shards is the number of shards of a bundle. The first Data of them contain its bytes, and the rest contain
+	// parity.
 	Shards = 30
 
 	codecNone = 0 // the bundle is coded as it was uploaded
@@ -70,7 +71,7 @@ func (l Layout) Stripe(s int) Stripe {
 	return Stripe{off, int(min(end-off, StripeLen))}
 }
 
-// StripeAt is the stripe that holds byte off of the stored bundle.
+// StripeAt is the stripe that contains byte off of the stored bundle.
 func (l Layout) StripeAt(off int64) int {
 	if off < l.body {
 		return int(off / StripeLen)
@@ -86,8 +87,8 @@ func (l Layout) ShardOffset(s int) int64 {
 	return sealedLen(min(int64(s)*StripeLen, l.body))
 }
 
-// Holders returns the data shards [from, to) whose blocks of stripe s overlap
-// the n bytes at off, which must overlap the stripe.
+// Covering returns the data shards [from, to) whose blocks of stripe s contain some of the n bytes at off. Those
+// bytes must overlap the stripe.
 func (l Layout) Covering(s int, off, n int64) (from, to int) {
 	st := l.Stripe(s)
 	first, last := max(off-st.Off, 0), min(off+n-st.Off, int64(st.Len))-1
@@ -96,5 +97,5 @@ func (l Layout) Covering(s int, off, n int64) (from, to int) {
 
 func stripesIn(n int64) int { return int((n + StripeLen - 1) / StripeLen) }
 
-// sealedLen is what a section of n bytes takes in each shard.
+// sealedLen is the space that a body or table of n bytes takes in each shard.
 func sealedLen(n int64) int64 { return (n+Data-1)/Data + int64(stripesIn(n))*overhead }

@@ -4,14 +4,14 @@ import (
 	"context"
 	"errors"
 
-	"granary/internal/linux"
-
 	"golang.org/x/sys/unix"
+
+	"granary/internal/linux"
 )
 
-// HungUp reports whether the client of the request with this context has closed its
-// connection. It asks the kernel, which knows at once and even behind unread bytes.
-// The server ends the context only when a goroutine has read up to the close.
+// HungUp reports whether the client of the request with this context has closed its connection. It asks the kernel,
+// which knows at once, even if there are unread bytes before the close. The server ends the request's context only
+// later, when a goroutine has read that far.
 func HungUp(ctx context.Context) bool {
 	c, ok := ctx.Value(connKey{}).(*conn)
 	if !ok || ctx.Err() != nil {

@@ -1,13 +1,11 @@
-// Package bulksend sends large response bodies cheaply, and without crowding out
-// everything else that the process does.
+// Package bulksend sends large response bodies cheaply, and without crowding out everything else that the process does.
 //
-// Thousands of downloads that are all ready to write would fill the scheduler's
-// queue, and a commit or a ref lookup would wait behind them at every step. So
-// bulk writes take turns, in order of arrival, on all but a few of the cores. A
-// turn covers only work that cannot block, so a slow client never holds one.
+// Thousands of downloads that are all ready to write would fill the scheduler's queue, and a commit or a ref lookup
+// would wait behind them at every step. So bulk writes take turns, in order of arrival, on all but a few of the
+// cores. A turn covers only work that cannot block, so a slow client never ties one up.
 //
-// They would fill the queue of the network card too, so their packets have the kernel's
-// priority for bulk traffic until the client's next request.
+// They would fill the queue of the network card too, so a connection's packets have the kernel's low priority for
+// bulk traffic until its client's next request.
 package bulksend
 
 import (
@@ -22,12 +20,13 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"granary/internal/linux"
 	"granary/internal/pool"
-
-	"golang.org/x/sys/unix"
 )
 
+// turns is a semaphore with one place for each core that bulk writes may use.
 var turns = sync.OnceValue(func() chan struct{} {
 	cores := runtime.GOMAXPROCS(0)
 	return make(chan struct{}, cores-(cores+4)/8)
@@ -113,7 +112,8 @@ type conn struct {
 	unsent   int // the socket's limit on unsent bytes, or 0 before the first Send
 	priority atomic.Int32
 
-	// Without TLS, the bytes that Send is passing through net/http.
+	// On a connection without TLS, sending is the bytes that Send is writing through net/http, and extent says
+	// where they lie in a file.
 	sending []byte
 	extent  Extent
 
@@ -124,7 +124,7 @@ type conn struct {
 // senders counts the calls of Send under way, which is about the number of full sockets.
 var senders atomic.Int64
 
-// limitUnsent shares a budget of unsent bytes among the sockets. By default each holds 4 MiB,
+// limitUnsent shares a budget of unsent bytes among the sockets. By default each buffers 4 MiB,
 // and a few thousand exhaust the kernel's memory for TCP, which then drops the packets
 // of every connection. A low limit costs CPU, so it is lowered only as far as needed.
 func (c *conn) limitUnsent(senders int64) {
@@ -136,7 +136,8 @@ func (c *conn) limitUnsent(senders int64) {
 	}
 }
 
-// These are TC_PRIO_BESTEFFORT and TC_PRIO_BULK. They order the machine's own queues, and do not mark packets.
+// These are TC_PRIO_BESTEFFORT and TC_PRIO_BULK. They only order this machine's own queues, and change nothing in
+// the packets.
 const usualPriority, bulkPriority = 0, 2
 
 func (c *conn) setPriority(priority int32) {
@@ -150,7 +151,8 @@ func (c *conn) setOption(level, option, value int) {
 	_ = c.raw.Control(func(socket uintptr) { _ = unix.SetsockoptInt(int(socket), level, option, value) })
 }
 
-// Read ends the bulk priority. It cannot end with Send, which leaves bytes in the socket.
+// Read restores the usual priority when the client sends its next request. Send cannot do that when it returns,
+// because some of its bytes are still in the socket then.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
 	if n > 0 {
@@ -168,7 +170,7 @@ func (c *conn) Write(p []byte) (int, error) {
 			return len(p), nil
 		}
 	} else if s := c.sending; len(p) > 0 && len(s) > 0 && &p[len(p)-1] == &s[len(s)-1] {
-		// p is the end of what Send is passing. net/http may have taken the start into its buffer.
+		// p is the last part of what Send is writing. net/http may have copied the first part into its own buffer.
 		return c.writeInTurns(p, Extent{c.extent.FD, c.extent.Off + int64(len(s)-len(p))})
 	}
 	return c.TCPConn.Write(p)

@@ -1,17 +1,18 @@
-// Package cache serves bundles to a gateway from checked memory. All gateways form
-// one cache, so the hosts send a bundle about once, however many clients pull it.
+// Package cache serves checked bytes of bundles to a gateway. All gateways together form one cache, so the hosts
+// send a bundle about once, however many clients pull it.
 //
-// The unit is a page: one stripe of a body, a chunk table, or one frame (see frames.go). A read looks for it in
-// this gateway's memory, on its disk, at the gateway that owns it, and last at the
-// origin, which is a staged copy or the shards. One fill fetches a run of missing
-// pages for all who wait for them. A page that this gateway does not own is borrowed.
+// The unit of caching is a page. It is one stripe of a bundle's body, one frame of it (frames.go), or its chunk
+// table. Each page has one gateway as its owner (peers.go), and the others may borrow it. A read looks for a page
+// in this gateway's memory, then on its disk, then at the owner, and last at the origin, which is a stager's copy
+// or the shards. Missing pages are fetched by a fill (fill.go), which loads a run of them once for all the readers
+// who wait.
 //
-// A page is checked against the chunk table whenever it enters memory, and again when
-// its last check is older than trustedFor. It starts and ends inside chunks, so its two
-// bundle.Edges travel with it, in its file's name and between gateways. A page that
-// fails the check is dropped, and looked for in the next place.
+// A page is checked against the chunk table whenever it enters memory, and again if it is read more than trustedFor
+// after its last check. A stripe starts and ends in the middle of chunks, and checking it takes its bundle.Edges,
+// so those are stored in its file's name and sent with it between gateways. A page that fails the check is dropped,
+// and fetched from the next place.
 //
-// The types peers, memory and policy explain who owns a page, and what stays in memory and on disk.
+// The comments on the types memory and policy explain which pages stay in memory and on disk.
 package cache
 
 import (
@@ -30,7 +31,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// PageLen is the unit of caching. It is one stripe, the least that any ten shards can rebuild.
+// PageLen is the length of a full page. It is one stripe, which is the least that can be rebuilt from any ten shards.
 const PageLen = erasure.StripeLen
 
 // MinSize is the smallest cache.
@@ -60,17 +61,18 @@ type Cache struct {
 	peers  *peers
 	disk   disk
 
-	ctx  context.Context // for work that outlives its caller
+	ctx  context.Context // ends when the cache stops; it is for work that outlives its caller
 	stop context.CancelFunc
 
-	// Loads queue in order of arrival, with one queue for each place that they read from.
-	// Otherwise loads that wait for another gateway could use up the turns which that gateway
-	// is waiting for. Pages of a body wait for its table, so tables from peers queue apart too.
+	// These limit the loads under way. Loads wait in order of arrival, and each kind of source has a queue of its
+	// own. With a single queue, loads that wait for another gateway could take all the turns while that gateway is
+	// waiting for a load of ours, which is a deadlock. For the same reason tables from other gateways have their
+	// own queue, since loading any other page needs its table first.
 	diskTurns, peerTurns, tableTurns, originTurns *semaphore.Weighted
 
 	unsaved   chan *page
 	handovers chan bundle.Ref
-	handing   sync.Map // the refs of pushed bundles, which count as owned until their owners have them
+	handing   sync.Map // the refs of pushed bundles whose owners lack them so far; until then this gateway acts as the owner
 	reads     atomic.Uint64
 	counts    [trafficKinds]atomic.Int64
 
@@ -79,7 +81,7 @@ type Cache struct {
 	policy *policy
 }
 
-// New opens the cache and takes stock of what its folder holds.
+// New opens the cache, and indexes the pages that are in its folder.
 func New(cfg Config) (*Cache, error) {
 	c, err := newCache(cfg, cfg.Cluster.RPC, cfg.Cluster)
 	if err == nil {
@@ -138,7 +140,7 @@ func each[T any](ctx context.Context, work <-chan T, do func(T)) {
 	}
 }
 
-// Drop forgets everything.
+// Drop empties the cache, in memory and on disk.
 func (c *Cache) Drop() {
 	c.mu.Lock()
 	c.memory.clear()
@@ -148,7 +150,7 @@ func (c *Cache) Drop() {
 	c.origin.Drop()
 }
 
-// holds reports whether a page is in memory, on its way there, or on disk. The caller holds mu.
+// has reports whether a page is in memory, is being loaded, or is on disk. The caller must have locked mu.
 func (c *Cache) has(k key) bool {
 	_, saved := c.policy.find(k)
 	return saved || c.memory.pages[k] != nil
@@ -161,7 +163,7 @@ type key struct {
 	index       int
 }
 
-// tableIndex is the index of the page that holds the chunk table.
+// tableIndex is the index of the page that is the chunk table.
 const tableIndex = -1
 
 func keyOf(ref bundle.Ref, index int) key {

@@ -8,8 +8,8 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// trustedFor is how long a page in memory is served before it is checked again. Many
-// readers share one check, and a bit that flips while a page lies unused is caught.
+// trustedFor is how long a page in memory is served without being checked again. Many readers thus share one check,
+// and yet a bit that flips while a page lies unused is caught.
 const trustedFor = 10 * time.Second
 
 // pageCheck checks the pages of one bundle against its chunk table.

@@ -16,16 +16,17 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// disk is a folder with one file for each page. A file's name holds its key and
-// its edges, so there is no index and nothing to sync: whatever a crash or a
-// bad disk does to a file is found when it is read and checked against the chunk table.
+// disk is a folder with one file for each page. A file's name gives the page's key and edges, so there is no index.
+// Nothing is synced either: whatever a crash or a bad disk does to a file is found when the file is read and
+// checked against the chunk table.
 type disk string
 
 const (
 	diskFolder = "pages-v2"
 	nameFormat = "%016x_%016x_%d_%08x_%08x"
 
-	// uncheckedFolder holds the first release's pages. They were never checked against the chunk table, and lack the edges for that.
+	// uncheckedFolder is where the first release cached pages. They were never checked against the chunk table and
+	// lack the edges that a check needs, so the folder is deleted.
 	uncheckedFolder = "pages-v1"
 )
 
@@ -56,8 +57,8 @@ func (d disk) removeUnchecked() {
 	}
 }
 
-// write saves f in the place of the evicted files. It overwrites one of the
-// same length if it can, which spares the kernel freeing and finding the space.
+// write saves f and deletes the evicted files. If the first of those has the same length, it is renamed and
+// overwritten, so that the kernel need not free the space and allocate it again.
 func (d disk) write(f file, data []byte, evicted []file) error {
 	flags := os.O_WRONLY | os.O_CREATE | os.O_TRUNC
 	if len(evicted) > 0 && evicted[0].len == f.len && os.Rename(d.path(evicted[0]), d.path(f)) == nil {
@@ -89,7 +90,7 @@ func diskFailed(err error) {
 	diskWarnings.Do(func() { slog.Warn("the cache's disk failed a request", "error", err) })
 }
 
-// openDisk gives the policy the files of earlier runs, oldest first.
+// openDisk creates the cache's folder, or tells the policy about the files that earlier runs left there, oldest first.
 func (c *Cache) openDisk(dir string) error {
 	c.disk = disk(filepath.Join(dir, diskFolder))
 	if err := os.MkdirAll(string(c.disk), 0o700); err != nil {
@@ -128,7 +129,7 @@ func (c *Cache) openDisk(dir string) error {
 // errRetry tells a page's readers to look for it again. It does not mean that the bundle is unreadable.
 var errRetry = errors.New("look for the page again")
 
-// loadFile loads p, whose file is f, for everyone who waits for it.
+// loadFile loads page p from its file f, on behalf of every reader who waits for it.
 func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
 	check, err := c.checkFor(c.ctx, ref, p.index)
 	if err == nil {
@@ -154,7 +155,9 @@ func (c *Cache) loadFile(ref bundle.Ref, p *page, f file) {
 	if wanted {
 		c.disk.remove(f)
 	}
-	if wanted && !errors.Is(err, fs.ErrNotExist) { // an absent file is no fault: a delayed eviction can remove a page that was saved again
+	// An absent file is not the disk's fault: a delayed eviction can remove the file of a page that has been saved
+	// again.
+	if wanted && !errors.Is(err, fs.ErrNotExist) {
 		diskFailed(fmt.Errorf("%s: %w", f.name(), err))
 	}
 	c.failed(p, errRetry)

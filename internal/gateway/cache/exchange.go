@@ -21,21 +21,23 @@ import (
 	"granary/internal/rpc"
 )
 
-// A gateway answers a pagesRequest with a stream of records. Each starts with
-// three little-endian words: the length of the bytes that follow, and the two edges
-// of the page they belong to. With a length of zero, the second word is a signal.
-// The third word of a signalWaiting is the bytes that have arrived for the page's fill so far, which
-// lets the caller wait for as long as that makes progress. Earlier releases send zero, and ignore it.
+// This file has the protocol by which gateways fetch pages from each other.
+//
+// A gateway answers a pagesRequest with a stream of records. Each record starts with three little-endian 32-bit
+// words: the length of the bytes that follow, and then the two edges of the page that they belong to. A record of
+// length zero is a signal, and its second word says which. For signalWaiting, the third word is how many bytes have
+// arrived so far for the fill that is loading the page, so the caller can keep waiting as long as that grows.
+// The second release sends zero there, and ignore it.
 const (
 	pagesPath = "/v2/cache/pages"
 	recordLen = 12
 )
 
-// pingMethod is answered by a gateway that serves pagesPath.
+// pingMethod asks a gateway that has failed whether it serves pages again.
 const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
 
 const (
-	signalWaiting = iota // the page is still on its way, so a slow origin does not look like a stalled gateway
+	signalWaiting = iota // the page is still being loaded; this tells a slow origin from a stalled gateway
 	signalGone
 	signalUnreadable
 	signalNotCached
@@ -50,7 +52,7 @@ var errNotCached = errors.New("the gateway has not cached the page")
 
 var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotCached: errNotCached}
 
-// span is the pages [First, End) of a bundle. The table comes in a span of its own.
+// span is the pages [First, End) of a bundle. The table's page is always a span by itself.
 type span struct {
 	Ref        bundle.Ref
 	First, End int
@@ -81,8 +83,8 @@ func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
 
 type pagesRequest struct {
 	Span       span
-	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch pages that it lacks
-	AtOnce     bool // as in reader
+	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch the pages that it lacks
+	AtOnce     bool // see reader.atOnce
 }
 
 // Register adds the routes that other gateways call.
@@ -117,7 +119,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	}
 	for signal, meaning := range signals {
 		if errors.Is(err, meaning) {
-			_ = out.write(nil, signal, 0) // if this fails, the cut stream tells the caller of a failure anyway
+			_ = out.write(nil, signal, 0) // if this fails, the stream ends early, which tells the caller of a failure too
 		}
 	}
 }
@@ -165,9 +167,9 @@ func (o *recordWriter) close() {
 	o.timer.Stop()
 }
 
-// read fills pages from another gateway, checks each, and calls done with its edges.
+// read fills pages from another gateway. It checks each page in turn, and then calls done with its edges.
 func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
-	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
+	if !p.usable(gateway{Peer: from.Peer}) { // it has failed since this fill joined the queue
 		return errNotCached
 	}
 	defer func() {
@@ -227,7 +229,8 @@ func (w *watched) Read(b []byte) (int, error) {
 	return w.Reader.Read(b)
 }
 
-// readPage fills dst from records, and passes the third word of each signalWaiting to waiting.
+// readPage fills dst from a stream of records. For each signalWaiting, it calls waiting with the bytes that have
+// arrived at the other gateway.
 func readPage(in io.Reader, dst []byte, waiting func(arrived uint32)) (edges bundle.Edges, err error) {
 	var head [recordLen]byte
 	for rest := dst; len(rest) > 0; {

@@ -14,26 +14,27 @@ import (
 	"granary/internal/piece"
 )
 
-// fill fetches consecutive pages of one bundle for all who wait for them. It
-// belongs to no request, so it finishes whoever hangs up. Each page is released
-// to its readers as it arrives, and the next place to try goes on where the last failed.
+// fill fetches consecutive pages of one bundle for all the readers who wait for them. It belongs to no request, so
+// it carries on if the client that caused it hangs up. Each page is given to its readers as soon as it arrives. If
+// a source fails, the next one is asked only for the pages that are left.
 type fill struct {
 	*Cache
 	ref   bundle.Ref
 	check pageCheck
-	from  []lender // to try before the origin
-	pages []*page  // still to load; the fill has a pin on each
+	from  []lender // the gateways to try before the origin
+	pages []*page  // the pages that are still to be loaded; the fill has pinned each
 
 	arrived *atomic.Int64 // the bytes that have come from any source, checked or not
 
-	atOnce bool // as in reader
+	atOnce bool // see reader.atOnce
 }
 
 const (
-	// giveUpAfter is how long another gateway or the origin may bring neither a page nor one more block's worth
-	// of bytes. A page comes from ten hosts at once, so on slow links none of it is ready until nearly all is.
+	// giveUpAfter is how long a fill waits for a source that makes no progress. Progress is a finished page, or one
+	// more block's worth of bytes. Bytes must count too, because a page comes from ten hosts at once, so on slow
+	// links none of it is ready until nearly all of it is.
 	giveUpAfter = time.Minute
-	// keepUnread is how long pages that were read ahead wait for their reader.
+	// keepUnread is how long pages that were read ahead stay pinned for a reader that has not come yet.
 	keepUnread = 3 * time.Second
 )
 
@@ -69,7 +70,7 @@ func (f *fill) fetch() (err error) {
 			return err
 		}
 		if errors.Is(err, bundleread.ErrUnreadable) {
-			break // the next gateway would only ask the owner that just failed
+			break // any other gateway would only ask the same owner again
 		}
 	}
 	return f.try(f.originTurns, f.readOrigin, fromOrigin)
@@ -91,7 +92,9 @@ func (f *fill) try(turns *semaphore.Weighted, read func(ctx context.Context, don
 	ctx = piece.WithProgress(ctx, func(n int) {
 		if total := f.arrived.Add(int64(n)); total%blockLen < int64(n) {
 			stalled.Reset(giveUpAfter)
-			f.reads.Add(1) // or the leader would take a hub whose readers all wait for idle, and start audits
+			// Count this as a read. Otherwise a hub whose readers are all waiting would look idle, and the leader
+			// would start audits.
+			f.reads.Add(1)
 		}
 	})
 	err := read(ctx, func(edges bundle.Edges) {
@@ -145,7 +148,7 @@ func (c *Cache) arrivedFor(k key) int64 {
 	return 0
 }
 
-// loaded releases a page to its readers.
+// loaded records that a page has been loaded and checked, and wakes its readers.
 func (c *Cache) loaded(p *page, edges bundle.Edges, from traffic) {
 	c.count(from, p.len)
 	c.mu.Lock()

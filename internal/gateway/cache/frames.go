@@ -1,11 +1,11 @@
 package cache
 
-// This file holds the second way of cutting a body into pages: one page for each frame.
+// This file has the second way of cutting a body into pages, with one page for each frame.
 //
-// After many small edits a file uses short runs of a bundle's chunks, with chunks of other
-// versions in nearly every stripe. Whole stripes would then cost the hosts twice the file. A
-// run of frames costs only the blocks that it touches. Frames have the owner of the stripe
-// in which they start, and are cut from that stripe where it is held.
+// After many small edits, a file uses only short runs of a bundle's chunks, and nearly every stripe also has chunks
+// of other versions. Reading whole stripes would then make the hosts send twice the file's size. Reading frames
+// costs only the blocks that they touch. A frame has the same owner as the stripe in which it starts. If that
+// stripe happens to be cached, the frame is copied from it.
 
 import (
 	"context"
@@ -16,19 +16,20 @@ import (
 	"granary/internal/gateway/bulksend"
 )
 
-// firstFrame is the index of the page that holds chunk 0. Stripes have lower ones.
+// firstFrame is the index of the page for chunk 0's frame. The pages for stripes have lower indexes.
 const firstFrame = 1 << 20
 
-// blockLen is the least that a host sends of a full stripe.
+// blockLen is one host's part of a full stripe, and the least that a host can be asked for.
 const blockLen = PageLen / erasure.Data
 
-// grid says where a body's pages lie. They are its frames if it has the table, and otherwise its stripes.
+// grid maps between a body's pages and its bytes. If frames is set to the chunk table, the pages are the frames.
+// Otherwise they are the stripes.
 type grid struct {
 	ref    bundle.Ref
 	frames bundle.Table
 }
 
-// pageAt returns the page that holds byte off.
+// pageAt returns the page that contains byte off.
 func (g grid) pageAt(off int) int {
 	if g.frames != nil {
 		return firstFrame + g.frames.ChunkAt(off)
@@ -36,7 +37,7 @@ func (g grid) pageAt(off int) int {
 	return off / PageLen
 }
 
-// pagesOf returns the pages [first, last) that hold bytes [off, end).
+// pagesOf returns the pages [first, last) that contain bytes [off, end).
 func (g grid) pagesOf(off, end int) (first, last int) {
 	if off >= end {
 		return 0, 0
@@ -64,9 +65,9 @@ func (g grid) sharesBlock(i, off int) bool { return (g.start(i)-1)/blockLen == o
 
 func (g grid) share(i int) share { return shareOf(g.ref, g.start(i)/PageLen) }
 
-// Scattered reports whether the hosts send less for these byte ranges of a body if they are read
-// as frames. The ranges are in order, and are all that one file uses. A single range is never
-// scattered, since the rest of its stripes usually holds other files of the same push.
+// Scattered reports whether these byte ranges of a body should be read as frames, because the hosts would then send
+// less. The ranges must be in order, and must be all that one file uses of the body. A single range is never
+// scattered, since the rest of its first and last stripes usually belongs to other files of the same push.
 func Scattered(ranges iter.Seq2[int, int]) bool {
 	var count, wanted, stripes, frames, previous int
 	for off, end := range ranges {
@@ -74,10 +75,10 @@ func Scattered(ranges iter.Seq2[int, int]) bool {
 		frames += end - off + min(off-previous, blockLen)
 		count, wanted, previous = count+1, wanted+end-off, end
 	}
-	return count > 1 && stripes-frames > wanted/20 // below that, stripes are worth their speed
+	return count > 1 && stripes-frames > wanted/20 // stripes are faster, so frames must save more than 5%
 }
 
-// SendFrames is Send for a range of those that Scattered has approved.
+// SendFrames is like Send, but caches frames instead of stripes. Use it for ranges that Scattered is true of.
 func (c *Cache) SendFrames(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
 	if c.Has(ref, off, end) {
 		return c.Send(ctx, ref, off, end, send)
@@ -89,15 +90,15 @@ func (c *Cache) SendFrames(ctx context.Context, ref bundle.Ref, off, end int, se
 	return c.readerOf(grid{ref, table}, off, end).stream(ctx, off, end, func(p part) error { return send(p.data, p.extent) })
 }
 
-// ExpectFrames is Expect for SendFrames. It waits for the table.
+// ExpectFrames is like Expect, for ranges that SendFrames will read. Unlike Expect, it waits for the chunk table.
 func (c *Cache) ExpectFrames(ctx context.Context, ref bundle.Ref, ranges iter.Seq2[int, int]) {
-	if table, err := c.Table(ctx, ref); err == nil { // otherwise the read gets the error
+	if table, err := c.Table(ctx, ref); err == nil { // the read that follows will report any error
 		c.expect(grid{ref, table}, ranges)
 	}
 }
 
-// cutFrames loads the fill's next frames from stripes, for as long as this gateway holds those.
-// It waits for no other fill.
+// cutFrames loads the fill's next frames by copying them from stripes that this gateway has cached. It stops at the
+// first frame whose stripe is not there, and never waits for another fill.
 func (f *fill) cutFrames(ctx context.Context, done func(bundle.Edges)) {
 	for len(f.pages) > 0 && f.pages[0].index >= firstFrame {
 		p := f.pages[0]

@@ -13,7 +13,7 @@ import (
 	"granary/internal/clock"
 )
 
-// passPoll is how often a gateway asks whether a cleanup pass has ended.
+// cleanupPoll is how often a gateway asks whether a cleanup pass has ended.
 const cleanupPoll = 5 * time.Second
 
 // FollowCleanup deletes the pages of generations that are gone, at the start and after each cleanup pass, until ctx
@@ -49,7 +49,8 @@ func (c *Cache) forgetGone(ctx context.Context, cluster *remote.Client) error {
 	return nil
 }
 
-// keysByGeneration lists the pages in memory and on disk. It holds the lock only for a plain copy.
+// keysByGeneration lists the pages in memory and on disk. It groups them after unlocking, so that readers wait only
+// for a plain copy.
 func (c *Cache) keysByGeneration() map[uint64][]key {
 	c.mu.Lock()
 	keys := make([]key, 0, len(c.policy.files)+len(c.memory.pages))

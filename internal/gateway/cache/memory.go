@@ -11,36 +11,37 @@ import (
 	"granary/internal/linux"
 )
 
-// page is a part of a bundle in memory. Its loader writes data, edges and err,
-// and then closes ready. After that they never change while the page is pinned.
-// Cache.mu guards the other fields.
+// page is a part of a bundle in memory. Whoever loads it writes data, edges and err, and then closes ready. After
+// that those fields do not change while the page is pinned. Cache.mu guards the other fields.
 type page struct {
 	key
 	len   int
 	ready chan struct{}
 	data  []byte
-	slot  slot // holds data if inSlot; otherwise the heap does
+	slot  slot // the memory behind data if inSlot is true; otherwise data is on the Go heap
 	edges bundle.Edges
 	err   error
 
 	claim   claim
-	filling bool          // it is on its way from another node
-	arrived *atomic.Int64 // the count of its fill, while it is filling
-	pins    int           // it cannot be evicted while there are any
-	sends   int           // how often expose has been asked about it
+	filling bool          // it is being fetched from another node
+	arrived *atomic.Int64 // while it is filling, how many bytes its fill has received
+	pins    int           // it cannot be evicted while this is above zero
+	sends   int           // how often expose has been called for it
 	lends   int           // how many of the pins belong to readers' callbacks, which may be slow
-	unread  bool          // one of the pins keeps it for its first reader
-	unsaved bool          // one of the pins keeps it until it is on disk
-	queued  bool          // it is in Cache.unsaved
+	unread  bool          // one of the pins keeps it in memory until its first reader comes
+	unsaved bool          // one of the pins keeps it in memory until it is on disk
+	queued  bool          // it is waiting in Cache.unsaved
 	checked time.Time     // when it was last known to be right
-	noted   time.Time     // when the policy last heard of it
-	idle    *list.Element // its place in line for eviction, if it has no pins
+	noted   time.Time     // when the policy was last told of a use
+	idle    *list.Element // its place in the queue for eviction, or nil while it is pinned
 }
 
-// inSlot says whether the page lives outside the Go heap. Tables never do, so callers can keep them.
+// inSlot reports whether the page lives outside the Go heap. Tables never do, so callers may keep a table after its
+// page has been evicted.
 func (p *page) inSlot() bool { return p.index != tableIndex && p.len > PageLen/2 }
 
-// cost counts heap pages twice, for the collector's headroom.
+// cost is the memory that the page is charged. A page on the Go heap counts twice, because the collector lets as
+// much garbage build up beside it.
 func (p *page) cost() int64 {
 	if p.inSlot() {
 		return PageLen
@@ -48,13 +49,13 @@ func (p *page) cost() int64 {
 	return 2*int64(p.len) + 512
 }
 
-// memory holds pages in least-recently-used order. It takes whatever share of
-// the cache's size the disk has not, between least and most.
+// memory keeps the pages that are in memory, and evicts the least recently used. Its budget is the part of the
+// cache's size that the disk does not use, but is always between least and most.
 //
-// Pinned pages cannot be evicted, so each reason for pinning has an allowance out of
-// inUse(). Slow readers get a half, pages that wait for the disk a quarter, and reading
-// ahead whatever is not pinned. Nobody ever waits for memory. Past the allowance, a slow
-// reader gets a copy, a page may miss the disk, and fills take one page at a time.
+// Pinned pages cannot be evicted, so pinning is limited to inUse() bytes, and each reason for pinning has its own
+// allowance. Slow readers may pin half, pages that wait for the disk a quarter, and reading ahead takes only what
+// is left unpinned. Nobody ever waits for memory. Instead, once an allowance is used up, a slow reader gets a copy
+// of the bytes, a page may be evicted before it reaches the disk, and fills load one page at a time.
 type memory struct {
 	size, least, most  int64
 	budget, mostFrames int64
@@ -79,7 +80,7 @@ func newMemory(size, most, heap int64) (*memory, error) {
 // inUse is how many bytes may be pinned. In a small cache that is more than the budget.
 func (m *memory) inUse() int64 { return max(m.budget, leastInUse) }
 
-// yieldTo shrinks or grows the budget to fit beside this many bytes on disk.
+// yieldTo sets the budget to what the cache's size leaves when this many bytes are on disk.
 func (m *memory) yieldTo(disk int64) {
 	m.budget = min(max(m.size-disk, m.least), m.most)
 	m.trim()
@@ -128,7 +129,8 @@ func (m *memory) unpin(p *page) {
 	m.trim()
 }
 
-// lend reports whether a reader that has pinned p may keep it during a slow callback.
+// lend reports whether a reader may keep p pinned while it calls a function that may be slow. If so, the reader
+// must call takeBack afterwards.
 func (m *memory) lend(p *page) bool {
 	if p.lends == 0 {
 		if m.lent >= m.inUse()/2 {
@@ -140,8 +142,9 @@ func (m *memory) lend(p *page) bool {
 	return true
 }
 
-// expose returns where the kernel can find p, if it is worth sending from there. That
-// saves a copy at each send, but the slot needs new memory once the page is evicted.
+// expose decides whether p should be sent with sendfile. If so, it returns where the kernel finds the page.
+// sendfile saves a copy at each send, but the slot can then not be overwritten, and needs fresh memory once the
+// page is evicted. So when memory is nearly full, only pages that are sent often are exposed.
 func (m *memory) expose(p *page) (_ bulksend.Extent) {
 	const breakEven = 8
 	p.sends++
@@ -160,7 +163,7 @@ func (m *memory) takeBack(p *page) {
 	}
 }
 
-// markRead drops the pin that kept p for its first reader.
+// dropUnreadPin drops the pin that kept p in memory for its first reader.
 func (m *memory) dropUnreadPin(p *page) {
 	if p.unread {
 		p.unread = false
@@ -168,7 +171,7 @@ func (m *memory) dropUnreadPin(p *page) {
 	}
 }
 
-// forget hides p from new readers. Its memory is freed with its last pin.
+// forget hides p from new readers. Its memory is freed once nobody has it pinned.
 func (m *memory) forget(p *page) {
 	if m.pages[p.key] == p {
 		delete(m.pages, p.key)
@@ -183,10 +186,9 @@ func (m *memory) clear() {
 	}
 }
 
-// trim evicts down to the budget. However much is pinned, it leaves some idle
-// pages for readers that are close behind others. Tables have a share of their
-// own, so that a stream of bodies does not push them out. Frames have one too, since
-// they are on the Go heap, whose limit leaves little room for the cache.
+// trim evicts pages until memory is within its budget. However much is pinned, it leaves some idle pages, for
+// readers that follow closely behind others. Tables have their own allowance, so that streaming bodies does not
+// push them out. Frames have their own limit, because they are on the Go heap, which has little room for the cache.
 func (m *memory) trim() {
 	for m.frames.bytes > m.mostFrames {
 		m.forget(m.frames.oldest())
@@ -237,7 +239,7 @@ func (c *Cache) allocate(p *page) {
 	p.slot, p.data = s, s.data[:p.len]
 }
 
-// emptyScrap empties the slots that are not wanted, which is too slow to do under mu.
+// emptyUnwanted returns the memory of unwanted slots to the kernel. That is slow, so it unlocks mu for each.
 func (c *Cache) emptyUnwanted() {
 	slots := &c.memory.slots
 	c.mu.Lock()

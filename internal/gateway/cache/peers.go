@@ -23,8 +23,8 @@ type membership interface {
 	Roster() *remote.Roster
 }
 
-// share is a run of a bundle's pages that has one owner. If whole bundles had owners, a
-// release of a few dozen bundles would often give one gateway more than it can hold.
+// share is a run of a bundle's pages that all have the same owner. If whole bundles had owners, a model of a few
+// dozen bundles would often give one gateway more than its cache can take.
 type share struct {
 	gen    uint64
 	number int
@@ -38,9 +38,11 @@ const ShareLen = pagesPerShare * PageLen
 // shareOf returns the share of a page. The table belongs to the first share.
 func shareOf(ref bundle.Ref, page int) share { return share{ref.Gen, max(page, 0) / pagesPerShare} }
 
-// peers ranks the gateways for each share by rendezvous hashing. The first is
-// its owner. A gateway waits only for those that outrank it, and all agree on
-// the order even when they disagree on who is up, so waits cannot form a circle.
+// peers knows the other gateways, and ranks all gateways for each share by rendezvous hashing. The first is the
+// share's owner.
+//
+// A gateway waits for a page only at gateways that outrank it. All gateways agree on the order even when they
+// disagree on who is up, so they can never wait for each other in a circle.
 type peers struct {
 	ctx     context.Context // ends when the cache stops
 	rpc     *rpc.Client
@@ -48,15 +50,15 @@ type peers struct {
 	started time.Time
 	silence time.Duration // how long a gateway may send nothing before it counts as stalled
 	view    atomic.Pointer[view]
-	shunned sync.Map // names of gateways that have failed us and not answered since
+	shunned sync.Map // the names of the gateways that have failed, and have not answered a ping since
 }
 
-// view is the other gateways that are up in one roster.
+// view is the gateways of one roster. It is computed again only when the roster changes.
 type view struct {
 	roster *remote.Roster
 	self   gateway
 	others []gateway
-	absent []gateway // those that are down or draining
+	absent []gateway // the gateways that are down or draining, which are not among others
 }
 
 type gateway struct {
@@ -94,7 +96,7 @@ func (p *peers) usable(g gateway) bool {
 	return !shunned
 }
 
-// claim says how much it matters that this gateway keeps a page.
+// claim says how this gateway ranks for a page, and so how much it matters that it keeps the page.
 type claim int
 
 const (
@@ -116,7 +118,7 @@ func (p *peers) claimTo(s share) claim {
 
 func (p *peers) owns(s share) bool { return p.claimTo(s) == owned }
 
-// inherited reports whether a gateway that is away outranks this one.
+// inherited reports whether this gateway is outranked by one that is down, draining or shunned.
 func (p *peers) inherited(s share) bool {
 	v := p.current()
 	outranks := func(g gateway) bool { return g.score(s) > v.self.score(s) }
@@ -130,7 +132,8 @@ func (p *peers) ranked(s share) (above, below []gateway) {
 	return rendezvous.Rank(all, v.self.score(s), func(g gateway) uint64 { return g.score(s) })
 }
 
-// lender is a gateway to ask for pages. One that does not outrank us is asked only for what it already holds.
+// lender is a gateway to ask for pages. One that does not outrank this gateway is asked only for pages that it has
+// cached, so that nobody waits for a lower rank.
 type lender struct {
 	rpc.Peer
 	cachedOnly bool
@@ -138,11 +141,13 @@ type lender struct {
 
 const (
 	maxOwnersTried = 3
-	// newFor is how long after starting a gateway expects its shares to be with their previous owners.
+	// newFor is how long a gateway counts as new after it starts. During that time it looks for the pages that it
+	// owns at the next gateway in rank, which owned them before.
 	newFor = 15 * time.Minute
 )
 
-// lenders lists the gateways to try before the origin.
+// lenders lists the gateways to try, in order, before the origin. source is a gateway that is known to have the
+// pages, or is zero.
 func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
 	if source.URL != "" {
 		list = append(list, lender{source, true})
@@ -154,7 +159,7 @@ func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
 	asked := 0
 	switch {
 	case len(above) > 0:
-	case p.inherited(s): // the others may have borrowed the pages before their owner went
+	case p.inherited(s): // the other gateways may have borrowed the pages before their owner went away
 		asked = maxOwnersTried
 	case time.Since(p.started) < newFor:
 		asked = 1
@@ -167,9 +172,8 @@ func (p *peers) lenders(s share, source rpc.Peer) (list []lender) {
 	return list
 }
 
-// shun passes over a gateway until it answers a ping or leaves the roster. A gateway of the
-// first release answers no ping. The leader would notice a dead gateway too, but later,
-// and it would not notice one that only this gateway cannot reach.
+// shun stops asking a gateway for pages until it answers a ping or leaves the roster. The leader would notice a
+// dead gateway too, but later, and it would never notice one that only this gateway cannot reach.
 func (p *peers) shun(peer rpc.Peer, cause error) {
 	if _, already := p.shunned.LoadOrStore(peer.Name, true); already {
 		return

@@ -11,27 +11,27 @@ import (
 
 // policy decides which pages stay on disk. It does no I/O and reads no clock.
 //
-// A page that it has never seen always gets in, because a release or a pushed
-// checkpoint is about to be read again. Three rules keep that from being LRU:
+// A page that it has never seen is admitted, because a new release or a pushed checkpoint is about to be read
+// again. Otherwise it evicts the least recently used page, with three exceptions:
 //
-//   - A page that was evicted or refused gets back in only if the victim has been
-//     idle 1.5 times as long as the page. In a loop larger than the cache that
-//     is never so, and the part that is cached stays cached.
-//   - Pages used again since they came in have half the space to themselves,
-//     out of the reach of a scan.
-//   - Borrowed pages go first and displace no owned ones, since it is the owner's
-//     copy that saves reading from the hosts. Those for which this gateway is next
-//     in line rank between the two, since they do that once the owner has died.
+//   - A page that was evicted or refused before is admitted again only if the page that would go has been idle 1.5
+//     times as long as it has. When clients loop over more data than fits, that never happens, so the part that is
+//     cached stays cached. Plain LRU would never hit.
+//   - Pages that have been used again since they came in may keep half of the space, so one long scan cannot flush
+//     them.
+//   - Borrowed pages are evicted first and never displace owned ones, since it is the owner's copy that saves
+//     reading from the hosts. Pages for which this gateway is next in line rank between the two, since they do the
+//     same once the owner has died.
 //
-// The last two protect only pages used within staleAfter.
+// The exceptions protect only pages that were used within staleAfter.
 type policy struct {
 	capacity int64
 	files    map[key]*entry
 	borrowed queue[*entry]                  // pages that another gateway owns
-	next     queue[*entry]                  // those of them for which this one is next in line
-	once     queue[*entry]                  // owned pages that have not been used again, or no longer fit in again
+	next     queue[*entry]                  // pages that another gateway owns, and for which this one is next in line
+	once     queue[*entry]                  // owned pages that have been used only once, or that no longer fit in again
 	again    queue[*entry]                  // owned pages that have been used again
-	ghosts   *simplelru.LRU[key, time.Time] // the last use of pages not held
+	ghosts   *simplelru.LRU[key, time.Time] // when each of some pages that are not on disk was last used
 }
 
 const staleAfter = 15 * time.Minute
@@ -43,7 +43,7 @@ type file struct {
 	edges bundle.Edges
 }
 
-// cost counts whole blocks, and something for the name and the entry.
+// cost is the space that the file is charged: whole disk blocks, and a little for its name and its entry.
 func (f file) cost() int64 { return int64(f.len+4095)&^4095 + 512 }
 
 type entry struct {
@@ -68,7 +68,7 @@ func (p *policy) find(k key) (file, bool) {
 	return file{}, false
 }
 
-// use records a read of a page, and reports whether it is held.
+// use records a read of a page, and reports whether the page is on disk.
 func (p *policy) use(k key, c claim, now time.Time) bool {
 	e := p.files[k]
 	if e == nil {
@@ -87,13 +87,15 @@ func (p *policy) use(k key, c claim, now time.Time) bool {
 	return true
 }
 
-// admit offers a page that is not held. The caller deletes the evicted files, whatever the answer.
+// admit decides whether a page that is not on disk may be saved there. The caller must delete the evicted files
+// even if the answer is no.
 func (p *policy) admit(f file, c claim, now time.Time) (evicted []file, ok bool) {
 	previous, seen := p.ghosts.Peek(f.key)
 	for p.bytes()+f.cost() > p.capacity {
 		v := p.victim(now)
 		if old := p.again.oldest(); seen && c == owned && old != nil && v.queue == &p.once && old.used.Before(v.used) {
-			v = old // a page that has come back was used again too, so it may displace such a page
+			// A page that was seen before counts as used again, so it may displace an older page of that kind.
+			v = old
 		}
 		ok = v != nil
 		if ok {
@@ -123,7 +125,7 @@ func (p *policy) entrance(c claim) *queue[*entry] {
 	return [...]*queue[*entry]{borrowed: &p.borrowed, nextInLine: &p.next, owned: &p.once}[c]
 }
 
-// victim is the next page to go, or nil if none is held.
+// victim returns the next page to evict, or nil if there is none on disk.
 func (p *policy) victim(now time.Time) (first *entry) {
 	for _, e := range [...]*entry{p.borrowed.oldest(), p.next.oldest(), p.once.oldest(), p.again.oldest()} {
 		if e != nil && now.Sub(e.used) > staleAfter {

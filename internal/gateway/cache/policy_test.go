@@ -93,7 +93,7 @@ func newTrace(add func(*trace) *trace) []access {
 	return t.all
 }
 
-// candidate is a policy for the disk. touch records a use, and reports whether the page was held.
+// candidate is a policy for the disk. touch records a use, and reports whether the page was on disk.
 type candidate interface {
 	touch(page int, now time.Time) bool
 }

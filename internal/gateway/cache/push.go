@@ -15,7 +15,8 @@ const diskPatience = 250 * time.Millisecond
 
 const addAtOnce = 4
 
-// Add puts a pushed bundle, already checked, in this cache and later in its owners'. It copies its arguments.
+// Add puts a bundle that was just pushed and checked into this gateway's cache, and later into its owners' caches.
+// It copies table and body.
 func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	c.handing.Store(ref, true)
 	defer c.startHandover(ref)
@@ -45,7 +46,7 @@ func (c *Cache) Add(ref bundle.Ref, table bundle.Table, body []byte) {
 	})
 }
 
-// copyPushed fills p from a bundle in memory, and checks the copy.
+// copyPushed fills p from a whole bundle in memory, and checks the result.
 func copyPushed(p *page, ref bundle.Ref, table bundle.Table, body []byte) (edges bundle.Edges, _ error) {
 	var startErr, endErr error
 	if p.index == tableIndex {
@@ -62,12 +63,13 @@ func copyPushed(p *page, ref bundle.Ref, table bundle.Table, body []byte) (edges
 func (c *Cache) startHandover(ref bundle.Ref) {
 	select {
 	case c.handovers <- ref:
-	default: // the owner will read it from the origin when someone asks
+	default: // the queue is full, so the owner will read the bundle from the origin when someone asks for it
 		c.handing.Delete(ref)
 	}
 }
 
-// handOver has the owners of a pushed bundle fetch it from this gateway, whose copy then counts as borrowed.
+// handOver asks the owners of a pushed bundle to fetch it from this gateway. This gateway's pages then count as
+// borrowed.
 func (c *Cache) handOver(ref bundle.Ref) {
 	defer c.handing.Delete(ref)
 	for _, s := range spansOf(ref, 0, int(ref.BodyLen)) {

@@ -2,7 +2,7 @@ package cache
 
 import "container/list"
 
-// queue is a list in order of use, with the total size of its members.
+// queue is a list of pages or files, least recently used first, that also keeps their total cost.
 type queue[T member] struct {
 	list  list.List
 	bytes int64

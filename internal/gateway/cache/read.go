@@ -19,20 +19,20 @@ func (c *Cache) Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 	return p.data, nil
 }
 
-// Bytes passes fn bytes [off, end) of ref's body: checked and in order, some at
-// a time. They are valid only during the call and must not be modified.
+// Bytes calls fn with bytes [off, end) of ref's body, in order and some at a time. They have been checked. They are
+// valid only during the call, and must not be modified.
 func (c *Cache) Bytes(ctx context.Context, ref bundle.Ref, off, end int, fn func([]byte) error) error {
 	return c.readerOf(grid{ref: ref}, off, end).stream(ctx, off, end, func(p part) error { return fn(p.data) })
 }
 
-// Send is Bytes for a caller that passes the bytes to bulksend.Send.
+// Send is like Bytes, but also gives the Extent that lets bulksend.Send avoid a copy.
 func (c *Cache) Send(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
 	r := c.readerOf(grid{ref: ref}, off, end)
 	r.exposing = true
 	return r.stream(ctx, off, end, func(p part) error { return send(p.data, p.extent) })
 }
 
-// Read is Bytes for the frames of chunks [from, to), and passes only whole frames.
+// Read is like Bytes for the frames of chunks [from, to), except that fn only ever gets whole frames.
 func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(frames []byte) error) error {
 	t, err := c.tableWith(ctx, ref, from, to)
 	if err != nil {
@@ -48,14 +48,14 @@ func (c *Cache) Read(ctx context.Context, ref bundle.Ref, from, to int, fn func(
 // Joiner turns consecutive runs of a body, cut anywhere, into runs of whole frames.
 type Joiner struct {
 	table bundle.Table
-	chunk int    // the first that has not been passed on
-	split []byte // the start of its frame, when that lies across two runs
+	chunk int    // the first chunk whose frame fn has not been given yet
+	split []byte // the first bytes of that frame, if the last run ended inside it
 }
 
-// Seek says where the next run lies: at the start of a frame, or where the last run ended.
+// Seek says where the next run starts in the body. That must be the start of a frame, or where the last run ended.
 func (j *Joiner) Seek(t bundle.Table, off int) { j.table, j.chunk = t, t.ChunkAt(off) }
 
-// Join passes fn the frames that end within b.
+// Join takes the next run, and calls fn with the frames that end in it.
 func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 	t := j.table
 	if len(j.split) > 0 {
@@ -80,8 +80,8 @@ func (j *Joiner) Join(b []byte, fn func(frames []byte) error) error {
 	return fn(b[:n])
 }
 
-// Load fills dst with the body's bytes from off. However little memory is free, it fetches all
-// that is missing in one read for each share, so the caller must bound how much it loads at once.
+// Load fills dst with the body's bytes from off. It fetches all the missing pages of a share in one read, however
+// little memory is free. So the caller must limit how much it loads at once.
 func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
 	r := c.readerOf(grid{ref: ref}, off, off+len(dst))
 	r.atOnce = true
@@ -91,7 +91,7 @@ func (c *Cache) Load(ctx context.Context, ref bundle.Ref, off int, dst []byte) e
 	})
 }
 
-// Holds reports whether this gateway has bytes [off, end) of the body, or is fetching them.
+// Has reports whether this gateway has cached bytes [off, end) of the body, or is fetching them.
 func (c *Cache) Has(ref bundle.Ref, off, end int) bool { return c.hasIn(grid{ref: ref}, off, end) }
 
 func (c *Cache) hasIn(g grid, off, end int) bool {
@@ -121,7 +121,7 @@ func (c *Cache) Expect(ref bundle.Ref, ranges iter.Seq2[int, int]) { c.expect(gr
 
 func (c *Cache) expect(g grid, ranges iter.Seq2[int, int]) {
 	ref := g.ref
-	var runs []span // ranges are joined where their pages touch or share a block, to be fetched together
+	var runs []span // the ranges' pages, joined where they touch or share a block so that they are fetched together
 	for off, end := range ranges {
 		if len(runs) == 0 && c.hasIn(g, end-1, end) {
 			return

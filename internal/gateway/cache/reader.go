@@ -14,21 +14,22 @@ import (
 	"granary/internal/rpc"
 )
 
-// spareLen is enough for any frame. It is also how much a reader copies at a time when it may not keep a page pinned.
+// spareLen is the size of a scratch buffer. It has room for any frame. It is also how much a reader copies at a
+// time when it may not keep a page pinned.
 const spareLen = PageLen / 4
 
 var spares pool.Of[[spareLen]byte]
 
-// reader walks the pages [first, end) of one bundle, and starts fills ahead of itself.
+// reader goes through the pages [first, end) of one bundle in order, and starts fills for the pages ahead of it.
 type reader struct {
 	*Cache
 	grid
 	handing    bool // the bundle was pushed here, and its owners do not have it yet
 	first, end int
 	ahead      int      // the first page that readAhead has not looked for
-	exposing   bool     // its parts have extents
-	cachedOnly bool     // it neither starts a fill nor waits for one
-	atOnce     bool     // its fills may take a whole share, whatever is pinned
+	exposing   bool     // it gives each part an extent for sendfile, where that pays
+	cachedOnly bool     // it reads only cached pages, and neither starts a fill nor waits for one
+	atOnce     bool     // each of its fills may load a whole share, however much memory is pinned
 	source     rpc.Peer // a gateway that is known to have the pages, if any
 }
 
@@ -38,7 +39,7 @@ func (c *Cache) newReader(g grid, first, end int) *reader {
 	return &reader{Cache: c, grid: g, handing: handing, first: first, end: end, ahead: first}
 }
 
-// readerOf returns a reader of the pages that hold bytes [off, end).
+// readerOf returns a reader of the pages that contain bytes [off, end).
 func (c *Cache) readerOf(g grid, off, end int) *reader {
 	first, last := g.pagesOf(off, end)
 	return c.newReader(g, first, last)
@@ -78,10 +79,10 @@ func (r *reader) load(ctx context.Context) error {
 type part struct {
 	data   []byte
 	extent bulksend.Extent
-	edges  bundle.Edges // of the whole page
+	edges  bundle.Edges // the edges of the whole page
 }
 
-// visit passes fn bytes [from, to) of page i.
+// visit calls fn with bytes [from, to) of page i, in one or more parts.
 func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error) error {
 	for from < to {
 		p, err := r.get(ctx, i)
@@ -97,8 +98,8 @@ func (r *reader) visit(ctx context.Context, i, from, to int, fn func(part) error
 	return nil
 }
 
-// give calls fn with bytes [from, to) of p, and releases p. Once slow readers hold
-// their share of memory, it gives a copy of at most spareLen bytes. It returns how many it gave.
+// give calls fn with bytes [from, to) of p, and unpins p. If slow readers have pinned all that they may, it gives
+// fn a copy instead, of at most spareLen bytes. It returns how many bytes it gave.
 func (r *reader) give(p *page, from, to int, fn func(part) error) (n int, err error) {
 	out := part{data: p.data[from:to], edges: p.edges}
 	r.mu.Lock()
@@ -125,7 +126,7 @@ func (r *reader) give(p *page, from, to int, fn func(part) error) (n int, err er
 	return len(out.data), fn(out)
 }
 
-// get returns page i, loaded and pinned.
+// get returns page i, loaded, checked and pinned. The caller must release it.
 func (r *reader) get(ctx context.Context, i int) (*page, error) {
 	k, claim := keyOf(r.ref, i), r.claimTo(i)
 	for doubted := false; ; {
@@ -169,7 +170,8 @@ func (r *reader) get(ctx context.Context, i int) (*page, error) {
 			return p, nil
 		}
 		r.release(p)
-		// A fill that began before a pushed bundle was recorded finds it gone, so look once more.
+		// A fill that began just before a pushed bundle was recorded reports that the bundle is gone, so look once
+		// more.
 		if errors.Is(err, bundleread.ErrGone) && !doubted {
 			doubted = true
 		} else if !errors.Is(err, errRetry) {
@@ -188,7 +190,8 @@ func (p *page) await(ctx context.Context) error {
 	}
 }
 
-// window is how many pages one fill may take: half of what is left to pin. The caller holds mu.
+// window is how many pages one fill may load, which is half of those that may still be pinned. The caller must have
+// locked mu.
 func (r *reader) window() int {
 	window := int((r.memory.inUse() - r.memory.pinned) / 2 / PageLen)
 	if r.atOnce {
@@ -197,7 +200,7 @@ func (r *reader) window() int {
 	return window
 }
 
-// readAhead starts a fill for the next missing pages, once they are closer than a window. The caller holds mu.
+// readAhead starts fills for the missing pages that lie within a window after page i. The caller must have locked mu.
 func (r *reader) readAhead(i int) {
 	const leastWorthwhile = 4
 	for r.ahead = max(r.ahead, i+1); r.ahead < r.end; {
@@ -213,8 +216,9 @@ func (r *reader) readAhead(i int) {
 	}
 }
 
-// startFill fetches missing pages in a row, from i and for the length of n stripes, and returns the index
-// after them. Only a fill from the origin goes on into the next share. The caller holds mu.
+// startFill starts to fetch consecutive missing pages, from page i on and up to the length of n stripes. It returns
+// the index after the last of them. A fill stops at the end of a share, unless both shares come from the origin.
+// The caller must have locked mu.
 func (r *reader) startFill(i, n int) int {
 	first, claim := r.share(i), r.claimTo(i)
 	f := &fill{Cache: r.Cache, ref: r.ref, atOnce: r.atOnce, from: r.peers.lenders(first, r.source), arrived: new(atomic.Int64)}
@@ -244,7 +248,7 @@ func (r *reader) stream(ctx context.Context, off, end int, fn func(part) error) 
 	})
 }
 
-// walk passes fn bytes [off, end) of the body.
+// walk calls fn with bytes [off, end) of the body, page by page.
 func (r *reader) walk(ctx context.Context, off, end int, fn func(part) error) error {
 	for i := r.pageAt(off); off < end; i++ {
 		start, next := r.start(i), min(r.start(i+1), end)

@@ -4,12 +4,12 @@ import (
 	"time"
 )
 
-// sameUse is how far apart two reads of a page in memory must be to count as
-// two. Closer ones are one burst, or neighbouring ranges of one download.
+// sameUse is how far apart two reads of a page must be for the policy to count them as two uses. Reads that are
+// closer belong to one burst, or to neighbouring ranges of one download.
 const sameUse = 2 * time.Second
 
-// note tells the policy of a use of p, which is loaded and pinned, and queues
-// it for the disk if it is not there. The caller holds mu.
+// note tells the policy that p has been used, and queues p for the disk if it is not there yet. p must be loaded
+// and pinned, and the caller must have locked mu.
 func (c *Cache) note(p *page) {
 	now := time.Now()
 	if now.Sub(p.noted) < sameUse {

@@ -10,25 +10,26 @@ import (
 	"granary/internal/linux"
 )
 
-// slot is PageLen bytes outside the Go heap, so the collector neither scans them nor keeps headroom for them.
+// slot is PageLen bytes of memory outside the Go heap, so the collector neither scans them nor lets garbage build
+// up in proportion to them.
 type slot struct {
 	data []byte
 	bulksend.Extent
 	backed  bool // the kernel has allocated its memory
-	exposed bool // a socket may refer to its memory
+	exposed bool // it has been given to sendfile, so a socket may still refer to its memory
 }
 
-// slots are parts of a file that exists only in memory, so that sendfile can send them.
+// slots hands out the slots. They are parts of one file that exists only in memory, so that sendfile can send them.
 //
-// A socket keeps pointing at that memory until the client has the bytes. So an
-// exposed slot is never overwritten: a hole is punched there, which leaves the
-// old memory to the sockets. Slots lie a huge page apart, because the kernel may
-// zero a huge page in place when a hole covers only part of it.
+// After sendfile, a socket keeps pointing at that memory until the client has the bytes. So an exposed slot is
+// never overwritten. Instead a hole is punched in the file, which leaves the old memory to the sockets and gives
+// the slot new memory. Slots lie a huge page apart, because the kernel may zero a huge page in place when a hole
+// covers only part of it.
 type slots struct {
 	fd          int
 	size        int64
 	warm        []slot // slots that are ready for use
-	unwanted    []slot // slots that were exposed or are surplus, and wait to be emptied
+	unwanted    []slot // slots that were exposed or are surplus, and whose memory is yet to be given back
 	cold        []slot // slots that have no memory
 	hasUnwanted chan struct{}
 }
@@ -36,8 +37,8 @@ type slots struct {
 const (
 	slotStride      = 2 << 20
 	slotsPerMapping = 256
-	// fileLen is more than any machine's memory, and costs none. It is set once, at the
-	// start, because growing a file can fail, and the cache could not go on after that.
+	// fileLen is the length of the memory file. It exceeds any machine's memory, and the unused part costs nothing.
+	// It is set once at the start, because growing a file can fail, and the cache could not go on after that.
 	fileLen = 1 << 47
 )
 
@@ -52,7 +53,7 @@ func newSlots() (slots, error) {
 	return slots{fd: fd, hasUnwanted: make(chan struct{}, 1)}, err
 }
 
-// get returns a slot, which the caller prepares.
+// get returns a slot. The caller must call prepare before it writes there.
 func (s *slots) get() slot {
 	switch {
 	case len(s.warm) > 0:
@@ -71,7 +72,7 @@ func pop(from *[]slot) slot {
 	return last
 }
 
-// mustHaveMemory ends the process as a failed make would.
+// mustHaveMemory panics if the kernel has refused memory, just as a failed make would.
 func mustHaveMemory(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("the kernel refused memory for the cache: %v", err))

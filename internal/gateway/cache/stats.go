@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// traffic is a way that bytes enter or leave the cache's memory. Each kind is counted.
+// traffic is one of the ways in which bytes enter or leave the cache's memory. Each has a counter.
 type traffic int
 
 const (

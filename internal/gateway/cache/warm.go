@@ -36,7 +36,8 @@ func (c *Cache) Warm(ctx context.Context, ref bundle.Ref, off, end int) error {
 			if above, _ := c.peers.ranked(shareOf(ref, s.First)); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
 				return nil
 			}
-			_, err := c.serveLoad(ctx, req) // a read from here goes on to the next owner, or gives the real error
+			// Load it through this gateway, which tries the next owner, or else reports the real error.
+			_, err := c.serveLoad(ctx, req)
 			return err
 		})
 	}

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	// maxAnswerChunks bounds a dedup answer to 48 MiB, which describes about 64 GB.
+	// maxAnswerChunks is the most chunks in one answer. That many take 48 MiB, and describe about 64 GB of files.
 	maxAnswerChunks     = 1 << 20
 	bytesPerListedChunk = 48
-	// smallFile is the size below which a file is not worth a query of its own.
+	// smallFile is the size below which a file is not worth a query of its own. The answer about such a file
+	// describes its repository's whole head.
 	smallFile = 32 << 20
 	// hugeFile is the size above which a file may fill an answer by itself.
 	hugeFile = maxAnswerChunks * (32 << 10)
@@ -34,13 +35,18 @@ const (
 // ErrNoMatch means that the hub has nothing to offer for a chunk.
 var ErrNoMatch = catalog.Refuse(catalog.NotFound, "unknown chunk")
 
-// Answer answers a query about a chunk by calling send. It describes the whole file that holds the
-// chunk. If that file is small, or lies in another repository, of which the upload may be a fork, it
-// also describes the head of the file's repository. If no file holds the chunk, it describes the
-// target's head, or the openings of its likely sources if that is empty. A head is included only if offerHead agrees, since a client needs each head once.
+// Answer answers a client's query about a chunk, by calling send. What it describes depends on what it finds:
 //
-// The chunks' hashes are keyed, and chunks of the same bundles that belong to other files are
-// blank.
+//   - If a file contains the chunk, it describes that whole file.
+//   - If that file is small, it also describes the head of the file's repository. It does the same if the file is
+//     in another repository, of which the upload may be a fork.
+//   - If no file contains the chunk, it describes the target's head. If that is empty, it describes the first parts
+//     of the files that the upload may be a fork of (see sources.go).
+//
+// A client needs each head only once, so a head is included only if offerHead agrees.
+//
+// The answer gives the chunks' hashes only in keyed form, so a client can recognise just the chunks that it has
+// itself. The entries for other files' chunks in the same bundles are left blank.
 func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool, send func(net.Buffers) error) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -75,6 +81,7 @@ func (d *Finder) Answer(ctx context.Context, to upload.Target, chunk xet.Hash, o
 	return send(xet.DedupAnswer(d.key, listings, today, today.AddDate(0, 0, 21)))
 }
 
+// likelyFiles chooses the files that an answer describes, as Answer explains.
 func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Hash, offerHead func(catalog.RepoID) bool) (likely []files.Located, _ error) {
 	f, err := d.FindChunk(ctx, to, chunk)
 	elsewhere := err == nil && f.Repo != to.Repo
@@ -105,7 +112,7 @@ func (d *Finder) likelyFiles(ctx context.Context, to upload.Target, chunk xet.Ha
 	return append(likely, head...), err
 }
 
-// startingAt drops the terms that come before the one that holds the chunk.
+// startingAt drops the terms before the one that contains the chunk.
 func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Hash) (fileread.Layout, error) {
 	found, first := errors.New("found"), 0
 	err := d.files.EachTerm(ctx, l, func(i int, table bundle.Table) error {
@@ -123,8 +130,8 @@ func (d *Finder) startingAt(ctx context.Context, l fileread.Layout, chunk xet.Ha
 	return fileread.Layout{Refs: l.Refs, Terms: l.Terms[first:]}, nil
 }
 
-// listable keeps as many of the first terms as fit in one answer, and sorts them by bundle. It
-// also returns how many chunks their listings will have.
+// listable keeps as many of the layout's first terms as fit in one answer, and sorts them by bundle. It also
+// returns how many chunks the answer will list.
 func listable(l fileread.Layout) (_ fileread.Layout, chunks int64) {
 	ends, n := make([]uint32, len(l.Refs)), 0
 	for ; n < len(l.Terms); n++ {

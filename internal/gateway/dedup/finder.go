@@ -1,10 +1,12 @@
-// Package dedup finds the stored bytes that an upload can reuse, and answers clients' dedup queries.
+// Package dedup finds the stored bytes that an upload can reuse, and answers clients' dedup queries. It reveals
+// only files that the user can read or has uploaded.
 //
-// It reveals only files that the user can read or has uploaded. A client asks about each file's
-// first chunk, and about one chunk in 1,024. The answer describes the file that holds the chunk.
-// For a small file, another repository's file or an unknown chunk it also describes a repository's head,
-// which is the large files of its newest commit, since the next version of a file mostly resembles the last.
-// An empty repository has no head, so its first upload is offered what it may be a fork of (sources.go).
+// A client asks about each file's first chunk, and about one chunk in 1,024, which is called a sampled chunk. The
+// answer describes the file that contains the chunk (answer.go).
+//
+// The next version of a file mostly resembles the last. So an answer often also describes a repository's head,
+// which here means the large files of its newest commit (head.go). An empty repository has no head, so its first
+// upload is offered the repositories that it may be a fork of (sources.go).
 package dedup
 
 import (
@@ -33,10 +35,10 @@ const SumsPerQuery = 256
 type Finder struct {
 	cluster     *remote.Client
 	files       *fileread.Reader
-	key         xet.Hash // keys the chunk hashes in answers
+	key         xet.Hash // the key for the chunk hashes in answers
 	heads       singleflight.Group
 	recentHeads *lru.Cache[upload.Target, recentHead]
-	noting      sync.Mutex // held while uses is updated
+	noting      sync.Mutex // locked while uses is updated
 	uses        *lru.Cache[catalog.UserID, []use]
 }
 
@@ -46,9 +48,9 @@ func New(cluster *remote.Client, files *fileread.Reader, secret *rpc.Signing) *F
 		recentHeads: must.Get(lru.New[upload.Target, recentHead](64)), uses: must.Get(lru.New[catalog.UserID, []use](maxUsers))}
 }
 
-// FindChunk returns a file that holds the chunk and that the user can read. Most queries miss, so
-// a miss is answered without waiting for a confirmation. A hit is confirmed, since it rests on the
-// user's access.
+// FindChunk returns a file that contains the chunk and that the user can read. Most queries find nothing, and a
+// stale miss does no harm, so it first asks without having the leader confirm that it still leads. A hit reveals
+// data, so it is asked again with that confirmation, in case the user's access has just been withdrawn.
 func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash) (files.Located, error) {
 	q := repos.FindChunk{User: to.User, Repo: to.Repo, Chunk: chunk}
 	if _, err := remote.Peek(ctx, d.cluster, q); err != nil {
@@ -57,7 +59,7 @@ func (d *Finder) FindChunk(ctx context.Context, to upload.Target, chunk xet.Hash
 	return remote.Read(ctx, d.cluster, q)
 }
 
-// RecordMemory is what a file's record takes, as the catalog sends it and decoded.
+// RecordMemory is the memory that a file's record takes, counting both the catalog's reply and the decoded form.
 func RecordMemory(f files.Located) int64 {
 	listed := 0
 	for _, chunks := range f.Listed {
@@ -66,8 +68,8 @@ func RecordMemory(f files.Located) int64 {
 	return int64(512 + listed + 200*len(f.Bundles) + 32*len(f.Terms) + 17*len(f.Samples))
 }
 
-// EachFound runs a FindFiles query in as many parts as the catalog needs, and visits each part's
-// answer in order. The request has memory reserved for a part while visit runs.
+// EachFound runs a FindFiles query, split into as many parts as the catalog's budget requires, and calls visit with
+// each part's answer in order. The request has memory reserved for a part while visit runs.
 func (d *Finder) EachFound(ctx context.Context, q repos.FindFiles, visit func([]files.Located) error) error {
 	const mostPerFile, mostPerAnswer = 14 << 20, 32 << 20 // these follow from MaxFileBundles and QueryBudget
 	return remote.InHalves(q.SHA256s, func(sums []catalog.SHA256) error {
@@ -83,7 +85,7 @@ func (d *Finder) EachFound(ctx context.Context, q repos.FindFiles, visit func([]
 	})
 }
 
-// FindAll is EachFound for a caller that keeps the whole answer.
+// FindAll runs a FindFiles query like EachFound, and returns the whole answer.
 func (d *Finder) FindAll(ctx context.Context, q repos.FindFiles) (all []files.Located, _ error) {
 	err := d.EachFound(ctx, q, func(found []files.Located) error {
 		var size int64

@@ -20,7 +20,7 @@ const (
 	maxHeadBytes = 256 << 30
 	// headWithin bounds the loading of a head. An upload that goes without it only takes more space.
 	headWithin = 10 * time.Second
-	// headFor is how long a file is offered without asking again whether its bundles can be read.
+	// headFor is how long a file's record is reused before the catalog is asked again whether its bundles can be read.
 	headFor = 10 * time.Second
 )
 
@@ -40,10 +40,10 @@ func (d *Finder) Head(ctx context.Context, to upload.Target) ([]files.Located, e
 	}
 }
 
-// recentHead holds the files that a head had, so that an upload of many commits looks each up once.
+// recentHead remembers the records of a head's files, so that an upload of many commits looks up each file only once.
 type recentHead struct {
 	files map[catalog.SHA256]files.Located
-	data  uint64 // the catalog's Versions.Data
+	data  uint64 // the catalog's Versions.Data when they were read
 	since time.Time
 }
 
@@ -58,7 +58,7 @@ func (d *Finder) loadHead(ctx context.Context, to upload.Target) (head []files.L
 	if err != nil {
 		return nil, err
 	}
-	versions, _ := d.cluster.Versions(ctx) // as confirmed above
+	versions, _ := d.cluster.Versions(ctx) // this cannot fail, since ctx has been confirmed
 	recent, _ := d.recentHeads.Get(to)
 	if recent.data != versions.Data || time.Since(recent.since) > headFor {
 		recent = recentHead{data: versions.Data, since: time.Now()}

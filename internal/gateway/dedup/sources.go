@@ -23,18 +23,23 @@ import (
 	"granary/internal/rpc"
 )
 
-// A fork whose files have new headers shows where it came from only at its first sampled chunk, some
-// 64 MB into each file. To fork a repository a user has to have pulled or pushed it. So an upload to an
-// empty repository is offered the openings of the files of those that its user has used last.
+// This file guesses which repositories an upload to an empty repository may be a fork of. They are called its sources.
+//
+// A fork's files often have new headers, so their first chunks match nothing. The client would then learn of the
+// original only at the first sampled chunk, some 64 MB into each file, and would send all of that again. But to
+// fork a repository, a user must have pulled or pushed it. So the upload is told about the first parts, or
+// openings, of the files in the repositories that its user has used last.
 const (
 	maxSources = 3
-	maxUsers   = 1 << 14 // whose sources a gateway remembers
-	// A source is described by the openings of this many files, of at most openingLen each.
+	maxUsers   = 1 << 14 // the most users whose repositories a gateway remembers
+	// An answer describes the openings of this many files of each source. An opening has at most openingLen bytes.
 	openingsPerSource = 32
 	openingLen        = 192 << 20
-	// The stock client asks about no chunk within this many of the last that it asked about, such as a file's first.
+	// After the stock client has asked about a chunk, such as a file's first, it asks about none of the next
+	// querySpacing chunks.
 	querySpacing = 256
-	// An upload that goes without sources only sends more, so neither a slow gateway nor a slow host is awaited for long.
+	// These bound the waits for other gateways and for chunk tables. They are short, because an upload that gets no
+	// sources only sends a little more.
 	sourcesWithin  = 100 * time.Millisecond
 	openingsWithin = time.Second
 )
@@ -52,11 +57,12 @@ func (d *Finder) Register(mux *http.ServeMux) {
 	usesMethod.Handle(mux, func(_ context.Context, user catalog.UserID) ([]use, error) { return d.usesHere(user), nil })
 }
 
-// NoteUse records that a user is pulling from a repository, or pushing to it. It grants nothing.
+// NoteUse records that a user is pulling from a repository or pushing to it. This is only a hint, and gives the
+// user no access.
 func (d *Finder) NoteUse(user catalog.UserID, repo catalog.RepoID) {
 	d.noting.Lock()
 	defer d.noting.Unlock()
-	// One more is kept, since the newest may be the fork itself.
+	// Remember one more than is needed, since the newest may be the fork itself.
 	d.uses.Add(user, latest(append(d.usesHere(user), use{repo, clock.Now()}), maxSources+1))
 }
 
@@ -89,8 +95,9 @@ func (d *Finder) sources(ctx context.Context, to upload.Target) []use {
 	return latest(slices.DeleteFunc(append(uses, d.usesHere(to.User)...), func(u use) bool { return u.Repo == to.Repo }), maxSources)
 }
 
-// preferSource returns a file of the likeliest source that has the chunk, or else found. A fork of a
-// fork has more in common with that than with the original, which a search meets first.
+// preferSource looks for the chunk in the target's sources, the most recently used first, and returns the file that
+// it finds. If there is none it returns found. A fork of a fork has more in common with its direct source than with
+// the original, which is the one that the catalog's search finds first.
 func (d *Finder) preferSource(ctx context.Context, to upload.Target, chunk xet.Hash, found files.Located) files.Located {
 	for _, u := range d.sources(ctx, to) {
 		if u.Repo == found.Repo {
@@ -103,14 +110,15 @@ func (d *Finder) preferSource(ctx context.Context, to upload.Target, chunk xet.H
 	return found
 }
 
-// openings describes the large files of the target's likely sources, as far as the user can read them. Each
-// ends before a sampled chunk, so that the client asks about that one and is told the rest.
+// openings returns the openings of the large files in the target's sources, as far as the user can read them. Each
+// opening ends just before a sampled chunk. The client will thus ask about that chunk, and be told the rest of the
+// file.
 func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Located, error) {
 	ctx, cancel := context.WithTimeout(ctx, openingsWithin)
 	defer cancel()
 	var starts []files.Located
 	for _, head := range rpc.Each(d.sources(ctx, to), func(u use) []files.Located {
-		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo}) // one that is deleted or closed has none
+		head, _ := d.Head(ctx, upload.Target{User: to.User, Repo: u.Repo}) // a repository that was deleted, or that the user may no longer read, has no head
 		return slices.DeleteFunc(slices.Clone(head), func(f files.Located) bool { return f.Size < smallFile })
 	}) {
 		starts = append(starts, head[:min(len(head), openingsPerSource)]...)
@@ -118,7 +126,7 @@ func (d *Finder) openings(ctx context.Context, to upload.Target) ([]files.Locate
 	if len(starts) == 0 {
 		return nil, nil
 	}
-	// Files are walked side by side, as many as their chunk tables fit in one reservation.
+	// Files are handled in parallel, as many at once as have room for their chunk tables in one reservation of memory.
 	var tables int64
 	for _, f := range starts {
 		tables = min(tables+fileread.TablesMemory(f.Refs), fileread.MostTablesMemory)

@@ -1,10 +1,12 @@
 package download
 
-// A URL serves its pass's spans end to end, and its offsets count only their bytes. The chunks
-// between them may be another file's, and have no offset. So a proxy that asks for more than its
-// client did, as one that caches fixed pieces does, can be given whatever it asks for.
+// This file translates between a URL's offsets and its bundle's.
+//
+// A URL serves its spans end to end, and its offsets count only their bytes. The chunks between the spans may
+// belong to another file, and have no offset in the URL. So a proxy that asks for more than its client did, as
+// one that caches pieces of a fixed size does, can safely be given any range.
 
-// places returns where each span lies in what the URL serves, and the size of that.
+// places returns the range of the URL that each span takes, and the URL's total size.
 func (c urlClaims) places() (places []byteRange, size int64) {
 	places = make([]byteRange, len(c.Spans))
 	for i, s := range c.Spans {
@@ -14,7 +16,7 @@ func (c urlClaims) places() (places []byteRange, size int64) {
 	return places, size
 }
 
-// inBundle returns the parts of the pass's spans that a range of the URL holds.
+// inBundle translates a range of the URL to the ranges of the bundle's body that it consists of.
 func (c urlClaims) inBundle(r byteRange) (parts []byteRange) {
 	places, _ := c.places()
 	for i, place := range places {

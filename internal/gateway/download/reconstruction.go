@@ -18,7 +18,7 @@ import (
 	"granary/internal/gateway/memory"
 )
 
-// interval is a range of chunks, which excludes End, or a range of bytes, which includes it.
+// interval is a range in a reconstruction. A range of chunks excludes End, and a range of bytes includes it.
 type interval struct {
 	Start int `json:"start"`
 	End   int `json:"end"`
@@ -40,8 +40,8 @@ type planFetch struct {
 	Ranges []planRange `json:"ranges"`
 }
 
-// plan is a reconstruction in its second version: the fewest whole chunks that
-// cover a range of a file, and where to fetch them.
+// plan is a reconstruction, in the form RangesPerURL. It lists the fewest whole chunks that cover a range of a
+// file, and says where to fetch them.
 type plan struct {
 	Skip    int                    `json:"offset_into_first_range"`
 	Terms   []planTerm             `json:"terms"`
@@ -88,12 +88,13 @@ func (s *Server) Reconstruct(w http.ResponseWriter, r *http.Request, caller api.
 }
 
 const (
-	// tablesInFlight bounds the chunk tables that one reconstruction holds.
+	// tablesInFlight is the most chunk tables that one reconstruction has in memory at once.
 	tablesInFlight = 64
 	// expectedSoon is how much of a reconstruction starts loading before the client asks for it.
 	expectedSoon = 256 << 20
 )
 
+// plan makes the reconstruction of a range of a file. base is the hub's address, for the URLs.
 func (s *Server) plan(ctx context.Context, caller api.Pass, file files.Located, want byteRange, base string) (*plan, error) {
 	l, err := s.reader.Layout(ctx, file)
 	if err != nil {
@@ -101,14 +102,14 @@ func (s *Server) plan(ctx context.Context, caller api.Pass, file files.Located, 
 	}
 	cover := l.Cover(want.From, want.To)
 	terms := cover.Terms
-	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
-	const perFileTerm = 32                  // in used, below
+	const perTerm, perBundle = 768, 2 << 10 // bytes in the plan and its JSON, with the ranges and URLs
+	const perFileTerm = 32                  // bytes in the list called used, below
 	if err := memory.Use(ctx, int64(perTerm*len(terms)+perFileTerm*len(l.Terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
 		return nil, err
 	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
 	users := map[uint32][]int{} // for each bundle, the indexes of the terms that use it
-	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
+	soon, at := 0, 0            // how many terms the client will fetch straight away, and their size
 	for i, t := range terms {
 		users[t.Bundle] = append(users[t.Bundle], i)
 		if at < expectedSoon {
@@ -116,7 +117,9 @@ func (s *Server) plan(ctx context.Context, caller api.Pass, file files.Located, 
 		}
 	}
 
-	// Callers ask for different ranges of a file, and must agree on how the cache is to read a bundle.
+	// used lists the chunks that the whole file uses of each bundle. Whether the cache reads a bundle as stripes or
+	// as frames depends on that, and not on the range, so that clients who ask for different ranges share the same
+	// pages.
 	used := make([][]interval, len(file.Refs))
 	for _, t := range l.Terms {
 		if users[t.Bundle] != nil {
@@ -204,8 +207,7 @@ func (c urlClaims) planRanges() (ranges []planRange) {
 	return ranges
 }
 
-// firstVersion returns the plan in the form of the API's first version, with a URL beside each
-// range.
+// withURLPerRange returns the plan in the form URLPerRange.
 func (p *plan) withURLPerRange() any {
 	type fetch struct {
 		Chunks interval `json:"range"`

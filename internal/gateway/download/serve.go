@@ -14,11 +14,12 @@ import (
 	"granary/internal/gateway/bulksend"
 )
 
-// download serves a signed URL, and never answers 403. On that status the stock client asks for a
-// new reconstruction, and matches its ranges to the old ones by position. They may not match: the
-// file may have been stored anew, or the repository's name, by which the client renews its token,
-// may have passed to another. So a URL works for as long as its chunks may be read, and then the
-// download fails.
+// serve answers a request for a signed URL.
+//
+// It never answers 403. On that status the stock client asks for a new reconstruction, and matches its ranges to
+// the old ones by position. They may not match, and the client would then write wrong bytes: the file may have been
+// stored anew, or the repository's name, by which the client renews its token, may now belong to another
+// repository. So a URL works for as long as the caller may read its chunks, and after that the download fails.
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	c, ok := s.openURL(r)
 	if !ok {
@@ -46,7 +47,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// requested reads a Range header, and refuses bytes that the pass does not cover.
+// requested returns the ranges of the URL that a Range header asks for.
 func (c urlClaims) requested(header string) ([]byteRange, error) {
 	_, size := c.places()
 	ranges, err := parseRanges(header, size)
@@ -58,7 +59,7 @@ func (c urlClaims) requested(header string) ([]byteRange, error) {
 	return ranges, err
 }
 
-// send answers with ranges of what p serves. It returns an error only if it has written nothing.
+// send answers with ranges of the URL. It returns an error only if it has written nothing.
 func (s *Server) send(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange) error {
 	readBody := s.cache.Send
 	if c.Scattered {
@@ -85,8 +86,8 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request, c urlClaims, range
 	return out.Finish(read(ranges[0], out.Send))
 }
 
-// expect starts loading the ranges of p that lie after from in the bundle. A client asks for
-// them a few at a time, and would otherwise wait for the hosts at each.
+// expect starts loading the URL's spans that lie after offset from in the bundle. A client asks for them a few at a
+// time, and would otherwise wait for the hosts each time.
 func (s *Server) expect(ctx context.Context, c urlClaims, from int64) {
 	later := func(yield func(off, end int) bool) {
 		for _, r := range c.Spans {
@@ -102,14 +103,15 @@ func (s *Server) expect(ctx context.Context, c urlClaims, from int64) {
 	}
 }
 
-// rangeReader passes on a range of what a URL serves.
+// A rangeReader calls send with the bytes of one range of a URL.
 type rangeReader func(wanted byteRange, send func([]byte, bulksend.Extent) error) error
 
+// sendParts answers a request for several ranges with a multipart body.
 func sendParts(out *api.Download, read rangeReader, ranges []byteRange, size int64) error {
 	parts := multipart.NewWriter(out)
 	out.Header.Set("Content-Type", "multipart/byteranges; boundary="+parts.Boundary())
 	for _, r := range ranges {
-		var part io.Writer // opened late, because that starts the response
+		var part io.Writer // created only once there are bytes to send, because that commits the response to success
 		if err := read(r, func(b []byte, _ bulksend.Extent) (err error) {
 			if part == nil {
 				part, err = parts.CreatePart(textproto.MIMEHeader{"Content-Range": {api.ContentRange(r.From, r.To, size)}})

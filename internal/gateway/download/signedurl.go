@@ -15,27 +15,31 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// dataPath starts every signed URL. The name of its content follows, and the pass is in the query.
+// dataPath starts every signed URL. It is followed by the name of the URL's content. The signed claims are in the
+// query.
 const dataPath = "/api/xet/data/"
 
-// content is what a URL's path stands for: some chunks of a bundle, end to end. It is the same
-// whoever asks, and a pass opens all of it, so a caching proxy may ignore the query and fetch any
-// range. Its name is keyed, because such a proxy must not open it to someone who knows only a hash.
+// content is what a URL's path stands for: some chunks of a bundle, end to end. The path is the same whoever asks,
+// and whoever may read some of it may read all of it. So a caching proxy can ignore the query, and fetch any range.
+//
+// The name in the path is a keyed hash of the content. Otherwise someone who knows only a bundle's hash could work
+// out the path, and read the bytes from such a proxy.
 type content struct {
 	_        struct{} `cbor:",toarray"`
 	Hash     xet.Hash
-	TableSum [16]byte // it differs between two encodings of the same chunks
+	TableSum [16]byte // tells apart two generations that compress the same chunks differently
 	Spans    []chunkRange
 }
 
-// namesOf names p's chunks as a generation encodes them. It gives one name, or two while the
-// cluster's key is being rotated.
+// namesOf returns the name of the claims' chunks as one generation encodes them. It returns two names while the
+// cluster's key is being rotated, and the first is the one to give out.
 func (s *Server) namesOf(c urlClaims, in bundle.Ref) []string {
 	return s.paths.Names(content{Hash: in.Hash, TableSum: in.TableSum, Spans: c.Spans})
 }
 
-// contentName names p's chunks as a generation sends them. It has a second part if that is encoded
-// differently from p's own.
+// contentName returns the last segment of the path under which the claims' chunks are sent from a generation. If
+// that generation is encoded differently from the one in the claims, a second name is appended, so that a proxy
+// never caches two encodings under one path.
 func (s *Server) contentName(c urlClaims, sent bundle.Ref) string {
 	name := s.namesOf(c, c.Ref)[0]
 	if sent.TableSum != c.Ref.TableSum {
@@ -44,8 +48,9 @@ func (s *Server) contentName(c urlClaims, sent bundle.Ref) string {
 	return name
 }
 
-// urlPass is what a signed URL carries: one caller's permission to read some chunks of a file, and
-// where they lay in the bundle's generation when the URL was made.
+// urlClaims is what a signed URL carries. It says that one caller may read some chunks of a file, and where those
+// chunks lay in the bundle's generation when the URL was made. Gateways of other releases decode it, so its fields
+// and their order must not change.
 type urlClaims struct {
 	_       struct{} `cbor:",toarray"`
 	Expires int64    // Unix time
@@ -53,10 +58,10 @@ type urlClaims struct {
 	File    catalog.SHA256
 	Ref     bundle.Ref
 	Spans   []chunkRange
-	// Scattered is what cache.Scattered says of all that the file uses of the bundle.
+	// Scattered makes the cache read the chunks as frames. See cache.Scattered.
 	Scattered bool
 
-	redirected bool // its URL names the encoding of a later generation
+	redirected bool // the URL's path names the encoding of a later generation; this field is not signed or sent
 }
 
 // chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
@@ -67,18 +72,18 @@ type chunkRange struct {
 }
 
 const (
-	// passLifetime limits how long a leaked URL is of use. A download that outlasts it fails.
+	// urlLifetime limits how long a leaked URL is of use. A download that takes longer fails.
 	urlLifetime = 7 * 24 * time.Hour
-	// rangesPerPass keeps a URL under 3 KiB.
+	// rangesPerURL is the most spans in one URL, which keeps it under 3 KiB.
 	rangesPerURL = 100
 )
 
-// signedURL is the URL of a pass, without the hub's address.
+// signedURL returns the URL for the claims, without the hub's address.
 func (s *Server) signedURL(c urlClaims) string {
 	return dataPath + s.contentName(c, c.Ref) + "?pass=" + s.urls.Sign(c)
 }
 
-// openURL is the reverse of signedURL. It also takes a URL of the first release.
+// openURL is the reverse of signedURL. It reports false unless the claims are authentic and the path is theirs.
 func (s *Server) openURL(r *http.Request) (urlClaims, bool) {
 	c, ok := s.urls.Open(r.URL.Query().Get("pass"))
 	asked, _, redirected := strings.Cut(r.PathValue("bundle"), "-")
@@ -86,8 +91,9 @@ func (s *Server) openURL(r *http.Request) (urlClaims, bool) {
 	return c, ok && slices.Contains(s.namesOf(c, c.Ref), asked)
 }
 
-// stillAllowed refuses a pass whose token, access or file is gone. It needs one confirmation,
-// which requests share, and queries the leader only after some right has been withdrawn.
+// stillAllowed refuses a URL that has expired, or whose token, access or file is gone. It costs one confirmation
+// from the leader, which concurrent requests share. The answers to its queries are cached until some right is
+// withdrawn.
 func (s *Server) stillAllowed(r *http.Request, c urlClaims) error {
 	if clock.Now().Unix() > c.Expires {
 		return api.Errorf(http.StatusGone, "the URL has expired: run the download again")

@@ -12,9 +12,9 @@ import (
 
 var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew since this download began: run it again")
 
-// sendFromSuccessor sends the same chunks from the generation that has replaced the
-// pass's, or returns failure if none has. They may be compressed differently there,
-// and so have another length than was asked for. The stock client decodes what it gets.
+// sendFromSuccessor is for a URL whose generation cannot be read. It sends the same chunks from the generation that
+// has replaced it, or returns failure if none has. The chunks may be compressed differently there, and so have
+// another length than the client asked for. That works because the stock client decodes whatever it gets.
 func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange, failure error) error {
 	file, err := api.Stable(api.Lookup{Request: r, Cluster: s.cluster}, files.GetFile{Repo: c.Caller.Repo, SHA256: c.File})
 	if err != nil {
@@ -45,8 +45,9 @@ func (s *Server) sendFromSuccessor(w http.ResponseWriter, r *http.Request, c url
 	return s.send(w, r, next, ranges)
 }
 
-// moved finds the pass's chunks, and the ranges', in another generation. Each range must be one of
-// the pass's spans exactly, since the client would join a part of one to bytes of the old encoding.
+// moved translates the claims and the requested ranges to another generation of the bundle, whose chunks lie at
+// other offsets. Each range must be exactly one of the spans. If it were only part of one, the client would join it
+// to bytes of the old encoding.
 func (c urlClaims) moved(ranges []byteRange, ref bundle.Ref, table bundle.Table) (next urlClaims, moved []byteRange, _ error) {
 	var chunks []interval
 	for _, s := range c.Spans {
@@ -66,9 +67,8 @@ func (c urlClaims) moved(ranges []byteRange, ref bundle.Ref, table bundle.Table)
 	return next, moved, nil
 }
 
-// redirected sends the client to the path that names sent's bytes, unless it has asked for that. A
-// path of the first release is left alone: reconstructions seldom share one, and a gateway
-// of that release would not know the new one.
+// redirected redirects the client to the path that names the bytes of generation sent, and reports true. It does
+// nothing if the request is for that path already.
 func (s *Server) redirected(w http.ResponseWriter, r *http.Request, c urlClaims, sent bundle.Ref) bool {
 	_, encoding, other := strings.Cut(r.PathValue("bundle"), "-") // openURL has checked the first part
 	named := !other && sent.TableSum == c.Ref.TableSum || other && sent.TableSum != c.Ref.TableSum && slices.Contains(s.namesOf(c, sent), encoding)

@@ -11,8 +11,9 @@ import (
 	"granary/internal/kept"
 )
 
-// advise tells the keepers which pages the pushed files have, and which only the files that they
-// replace had. It looks at the head at once, before a commit can move it, and then waits for hashed.
+// advise tells the keepers which pages the next push is likely to read, and which it will not. The first are the
+// pages of the pushed files, and the second those that only the replaced files had. It looks up the repository's
+// head at once, before the push's commit can move it. It gives the advice only if hashed then reports success.
 func (s *Hasher) advise(to upload.Target, pushed []*files.Located, hashed <-chan bool) {
 	layouts := make([]fileread.Layout, len(pushed))
 	for i, f := range pushed {
@@ -29,9 +30,9 @@ func (s *Hasher) advise(to upload.Target, pushed []*files.Located, hashed <-chan
 	})
 }
 
-// compare works out the advice. A file of the head counts as replaced if half of its pages are in
-// the pushed files, or else if a pushed file of its size is left over. A push that replaces nothing
-// gives no advice, since nothing suggests that another will follow it.
+// compare works out the advice. A file of the head counts as replaced if at least half of its pages are also in the
+// pushed files. Failing that, it counts as replaced if a pushed file of the same size has not been matched to
+// another. A push that replaces nothing gets no advice, since nothing suggests that another push will follow.
 func (s *Hasher) compare(ctx context.Context, head []files.Located, pushed []fileread.Layout) (advice []kept.Advice, _ error) {
 	if len(head) == 0 {
 		return nil, nil
@@ -89,7 +90,8 @@ func (s *Hasher) compare(ctx context.Context, head []files.Located, pushed []fil
 	return advice, nil
 }
 
-// footprint is the pages that some files have in each generation, with those of its chunk table.
+// footprint is the set of pages that some files use, by generation. It includes the pages of each generation's
+// chunk table.
 type footprint map[uint64]kept.Pages
 
 func (p footprint) add(ctx context.Context, s *Hasher, l fileread.Layout) error {

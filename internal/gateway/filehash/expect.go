@@ -15,15 +15,16 @@ import (
 	"granary/internal/rpc"
 )
 
-// The work in this file rests on guesses about an upload in progress. It may be skipped or fail
-// unnoticed, since whoever needs the bytes later reads them then.
+// The work in this file prepares for an upload that is still in progress, and is based on guesses. It may be
+// skipped or fail unnoticed, since whoever needs the bytes later reads them then.
 const (
-	guessesAtOnce = 512 // one user can have half of them
+	guessesAtOnce = 512 // the most background jobs at once, of which one user can have half
 	guessFor      = 10 * time.Minute
 	tellWithin    = 5 * time.Second
 )
 
-// guess runs job in the background, unless the user has too many running. It does not wait for memory.
+// guess runs job in the background, or skips it if the user has too many running. The job's reservations of memory
+// fail instead of waiting.
 func (s *Hasher) guess(user catalog.UserID, job func(context.Context) error) {
 	user = user.Share()
 	if s.guessing.TryAcquire(uint64(user), 1) {
@@ -39,8 +40,8 @@ func (s *Hasher) guess(user catalog.UserID, job func(context.Context) error) {
 	}
 }
 
-// tell calls m on a gateway, and ignores the result. If that gateway is this one or is down, it
-// calls here instead.
+// tell calls m on a gateway, and ignores the result. If that gateway is this one or is down, it calls the function
+// here instead.
 func tell[Req any](ctx context.Context, s *Hasher, gateway catalog.NodeID, m rpc.Method[Req, struct{}], here func(context.Context, Req) (struct{}, error), req Req) {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
@@ -64,9 +65,10 @@ type expected struct {
 
 const expectMethod rpc.Method[expectation, struct{}] = "/v1/files/expect"
 
-// Expect notes that a client is about to chunk files of these sizes. Meanwhile the hub loads the
-// head's chunk tables, for dedup answers. It also tells the home of each likely previous version.
-// It loads none of their bytes, since any of the files may turn out to be unchanged.
+// Expect prepares for a push of files of these sizes, which the client is about to cut into chunks. In the
+// background it loads the chunk tables of the repository's head, which dedup answers will need. It also guesses
+// which files the push will replace, and tells their homes. It loads none of those files' bytes, since any of them
+// may turn out to be unchanged.
 func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	if len(sizes) == 0 {
 		return
@@ -102,9 +104,9 @@ func (s *Hasher) Expect(to upload.Target, sizes []int64) {
 	})
 }
 
-// predecessors guesses which of the head's files an upload replaces. For each size it picks the
-// newest file that has it. If bytes are left over, as when a checkpoint is split differently, it
-// picks the newest of the other files.
+// predecessors guesses which files of the head an upload replaces. For each size in the upload, it picks the newest
+// file of that size. If that leaves some of the upload's bytes unmatched, as when a checkpoint is split
+// differently, it also picks the newest of the other files, up to about that many bytes.
 func predecessors(head []files.Located, sizes []int64) (picked []files.Located) {
 	wanted, left := map[int64]int{}, int64(0)
 	for _, size := range sizes {
@@ -145,8 +147,8 @@ type arrival struct {
 
 const arrivedMethod rpc.Method[arrival, struct{}] = "/v1/files/arrived"
 
-// Announce tells the homes of the head's largest files that an upload has sent a bundle, for their
-// followers.
+// Announce says that an upload has sent a bundle. It tells the homes of the head's large files, whose followers may
+// be able to use it.
 func (s *Hasher) Announce(to upload.Target, ref bundle.Ref) {
 	s.guess(to.User, func(ctx context.Context) error {
 		head, err := s.Dedup.Head(ctx, to)

@@ -13,19 +13,20 @@ import (
 )
 
 const (
-	// defaultFollowFrom is the smallest file that gets a follower. An edit of a smaller one seldom
-	// fills a bundle before the upload ends.
+	// defaultFollowFrom is the size of the smallest file that gets a follower. The edits of a smaller file seldom
+	// fill a bundle before the upload ends, so a follower would have nothing to work with.
 	defaultFollowFrom = 512 << 20
-	// followedPerByte is how many bytes of a file one byte of a follower's memory describes.
+	// followedPerByte is how many bytes of a file a follower can track with one byte of memory.
 	followedPerByte = 1000
 	// followIdle is how long a follower waits for a bundle or the manifest.
 	followIdle = 5 * time.Minute
-	maxUnread  = 256 // bundles
+	maxUnread  = 256 // the most bundles that may wait for a follower
 )
 
-// follower hashes a guess at the next version of one file while the client is
-// still uploading. One file's SHA-256 cannot be shared between cores, and takes
-// about as long as the client needs for the whole push, so it has to start early.
+// follower starts to hash the next version of a file while the client is still uploading it. It guesses that
+// version's content from the previous one and the bundles that arrive (see splicer). One file's SHA-256 cannot be
+// split between cores, and takes about as long as the client needs for the whole push, so starting early saves much
+// of the wait.
 type follower struct {
 	size     int64
 	arrivals chan bundle.Ref
@@ -45,10 +46,10 @@ type followerID struct {
 type followers struct {
 	mu   sync.Mutex
 	byID map[followerID]*follower
-	room int64 // bytes of further files that may be followed
+	room int64 // the total size of further files that there is memory to follow
 }
 
-// follow starts a follower, in place of any that an earlier try at the same upload left.
+// follow starts a follower. It replaces any follower that an earlier try at the same upload has left.
 func (s *Hasher) follow(id followerID, previous fileread.Layout) {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &follower{size: previous.Size(), arrivals: make(chan bundle.Ref, maxUnread), cancel: cancel, done: make(chan struct{})}
@@ -95,7 +96,7 @@ func (f *follower) run(ctx context.Context, s *Hasher, id followerID, previous f
 	return err
 }
 
-// stop ends the follower, and returns its guess and the marks that it left while hashing that.
+// stop ends the follower. It returns the guess, and the states that were saved while hashing it.
 func (f *follower) stop() (fileread.Layout, []savedState) {
 	f.cancel()
 	<-f.done

@@ -1,17 +1,18 @@
 // Package filehash computes the SHA-256 of uploaded files from their stored bytes.
 //
-// One file's SHA-256 cannot be shared between cores, so the package avoids the work or starts it early:
+// One file's SHA-256 cannot be split between cores, so the package avoids the work where it can, and otherwise
+// starts it early:
 //
 //   - A file whose Xet hash has been verified before is not read again (spread.go).
-//   - A large file is hashed at the home of its previous version. A file's home is the gateway that
-//     hashed it, whose cache is likely to hold its bytes still (spread.go).
+//   - A large file is hashed at the home of its previous version. A file's home is the gateway that hashed it,
+//     whose cache is likely to have its bytes still (spread.go).
 //   - Hashing resumes from a state that was saved while a file with the same start was hashed (sha256.go).
 //   - When a client announces its files, the chunk tables of their likely previous versions are loaded (expect.go).
-//   - Idle staging is told what the next push will read, and what none will (advise.go).
-//   - A large file that is edited in place is hashed while it is still being uploaded (follower.go).
+//   - The stagers that keep copies of bundles are told which pages the next push will read (advise.go).
+//   - A large file that was edited in place is hashed while it is still being uploaded (follower.go).
 //
-// A saved state is used only as far as the chunks' hashes prove that the bytes are the same, so a
-// wrong guess costs only time.
+// A saved state is used only as far as the chunks' hashes prove that the bytes are the same, so a wrong guess costs
+// only time.
 package filehash
 
 import (
@@ -34,7 +35,8 @@ import (
 )
 
 const (
-	// largeFile is the size from which a file is hashed at a home, and leaves saved states there.
+	// largeFile is the smallest size at which a file is hashed at the home of its previous version, and has its
+	// states saved.
 	largeFile = 32 << 20
 	// filesAtOnce is how many files of one manifest each gateway hashes at a time.
 	filesAtOnce = 32
@@ -48,8 +50,8 @@ type Config struct {
 	Dedup     *dedup.Finder
 	Kept      *kept.Client
 	CacheSize int64
-	// Memory sizes the work that is done on a guess, which takes half of it at most. The
-	// other half is for reading ahead of the hash.
+	// Memory is the bytes that the Hasher may use. Half is for background work that is based on guesses, and half
+	// for reading ahead of the hash.
 	Memory int64
 }
 
@@ -57,9 +59,9 @@ type Config struct {
 type Hasher struct {
 	Config
 	scanner     *fileread.Scanner
-	hashing     *semaphore.Weighted // counts files
+	hashing     *semaphore.Weighted // limits how many files are hashed at once
 	savedByFile *lru.Cache[catalog.SHA256, []savedState]
-	guessing    *fair.Pool // counts background jobs
+	guessing    *fair.Pool // limits the background jobs
 	guessMemory *memory.Budget
 	followers   followers
 	followFrom  int64

@@ -24,21 +24,21 @@ var sumBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 }, []string{"when"})
 
 const (
-	// A trail is the marks of one file, in order. It has about marksPerFile at most, of 140 bytes
-	// each.
+	// A file has about statesPerFile saved states at most, of 140 bytes each, which are at least minStateGap bytes
+	// apart. A gateway remembers those of maxSavedFiles files.
 	statesPerFile = 128
 	minStateGap   = 2 << 20
 	maxSavedFiles = 4096
 )
 
-// mark is SHA-256's state after some of a file's bytes.
+// savedState is the state of a SHA-256 after the first offset bytes of a file.
 type savedState struct {
 	offset int64
 	state  []byte
 }
 
-// digest computes a SHA-256 and leaves a trail of marks. Hashing any file that starts the same way
-// can resume from one of them.
+// digest computes a SHA-256, and saves its state at intervals. Hashing a later file that starts with the same bytes
+// can then resume from one of those states.
 type digest struct {
 	sha          hash.Hash
 	offset, next int64
@@ -46,8 +46,8 @@ type digest struct {
 	saved        []savedState
 }
 
-// resume returns a digest for a file of the given size whose first shared bytes are those of the
-// trail's file. It starts at the last mark within them.
+// resume returns a digest for a file of the given size. saved is the states of another file, whose first shared
+// bytes are the same as this one's. The digest starts from the last state within those bytes.
 func resume(saved []savedState, shared, size int64) *digest {
 	h := &digest{sha: sha256.New(), gap: max(size/statesPerFile, minStateGap)}
 	for _, m := range saved {
@@ -93,9 +93,9 @@ type sumRequest struct {
 
 const sumMethod rpc.Method[sumRequest, catalog.SHA256] = "/v1/files/sum"
 
-// sumHere hashes a file, from the furthest mark that this gateway has for its
-// start: one left by the previous version, or by a follower's guess. A mark is
-// used only as far as the chunks' hashes agree, so a wrong guess costs only time.
+// sumHere hashes a file on this gateway. It resumes from the furthest state that was saved for the same first
+// bytes, either by the previous version or by a follower. It compares the chunks' hashes to see how far the bytes
+// are the same, so a wrong guess costs only time.
 func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA256, _ error) {
 	size := req.File.Size()
 	h := resume(nil, 0, size)
@@ -123,8 +123,8 @@ func (s *Hasher) sumHere(ctx context.Context, req sumRequest) (sum catalog.SHA25
 	return sum, nil
 }
 
-// advance feeds h the rest of l. After an error h has still been fed only a prefix of l, so it
-// stays usable.
+// advance feeds h the bytes of l that it has not had yet. After an error h has still been fed a correct prefix of
+// l, so it stays usable. when is the label for the metric.
 func (s *Hasher) advance(ctx context.Context, flow upload.Flow, h *digest, l fileread.Layout, when string) error {
 	if err := s.hashing.Acquire(ctx, 1); err != nil {
 		return err
@@ -136,7 +136,8 @@ func (s *Hasher) advance(ctx context.Context, flow upload.Flow, h *digest, l fil
 	return err
 }
 
-// sharedPrefix is the length of the chunks with which both layouts are known to start.
+// sharedPrefix returns how many bytes at the start of two layouts are known to be the same, going by their chunks'
+// hashes.
 func (s *Hasher) sharedPrefix(ctx context.Context, a, b fileread.Layout) (shared int64) {
 	x, y := cursor{Layout: a}, cursor{Layout: b}
 	for x.next(ctx, s) && y.next(ctx, s) && x.table.Hash(x.chunk) == y.table.Hash(y.chunk) {

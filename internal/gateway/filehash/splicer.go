@@ -9,24 +9,26 @@ import (
 	"granary/internal/gateway/fileread"
 )
 
-// splicer guesses the start of a file's next version from the old version and the bundles that an
-// upload sends, supposing that the file was edited in place.
+// splicer guesses how the next version of a file starts. It works from the old version and the bundles that an
+// upload sends, and supposes that the file was edited in place, so that no bytes have moved.
 //
-// A bundle holds runs of new chunks, in file order, but does not say where they go, or in which
-// file. A run starts where an old chunk did, and the edit lies further on, so its first chunk has
-// the same leading bytes (the lead) as that old chunk. Such a chunk is called an anchor. A run
-// ends on a boundary between old chunks, and the old chunks are kept from there to the next
-// anchor.
+// A bundle contains runs of new chunks in file order, but does not say where they go, or in which file. The splicer
+// finds out from the chunks' leads, which are their first bytes. A run starts at the same offset as some old chunk,
+// and the edit lies further in, so the run's first chunk has the same lead as that old chunk. Such a chunk is
+// called an anchor. A run ends on a boundary between old chunks. From there to the next anchor, the file is
+// unchanged.
 //
-// A bundle from the middle of a long run has no anchor. The chance of ending on a boundary by
-// accident is 1 in 65,536, so that test also tells which such bundles belong to this file.
+// A bundle from the middle of a long run has no anchor. It is taken to belong to this file if, with it, the run
+// ends on a boundary. The chance of that happening by accident is 1 in 65,536.
 type splicer struct {
 	guess fileread.Layout
-	lost  bool // the upload is not such an edit: no more can be guessed
+	lost  bool // the upload is not an edit in place, so nothing more can be guessed
 
-	offsets []int64          // of each old chunk, and of the end
-	places  []files.Term     // of each old chunk
-	leads   map[uint64]int32 // the old chunk with each lead, or 0 for none, several, or a header that other files share
+	offsets []int64      // where each old chunk starts in the file, and then where the file ends
+	places  []files.Term // where each old chunk is stored, as a term of its own
+	// leads gives the index of the old chunk with each lead. It is 0 for a lead that is no use as an anchor: one
+	// that no chunk has, that several have, or that the first chunk has, whose header other files may share.
+	leads map[uint64]int32
 
 	at       int64    // the guess's length
 	unplaced []newRun // the latest bundles that had no anchor
@@ -73,7 +75,7 @@ func (s *splicer) addNew(ref bundle.Ref, table bundle.Table) bool {
 	}
 	s.endRun(newRun{ref, table, 0, first}, s.anchor(table, first))
 	for start := first; start < all.end && !s.lost; {
-		// A bundle may end with other files' chunks, but only once this file has no more.
+		// The bundle may go on with chunks of other files, but only after the last new chunk of this file.
 		run, anchor := newRun{ref, table, start, s.nextAnchor(newRun{ref, table, start + 1, all.end})}, s.anchor(table, start)
 		s.lost = !s.onBoundary(s.at) || anchor < s.at
 		if !s.lost {
@@ -85,10 +87,11 @@ func (s *splicer) addNew(ref bundle.Ref, table bundle.Table) bool {
 	return s.at > before
 }
 
-// anchor is the offset of the old chunk with chunk c's lead, or 0.
+// anchor returns the offset of the old chunk that has the same lead as chunk c, or 0 if there is none.
 func (s *splicer) anchor(table bundle.Table, c int) int64 { return s.offsets[s.leads[table.Lead(c)]] }
 
-// nextAnchor finds the first chunk of p that anchors beyond the guess, or p.end.
+// nextAnchor returns the first chunk of p that is an anchor at or beyond the end of the guess, or p.end if there is
+// none.
 func (s *splicer) nextAnchor(p newRun) int {
 	for p.start < p.end && s.anchor(p.table, p.start) < max(s.at, 1) {
 		p.start++
@@ -101,9 +104,10 @@ func (s *splicer) onBoundary(offset int64) bool {
 	return found
 }
 
-// endRun appends some of the unplaced bundles and then last, if that ends on a
-// boundary no later than limit. Otherwise last belongs to another file, which
-// is fine unless a run is open.
+// endRun tries to finish the current run of new chunks with last, which is the chunks before a bundle's first
+// anchor. It looks for a subset of the unplaced bundles that, followed by last, ends on a boundary no later than
+// limit, and appends them. If there is none, last belongs to another file. That is fine if the guess already ends
+// on a boundary, and otherwise the splicer is lost.
 func (s *splicer) endRun(last newRun, limit int64) {
 	unplaced := s.unplaced
 	s.unplaced = nil

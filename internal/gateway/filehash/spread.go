@@ -21,9 +21,9 @@ import (
 	"granary/internal/rpc"
 )
 
-// Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash
-// fixes its bytes, so one that was hashed before, by anyone, is not read again. The others go to
-// the home of their previous version, which has most of their bytes.
+// Sum fills in the SHA-256 and the home of files whose terms have been checked. A file's Xet hash determines its
+// bytes, so a file that has been hashed before, for any user, is not read again. Each other large file is hashed at
+// the home of its previous version, which has most of its bytes cached.
 func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Located) (err error) {
 	hashed := make(chan bool, 1)
 	defer func() { hashed <- err == nil }()
@@ -47,7 +47,7 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 			}
 		}
 	}
-	// The longest files start first, since one file cannot be shared between cores.
+	// The longest files start first, since one file's hash cannot be split between cores.
 	slices.SortStableFunc(unknown, func(a, b *files.Located) int { return cmp.Compare(b.Size, a.Size) })
 	requests, gateways := s.assign(ctx, to, unknown)
 	return parallel.For(ctx, len(unknown), filesAtOnce*len(gateways), func(ctx context.Context, i int) (err error) {
@@ -69,8 +69,8 @@ func (s *Hasher) Sum(ctx context.Context, to upload.Target, fileList []*files.Lo
 	})
 }
 
-// standIn picks the gateway that hashes the i-th file if its home fails. The files are dealt round, so that
-// no gateway does a second one's work alone, in this push or as their home in the next.
+// standIn picks the gateway that hashes the i-th file if its home fails. The files are dealt out evenly. Otherwise
+// one gateway would do the work of two, in this push and again in the next, as those files' new home.
 func standIn(gateways []catalog.NodeID, home catalog.NodeID, i int) catalog.NodeID {
 	others := slices.DeleteFunc(slices.Clone(gateways), func(id catalog.NodeID) bool { return id == home })
 	if len(others) == 0 {
@@ -79,9 +79,9 @@ func standIn(gateways []catalog.NodeID, home catalog.NodeID, i int) catalog.Node
 	return others[i%len(others)]
 }
 
-// assign gives each large file a home, and returns a request for every file and the live
-// gateways. New files stay on this gateway, where they arrived, until they would fill half of its
-// cores or cache.
+// assign chooses a home for each large file. It returns a request for every file, and the gateways that are up. A
+// file that has no previous version stays on this gateway, where its bytes arrived, until such files would fill
+// half of its cores or half of its cache. Further ones go to the other gateways in turn.
 func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Located) (_ []sumRequest, gateways []catalog.NodeID) {
 	var earlier *overlaps
 	if len(files) > 0 && files[0].Size >= largeFile {
@@ -116,8 +116,9 @@ func (s *Hasher) assign(ctx context.Context, to upload.Target, files []*files.Lo
 	return requests, turns
 }
 
-// level moves large files from the busiest homes to the idlest, since a push waits for the busiest. Otherwise a gateway
-// that was away for one push, or is new, would never get its part. A home keeps up to cached bytes, which cost it little.
+// level moves large files from the busiest homes to the idlest, since a push waits for the busiest. Without it, a
+// gateway that is new or was away for one push would never get any files. A home is never relieved of its first
+// cached bytes, because it can read that much from its cache.
 func level(files []*files.Located, gateways []catalog.NodeID, cached int64) {
 	load, total := map[catalog.NodeID]int64{}, int64(0)
 	for _, d := range files {
@@ -129,14 +130,14 @@ func level(files []*files.Located, gateways []catalog.NodeID, cached int64) {
 			continue
 		}
 		idlest := slices.MinFunc(gateways, func(a, b catalog.NodeID) int { return cmp.Compare(load[a], load[b]) })
-		if load[d.Home]-load[idlest] > d.Size*3/2 { // or the move would gain less than the home's saved states do
+		if load[d.Home]-load[idlest] > d.Size*3/2 { // a smaller gain is not worth losing the home's saved states
 			load[d.Home], load[idlest] = load[d.Home]-d.Size, load[idlest]+d.Size
 			d.Home = idlest
 		}
 	}
 }
 
-// peer finds a gateway that is up and is not this one.
+// peer returns a gateway's address, and reports whether it is up and is not this one.
 func (s *Hasher) peer(id catalog.NodeID) (rpc.Peer, bool) {
 	m, ok := s.Cluster.Roster().Member(id)
 	return m.Peer(), ok && m.Up && id != s.Cluster.Self().ID
@@ -159,8 +160,8 @@ func (s *Hasher) sumThere(ctx context.Context, gateway rpc.Peer, req sumRequest)
 	return sumMethod.Call(ctx, s.Cluster.RPC, gateway, req)
 }
 
-// answers probes a gateway. An answer to another file's probe counts too, since checks fill
-// the gateways' links, and one probe in thousands is then late.
+// answers probes a gateway, and reports whether it is alive. An answer to another file's probe in the meantime
+// counts too, because hashing fills the gateways' links, and one probe in thousands is then late.
 func (s *Hasher) answers(ctx context.Context, gateway rpc.Peer) bool {
 	const probeWithin = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, probeWithin)
@@ -174,7 +175,8 @@ func (s *Hasher) answers(ctx context.Context, gateway rpc.Peer) bool {
 	return ok && last.(time.Time).After(began)
 }
 
-// overlaps says which of the head's large files holds each chunk.
+// overlaps indexes the large files of a repository's head by the chunks that they use, to find the previous version
+// of a new file.
 type overlaps struct {
 	versions []fileVersion
 	homes    []catalog.NodeID
@@ -189,7 +191,7 @@ type headTerm struct {
 // overlaps indexes the target's head. It leaves out whatever it cannot read, since the result only
 // guides a choice.
 func (s *Hasher) overlaps(ctx context.Context, to upload.Target) *overlaps {
-	const maxTermsPerBundle = 1024 // of one bundle, which bounds the work of closest
+	const maxTermsPerBundle = 1024 // this bounds the work of closest
 	o := &overlaps{byBundle: map[uint64][]headTerm{}}
 	head, _ := s.Dedup.Head(ctx, to)
 	for _, f := range head {

@@ -20,11 +20,11 @@ func (l Layout) Size() (n int64) {
 	return n
 }
 
-// Cover is the terms of a layout that overlap a range of its bytes. The first and the last may
-// reach beyond the range, until Trim shortens them.
+// Cover is the terms of a layout that overlap a range of its bytes. The first and last terms may reach beyond the
+// range. Trim shortens them.
 type Cover struct {
 	Layout
-	before, after int // bytes of the terms that lie outside the range
+	before, after int // how many bytes of the terms lie before and after the range
 }
 
 // Cover returns the terms that overlap bytes [from, to).
@@ -61,7 +61,7 @@ func (c Cover) Trim(i int, table bundle.Table) (t files.Term, skip int) {
 	return t, skip
 }
 
-// ChunkAt finds the chunk that holds a decoded offset.
+// ChunkAt finds the chunk that contains a decoded offset.
 func ChunkAt(table bundle.Table, offset int) uint32 {
 	return uint32(sort.Search(table.Chunks(), func(i int) bool { return table.DecodedOffset(i+1) > offset }))
 }

@@ -1,9 +1,10 @@
 // Package fileread reads stored files through a gateway's cache.
 //
-// A file is a list of terms, each a run of chunks in one bundle. The catalog holds a short list
-// itself; a long one is stored in bundles, like a file's bytes. Layout and Cover do the arithmetic
-// on terms and no I/O. Reader fetches term lists, chunk tables and bytes. Scanner reads for the
-// SHA-256 check of a push, and passes the cache by where it can.
+// A file is a list of terms, each of which is a run of chunks in one bundle. A short list is in the file's record
+// in the catalog. A long one is stored in bundles, like a file's bytes.
+//
+// Layout and Cover do the arithmetic on terms, without I/O. Reader fetches term lists, chunk tables and bytes.
+// Scanner reads whole files for the SHA-256 check of a push, and avoids filling the cache with them where it can.
 package fileread
 
 import (
@@ -28,8 +29,7 @@ import (
 )
 
 const (
-	// blockLen is how many decoded bytes pass to the writer at a time. A few blocks fit in a core's
-	// cache.
+	// blockLen is how many decoded bytes are written at a time. A few blocks fit in a core's cache.
 	blockLen    = 512 << 10
 	blocksAhead = 2
 
@@ -77,12 +77,14 @@ func (r *Reader) Copy(ctx context.Context, w io.Writer, l Layout, from, to int64
 }
 
 type (
-	// A framer passes fn the frames of a layout, whole and in order.
+	// A framer calls fn with the frames of a layout, whole and in order.
 	framer func(ctx context.Context, l Layout, fn func(frames []byte) error) error
-	// A decoder passes write the bytes of those frames.
+	// A decoder decodes the frames that a framer gives, and calls write with the bytes.
 	decoder func(ctx context.Context, l Layout, frames framer, write func([]byte) error) error
 )
 
+// copyWith writes bytes [from, to) of a layout to w. Only whole chunks can be decoded, so it drops the bytes of the
+// first and last chunks that lie outside the range.
 func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to int64, decode decoder, frames framer) error {
 	if from == to {
 		return nil
@@ -113,8 +115,8 @@ func (r *Reader) copyWith(ctx context.Context, w io.Writer, l Layout, from, to i
 	return err
 }
 
-// decodeInStep decodes and writes in turn. It uses only half a block, since a slow client holds
-// that for as long as it likes.
+// decodeInStep decodes and writes by turns, in one goroutine. It uses only half a block, since a slow client can
+// tie up that memory for as long as it likes.
 func decodeInStep(ctx context.Context, l Layout, frames framer, write func([]byte) error) error {
 	only := blocks.Get()
 	defer blocks.Put(only)
@@ -151,7 +153,8 @@ func decodeAhead(ctx context.Context, l Layout, frames framer, write func([]byte
 	return cmp.Or(err, g.Wait())
 }
 
-// decodeBlocks fills block with the layout's bytes, and swaps it for an empty one whenever it is full.
+// decodeBlocks decodes the layout's bytes into block. Whenever the block is full, and at the end, it calls swap,
+// which takes the block and returns an empty one.
 func decodeBlocks(ctx context.Context, l Layout, frames framer, block []byte, swap func(full []byte) ([]byte, error)) error {
 	d := xet.Decoders.Get()
 	defer xet.Decoders.Put(d)

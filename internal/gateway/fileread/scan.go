@@ -25,23 +25,28 @@ var scannedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_
 	Help: "Stored bytes read for SHA-256 checks: from this gateway's cache, from kept copies, or from elsewhere."}, []string{"source"})
 
 const (
-	// A scan is ahead of the hash by this many batches that come from nearby. Memory alone bounds those that come from far.
+	// A scan fetches at most nearBatches batches ahead of the hash from nearby sources, which are the cache and
+	// kept copies. From other gateways and hosts it may fetch up to mostBatches ahead, as far as memory allows.
 	nearBatches = 3
 	mostBatches = 64
 
-	// perHost is how many bytes a gateway's scans may await for each host, and one push half of that.
-	// It covers a round trip, and keeps short the queue that pulls and repair find at a host.
+	// perHost limits the bytes that a gateway's scans may have requested and not yet received, to this much for
+	// each host that is up. One push may use half. It is enough to cover a round trip, and small enough that pulls
+	// and repair find only a short queue at a host.
 	perHost = 3 << 20
-	// fleetShares is the whole of that allowance, whatever the number of hosts.
+	// fleetShares is the number of units into which that limit is divided, so that the pool keeps its size when the
+	// number of hosts changes.
 	fleetShares = 1 << 20
 )
 
-// Scanner reads files once through, for the SHA-256 check of a push.
+// Scanner reads files once from start to end, for the SHA-256 check of a push.
 //
-// It takes bytes from this gateway's cache if they are there, and otherwise from their kept copy,
-// which leaves the cache untouched. Failing both, it loads them through the cache, from another
-// gateway or the hosts, and gives them to the keeper for the next push. What it fetches ahead waits
-// in its own buffers, where nothing can evict it. Pushes share the buffers and the hosts fairly.
+// It takes bytes from this gateway's cache if they are there. Otherwise it reads the bundle's kept copy, which
+// leaves the cache untouched. If that lacks them too, it loads them through the cache from another gateway or the
+// hosts, and sends them to the bundle's keeper for the next push.
+//
+// Bytes that it has fetched ahead wait in its own buffers, where nothing can evict them. Pushes share those
+// buffers, and the hosts, fairly.
 type Scanner struct {
 	files  *Reader
 	copies *kept.Client
@@ -63,16 +68,16 @@ func (s *Scanner) Scan(ctx context.Context, repo catalog.RepoID, w io.Writer, l 
 	})
 }
 
-// scan is one file's way through a Scanner.
+// scan is the state of one call of Scan.
 type scan struct {
 	*Scanner
 	owner   uint64
 	near    *semaphore.Weighted
 	batches chan *batch
-	doubts  atomic.Int64 // counts the times that a kept copy was not as its keeper had said
+	doubts  atomic.Int64 // how often a kept copy has failed to give bytes that its keeper said it had
 }
 
-// run passes fn the layout's frames.
+// run calls fn with the layout's frames, while another goroutine plans the batches and starts their fetches.
 func (c *scan) run(ctx context.Context, l Layout, fn func(frames []byte) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -98,6 +103,7 @@ func (c *scan) run(ctx context.Context, l Layout, fn func(frames []byte) error) 
 	return cmp.Or(err, planErr)
 }
 
+// deliver calls fn with the bytes of a part, once they have arrived.
 func (c *scan) deliver(ctx context.Context, p part, fn func([]byte) error) error {
 	if p.source == inCache {
 		scannedBytes.WithLabelValues("cache").Add(float64(p.end - p.off))
@@ -137,7 +143,7 @@ func (c *scan) start(ctx context.Context, b *batch) error {
 	return nil
 }
 
-// fetch gets f's bytes, and holds them until they are consumed.
+// fetch gets f's bytes into a buffer, and frees the buffer once consumed is closed.
 func (c *scan) fetch(ctx context.Context, f *fetch, consumed <-chan struct{}) {
 	off, end := f.pages()
 	buf, release := pool.Bytes(int64(end - off))
@@ -169,7 +175,7 @@ func (c *scan) readKept(ctx context.Context, f *fetch) error {
 	})
 }
 
-// load fills dst through the cache, once the push's share of the hosts allows it.
+// load fills dst through the cache. It first waits until the push is within its limit on the hosts (see perHost).
 func (c *scan) load(ctx context.Context, ref bundle.Ref, off int, dst []byte) error {
 	hosts := 0
 	for _, m := range c.roster().Members {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// Requests end at multiples of these lengths in a bundle. A read from hosts also fetches the rest
-	// of the frames at its ends, so it has to be long. One from a keeper should fit in a core's cache.
+	// A request ends at a multiple of farLen in its bundle if it goes to other gateways or the hosts, and of
+	// nearLen otherwise. A read from the hosts also fetches the rest of the frames at both of its ends, so it has
+	// to be long to be efficient. A read from a keeper should fit in a core's cache.
 	farLen  = cache.ShareLen
 	nearLen = 4 * cache.PageLen
 
@@ -46,10 +47,10 @@ func (s stretch) frames() (off, end int) {
 	return s.table.Offset(s.table.ChunkAt(s.off)), s.table.Offset(s.table.ChunkAt(s.end-1) + 1)
 }
 
-// part is the next bytes of the file.
+// part is a stretch of the file, in the order in which it is hashed.
 type part struct {
 	stretch
-	fetch *fetch // holds them, unless they are in the cache
+	fetch *fetch // the request that brings its bytes, or nil if they are in the cache
 }
 
 // fetch is one request, for one part or for several that lie close together.
@@ -73,7 +74,8 @@ func (b *batch) far() bool {
 	return slices.ContainsFunc(b.fetches, func(f *fetch) bool { return f.source == elsewhere })
 }
 
-// memory counts twice what passes through the cache, which holds it too meanwhile.
+// memory is how much the batch must reserve. Bytes that are loaded through the cache count twice, because the cache
+// has a copy of them meanwhile.
 func (b *batch) memory() (n int64) {
 	for _, f := range b.fetches {
 		off, end := f.pages()
@@ -85,8 +87,8 @@ func (b *batch) memory() (n int64) {
 	return n
 }
 
-// add appends a part. It lengthens an earlier fetch if it can, so that a page which an edit has
-// split between two terms is read once.
+// add appends a part to the batch. If it can, it extends an earlier fetch instead of making a new one, so that a
+// page which an edit has split between two terms is read only once.
 func (b *batch) add(s stretch) {
 	p, wanted := part{stretch: s}, s
 	wanted.off, wanted.end = s.pages()
@@ -106,7 +108,7 @@ func (b *batch) add(s stretch) {
 	b.parts = append(b.parts, p)
 }
 
-// plan cuts the layout into batches, and passes each to start.
+// plan cuts the layout into batches, and calls start with each.
 func (c *scan) plan(ctx context.Context, l Layout, start func(*batch) error) error {
 	b, locate := newBatch(), c.locator(ctx)
 	for _, t := range l.Terms {
@@ -141,8 +143,8 @@ func (c *scan) plan(ctx context.Context, l Layout, start func(*batch) error) err
 	return start(b)
 }
 
-// locator returns a function that says where a stretch is. It asks each generation's keeper what
-// it has only once, unless a keeper's answer has since proved wrong.
+// locator returns a function that says where to read a stretch. The function remembers which pages each
+// generation's keeper has, and asks again only after some keeper's answer has proved wrong.
 func (c *scan) locator(ctx context.Context) func(stretch) source {
 	keptPages, doubts := map[uint64]kept.Pages{}, int64(0)
 	return func(s stretch) source {

@@ -48,7 +48,7 @@ func (r *Reader) storedTerms(ctx context.Context, f files.Located) ([]files.Term
 	return terms, nil
 }
 
-// tablesAtOnce bounds the chunk tables that one walk loads together and holds.
+// tablesAtOnce is the most chunk tables that EachTerm has in memory at one time.
 const tablesAtOnce = 128
 
 // EachTerm visits the terms in order, each with its index and its bundle's chunk table.
@@ -106,7 +106,7 @@ func (r *Reader) Joined(ctx context.Context, files []files.Located) (all Layout,
 	return all, nil
 }
 
-// TermsMemory is what the files' terms take once they are joined, and sorted in a copy.
+// TermsMemory is the memory that the files' terms take after Joined, including one sorted copy.
 func TermsMemory(files []files.Located) (n int64) {
 	const perTerm, perBundle, leastEncodedTerm = 64, 160, 8
 	for _, f := range files {

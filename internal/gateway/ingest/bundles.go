@@ -13,8 +13,8 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// PutBundle checks, stages and caches a bundle. See upload.Upload for received, and for the
-// errors.
+// PutBundle checks a bundle that a client has sent, writes it to three stagers and adds it to the cache.
+// upload.Upload explains received, and upload.Writer.Put the errors.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	ref, err := s.stage(ctx, to, hash, size, body, received)
 	if err == nil {
@@ -29,9 +29,11 @@ func (s *Store) stage(ctx context.Context, to upload.Target, hash xet.Hash, size
 	})
 }
 
-// AwaitRoom returns when staging can take the user's uploads, or has had no room for too long.
+// AwaitRoom returns once staging can take more of the target's uploads, or when it has had no room for upload.MaxWait.
 func (s *Store) AwaitRoom(ctx context.Context, to upload.Target) { s.staging.AwaitRoom(ctx, to.Flow()) }
 
+// putPacked stages a bundle that the hub has packed itself. Where a client would be told to send the bundle again,
+// it does so.
 func (s *Store) putPacked(ctx context.Context, to upload.Target, hash xet.Hash, body []byte) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, upload.MaxWait, upload.ErrFull)
 	defer cancel()
@@ -49,7 +51,8 @@ func refsOf(bundles map[xet.Hash]storage.Bundle) (refs []bundle.Ref) {
 	return refs
 }
 
-// lostAndWeak picks the stored bundles that a commit cannot rest on. The lost ones have too few pieces left to be read.
+// lostAndWeak picks out the stored bundles that have too few pieces for a commit to use them. The weak ones can
+// still be read, and the lost ones cannot.
 func lostAndWeak(bundles map[xet.Hash]storage.Bundle) (lost, weak []storage.Bundle) {
 	for _, b := range bundles {
 		switch {

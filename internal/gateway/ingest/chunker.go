@@ -33,7 +33,7 @@ var (
 type writer struct {
 	index   *index
 	packer  *packer
-	guessed int64 // the stretch of guessReach bytes that the index was last prepared for
+	guessed int64 // the offset for which the index last guessed, in units of guessReach
 }
 
 type chunk struct {
@@ -59,8 +59,9 @@ func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Loc
 	return d, f.pendingTerms, nil
 }
 
-// readBody is the filler for an input's Body. Reading and cutting run a window ahead of the rest. A SHA-256
-// is the slowest step that cores cannot share, so nothing else waits in line with it.
+// readBody is the filler that reads an input's Body. One goroutine reads and cuts, a window ahead of the other
+// steps. A SHA-256 cannot be split between cores and is the slowest such step, so each gets a goroutine that does
+// nothing else.
 func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 	queue, sums := make(chan []chunk, 1), []hash.Hash{sha256.New()}
 	if f.in.whole != nil {
@@ -94,7 +95,7 @@ func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
 	return catalog.SHA256(sums[0].Sum(nil)), err
 }
 
-// cutAll sends the input's chunks, a window at a time.
+// cutAll reads the input, cuts it into chunks, and sends them to queue a window at a time.
 func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
 	for left := in.Size; left > 0; {
@@ -127,7 +128,7 @@ func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
 	return nil
 }
 
-// fileWriter is a writer's progress through one file.
+// fileWriter is the state of a writer while it writes one file.
 type fileWriter struct {
 	*writer
 	in           Input
@@ -137,6 +138,7 @@ type fileWriter struct {
 	pendingTerms pendingTerms
 }
 
+// store appends chunks to the file. Those that the index does not know are compressed and given to the packer.
 func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
 	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
 	f.prepareIndex(ctx, chunks)
@@ -175,7 +177,7 @@ func (f *fileWriter) add(at position, hash xet.Hash, size int) {
 	f.done += int64(size)
 }
 
-// prepareIndex learns the files that are likely to hold these chunks.
+// prepareIndex makes the index learn the files that are likely to contain these chunks.
 func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) {
 	offset := f.in.Offset + f.done
 	if stretch := offset / guessReach; stretch != f.guessed {
@@ -192,6 +194,7 @@ func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) {
 	}
 }
 
+// eachChunk calls do for every chunk, on a few cores at once.
 func eachChunk(chunks []chunk, do func(*chunk)) {
 	workers := min(runtime.GOMAXPROCS(0), 8, len(chunks))
 	var wg sync.WaitGroup

@@ -11,9 +11,9 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// Find returns the files that the user may commit to the repository without
-// sending them, in order, with the zero FileInfo for the others. Those that the
-// user can read in another repository are copied into this one.
+// Find tells which of these files the user can commit to the repository without uploading them. It returns one
+// FileInfo for each sum, which is zero if the file must be uploaded. A file that the user can read in another
+// repository is copied into this one.
 func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error) {
 	infos := make([]files.FileInfo, 0, len(sums))
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
@@ -31,8 +31,8 @@ func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA25
 	return infos, nil
 }
 
-// Copy records files of other repositories in this one. The caller checks that the user can read
-// them.
+// Copy records files of other repositories in this one. No bytes move. The caller must have checked that the user
+// can read them.
 func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Located) error {
 	files := make([]files.File, len(from))
 	for i, f := range from {

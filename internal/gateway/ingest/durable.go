@@ -18,15 +18,16 @@ import (
 	"granary/internal/parallel"
 )
 
-// A push gives up on the hosts after this many answers in a row, a second apart, in which none of its top-ups has
-// finished. Answers are counted and not seconds, so that time without a leader is not held against the hosts.
+// topUpStall is how many of the leader's answers in a row may show no progress before a push stops waiting for the
+// hosts. The answers are a second apart. It counts answers instead of seconds, so that time without a leader is not
+// blamed on the hosts.
 const topUpStall = 10
 
 var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_restaged_bytes_total",
 	Help: "Size of the bundles that were staged again, because the hosts could not make them durable for a push."})
 
-// MakeDurable strengthens those bundles of the repository's files that are short
-// of pieces. Call it when a commit is refused with storage.NotDurable, then retry.
+// MakeDurable finds the bundles of these files that lack pieces, and has the pieces written again. Call it when a
+// commit is refused with storage.NotDurable, and then send the commit again.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
 		short, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
@@ -42,8 +43,9 @@ func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalo
 	return nil
 }
 
-// strengthen returns once a commit may rest on the bundles. The leader has their missing shards
-// rebuilt. Those that the hosts cannot help are staged again, which writes thirty times as much.
+// strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
+// missing shards rebuilt. A bundle whose shards the hosts cannot take soon is staged again instead, which writes
+// thirty times as much as rebuilding one shard.
 func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
 	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
 		refs, gens := map[uint64]bundle.Ref{}, make([]uint64, len(batch))
@@ -62,7 +64,8 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 	return nil
 }
 
-// topUp waits for the generations' missing shards, and returns the generations that will not get them soon.
+// topUp asks the leader to rebuild the generations' missing shards, and waits for that. It returns the generations
+// that will not get their shards soon.
 func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
 	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
 		left, err := remote.Call(ctx, s.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})

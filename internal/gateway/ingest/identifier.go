@@ -7,7 +7,8 @@ import (
 	"granary/internal/format/xet"
 )
 
-// identifier derives a file's hash and dedup samples from its chunks.
+// identifier computes two things from a file's chunks: its Xet hash, and the sample of chunks by which dedup
+// queries can find it.
 type identifier struct {
 	tree    xet.Tree
 	samples []uint64

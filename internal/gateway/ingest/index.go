@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// indexChunks bounds an index. That many chunks describe about 16 GB of files, and take
-	// indexMemory.
+	// indexChunks is the most chunks in an index. That many describe about 16 GB of files, and take indexMemory bytes.
 	indexChunks = 1 << 18
 	indexMemory = 25 << 20
-	// A file of the head is indexed within about guessReach of the offset being written, and a file
-	// that holds a sampled chunk within matchReach.
+	// An index cannot cover whole files, so it covers the parts near the offset that is being written. It reaches
+	// about guessReach bytes into each file of the repository's head, and matchReach bytes each way in a file that
+	// is known to share a chunk with the upload.
 	guessReach = 128 << 20
 	matchReach = 2 << 30
 	// learnWithin bounds the wait for chunk tables. An upload that goes without them only takes more
@@ -27,9 +27,9 @@ const (
 	learnWithin = 10 * time.Second
 )
 
-// index holds the chunks that an upload which the hub chunks may reuse. It learns them as a client
-// does: from the repository's head, and from files that hold a sampled chunk. All come from files
-// that the user can read or has uploaded.
+// index lists the stored chunks that an upload may reuse, when the hub does the chunking. It learns them as a Xet
+// client would: from the files of the repository's head, and from files that contain one of the upload's sampled
+// chunks. It only ever learns from files that the user can read or has uploaded.
 type index struct {
 	store   *Store
 	to      upload.Target
@@ -53,14 +53,14 @@ func (x *index) clear() {
 	x.chunks, x.bundles, x.learnt = map[xet.Hash]position{}, map[xet.Hash]*xet.Hash{}, map[learntTerm]bool{}
 }
 
-// makeRoom forgets everything if the index is over half full.
+// makeRoom empties the index if it is over half full.
 func (x *index) makeRoom() {
 	if len(x.chunks) > indexChunks/2 {
 		x.clear()
 	}
 }
 
-// learn adds the file's chunks in bytes [from, to), as far as there is room.
+// learn adds the chunks in bytes [from, to) of a file, until the index is full.
 func (x *index) learn(ctx context.Context, f files.Located, from, to int64) error {
 	l, err := x.store.reader.Layout(ctx, f)
 	if err != nil {
@@ -86,7 +86,8 @@ func (x *index) learn(ctx context.Context, f files.Located, from, to int64) erro
 	})
 }
 
-// guess learns the part of each file of the repository's head that lies near offset.
+// guess learns the chunks near offset in each file of the repository's head, since a new version of a file usually
+// resembles the last one at the same offsets.
 func (x *index) guess(ctx context.Context, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
 		head, err := x.store.finder.Head(ctx, x.to)
@@ -97,7 +98,7 @@ func (x *index) guess(ctx context.Context, offset int64) {
 	})
 }
 
-// ask learns the file that holds a sampled chunk, if there is one.
+// ask looks for a file that contains a sampled chunk, and learns its chunks around offset.
 func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 	x.try(ctx, func(ctx context.Context) error {
 		f, err := x.store.finder.FindChunk(ctx, x.to, chunk)
@@ -109,6 +110,8 @@ func (x *index) ask(ctx context.Context, chunk xet.Hash, offset int64) {
 	})
 }
 
+// try runs learn for at most learnWithin. A failure is only logged, because the upload is still correct without the
+// chunks.
 func (x *index) try(ctx context.Context, learn func(context.Context) error) {
 	bounded, cancel := context.WithTimeout(ctx, learnWithin)
 	defer cancel()

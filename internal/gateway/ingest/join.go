@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// partsMemory holds the records and terms of the 10,000 parts of a large upload.
+	// partsMemory is enough for the records and terms of the 10,000 parts of a large upload.
 	partsMemory = 16 << 20
-	// seamsLen is how many bytes of seams share a bundle. It leaves most of a request's memory to the terms.
+	// seamsLen is the most bytes that Join packs into one bundle. It is small, so that most of the request's memory
+	// is left for the terms.
 	seamsLen = 8 << 20
 	// maxPrefixes bounds the prefixes that a gateway remembers, of about 300 bytes each.
 	maxPrefixes = 1 << 13
@@ -31,23 +32,26 @@ const (
 // prefixID names the first bytes of a file that is being uploaded in parts.
 type prefixID struct {
 	flow  upload.Flow
-	whole catalog.SHA256 // as the client claims it
+	whole catalog.SHA256 // the whole file's SHA-256, as the client claims it
 	size  int64
 }
 
-// prefix is the state of a file's SHA-256 after some of its parts. Stock clients send parts in order, so
-// a gateway that gets them all has the file's SHA-256 with the last. It is only a cache.
+// prefix is the state of a file's SHA-256 after its first few parts. Stock clients send parts in order, so a
+// gateway that receives them all knows the file's SHA-256 as soon as the last arrives. Losing a prefix only means
+// that Join reads the parts back.
 type prefix struct {
 	state []byte
-	parts catalog.SHA256 // the chain of the parts that were hashed
+	parts catalog.SHA256 // identifies the parts that were hashed; see chain
 }
 
-// chain identifies a list of parts, given the chain of all but the last. That of no parts is zero.
+// chain returns a hash that identifies a list of parts, given the chain of all but the last and the SHA-256 of the
+// last. The chain of an empty list is zero.
 func chain(earlier, last catalog.SHA256) catalog.SHA256 {
 	return sha256.Sum256(slices.Concat(earlier[:], last[:]))
 }
 
-// resume returns the SHA-256 of a prefix and its chain, or nil if this gateway did not see it.
+// resume returns a SHA-256 that has been fed the prefix, and the chain of the prefix's parts. The SHA-256 is nil if
+// this gateway did not receive the prefix.
 func (s *Store) resume(id prefixID) (hash.Hash, catalog.SHA256) {
 	sha := sha256.New()
 	p, ok := s.prefixes.Get(id)
@@ -59,7 +63,8 @@ func (s *Store) resume(id prefixID) (hash.Hash, catalog.SHA256) {
 	return sha, p.parts
 }
 
-// PutPart is Put for one part of the file whose SHA-256 is said to be whole. It returns the part's own, for Join.
+// PutPart stores one part of a file as a file of its own. whole is the SHA-256 that the client claims for the whole
+// file. It returns the SHA-256 of the part, by which Join later finds it.
 func (s *Store) PutPart(ctx context.Context, to upload.Target, whole catalog.SHA256, in Input) (catalog.SHA256, error) {
 	sha, earlier := s.resume(prefixID{to.Flow(), whole, in.Offset})
 	in.whole = sha
@@ -74,8 +79,9 @@ func (s *Store) PutPart(ctx context.Context, to upload.Target, whole catalog.SHA
 	return stored[0].SHA256, nil
 }
 
-// Join records the file that is made of parts that the user has uploaded, and checks it against sum and
-// size. It chunks the seams again, so that the result is the same as from any other way of uploading.
+// Join records the file that consists of parts which the user has uploaded, after checking it against sum and size.
+// Each part was chunked alone, so Join chunks the bytes again at each seam where two parts meet. The file then has
+// the same chunks as if it had been uploaded in any other way.
 func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA256, sum catalog.SHA256, size int64) error {
 	// Reserve everything at once, because only a request's first reservation may wait as long as an
 	// upload does.
@@ -109,7 +115,8 @@ func (s *Store) Join(ctx context.Context, to upload.Target, parts []catalog.SHA2
 	return err
 }
 
-// sumOfParts reads the parts back, unless this gateway hashed exactly these as they arrived.
+// sumOfParts returns the SHA-256 of the joined parts. It reads them back, unless this gateway hashed exactly these
+// parts as they arrived.
 func (s *Store) sumOfParts(ctx context.Context, id prefixID, parts []catalog.SHA256, whole fileread.Layout) (_ catalog.SHA256, err error) {
 	var named catalog.SHA256
 	for _, part := range parts {
@@ -123,8 +130,9 @@ func (s *Store) sumOfParts(ctx context.Context, id prefixID, parts []catalog.SHA
 	return catalog.SHA256(sha.Sum(nil)), err
 }
 
-// join takes the parts' chunks as they are, except at the seams. A part's last chunk was cut short, so
-// the bytes from its start are read and cut again, until a cut falls on one that the next part has too.
+// join adds the parts' chunks to the file. Most are taken as they are. But a part's last chunk ends where the part
+// does, which is not where the chunker would have cut. So the bytes from that chunk on are read and cut again,
+// until a cut falls on a boundary that the next part has too.
 func (f *fileWriter) join(ctx context.Context, whole fileread.Layout, parts []files.Located) error {
 	reader := f.packer.store.reader
 	var uncut bytes.Buffer
@@ -157,10 +165,11 @@ func (f *fileWriter) join(ctx context.Context, whole fileread.Layout, parts []fi
 	return f.store(ctx, []chunk{{data: uncut.Bytes()}})
 }
 
-// storeCut takes from uncut the chunks whose ends do not depend on the bytes that follow, and stores them.
+// storeCut stores the complete chunks at the start of uncut, and removes them from it. It leaves the last bytes,
+// whose cut depends on what follows.
 func (f *fileWriter) storeCut(ctx context.Context, uncut *bytes.Buffer) error {
 	for {
-		// With one more byte, a cut at the very end differs from running out of bytes.
+		// The extra byte tells a real cut at the very end from merely running out of bytes.
 		n := xet.Cut(append(uncut.Bytes(), 0))
 		if n > uncut.Len() {
 			return nil

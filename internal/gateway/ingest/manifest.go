@@ -30,14 +30,15 @@ import (
 // client's largest commit is far smaller.
 const maxManifestBytes = 64 * upload.MaxFileSize
 
-// The memory that a manifest takes from when it is read until its files are recorded.
+// These are the bytes of memory that a manifest takes for each of its files, terms and bundles, from when it is
+// read until its files are recorded.
 const (
 	memoryPerFile   = 1 << 10
 	memoryPerTerm   = 144
 	memoryPerBundle = 512
 )
 
-// ReadManifest reads an uploaded manifest, and reserves memory for its files and terms before it holds them.
+// ReadManifest reads an uploaded manifest. It reserves the memory for its files and terms before it allocates them.
 func ReadManifest(ctx context.Context, body io.Reader) ([]xet.File, error) {
 	return xet.ReadManifestWithin(body, func(files, terms int) error {
 		return memory.Begin(ctx, int64(memoryPerFile*files+memoryPerTerm*terms))
@@ -57,8 +58,9 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	if err != nil {
 		return err
 	}
-	// A bundle can stop counting after the client has left it out, and no answer makes the client send it then.
-	// But a cache may still have it, so it is refused only if it cannot be staged again.
+	// A bundle can lose its pieces after the client has decided not to send it, and by then no answer makes the
+	// client send it. A cache may still have its bytes, though. So the manifest is refused only if the bundle
+	// cannot be staged again.
 	lost, short := lostAndWeak(bundles)
 	files, err := s.checkManifest(ctx, to.User, manifest, bundles)
 	if err == nil {
@@ -86,7 +88,7 @@ func (s *Store) AddManifest(ctx context.Context, to upload.Target, manifest []xe
 	stageDone("sha256")
 
 	if err := s.record(ctx, to, files); catalog.CodeOf(err) == catalog.CodeOf(errForgotten) {
-		return errForgotten // cleanup took the chunks during the check
+		return errForgotten // cleanup deleted the chunks during the check
 	} else if err != nil {
 		return err
 	}
@@ -98,8 +100,8 @@ func changed(claim, got catalog.SHA256) error {
 	return invalid("the file changed during upload: it was announced with SHA-256 %s, but the bytes sent have %s; upload it again", claim, got)
 }
 
-// errForgotten refuses every term that does not prove its chunks. The sender must not learn
-// whether its bundle is gone, was never here or is someone else's.
+// errForgotten is the one refusal for every term that fails its check. The sender must not learn whether the term's
+// bundle has been deleted, was never here, or belongs to someone else.
 var errForgotten error = &catalog.Error{Code: files.BundleMissing,
 	Message: "the client's cache names chunks that the hub no longer has: run the same command again"}
 
@@ -136,7 +138,10 @@ func (s *Store) lookUp(ctx context.Context, manifest []xet.File) (map[xet.Hash]s
 	return bundles, nil
 }
 
-// checkManifest makes sure that the user holds every chunk of every file.
+// checkManifest makes sure that the user really has every chunk of every file, and does not merely know a bundle's
+// hash. Each term carries a verification hash, which only someone who knows its chunks' hashes can compute. That
+// proves nothing for a bundle of one chunk, whose hash is the chunk's own, so for those the catalog is asked
+// whether the user may use them.
 func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest []xet.File, bundles map[xet.Hash]storage.Bundle) ([]*files.Located, error) {
 	var singles []xet.Hash
 	for hash, b := range bundles {
@@ -157,7 +162,7 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 			}
 		}
 	}
-	// Files are checked side by side, as many as their chunk tables fit in one reservation.
+	// Files are checked in parallel, as many at once as have room for their chunk tables in one reservation of memory.
 	var size int64
 	for _, b := range bundles {
 		size = min(size+int64(b.Ref.TableLen), fileread.MostTablesMemory)
@@ -172,8 +177,8 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 		fileList[i], err = s.checkFile(ctx, manifest[i], bundles, tables)
 		return err
 	})
-	// Other refusals wait until every term is proved. Otherwise the choice of refusal would reveal
-	// what is stored.
+	// Other errors are reported only once every term has been verified. Otherwise the choice of error would reveal
+	// which bundles are stored.
 	for i := 0; err == nil && i < len(fileList); i++ {
 		if d, claim := fileList[i], manifest[i].Hash; len(d.Bundles) > files.MaxFileBundles {
 			err = invalid("file %s is spread over more than %d bundles", claim, files.MaxFileBundles)
@@ -184,8 +189,9 @@ func (s *Store) checkManifest(ctx context.Context, user catalog.UserID, manifest
 	return fileList, err
 }
 
-// checkFile checks a file's terms against the chunk tables, and computes its Xet hash. A missing
-// bundle stops it at the same term as a wrong proof would, after the same work.
+// checkFile checks a file's terms against the chunk tables, and computes its Xet hash. If a term's bundle is
+// missing, it first checks all the terms before that one. It thus does the same work as for a term with a wrong
+// verification hash, and the sender cannot tell the two apart.
 func (s *Store) checkFile(ctx context.Context, f xet.File, bundles map[xet.Hash]storage.Bundle, tables *semaphore.Weighted) (*files.Located, error) {
 	d := &files.Located{}
 	d.Terms = make([]files.Term, len(f.Terms))

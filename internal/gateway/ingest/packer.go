@@ -9,14 +9,15 @@ import (
 	"granary/internal/pool"
 )
 
-// position is a chunk's place in a bundle. The bundle's chunks share a pointer to its hash, which
-// is filled in only when the bundle is finished.
+// position says where a chunk lies: in which bundle, and at which index. A bundle's hash is known only once the
+// bundle is finished, so its chunks share a pointer to the hash, which is filled in then.
 type position struct {
 	bundle *xet.Hash
 	index  uint32
 }
 
-// pendingTerms joins neighbouring chunks into terms, whose bundles may have no hash yet.
+// pendingTerms collects a file's terms while their bundles may still lack a hash. Chunks that follow each other in
+// one bundle are joined into one term.
 type pendingTerms []pendingTerm
 
 type pendingTerm struct {
@@ -35,8 +36,8 @@ func (s *pendingTerms) add(at position, size int) {
 
 func (s pendingTerm) continuedBy(at position) bool { return s.bundle == at.bundle && s.end == at.index }
 
-// terms returns the finished terms, and bundles extended by those that they name. Every bundle
-// must have been finished.
+// terms converts to the catalog's form, in which a term names its bundle by an index into a list. It appends the
+// bundles that the list lacks, and returns the list and the terms. Every bundle must be finished.
 func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []files.Term) {
 	indexes := map[xet.Hash]uint32{}
 	for i, hash := range bundles {
@@ -54,18 +55,18 @@ func (s pendingTerms) terms(bundles []xet.Hash) ([]xet.Hash, []files.Term) {
 	return bundles, terms
 }
 
-// A body that outgrows smallBody moves to a pooled buffer of the full size.
+// smallBody is the size at which a bundle's body moves to a pooled buffer that has room for the largest bundle.
 const smallBody = 1 << 20
 
-// packer fills bundles with frames and stores each when it is full.
+// packer collects compressed chunks into a bundle, and stages the bundle when it is full.
 type packer struct {
 	store *Store
 	to    upload.Target
-	most  int // decoded bytes in a bundle
+	most  int // the most decoded bytes in one bundle
 
-	hash            *xet.Hash // of the open bundle, or nil if there is none
+	hash            *xet.Hash // where the open bundle's hash will go, or nil if no bundle is open
 	body            []byte
-	release         func() // set if body is pooled
+	release         func() // gives body back to the pool; nil if it is not from there
 	chunks, decoded int
 	tree            xet.Tree
 }

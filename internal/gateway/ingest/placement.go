@@ -12,15 +12,16 @@ import (
 	"granary/internal/gateway/dedup"
 )
 
-// placementShare is the part of an upload's own time that it may go on waiting for the hosts.
+// placementShare limits the wait for the hosts to this fraction of the time that the upload has taken.
 const placementShare = 0.02
 
-// leastPlacementWait is too short for a bundle to be coded, sent and recorded, so a shorter wait would be for nothing.
+// leastPlacementWait is the shortest wait that is worth starting. No bundle can be coded, sent and recorded in less.
 const leastPlacementWait = 150 * time.Millisecond
 
-// AwaitPlacement waits for the new bundles of an added manifest to reach the hosts. Staging keeps them safe
-// either way, so the wait is too short to feel. It ends PlacementWait after the manifest arrived, which
-// counts the SHA-256 check as waiting, or sooner if it would add more than its share to the upload's time.
+// AwaitPlacement waits briefly for the new bundles of an added manifest to reach the hosts. They are safe in
+// staging either way, so the wait is kept too short to notice. It ends Config.PlacementWait after the manifest
+// arrived, so time spent on the SHA-256 check counts towards it. It also takes no more than placementShare of the
+// upload's time.
 func (s *Store) AwaitPlacement(ctx context.Context, manifest []xet.File, uploadBegan, manifestArrived time.Time) {
 	const pollEvery = 25 * time.Millisecond
 	began := time.Now()

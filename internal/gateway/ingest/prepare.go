@@ -10,11 +10,13 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// indexWithin bounds the indexing that follows a commit. Dedup only finds older files without it.
+// indexWithin bounds the indexing that follows a commit. If that does not finish, the only loss is that dedup
+// queries do not find the new files.
 const indexWithin = time.Minute
 
-// Prepare does most of the work of committing these files, in steps that hold up no other command for
-// long. It leaves any refusal to the commit. Call Index once that has succeeded.
+// Prepare does most of the catalog's work for committing these files, in small steps, so that the commit does not
+// delay other commands for long. If a step is refused it returns nil, because the commit will be refused for the
+// same reason. Call Index once the commit has succeeded.
 func Prepare(ctx context.Context, c *remote.Client, to upload.Target, sums []catalog.SHA256) error {
 	err := inSteps(ctx, c, sums, func(some []catalog.SHA256, resume bool) catalog.Command[files.Stepped] {
 		return files.PrepareFiles{User: to.User, Repo: to.Repo, SHA256s: some, Resume: resume}
@@ -25,7 +27,7 @@ func Prepare(ctx context.Context, c *remote.Client, to upload.Target, sums []cat
 	return err
 }
 
-// Index finishes the commit of prepared files in the background.
+// Index adds files that were prepared and then committed to the dedup index. It works in the background.
 func Index(c *remote.Client, repo catalog.RepoID, sums []catalog.SHA256) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), indexWithin)
@@ -36,7 +38,7 @@ func Index(c *remote.Client, repo catalog.RepoID, sums []catalog.SHA256) {
 	}()
 }
 
-// inSteps sends a command until it is done with all the files. Before version 2 the commit does everything.
+// inSteps sends the command that step makes, again and again, until it has dealt with all the files.
 func inSteps(ctx context.Context, c *remote.Client, sums []catalog.SHA256, step func([]catalog.SHA256, bool) catalog.Command[files.Stepped]) (err error) {
 	for last := (files.Stepped{}); len(sums) > 0 && err == nil; sums = sums[last.Done:] {
 		last, err = remote.Do(remote.InAnyOrder(ctx), c, step(sums[:min(len(sums), files.StepFiles)], last.Resume))

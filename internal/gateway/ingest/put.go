@@ -18,12 +18,12 @@ import (
 type Input struct {
 	Body io.Reader
 	Size int64 // Body must yield exactly this much
-	// SHA256, unless zero, is what the bytes must hash to.
+	// SHA256 is the hash that the bytes must have. If it is zero, any bytes are accepted.
 	SHA256 catalog.SHA256
 	// Offset is where the bytes lie in a larger file, if they are a part of one.
 	Offset int64
 
-	whole hash.Hash // if set, it is fed the bytes too
+	whole hash.Hash // if set, the SHA-256 of that larger file, which is fed these bytes too
 }
 
 // Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
@@ -39,7 +39,8 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]f
 	return s.put(ctx, to, inputs, (*fileWriter).readBody, total)
 }
 
-// put is Put with any filler. No bundle gets more than total bytes, which bounds the memory.
+// put is Put, except that fill supplies each file's chunks. No bundle gets more than total bytes, which bounds the
+// memory.
 func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler, total int64) ([]files.FileInfo, error) {
 	err := memory.Use(ctx, PutMemory(total))
 	if err != nil {
@@ -49,7 +50,7 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 
 	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to, most: int(min(total, xet.MaxBundleDecoded))}, guessed: -1}
 	if total > smallBody && total <= xet.MaxBundleLen/2 {
-		// Left to itself the packer would take a whole bundle's buffer.
+		// Allocate just enough, or the packer would take a buffer for the largest bundle.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
 	}
 	fileList, runs := make([]*files.Located, len(inputs)), make([]pendingTerms, len(inputs))
@@ -67,13 +68,14 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 		infos[i] = d.FileInfo
 	}
 	if err = s.record(ctx, to, fileList); catalog.CodeOf(err) == files.BundleMissing {
-		err = errors.New("cleanup took chunks that the upload meant to reuse") // a retry sends them, so this is no refusal
+		// A retry will send those chunks, so the error must not look like a final refusal.
+		err = errors.New("cleanup took chunks that the upload meant to reuse")
 	}
 	return infos, err
 }
 
-// PutMemory is the memory that Put takes for total bytes: a bundle, the windows on their way to
-// it, and the index.
+// PutMemory is the memory that Put needs for inputs of this total size. It covers one bundle, the windows of bytes
+// on their way into it, and the index of reusable chunks.
 func PutMemory(total int64) int64 {
 	body := total
 	if total > xet.MaxBundleLen/2 {

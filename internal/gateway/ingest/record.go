@@ -11,10 +11,12 @@ import (
 	"granary/internal/gateway/upload"
 )
 
-// recordRows bounds one catalog step, counting a file's bundles, terms and samples.
+// recordRows limits the size of one RecordFiles command. It is compared with an estimate of the rows that the
+// files' bundles, terms and samples take.
 const recordRows = 8192
 
-// record adds verified files to the repository, first moving long term lists into bundles.
+// record adds files that have been checked to the repository. A list of terms that is too long for the catalog is
+// first stored in bundles.
 func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.Located) error {
 	fileList := make([]files.File, len(checked))
 	for i, d := range checked {
@@ -28,6 +30,7 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 	return s.recordFiles(ctx, to, fileList)
 }
 
+// recordFiles sends the files to the catalog, in as many commands as their size needs.
 func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []files.File) error {
 	ctx = remote.InAnyOrder(ctx)
 	for fileList = eachOnce(fileList); len(fileList) > 0; {
@@ -47,6 +50,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 	return nil
 }
 
+// storeTermList stores a recipe's terms in bundles, as if they were a file's bytes, and makes the recipe point there.
 func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Recipe) error {
 	p := &packer{store: s, to: to, most: xet.MaxBundleDecoded}
 	var list pendingTerms
@@ -68,8 +72,8 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	return nil
 }
 
-// eachOnce drops the repeats of a file. Each would write the same rows again, and
-// the catalog's next scan would have to pass every one of their versions.
+// eachOnce removes repeated files from the list. Each repeat would write the same rows again, and the catalog's
+// next scan would have to skip over every old version of those rows.
 func eachOnce(fileList []files.File) []files.File {
 	seen := make(map[catalog.SHA256]bool, len(fileList))
 	return slices.DeleteFunc(fileList, func(f files.File) bool {

@@ -1,9 +1,9 @@
 // Package ingest turns uploads into files that a commit can name.
 //
-// A Xet client sends bundles and then a manifest, which is checked against them (manifest.go). Other
-// clients send a file whole or in parts, and the hub chunks it (put.go, join.go). Either way a file is
-// recorded in the catalog only after the hub has computed its SHA-256 from the bytes (record.go).
-// Bundles that lack shards are topped up, so that a commit can rest on them (durable.go).
+// A Xet client sends bundles (bundles.go) and then a manifest, which is checked against them (manifest.go). Other
+// clients send a file whole (put.go) or in parts (join.go), and the hub cuts it into chunks itself (chunker.go).
+// Either way, a file is recorded in the catalog only after the hub has computed its SHA-256 from the bytes
+// (record.go). If a reused bundle lacks shards, they are written again before the commit (durable.go).
 package ingest
 
 import (

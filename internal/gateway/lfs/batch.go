@@ -1,10 +1,10 @@
-// Package lfs serves the Git LFS protocol. Uploads come whole or in parts. The hub chunks them
-// itself, so they share storage with files that came by Xet.
+// Package lfs serves the Git LFS protocol. A file is uploaded whole or in parts. The hub cuts it into chunks
+// itself, so it shares storage with files that came through Xet.
 //
-// A batch request gets a signed URL for each object that the caller cannot already read, which
-// works on any gateway. Parts may arrive in any order, and each is chunked as it arrives.
-// Completion chunks the seams again. It reads the parts once more for the SHA-256, unless they
-// all came to this gateway in order.
+// A batch request gets a signed upload URL for each object that the caller cannot already read. The URL works on
+// any gateway. Parts may arrive in any order, and each is chunked as it arrives. When the client completes the
+// upload, the hub joins the parts. It reads them once more to compute the SHA-256, unless they all came to this
+// gateway in order.
 package lfs
 
 import (
@@ -88,7 +88,8 @@ type objectError struct {
 	Message string `json:"message"`
 }
 
-// parseOID refuses zero too, which to ingest.Input would mean that any bytes will do.
+// parseOID parses an object's SHA-256. It refuses all zeros too, which to ingest.Input would mean that any bytes
+// will do.
 func parseOID(text string) (catalog.SHA256, error) {
 	sum, err := api.ParseSHA256(text)
 	if err != nil || sum == (catalog.SHA256{}) {

@@ -11,13 +11,13 @@ import (
 	"granary/internal/gateway/ingest"
 )
 
-// The ticket travels in the query, which is kept out of logs.
+// uploadPath is the path of every upload URL. The ticket is in the query, because queries are not logged.
 const uploadPath = "/api/lfs/upload"
 
-// ticket is the content of an upload URL, which the client uses with no credentials.
+// ticket is the signed content of an upload URL. The client sends no other credentials there.
 //
-// An upload in parts needs no state on any gateway. Each part is stored as a
-// file of its own that is never committed, and its ETag is that file's SHA-256.
+// An upload in parts needs no state on any gateway. Each part is stored as a file of its own that is never
+// committed, and the part's ETag is that file's SHA-256.
 type ticket struct {
 	_        struct{} `cbor:",toarray"`
 	Caller   api.Pass

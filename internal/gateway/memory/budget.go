@@ -7,16 +7,16 @@ import (
 	"granary/internal/fair"
 )
 
-// Budget is the memory that requests reserve from.
+// Budget is the memory that a gateway's requests reserve from.
 //
-// An upload can hold its part of the Pool for minutes, while its client is slow or staging is full.
-// So reads also have a spare pool, a quarter as large, which nothing else can take.
+// An upload can keep its reservation in the Pool for minutes, while its client is slow or staging is full. So there
+// is also a spare pool, a quarter as large, which only requests that read may use.
 type Budget struct {
 	*fair.Pool
 	spare *fair.Pool
 
 	mu      sync.Mutex
-	growing map[uint64]growth // by user: see Grow
+	growing map[uint64]growth // each user's one request that has reserved less than it may need; see mayReserveOnly
 	grown   int64             // the sum of their amounts
 }
 
@@ -30,8 +30,8 @@ func NewBudget(size int64) *Budget {
 	return &Budget{Pool: fair.NewPool(size), spare: fair.NewPool(size / 4), growing: map[uint64]growth{}}
 }
 
-// acquireForRead waits for whichever pool has room first, and returns it. The spare pool grants
-// less than the amount if need be, but no less than the least.
+// acquireForRead reserves amount from whichever pool has room first, and returns that pool and how much it got. If
+// amount is too large for the spare pool, that pool grants less, but never less than least.
 func (b *Budget) acquireForRead(ctx context.Context, user uint64, least, amount int64) (*fair.Pool, int64, error) {
 	fits := min(amount, 2*b.spare.Share())
 	if fits < least {
@@ -59,9 +59,12 @@ func (b *Budget) acquireForRead(ctx context.Context, user uint64, least, amount 
 	return b.Pool, amount, nil
 }
 
-// mayHoldOnly reports whether a request may hold the amount although it may need more later, and
-// notes it if so. Such requests hold at most half of the Pool, and no two are of one user. So
-// once all others have ended, any one of them can have a whole share, and they cannot deadlock.
+// mayReserveOnly reports whether a request may reserve only this amount, although it may need more later. If so, it
+// records the request as growing.
+//
+// Growing requests must not deadlock by each waiting for memory that another has reserved. So together they may
+// reserve at most half of the Pool, and each user may have only one. Once all other requests have ended, any one of
+// them can then get as much as a user is ever given.
 func (b *Budget) mayReserveOnly(a *Account, amount int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -73,7 +76,7 @@ func (b *Budget) mayReserveOnly(a *Account, amount int64) bool {
 	return true
 }
 
-// stopGrowing undoes mayHoldOnly.
+// stopGrowing undoes mayReserveOnly.
 func (b *Budget) stopGrowing(a *Account) {
 	if !a.growing {
 		return

@@ -1,17 +1,19 @@
-// Package memory makes a gateway's requests reserve what they will hold from one
-// budget, so that overload becomes waiting or a refusal that is safe to retry.
+// Package memory makes a gateway's requests reserve their memory from one budget before they allocate it. Overload
+// then leads to waiting, or to a refusal that is safe to retry, instead of a crash.
 //
-// Each request has an account in its context. Code that is about to allocate in
-// proportion to a request's input, or to the data that it names, calls Use first.
-// Where the amount is known only afterwards, it calls Expect with the most that it
-// can be. Everything is returned when the request ends. Without an account, as in
-// background work, the functions do nothing.
+// Each request has an Account in its context. Code that is about to allocate in proportion to a request's input, or
+// to the data that it names, calls Use first. Where the amount is known only afterwards, it calls Expect with the
+// most that it can be. Everything is given back when the request ends. Without an account, as in background work,
+// the functions do nothing.
 //
-// A request that waits for more while it holds some could wait for others that do
-// the same. So a request that only reads does not: Repeatable gives everything back
-// and runs it again with more. Any other that may grow starts with Begin, and its
-// later reservations go ahead of new requests and wait only briefly. A body that
-// arrives bit by bit, and whose greatest need is known, uses Grow.
+// Requests that wait for more memory while they have some could end up waiting for each other. There are three ways
+// to avoid that:
+//
+//   - A request that only reads runs under Repeatable. It never waits for more, but gives everything back and
+//     starts again with a larger reservation.
+//   - Any other request that may need more starts with Begin. Its later reservations go ahead of new requests, and
+//     wait only briefly.
+//   - A request whose body arrives bit by bit, and whose greatest need is known, uses Grow.
 package memory
 
 import (
@@ -59,14 +61,14 @@ type Account struct {
 	mu             sync.Mutex
 	user           uint64
 	used, reserved int64
-	pool           *fair.Pool // that what is held came from
-	growing        bool       // the budget counts it among those that hold less than they may need
+	pool           *fair.Pool // the pool that the reservation came from
+	growing        bool       // it may need more than it has reserved; see Budget.mayReserveOnly
 	closed         bool
 	repeatable     bool
 	outgrown       int64 // what a repeatable request needed and could not have at once
 }
 
-// Terms are set, if at all, before a request's first reservation.
+// Terms say how a request reserves memory. They must not change after its first reservation.
 type Terms struct {
 	// Reads lets the request use the budget's spare pool.
 	Reads bool
@@ -107,11 +109,11 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 	})
 }
 
-// Use records that the request is about to hold n more bytes, and waits for them if need be.
+// Use records that the request is about to allocate n more bytes, and waits until they are reserved.
 func Use(ctx context.Context, n int64) error { return use(ctx, n, 0) }
 
-// Begin is Use for a request that may need more later. If the request holds nothing yet, it also
-// waits until RoomToGrow more is free. Such requests therefore leave room for each other to grow.
+// Begin is like Use, for a request that may need more later. If this is the request's first reservation, it also
+// waits until RoomToGrow more bytes are free. Such requests therefore leave each other room to grow.
 func Begin(ctx context.Context, n int64) error { return use(ctx, n, RoomToGrow) }
 
 func use(ctx context.Context, n, room int64) error {
@@ -133,9 +135,9 @@ func Expect(ctx context.Context, n int64) error {
 	return with(ctx, func(a *Account) error { return a.reserve(ctx, min(a.used+n, a.budget.Share()), 0) })
 }
 
-// Grow sets the reservation to n bytes beyond what is used, for a request that may come to need
-// most. It may wait as long as a first reservation does. Where holding less could end in a
-// deadlock, it reserves most at once. Trim ends the growth.
+// Grow sets the reservation to n bytes more than the request uses, for a request that may eventually need most
+// bytes more. It may wait as long as a first reservation does. If reserving only n could lead to a deadlock, it
+// reserves most at once. Call Trim when the request will grow no further.
 func Grow(ctx context.Context, n, most int64) error {
 	return with(ctx, func(a *Account) error {
 		most = min(a.used+most, a.budget.Share())
@@ -144,7 +146,8 @@ func Grow(ctx context.Context, n, most int64) error {
 			a.shrink(total)
 			return nil
 		}
-		// Nothing is known of what a request has held since before it began to grow.
+		// A request that had a smaller reservation before its first Grow is not among those that the budget tracks,
+		// so it cannot safely grow by steps.
 		known := a.growing || a.reserved == 0 || a.reserved >= total
 		if known && total < most && a.budget.mayReserveOnly(a, total) {
 			a.growing = true
@@ -161,13 +164,13 @@ func Done(ctx context.Context, n int64) {
 	_ = with(ctx, func(a *Account) error { a.used = max(a.used-n, 0); return nil })
 }
 
-// Trim returns what the request has reserved and does not use.
+// Trim gives back the memory that the request has reserved and does not use.
 func Trim(ctx context.Context) {
 	_ = with(ctx, func(a *Account) error { a.shrink(a.used); a.budget.stopGrowing(a); return nil })
 }
 
-// Restart returns everything, for a request that has finished with all that it has
-// used so far. Its next reservation waits as a first one does.
+// Restart gives everything back, for a request that has finished with all the memory that it has used so far. Its
+// next reservation may wait as long as a first one.
 func Restart(ctx context.Context) {
 	_ = with(ctx, func(a *Account) error { a.used = 0; a.shrink(0); return nil })
 }
@@ -190,6 +193,7 @@ func Repeatable(ctx context.Context, work func() error) error {
 	}
 }
 
+// reserve raises the reservation to total. A first reservation also waits until room more bytes are free.
 func (a *Account) reserve(ctx context.Context, total, room int64) error {
 	if total <= max(a.reserved, unreserved) {
 		return nil
@@ -222,7 +226,8 @@ func (a *Account) reserve(ctx context.Context, total, room int64) error {
 	return nil
 }
 
-// acquire takes what the account lacks of total, and with a first reservation also the room.
+// acquire takes from a pool what the account lacks of total. A first reservation takes room more, which the caller
+// gives back.
 func (a *Account) acquire(ctx context.Context, total, room int64) (amount int64, err error) {
 	amount = min(total+room, a.budget.Share())
 	switch {
@@ -247,8 +252,8 @@ func (a *Account) shrink(total int64) {
 	}
 }
 
-// Answering says that the request now holds at most n bytes, because all that is
-// left is to send its answer.
+// Answering shrinks the reservation to at most n bytes. Call it when all that is left to do is to send an answer of
+// that size.
 func (a *Account) Answering(n int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -256,14 +261,14 @@ func (a *Account) Answering(n int64) {
 	a.shrink(n)
 }
 
-// Holds reports whether the request has anything reserved.
+// HasReservation reports whether the request has any memory reserved.
 func (a *Account) HasReservation() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.reserved > 0
 }
 
-// Close returns everything.
+// Close gives everything back.
 func (a *Account) Close() {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -13,7 +13,7 @@ import (
 
 const macLen = 16
 
-// Codec signs values for one purpose. They are readable by whoever holds the text.
+// Codec signs values for one purpose. It does not encrypt them, so whoever has the text can read the value.
 type Codec[T any] struct {
 	keys    *rpc.Signing
 	purpose string
@@ -39,8 +39,8 @@ func (c Codec[T]) Open(text string) (v T, ok bool) {
 	return v, err == nil
 }
 
-// Names returns text that stands for v, under each key. The first is the one to give out.
-// A name does not reveal v, and cannot be worked out from v without the key.
+// Names returns a keyed hash of v under each of the cluster's keys, of which there are two during a rotation. The
+// first is the one to give out. A name does not reveal v, and cannot be worked out from v without the key.
 func (c Codec[T]) Names(v T) (names []string) {
 	for _, key := range c.keys.Keys(c.purpose) {
 		names = append(names, hex.EncodeToString(mac(key, catalog.Marshal(v))))

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// reserveLate is how long to wait for reservations before asking further stagers.
+	// reserveLate is how long to wait for a stager to reserve room before asking another as well.
 	reserveLate = 100 * time.Millisecond
 	// reserveFor is how long to wait for three reservations in all.
 	reserveFor = 2 * time.Second
-	// copyLate is the least time that a copy may lag behind the first to finish.
+	// copyLate is the least time by which a copy must lag behind the first finished one to get a spare.
 	copyLate = 100 * time.Millisecond
-	// copyFor bounds the wait for copies once the body is whole.
+	// copyFor bounds the wait for the copies once the whole body has arrived.
 	copyFor = 2 * time.Minute
 	// watchEvery is how often the stagers of unfinished copies are looked up in the roster.
 	watchEvery = 200 * time.Millisecond
@@ -29,16 +29,17 @@ const (
 	// pollRoom is about how often the bundle at the front of the line asks for room.
 	pollRoom = 40 * time.Millisecond
 
-	// A bundle longer than small reserves headroom beyond its length, which stays free for
-	// small bundles. Otherwise they could not get in while staging is full and not draining.
+	// A bundle that is longer than small asks each stager for headroom bytes more than it needs. That much thus
+	// stays free for small bundles, which could otherwise never get in while staging is full and not draining.
 	small    = 8 << 20
 	headroom = 2 * small
 )
 
-// errNoRoom means that fewer than three stagers gave a reservation. No byte was sent.
+// errNoRoom means that fewer than three stagers reserved room, and so nothing was sent.
 var errNoRoom = errors.New("no room")
 
-// stage writes three copies of in under an open attempt. When there is no room it waits in line.
+// stage writes three copies of a bundle under an open attempt. If staging has no room, or other bundles are waiting
+// for room already, it waits in line.
 func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *incoming) ([]storage.Receipt, error) {
 	put := piece.Put{Name: piece.CopyName(o.Gen, o.Attempt), Len: in.storedLen(), AtMost: true}
 	if put.Len > small {
@@ -59,7 +60,8 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 		if receipts, err := w.race(ctx, put, in, leave); !errors.Is(err, errNoRoom) {
 			return receipts, err
 		}
-		// The jitter keeps gateways from taking each other's last stager for ever.
+		// Two gateways can each reserve room that the other needs for its third copy. The random pause keeps that
+		// from repeating for ever.
 		if err := clock.Sleep(ctx, pollRoom/2+rand.N(pollRoom)); err != nil {
 			return nil, err
 		}

@@ -12,13 +12,15 @@ import (
 	"granary/internal/parallel"
 )
 
-// incoming is a bundle on its way through the gateway. Three stages overlap on
-// one buffer: the socket fills it, a checker follows frame by frame, and the
-// copies to stagers follow the checker. A stager keeps nothing until it has the
-// table, which exists only once the whole body has matched its hash.
+// incoming is a bundle on its way through the gateway. Three steps work on one buffer at the same time, each behind
+// the one before: the socket fills it, a checker verifies it frame by frame, and the copies send the verified bytes
+// to the stagers.
+//
+// It is safe to send bytes before the whole bundle has been verified. A copy ends with the chunk table, which
+// exists only once the body has matched its hash, and a stager discards a copy that is cut off.
 type incoming struct {
 	buf     []byte
-	readers sync.WaitGroup // goroutines that may still read buf after the upload is answered
+	readers sync.WaitGroup // the goroutines that may still read buf after the upload has been answered
 
 	mu      sync.Mutex
 	checked int
@@ -27,9 +29,10 @@ type incoming struct {
 	whole   chan struct{} // closed once table is set
 }
 
-// step is how many bytes pass from one stage to the next at a time.
+// step is how many bytes are read from the socket before the checker is told.
 const step = 1 << 20
 
+// footer starts the metadata that some clients append to a bundle. It is not stored.
 var footer = []byte("XETBLOB")
 
 func newIncoming(buf []byte) *incoming {
@@ -53,10 +56,10 @@ func (in *incoming) advance(checked int, table bundle.Table) {
 	}
 }
 
-// body returns the checked bytes. It and in.table may be used once whole is closed.
+// body returns the verified bytes. It and in.table may be used only once in.whole is closed.
 func (in *incoming) body() []byte { return in.buf[:in.checked] }
 
-// await waits until the body is whole. A body that is whole counts even if ctx has ended.
+// await waits until the whole body has been verified. If that has happened, it succeeds even though ctx has ended.
 func (in *incoming) await(ctx context.Context) error {
 	select {
 	case <-in.whole:
@@ -70,8 +73,8 @@ func (in *incoming) await(ctx context.Context) error {
 	}
 }
 
-// matches reports whether the body is byte for byte that of a generation, which it is not
-// if the client compressed it differently. Unless the length rules that out, it waits for the body.
+// matches reports whether the body is, byte for byte, that of a stored generation. The same chunks do not match if
+// the client compressed them differently. It waits for the whole body, unless the length already rules out a match.
 func (in *incoming) matches(ctx context.Context, ref bundle.Ref) bool {
 	return int(ref.BodyLen) <= len(in.buf) && in.await(ctx) == nil && in.table.Ref(ref.Gen, ref.Hash) == ref
 }
@@ -101,6 +104,7 @@ func (in *incoming) receive(body io.Reader, hash xet.Hash) error {
 	return fmt.Errorf("reading the bundle: %w", err)
 }
 
+// check verifies the frames as they arrive, and builds the chunk table. filled delivers how many bytes the buffer has.
 func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	decoder := xet.Decoders.Get()
 	defer xet.Decoders.Put(decoder)
@@ -141,7 +145,8 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 	return nil
 }
 
-// checkAgain compares the whole body with its table. The client is waiting, so a few cores share the work.
+// checkAgain compares the whole body with its table once more, to catch bits that have flipped in memory. The
+// client is waiting, so a few cores share the work.
 func (in *incoming) checkAgain() error {
 	const shares = 4
 	return parallel.For(context.Background(), shares, shares, func(_ context.Context, i int) error {

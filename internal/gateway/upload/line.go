@@ -8,14 +8,16 @@ import (
 	"time"
 )
 
-// line orders the bundles that wait for staging room, by fair queueing. Each
-// gets a tag: its flow's last tag, or the tag last served if that is later,
-// plus its size times the number of flows that its user has waiting. Only the
-// lowest tag may ask the stagers, so a small upload passes a huge one's queue,
-// and the huge one still gets its share.
+// line orders the bundles that wait for room in staging, by fair queueing. Only the bundle at the front may ask the
+// stagers for room.
+//
+// The order is that of the bundles' tags. A tag is a virtual finishing time, in bytes. It starts from the tag of
+// the flow's previous bundle, or from the last tag served if that is higher. To that is added the bundle's size,
+// times the number of flows that its user has waiting. So a small upload overtakes the long queue of a huge one,
+// the huge one still gets its share, and a user gains nothing by uploading to more repositories.
 type line struct {
 	mu      sync.Mutex
-	tickets []*ticket // by tag
+	tickets []*ticket // sorted by tag
 	served  int64
 }
 
@@ -26,7 +28,7 @@ type ticket struct {
 	first chan struct{} // signalled on reaching the front
 }
 
-// stalledAfter tells a full staging area from an ordinary short queue.
+// stalledAfter is how long a bundle must have waited for staging to count as full, and not just briefly busy.
 const stalledAfter = 5 * time.Second
 
 func (l *line) empty() bool {

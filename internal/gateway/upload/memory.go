@@ -18,13 +18,12 @@ const (
 	largestBuffer  = 66 << 20
 )
 
-// memory lends buffers within a budget. The buffers lie outside the Go heap, because the
-// collector lets garbage grow in proportion to the heap. They are reused, because the
-// page faults of a new one cost as much as checking the bundle in it.
+// memory lends the buffers into which bundles are received, within a budget. They lie outside the Go heap, because
+// the collector lets garbage grow in proportion to the heap. They are reused, because the page faults of a new
+// buffer cost as much as checking the bundle in it.
 //
-// A flow that already has a buffer gets another only if the memory left free is at least
-// half of what the flow then holds. So one upload can take two thirds of the budget,
-// and a newcomer still finds room.
+// A flow that already has a buffer gets another only if at least half of what it would then have is still free
+// afterwards. So one upload can take two thirds of the budget at most, and a newcomer still finds room.
 type memory struct {
 	budget int64
 
@@ -32,10 +31,10 @@ type memory struct {
 	lent     int64
 	mapped   int64
 	byFlow   map[Flow]int64
-	spare    map[int][][]byte // by size
+	spare    map[int][][]byte // buffers that are mapped and not lent, by size
 	released chan struct{}
 
-	awaitingResend sync.Map // buffers set aside by keep, as *[]byte by resend
+	awaitingResend sync.Map // maps each resend to the *[]byte that was set aside for it
 }
 
 // resend names a bundle that its client is about to send again.
@@ -45,10 +44,12 @@ type resend struct {
 	len  int64
 }
 
-// keptFor covers the stock client's pause before its first two retries.
+// setAsideFor is how long a buffer waits for a resend. It covers the stock client's pause before each of its first
+// two retries.
 const setAsideFor = 12 * time.Second
 
-// keep sets a lent buffer aside until it is claimed or keptFor has passed.
+// setAside saves a lent buffer for a bundle that will be sent again. The buffer is released if it is not claimed
+// within setAsideFor.
 func (m *memory) setAside(r resend, buf []byte) {
 	if _, taken := m.awaitingResend.LoadOrStore(r, &buf); taken {
 		m.release(r.flow, buf)
@@ -61,7 +62,7 @@ func (m *memory) setAside(r resend, buf []byte) {
 	})
 }
 
-// claim returns the buffer that was kept for r, or nil.
+// claim returns the buffer that was set aside for r, or nil.
 func (m *memory) claim(r resend) []byte {
 	if buf, ok := m.awaitingResend.LoadAndDelete(r); ok {
 		return *buf.(*[]byte)
@@ -85,7 +86,7 @@ func (m *memory) allows(flow Flow, size int64) bool {
 	return left >= 0 && (lent == 0 || left >= (lent+size)/2)
 }
 
-// exhausted reports whether a flow that has no memory could not have a full bundle's worth.
+// exhausted reports whether the flow has no buffer, and could not get one for a full bundle now.
 func (m *memory) exhausted(flow Flow) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -114,7 +115,8 @@ func (m *memory) acquire(ctx context.Context, flow Flow, n int64) ([]byte, error
 	return buf, err
 }
 
-// take returns a spare buffer or maps a new one, after unmapping spares of other sizes to stay within the budget.
+// take returns a spare buffer, or else maps a new one. To stay within the budget, it first unmaps spare buffers of
+// other sizes.
 func (m *memory) take(size int) ([]byte, error) {
 	if buf := m.pop(size); buf != nil {
 		return buf, nil

@@ -17,14 +17,14 @@ import (
 // stagers ranks the stagers by what this gateway has seen of them.
 type stagers struct {
 	cluster *remote.Client
-	budget  hedge.Budget // of spares for copies that are only a little late
+	budget  hedge.Budget // limits the spares for copies that are only a little late
 
 	mu      sync.Mutex
 	sending map[catalog.NodeID]int64 // bytes of the copies under way
 	shunned map[catalog.NodeID]time.Time
 }
 
-// shunFor is how long a stager that failed or was overtaken is chosen last.
+// shunFor is how long a stager is ranked last after it has failed, or has been overtaken by a spare.
 const shunFor = 5 * time.Second
 
 func newStagers(c *remote.Client) *stagers {
@@ -32,8 +32,9 @@ func newStagers(c *remote.Client) *stagers {
 		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
 }
 
-// ranked lists the stagers that may take a copy, best first. The generation's keeper comes first
-// unless it has failed, since it can then keep its copy with a rename.
+// ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
+// first unless it has failed lately, because the keeper can then turn its staged copy into a kept one by renaming
+// it. The others are ranked by how busy and how full they are.
 func (s *stagers) ranked(gen uint64) []remote.Member {
 	keeper, _ := kept.Keeper(s.cluster.Roster(), gen)
 	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
@@ -42,7 +43,8 @@ func (s *stagers) ranked(gen uint64) []remote.Member {
 	defer s.mu.Unlock()
 	now := time.Now()
 	cost := func(m remote.Member) int64 {
-		// Fullness is up to a second old, so it weighs only as much as a few copies under way.
+		// The roster's figure for fullness is up to a second old, so a full disk weighs only as much as four copies
+		// under way.
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
 		if !m.Up || now.Before(s.shunned[m.ID]) {
 			cost += 1 << 50

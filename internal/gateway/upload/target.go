@@ -13,5 +13,5 @@ type Target struct {
 	Rev string
 }
 
-// Flow returns the flow that the target's bundles belong to.
+// Flow returns the flow in which the target's bundles wait for memory and staging.
 func (t Target) Flow() Flow { return Flow{User: t.User, Repo: t.Repo} }

@@ -11,7 +11,8 @@ import (
 	"granary/internal/piece"
 )
 
-// tidyFor bounds the removal of leftovers. The leader's inventories find what is left after that.
+// tidyFor bounds the time spent on deleting the copies of a failed attempt. The leader's inventories find any that
+// are left.
 const tidyFor = 30 * time.Second
 
 // abandon closes an attempt and deletes its copies, except any that the catalog has recorded.
@@ -30,7 +31,8 @@ func (w *Writer) abandon(o storage.Outcome) {
 	}
 }
 
-// delete frees staging at once. Shards are left to the leader, which spares those that a backup may name.
+// delete has the condemned copies deleted, so that their room in staging is free at once. It leaves shards to the
+// leader, which knows whether a backup may still name them.
 func (w *Writer) delete(condemned []storage.Location) {
 	shard := func(at storage.Location) bool { return at.Index != storage.CopyIndex }
 	leaderapi.Discard(context.Background(), w.cluster, slices.DeleteFunc(condemned, shard))

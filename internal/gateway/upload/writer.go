@@ -1,9 +1,9 @@
-// Package upload is the gateway's side of an upload: it checks a bundle as it
-// arrives, syncs it on three stagers, and has the catalog record it.
+// Package upload gets one uploaded bundle safely into staging. It checks the bundle as it arrives, syncs it on
+// three stagers, and has the catalog record it.
 //
-// When memory or staging is short, uploads wait their turn instead of failing. A bundle
-// waits first for a buffer (memory.go), and then in a fair line for room on three
-// stagers (line.go). No byte is sent until all three have reserved room (copies.go).
+// When memory or staging is short, uploads wait their turn instead of failing. A bundle waits first for a buffer
+// (memory.go), and then in a fair line for room on three stagers (line.go). No byte is sent until all three have
+// reserved room (copies.go).
 package upload
 
 import (
@@ -28,21 +28,22 @@ import (
 )
 
 const (
-	// MaxWait is how long an upload is held before it is refused with ErrFull.
+	// MaxWait is how long an upload may wait for memory and room before it is refused with ErrFull.
 	MaxWait = 20 * time.Minute
-	// MaxBody leaves room for the footer that some clients add, which is not kept.
+	// MaxBody is the longest body that is accepted. It leaves room for the footer that some clients add.
 	MaxBody = xet.MaxBundleLen + 1<<20
-	// DefaultMemory holds 31 full bundles.
+	// DefaultMemory is enough for 31 full bundles.
 	DefaultMemory = 2 << 30
 
-	// unreadFor is how long a body may wait for memory. The stock client gives up at 30 s.
+	// unreadFor is how long a body may stay unread while it waits for memory. The stock client gives up after 30 s.
 	unreadFor = 20 * time.Second
 )
 
 var (
-	// ErrFull is the retryable refusal that follows MaxWait.
+	// ErrFull refuses an upload that has waited for MaxWait. It is safe to retry.
 	ErrFull = fmt.Errorf("staging has had no room on %d stagers for %v; nothing was lost, try again later", storage.Copies, MaxWait)
-	// ErrResend means that the body was read and dropped for lack of memory, and that there is some now.
+	// ErrResend means that the body was read and thrown away for lack of memory. Memory has now been set aside, so
+	// the client should send it again.
 	ErrResend = errors.New("the gateway was short of memory; send the bundle again")
 )
 
@@ -73,7 +74,7 @@ type Writer struct {
 	stagers *stagers
 }
 
-// New returns a writer that holds at most memory bytes of bundles, or DefaultMemory if that is 0.
+// New returns a Writer whose buffers take at most memory bytes, or DefaultMemory if that is 0.
 func New(c *remote.Client, memory int64) *Writer {
 	return &Writer{cluster: c, store: piece.Client{RPC: c.RPC}, stagers: newStagers(c),
 		memory: newMemory(max(cmp.Or(memory, DefaultMemory), 2*largestBuffer))}
@@ -83,20 +84,20 @@ func New(c *remote.Client, memory int64) *Writer {
 type Upload struct {
 	Flow
 	Hash xet.Hash
-	Len  int64 // of Body, at most MaxBody
+	Len  int64 // the length of Body, at most MaxBody
 	Body io.Reader
 
 	// Received, if set, is called once Body has been read to its end. The wait that
 	// follows can last MaxWait, so the caller must keep its client from timing out.
 	Received func()
-	// Checked, if set, gets the bytes of a new generation while the stagers sync
-	// it, which may yet fail. Put does not wait for that. It also gets the bytes of a stored
-	// generation that is sent again, whose hosts may be out of reach. body is valid only during the call.
+	// Checked, if set, is given the verified bytes so that it can cache them. For a new generation it runs while
+	// the stagers are syncing, which may still fail, and Put does not wait for it. It is also called when a stored
+	// generation is sent again, since that one's hosts may be out of reach. body is valid only during the call.
 	Checked func(ref bundle.Ref, table bundle.Table, body []byte)
 }
 
-// Put returns once the catalog has a durable generation of the bundle, which
-// is an earlier one if there was any. A bad body gives an error that wraps xet.ErrMalformed.
+// Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
+// before, that may be the earlier generation. A bad body gives an error that wraps xet.ErrMalformed.
 func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	if u.Len <= 0 || u.Len > MaxBody {
 		return bundle.Ref{}, fmt.Errorf("%w: a bundle must have 1 to %d bytes, not %d", xet.ErrMalformed, MaxBody, u.Len)
@@ -139,9 +140,11 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	return ref, nil
 }
 
-// admit finds memory for the body. A client does not wait long while its body is unread.
-// So if no memory comes in time, admit discards the body, holds the request until there
-// is memory, and keeps that memory for the resend, since a client resends only five times.
+// admit gets a buffer for the body.
+//
+// A client does not wait long while its body is unread. So if no memory becomes free in time, admit reads and
+// discards the body, after which the client is patient. It waits until there is memory, sets that aside for this
+// bundle, and returns ErrResend. Setting it aside matters because a client sends a bundle again only five times.
 func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	again := resend{u.Flow, u.Hash, u.Len}
 	if buf := w.memory.claim(again); buf != nil {
@@ -164,8 +167,8 @@ func (w *Writer) admit(ctx context.Context, u Upload) ([]byte, error) {
 	return nil, ErrResend
 }
 
-// record opens a generation, stages it and records it, and starts over with a
-// new one whenever a stager's restart or a long wait has spoilt the last.
+// record opens a generation, stages it and records it. If that fails because a stager has restarted or the wait was
+// too long, it starts over with a new generation.
 func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref, error) {
 	for try := 0; ; try++ {
 		open, err := remote.Do(ctx, w.cluster, storage.OpenUpload{Hash: u.Hash, Owner: w.cluster.Self().ID})
@@ -204,8 +207,8 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming) (bundle.Ref
 	}
 }
 
-// Restage gives a recorded generation three staged copies again, so that a
-// commit may rest on it. read must fill body with the bundle's frames.
+// Restage gives a recorded generation three staged copies again, so that a commit may use it although it lacks
+// shards. read must fill body with the bundle's frames.
 func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table bundle.Table, read func(body []byte) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, MaxWait, ErrFull)
 	defer cancel()
@@ -224,12 +227,13 @@ func (w *Writer) Restage(ctx context.Context, flow Flow, ref bundle.Ref, table b
 	return w.addCopies(ctx, flow, ref.Gen, alreadyChecked(body, table))
 }
 
-// addCopies stages in, which must be the generation's bytes, until the generation is durable.
+// addCopies writes staged copies of an existing generation until the catalog counts it as durable. in must have
+// exactly that generation's bytes.
 func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, in *incoming) error {
 	for try := 0; ; try++ {
 		opened, err := remote.Do(ctx, w.cluster, storage.OpenAttempts{Owner: w.cluster.Self().ID, Gens: []uint64{gen}})
 		if err != nil || len(opened) == 0 {
-			return err // a generation that is gone is for the commit to report
+			return err // if the generation is gone, the commit will say so
 		}
 		o := storage.Outcome{Attempt: opened[0].Attempt, Gen: gen}
 		if o.Receipts, err = w.stage(ctx, flow, o, in); err == nil {
@@ -249,9 +253,9 @@ func (w *Writer) addCopies(ctx context.Context, flow Flow, gen uint64, in *incom
 	}
 }
 
-// AwaitRoom delays a write token while the flow's bundles are stuck in line, or there is
-// no memory for its next one. It gives up after MaxWait or when ctx ends. Issue the
-// token either way, since a refused token breaks the client's process.
+// AwaitRoom waits while the flow's bundles are stuck in line, or while there is no memory for its next one. It
+// gives up after MaxWait or when ctx ends. Callers use it to delay a write token. They must issue the token however
+// it ends, because a refused token breaks the client's process.
 func (w *Writer) AwaitRoom(ctx context.Context, flow Flow) {
 	ctx, cancel := context.WithTimeout(ctx, MaxWait)
 	defer cancel()
@@ -265,7 +269,7 @@ func (w *Writer) AwaitRoom(ctx context.Context, flow Flow) {
 // errSpoilt means that an attempt cannot succeed, but a new one may.
 var errSpoilt = errors.New("too few stagers took the bundle")
 
-// pause waits before the next try, or returns the error if no try can cure it.
+// pause returns err if another try cannot help. Otherwise it sleeps, a little longer after each try, and returns nil.
 func pause(ctx context.Context, try int, err error) error {
 	if code := catalog.CodeOf(err); !errors.Is(err, errSpoilt) && code != storage.NotDurable && code != storage.AttemptClosed {
 		return err

@@ -19,6 +19,7 @@ var dedupSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),
 })
 
+// dedup answers a client's question whether the hub has a chunk.
 func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	defer prometheus.NewTimer(dedupSeconds).ObserveDuration()
 	chunk, err := pathHash(r)
@@ -32,8 +33,8 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 	}
 	size := 0
 	err = s.finder.Answer(r.Context(), g.target(), chunk, offerHead, func(answer net.Buffers) error {
-		// A miss reveals nothing and so skips this check. Failing the check must therefore look like a
-		// miss.
+		// A miss reveals nothing, so it is answered without checking the caller's access. A failed check must
+		// therefore look like a miss too.
 		if _, err := g.Caller.Check(r, s.cluster); err != nil {
 			return dedup.ErrNoMatch
 		}
@@ -43,12 +44,12 @@ func (s *Server) dedup(w http.ResponseWriter, r *http.Request, g grant) error {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(size))
 		rc := http.NewResponseController(w)
-		_ = rc.SetWriteDeadline(time.Now().Add(2 * time.Minute)) // the answer holds memory
+		_ = rc.SetWriteDeadline(time.Now().Add(2 * time.Minute)) // a stalled client must not tie up the answer's memory
 		_, _ = answer.WriteTo(w)
 		_ = rc.SetWriteDeadline(time.Time{})
 		return nil
 	})
-	if offered != nil && (err == nil || err == dedup.ErrNoMatch) { //nolint:errorlint // returned bare
+	if offered != nil && (err == nil || err == dedup.ErrNoMatch) { //nolint:errorlint // it is never wrapped
 		s.offers.close(offered, indexingTime(size))
 	}
 	if err != nil && api.Explain(err).Status >= 500 {

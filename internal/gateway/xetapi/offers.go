@@ -14,22 +14,24 @@ import (
 	"granary/internal/must"
 )
 
-// offerID is one client's interest in one repository's head.
+// offerID names the offer of one repository's head to one client.
 type offerID struct {
 	to     upload.Target
 	client string
 	repo   catalog.RepoID
 }
 
-// offer tracks whether a client has been sent a head yet. The client chunks several files at once,
-// and any file that gets a miss before the head is in the client's index sends its chunks again.
-// So the head goes to every query until one answer has arrived and had time to be indexed.
+// offer tracks whether a client still needs to be sent a head. The client chunks several files at once, and any
+// file whose query misses before the client has indexed the head sends its chunks again. So every query gets the
+// head until one answer has been sent and the client has had time to index it. until is that moment, or zero if no
+// answer has been sent yet.
 type offer struct{ until time.Time }
 
 // offerAgain is when a client that keeps running is offered the head again, since others may have moved it.
 const offerAgain = 5 * time.Minute
 
-// clientID names a client's cache. The stock client takes a new token for each commit, but keeps its session.
+// clientID identifies one client process, and so one index of chunks. The stock client takes a new token for each
+// commit, but keeps its session id.
 func clientID(r *http.Request, g grant) string {
 	return fmt.Sprintf("%.64s %.64s", r.PathValue("era"), cmp.Or(r.Header.Get("X-Xet-Session-Id"), fmt.Sprint(g.Expires)))
 }
@@ -49,8 +51,7 @@ func newOffers() *offers {
 	return &offers{byID: must.Get(simplelru.NewLRU[offerID, *offer](4096, nil))}
 }
 
-// openOffer returns the offer that is being made to a client, or nil if the client has the head
-// already.
+// open returns the offer that is being made to a client, or nil if the client has the head already.
 func (s *offers) open(id offerID) *offer {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,16 +1,17 @@
-// Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup queries,
-// reconstructions and bundle downloads.
+// Package xetapi serves the Xet API's routes: tokens, uploads of bundles and manifests, dedup queries and
+// reconstructions. Packages ingest, dedup and download do the work behind them.
 //
-// Tokens and download URLs are signed, so any gateway accepts them. Each carries an api.Pass,
-// which is checked at every use, so a revocation holds at once.
+// Tokens are signed, so any gateway accepts them. Each names the Hub token that it came from, which is checked at
+// every use, so revoking that takes effect at once.
 //
-// A token comes with a casUrl, whose last segment (the era) names the cluster, the user and an
-// epoch. The stock client keeps one cache of known bundles for each casUrl, and never resends a
-// bundle that is in it. So the epoch changes when cleanup takes bundles, and when a user's
-// manifest names one that is gone.
+// A token comes with the address to use it at, its casUrl. The last segment of that, which the routes call the era,
+// names the cluster, the user and a number called the epoch. The stock client keeps one cache of known bundles for
+// each casUrl, and never sends a bundle that is in it. So the epoch changes when cleanup deletes bundles, and when
+// a user's manifest names one that is gone.
 //
-// While staging is full, write tokens and bundles are answered with a 200 and then spaces. A
-// refused token would break the client's process, and the client drops a silent connection.
+// While staging is full, requests for write tokens and uploads of bundles get a 200 at once, followed by spaces
+// until the real answer is ready. A refused token would break the client's process, and the client drops a
+// connection that stays silent.
 package xetapi
 
 import (
@@ -78,13 +79,14 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("POST "+base+"/v1/telemetry", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	}))
-	// hf_xet 1.2 asks with no version. It must not be served: it writes a file's parts out of order, and
-	// huggingface_hub 0.36 takes an interrupted download of the right length for a whole one. Its error
-	// shows only the last URL, so that carries the advice.
+	// hf_xet 1.2 uses routes that have no version. It must not be served, because it writes a file's parts out of
+	// order, and huggingface_hub 0.36 then takes an interrupted download of the right length for a complete one.
+	// The only part of a failure that it shows its user is the last URL, so it is redirected to a URL that spells
+	// out the advice.
 	for _, route := range []string{"/reconstructions/", "/xorbs/"} {
 		mux.Handle(base+route, http.RedirectHandler(Prefix+upgradeAdvice, http.StatusSeeOther))
 	}
-	// On a 404, clients fall back from routes that only the public Hub has.
+	// Other routes get a 404, on which clients fall back to the routes above.
 	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
 	}))

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// The client asks for a new token 30 s before the old one ends. Holding that request is the
-	// cheapest way to slow an upload when staging is full, so a write token is short-lived.
+	// The client asks for a new token 30 s before the old one ends. Delaying that request is the cheapest way to
+	// slow an upload when staging is full, so a write token is short-lived.
 	writeTokenLife = time.Minute
 	readTokenLife  = time.Hour
 	// tokenSlack is how long a token works after its stated end, for requests
@@ -32,19 +32,19 @@ const (
 	maxRevHint = 256
 )
 
-// grant is the content of a Xet token. It opens one repository's files (but see renew), and
-// only for as long as the Hub token that it came from would.
+// grant is the content of a Xet token. It gives access to the files of one repository, for only as long as the Hub
+// token that it came from would. renew explains the one case in which the repository changes.
 type grant struct {
 	_      struct{} `cbor:",toarray"`
 	Caller api.Pass
-	// Hint is a write token's revision, and a read token's repository by name. They share a field because
-	// released gateways accept no further one.
+	// Hint is the revision for a write token, and the repository's name for a read token. The two share a field
+	// because gateways of the second release refuse a token with more fields.
 	Hint    string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
 }
 
-// target says where the holder's uploads go.
+// target says where uploads with this token go.
 func (g grant) target() upload.Target {
 	if !g.Write {
 		return g.Caller.Target("")
@@ -52,7 +52,7 @@ func (g grant) target() upload.Target {
 	return g.Caller.Target(g.Hint)
 }
 
-// needs admits requests whose token has the scope, and whose pass still holds.
+// needs admits a request if its token has the scope and the caller can still read the repository.
 func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
 		r, err := g.Caller.Check(r, s.cluster)
@@ -66,8 +66,9 @@ func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *h
 	})
 }
 
-// renew gives the pass that a read token's holder would get by asking for a new token. The client keeps a token for
-// a name and a commit id, and no answer makes it ask again, so it may still have that of a deleted repository.
+// renew is for a read token whose repository has been deleted. It looks up the repository that now has the same
+// name, and admits the caller to it if a new token would. The client caches its token by repository name and commit
+// id, and no answer makes it ask for a new one.
 func (s *Server) renew(r *http.Request, g grant) (api.Pass, error) {
 	ctx, cancel := api.Hold(r)
 	defer cancel()
@@ -80,8 +81,8 @@ func (s *Server) renew(r *http.Request, g grant) (api.Pass, error) {
 	return g.Caller, g.Caller.Holds(ctx, s.cluster)
 }
 
-// signedFor admits requests whose token has the scope. serve must check the pass before it reveals
-// anything.
+// signedFor admits a request if its token is authentic and has the scope. Unlike needs, it does not check the
+// caller's access, so serve must do that before it reveals anything.
 func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
@@ -108,9 +109,9 @@ func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Ca
 	return api.JSON(w, http.StatusOK, t)
 }
 
-// WriteToken answers xet-write-token for a caller who may upload to the
-// repository. While staging is full it holds the answer open: a refusal would
-// break the client's process, and a held client sends nothing and spends no retry.
+// WriteToken answers xet-write-token for a caller who may upload to the repository. While staging is full it delays
+// the answer. A refusal would break the client's process, whereas a waiting client sends nothing and uses up no
+// retry.
 func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, rev string) error {
 	g := writeGrant(r, caller, repo, rev)
 	t, err := s.issue(r, g, writeTokenLife)
@@ -143,7 +144,8 @@ func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string)
 	return grant{Caller: api.NewPass(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
 }
 
-// token is the reply. Python reads it from the headers, and Rust from the body.
+// token is the answer to a request for a token. The Python client reads it from the headers, and the Rust client
+// from the body.
 type token struct {
 	URL   string `json:"casUrl"`
 	Token string `json:"accessToken"`
@@ -175,8 +177,8 @@ func (t *token) setHeaders(set func(name, value string)) {
 	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
 }
 
-// newEpoch moves the user past the epoch of the casUrl that the request was sent to.
-// During an upgrade it has to move everyone, since released gateways know only one epoch.
+// newEpoch gives the user a new epoch, and so gives their clients an empty cache of known bundles. It does nothing
+// if the user's epoch is already beyond that of the casUrl that the request was sent to.
 func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
 	era := r.PathValue("era")
 	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)

@@ -21,8 +21,8 @@ import (
 // manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.
 const manifestFor = 4 * time.Hour
 
-// refusalTick hides how long a manifest with an unproved term took to check: it is refused after a
-// whole number of ticks.
+// refusalTick hides how long it took to find that a manifest names chunks which it may not use. The refusal is sent
+// only after a whole number of ticks.
 const refusalTick = time.Second
 
 type object = map[string]any
@@ -48,7 +48,7 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 	case started && err == nil:
 		api.AppendJSON(w, inserted)
 	case started:
-		// An answer that ends with no JSON makes the client send the bundle again.
+		// The status has been sent already. An answer that ends without JSON makes the client send the bundle again.
 		slog.Warn("a bundle that had to wait must be sent again", "request", api.RequestID(w), "err", err)
 	case err == nil:
 		return api.JSON(w, http.StatusOK, inserted)
@@ -132,7 +132,7 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	if catalog.CodeOf(err) != files.BundleMissing {
 		return err
 	}
-	// A bundle that is stored takes longer to refuse, since its table must be read.
-	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // newEpoch reports a context that has ended
+	// Refusing takes longer if the bundle is stored, since its table must be read. The time must not reveal that.
+	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // if ctx has ended, newEpoch reports it
 	return cmp.Or(s.newEpoch(ctx, r, g.Caller.User), err)
 }

@@ -50,7 +50,7 @@ func Shards(ref bundle.Ref, key [32]byte, stored []byte) (shards [30][]byte) {
 	return shards
 }
 
-// Flipped is Shards after one bit at off has flipped in memory.
+// Flipped returns the shards that Shards would make if a bit of byte off had flipped in memory first.
 func Flipped(ref bundle.Ref, key [32]byte, stored []byte, off int) [30][]byte {
 	stored = slices.Clone(stored)
 	stored[off] ^= 1
