@@ -22,6 +22,10 @@ import (
 	"granary/internal/gateway/admin"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/download"
+	"granary/internal/gateway/filehash"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/hub"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/lfs"
@@ -84,7 +88,9 @@ type Gateway struct {
 	http.Handler
 	cfg     Config
 	cache   *cache.Cache
-	files   *ingest.Store
+	reader  *fileread.Reader
+	finder  *dedup.Finder
+	hasher  *filehash.Hasher
 	tracker *tracker.Tracker
 	board   *rollout.Board
 
@@ -99,34 +105,39 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
-	reader := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
+	bundles := bundleread.New(cfg.Cluster, shardio.New(cfg.Cluster))
 	g.cache, err = cache.New(cache.Config{Dir: cfg.Dir, Size: cfg.CacheSize, Memory: cacheMemory, Heap: (heap - leastHeap) / 4,
-		Cluster: cfg.Cluster, Origin: reader})
+		Cluster: cfg.Cluster, Origin: bundles})
 	if err != nil {
 		return nil, err
 	}
 	cfg.Cluster.Report(admin.CacheReport, func() any { return g.cache.Stats() })
 	auth := &api.Auth{Cluster: cfg.Cluster, AnonymousRead: cfg.AnonymousRead, Provider: cfg.Provider}
-	store := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache, Kept: reader.Kept,
-		Secret: cfg.Secret, CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8, PlacementWait: cfg.PlacementWait})
-	g.files = store
-	xet := xetapi.New(store)
-	xet.AnonymousRead = cfg.AnonymousRead
-	large := lfs.New(store, xet)
+	g.reader = fileread.New(g.cache, cfg.CacheSize)
+	g.finder = dedup.New(cfg.Cluster, g.reader, cfg.Secret)
+	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
+		CacheSize: cfg.CacheSize, Memory: cfg.Memory / 8})
+	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
+		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, PlacementWait: cfg.PlacementWait})
+	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
+		AnonymousRead: cfg.AnonymousRead})
+	xet := xetapi.New(xetapi.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Dedup: g.finder, Downloads: downloads,
+		AnonymousRead: cfg.AnonymousRead})
+	large := lfs.New(lfs.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Xet: xet})
 
 	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pulls := pullapi.New(auth, g.cache, store.Reader, store.Dedup, int(heap/32))
+	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
 	pulls.Register(mux)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies)
 	pulls.Track(mux, g.tracker)
 	pulls.Watch(mux, g.board)
 	operators := admin.New(auth)
 	operators.Releases = g.board.Releases
-	operators.ServeWarm(store)
+	operators.ServeWarm(g.reader)
 	mux.Handle(admin.Prefix, operators)
-	hubAPI := hub.New(hub.Config{Auth: auth, Files: store, Reader: store.Reader, Hasher: store.Hasher, Xet: xet, LFS: large})
+	hubAPI := hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large})
 	hubAPI.Fallback = web.New(hubAPI, operators, int(heap/32))
 	mux.Handle("/", hubAPI)
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
@@ -156,14 +167,14 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
 	g.board.Register(mux)
-	g.files.Hasher.Register(mux)
-	g.files.Dedup.Register(mux)
+	g.hasher.Register(mux)
+	g.finder.Register(mux)
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		return rpc.Health{Boot: g.cfg.Self.BootID, Capacity: g.cfg.CacheSize, Supports: rpc.Supported}, nil
 	})
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
-		g.files.Hasher.Drop()
-		g.files.Reader.Drop()
+		g.hasher.Drop()
+		g.reader.Drop()
 		return none, nil
 	})
 }

@@ -3,11 +3,11 @@ package backup
 import (
 	"context"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -42,14 +42,12 @@ func list(ctx context.Context, c piece.Client, host storage.Node) (pieces []piec
 // onMost is onEach for work that can be done again. It does not wait long for the slowest hosts: once half have
 // answered, the others get a few times as long again.
 func onMost(ctx context.Context, hosts []storage.Node, call func(context.Context, storage.Node) error) []error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var answered atomic.Int64
-	began := time.Now()
+	ctx, cutoff := hedge.WithCutoff(ctx, func(elapsed time.Duration) time.Duration { return max(3*elapsed, time.Second) })
+	defer cutoff.Stop()
 	return onEach(ctx, hosts, func(ctx context.Context, host storage.Node) error {
 		err := call(ctx, host)
-		if err == nil && answered.Add(1) == int64(len(hosts)+1)/2 {
-			time.AfterFunc(max(3*time.Since(began), time.Second), cancel)
+		if err == nil {
+			cutoff.Count((len(hosts) + 1) / 2)
 		}
 		return err
 	})

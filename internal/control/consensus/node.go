@@ -31,6 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"granary/internal/clock"
+	"granary/internal/fsync"
 	"granary/internal/rpc"
 )
 
@@ -170,15 +171,7 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := cmp.Or(makeDir(fs, fs.PathDir(dir)), fs.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	return syncDir(fs, fs.PathDir(dir))
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	f, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return fsync.Dir(fs, fs.PathDir(dir))
 }
 
 // Register adds the routes that other control nodes and the operator's commands call.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"granary/internal/fsync"
 )
 
 // Restore fills the empty folder of a stopped node with a state,
@@ -43,7 +45,7 @@ func Restore(dir string, m Machine, state Rows, from uint64, amend func(*pebble.
 	if err := fs.RemoveAll(fs.PathJoin(dir, "db")); err != nil {
 		return err
 	}
-	return errors.Join(fs.Rename(fs.PathJoin(work, "db"), fs.PathJoin(dir, "db")), syncDir(fs, dir))
+	return errors.Join(fs.Rename(fs.PathJoin(work, "db"), fs.PathJoin(dir, "db")), fsync.Dir(fs, dir))
 }
 
 func (s *store) restore(state Rows, at position, amend func(*pebble.DB) error) error {

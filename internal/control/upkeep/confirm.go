@@ -7,13 +7,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/xet"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 	"granary/internal/rpc"
 )
@@ -49,7 +48,8 @@ func (l *leader) confirmPieces(ctx context.Context, cmd resting) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
-	var answers atomic.Int64
+	asking, cutoff := hedge.WithCutoff(asking, hedge.FixedGrace(hubPatience)) // a few slow nodes must not hold up every push
+	defer cutoff.Stop()
 	var answered sync.Map
 	absent := rpc.Each(slices.Collect(maps.Keys(doubtful)), func(id catalog.NodeID) []storage.Location {
 		n := l.picture.Load().node(id)
@@ -58,8 +58,8 @@ func (l *leader) confirmPieces(ctx context.Context, cmd resting) error {
 		}
 		lacks, err := l.lacking(asking, n.Node, doubtful[id])
 		answered.Store(id, err == nil)
-		if err == nil && answers.Add(1) == int64(len(doubtful)/2+1) {
-			time.AfterFunc(hubPatience, cancel) // a few slow nodes must not hold up every push
+		if err == nil {
+			cutoff.Count(len(doubtful)/2 + 1)
 		}
 		return locate(id, lacks...)
 	})

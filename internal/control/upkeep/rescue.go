@@ -101,7 +101,7 @@ func (l *leader) rescue(ctx context.Context, gen uint64, nodes []storage.Node, w
 	if len(write) == 0 || health(&g, p.holds).Readable() {
 		return nil
 	}
-	hosts := l.shardReader(p).WritingAt(l.Cluster.Version())
+	hosts := l.shardReader(p)
 	stored, err := l.readWithStrays(ctx, hosts, g, strays)
 	if stored == nil {
 		return err

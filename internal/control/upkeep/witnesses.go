@@ -8,6 +8,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/hedge"
 	"granary/internal/piece"
 )
 
@@ -53,11 +54,8 @@ func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 	if w.read(func(v *catalog.View) { g, _ = storage.GenerationByID(v, gen) }) != nil {
 		return false
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// Cancelling a call closes its connection, and the next would need a handshake. So the rest get a moment to end.
-	const moment = 100 * time.Millisecond
-	enough := sync.OnceFunc(func() { time.AfterFunc(moment, cancel) })
+	ctx, cutoff := hedge.WithCutoff(ctx, hedge.FixedGrace(100*time.Millisecond))
+	defer cutoff.Stop()
 	var mu sync.Mutex
 	var there storage.Health
 	var calls sync.WaitGroup
@@ -75,7 +73,7 @@ func (w *witnesses) haveAmple(ctx context.Context, gen uint64) bool {
 				there.Shards++
 			}
 			if ample(there) {
-				enough()
+				cutoff.Enough()
 			}
 		})
 	}

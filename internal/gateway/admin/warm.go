@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"net/http"
 
 	"granary/internal/catalog"
@@ -11,9 +10,8 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/parallel"
 )
 
 // Warming is open to whoever can read the repository, as a download would have
@@ -46,15 +44,19 @@ type Slice struct {
 	To     int64          `json:"to"`
 }
 
-// ServeWarm adds the routes that load store's cache.
-func (s *Server) ServeWarm(store *ingest.Store) {
+// ServeWarm adds the routes that load the gateways' cache.
+func (s *Server) ServeWarm(reader *fileread.Reader) {
 	ReleaseRoute.handle(s, anyone, s.release)
 	WarmRoute.handleSlow(s, anyone, func(r *http.Request, c api.Caller, in Slice) (none struct{}, _ error) {
 		repo, err := s.auth.Repo(r, c, in.Type, in.Repo, accounts.Read)
 		if err != nil {
 			return none, err
 		}
-		return none, warm(r.Context(), store, repo.ID, in)
+		file, err := remote.Stable(r.Context(), s.cluster, files.GetFile{Repo: repo.ID, SHA256: in.SHA256})
+		if err != nil {
+			return none, err
+		}
+		return none, reader.Warm(r.Context(), file, in.From, in.To)
 	})
 }
 
@@ -86,33 +88,4 @@ func (s *Server) release(r *http.Request, c api.Caller, in Revision) (out Releas
 			return out, err
 		}
 	}
-}
-
-// warm loads the terms that start within the slice, each into the cache of the gateway that owns
-// it.
-func warm(ctx context.Context, store *ingest.Store, repo catalog.RepoID, in Slice) error {
-	file, err := remote.Stable(ctx, store.Cluster, files.GetFile{Repo: repo, SHA256: in.SHA256})
-	if err != nil {
-		return err
-	}
-	l, err := store.Reader.Layout(ctx, file)
-	if err != nil {
-		return err
-	}
-	var terms []files.Term
-	var at int64
-	for _, t := range l.Terms {
-		if in.From <= at && at < in.To {
-			terms = append(terms, t)
-		}
-		at += int64(t.Size)
-	}
-	return parallel.For(ctx, len(terms), 8, func(ctx context.Context, i int) error {
-		t := terms[i]
-		table, err := store.Cache.Table(ctx, l.Refs[t.Bundle])
-		if err != nil {
-			return err
-		}
-		return store.Cache.Warm(ctx, l.Refs[t.Bundle], table.Offset(int(t.Start)), table.Offset(int(t.End)))
-	})
 }

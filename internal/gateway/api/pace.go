@@ -103,7 +103,7 @@ func (w *pacedWriter) start() {
 	if n, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil {
 		w.account.Answering(2 * n)
 	}
-	w.paced = w.account.Holds()
+	w.paced = w.account.HasReservation()
 }
 
 func (w *pacedWriter) WriteHeader(status int) {

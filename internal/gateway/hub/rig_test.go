@@ -12,7 +12,7 @@ import (
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/upload"
-	"granary/internal/gateway/xetapi"
+	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
 
@@ -35,8 +35,8 @@ func newRig(t *testing.T) *rig {
 }
 
 func serve(base *ingesttest.Rig) *rig {
-	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, xetapi.New(base.Store)
-	r.hub = New(Config{Auth: r.auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(r.Store, xet)})
+	r, xet := &rig{Rig: base, auth: &api.Auth{Cluster: base.Cluster}}, xetapitest.New(base)
+	r.hub = New(Config{Auth: r.auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(lfs.Config{Cluster: r.Cluster, Secret: r.Secret, Uploads: r.Store, Xet: xet})})
 	r.listen(r.hub)
 	return r
 }

@@ -9,21 +9,19 @@
 package tracker
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/peering"
+	"granary/internal/rendezvous"
 	"granary/internal/rpc"
 )
 
@@ -89,13 +87,12 @@ func (t *Tracker) forward(ctx context.Context, v Visit) (peering.Orders, error) 
 
 // above lists the gateways that outrank this one for a swarm, best first.
 func (t *Tracker) above(id peering.SwarmID) (list []rpc.Peer) {
-	score := func(name string) uint64 { return xxhash.Sum64(append(id[:], name...)) }
-	own := score(t.cluster.Self().Name)
 	for _, g := range t.cluster.Roster().WithRole(storage.Gateway) {
-		if g.Up && score(g.Name) > own {
+		if g.Up {
 			list = append(list, g.Peer())
 		}
 	}
-	slices.SortFunc(list, func(a, b rpc.Peer) int { return cmp.Compare(score(b.Name), score(a.Name)) })
+	own := rendezvous.ScoreName(t.cluster.Self().Name, id)
+	list, _ = rendezvous.Rank(list, own, func(g rpc.Peer) uint64 { return rendezvous.ScoreName(g.Name, id) })
 	return list
 }

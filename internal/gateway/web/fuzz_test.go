@@ -20,7 +20,7 @@ import (
 	"granary/internal/gateway/ingest/ingesttest"
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/pullapi"
-	"granary/internal/gateway/xetapi"
+	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
 
@@ -69,7 +69,7 @@ func (recorder) SetWriteDeadline(time.Time) error { return nil }
 func FuzzRequests(f *testing.F) {
 	const model, repo, private = "/USER/model", "/api/models/USER/model", "only ann may read this"
 	rig, users, weights := ingesttest.New(f), 0, ingesttest.Noise(1, 20_000)
-	auth, xet, ann := &api.Auth{Cluster: rig.Cluster}, xetapi.New(rig.Store), rig.User("ann")
+	auth, xet, ann := &api.Auth{Cluster: rig.Cluster}, xetapitest.New(rig), rig.User("ann")
 	browser{rig, nil}.write(ann, "main", "README.md", private)
 	own, anns := rig.Push(ann, weights), rig.Push(ann, append([]byte(private), weights...))
 	const pull = "GET /api/pull/model/USER/model/"
@@ -96,7 +96,7 @@ func FuzzRequests(f *testing.F) {
 	} {
 		f.Add(script)
 	}
-	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(rig.Store, xet)}), admin.New(auth)
+	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(lfs.Config{Cluster: rig.Cluster, Secret: rig.Secret, Uploads: rig.Store, Xet: xet})}), admin.New(auth)
 	hubAPI.Fallback = New(hubAPI, operators, searchMemory)
 	mux := api.NewMux()
 	pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20).Register(mux)
