@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// A GET of copyPath and a generation returns n bytes from off. A PUT carries n bytes of the body
-	// from off, and then the table, which lies at body and has the length table.
+	// copyPath is followed by a generation's number, and has the fields of a transfer in its query. A GET returns n
+	// bytes from off. A PUT carries n bytes of the body from off, followed by the whole table.
 	copyPath = "/v1/kept/"
 
 	adviseMethod rpc.Method[[]Advice, struct{}] = "/v1/kept-advice"
-	heldMethod   rpc.Method[bundle.Ref, Pages]  = "/v1/kept-pages"
+	pagesMethod  rpc.Method[bundle.Ref, Pages]  = "/v1/kept-pages"
 	// Drop makes a stager delete its kept copies.
 	Drop rpc.Method[struct{}, struct{}] = "/v1/kept-drop"
 
@@ -35,11 +35,13 @@ func (s *Shelf) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+copyPath+"{gen}", route(s.serveGet))
 	mux.HandleFunc("PUT "+copyPath+"{gen}", route(s.servePut))
 	adviseMethod.Handle(mux, func(_ context.Context, advice []Advice) (struct{}, error) { return struct{}{}, s.advise(advice) })
-	heldMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) { return s.held(ref.Gen, int(ref.BodyLen)), nil })
+	pagesMethod.Handle(mux, func(_ context.Context, ref bundle.Ref) (Pages, error) {
+		return s.pagesOf(ref.Gen, int(ref.BodyLen)), nil
+	})
 	Drop.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, s.drop() })
 }
 
-// transfer is the numbers in the URL of a GET or PUT.
+// transfer describes a GET or PUT: n bytes from off, of a generation whose body and table have these lengths.
 type transfer struct {
 	gen                 uint64
 	off, n, body, table int

@@ -15,9 +15,11 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"granary/internal/fsync"
 )
 
-// scansAtOnce is how many buckets are read side by side.
+// scansAtOnce is how many buckets are read in parallel.
 const scansAtOnce = 16
 
 // load starts an incarnation: it removes unfinished pieces and counts the others.
@@ -35,7 +37,7 @@ func (s *Store) load() (err error) {
 	if err != nil {
 		return err
 	}
-	var held atomic.Int64
+	var stored atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(scansAtOnce)
 	buckets := map[uint64]bool{}
@@ -47,16 +49,17 @@ func (s *Store) load() (err error) {
 		buckets[b] = true
 		group.Go(func() error {
 			room, err := s.count(b)
-			held.Add(room)
+			stored.Add(room)
 			// A killed process may have renamed a piece into the bucket without syncing it, and a list must show only synced pieces.
-			return errors.Join(err, s.sync(s.bucket(b)))
+			return errors.Join(err, fsync.Dir(s.fs, s.bucket(b)))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// A folder with no pieces is a new disk. One that has pieces and no stamp waits for Store.Stamp.
-	if s.folder != nil && held.Load() == 0 {
+	// A folder without pieces is a new disk, and is stamped at once. One that has pieces and no stamp was written
+	// by the first release, and waits for Store.Stamp.
+	if s.folder != nil && stored.Load() == 0 {
 		if disk, err = s.folder.Stamp(); err != nil {
 			return err
 		}
@@ -65,28 +68,29 @@ func (s *Store) load() (err error) {
 	if err := s.fs.MkdirAll(s.tmp(boot), 0o700); err != nil {
 		return err
 	}
-	s.boot, s.disk, s.held, s.buckets = boot, disk, held.Load(), buckets
+	s.boot, s.disk, s.stored, s.buckets = boot, disk, stored.Load(), buckets
 	return nil
 }
 
-// Recount gives back the room of pieces that the disk has lost or cut short, which no delete
-// would do. It counts without the lock, and drops its result if a piece came or went meanwhile.
+// Recount counts the pieces on disk again, and so frees the room of any that the disk has lost or cut short.
+// Deleting them would not, since their sizes are no longer known. It counts without the lock, and discards its
+// result if a piece was added or removed meanwhile.
 func (s *Store) Recount() error {
 	s.mu.Lock()
 	boot, changes, buckets := s.boot, s.changes, slices.Collect(maps.Keys(s.buckets))
 	s.mu.Unlock()
-	var held int64
+	var stored int64
 	for _, b := range buckets {
 		room, err := s.count(b)
 		if err != nil {
 			return err
 		}
-		held += room
+		stored += room
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.boot == boot && s.changes == changes && !s.lacks(s.tmp(boot)) {
-		s.held = held
+		s.stored = stored
 	}
 	return nil
 }
@@ -116,8 +120,9 @@ func (s *Store) prepare() error {
 		return err
 	}
 	for d := s.root; ; d = filepath.Dir(d) {
-		// We cannot have made a folder that is closed to us or on a read-only file system, so it needs no sync.
-		if err := s.sync(d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+		// Skip a folder that this process may not open, or that is on a read-only file system. It cannot have been
+		// created here, so it needs no sync.
+		if err := fsync.Dir(s.fs, d); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 		if d == filepath.Dir(d) {
@@ -156,7 +161,8 @@ func (s *Store) List(r Range) (page ListPage, _ error) {
 	return page, nil
 }
 
-// inOneIncarnation gives read the buckets in order. It fails if the incarnation ends before read has returned.
+// inOneIncarnation calls read with the numbers of all buckets, in order. It fails if the incarnation ends before
+// read has returned, since read may then have seen parts of two folders.
 func (s *Store) inOneIncarnation(read func(buckets []uint64) error) (boot uint64, _ error) {
 	s.mu.Lock()
 	h, err := s.health()
@@ -181,7 +187,7 @@ func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
 	var pieces []Info
 	for _, entry := range entries {
 		n, ok := parseName(entry)
-		if !ok || n.Gen>>bucketBits != b || !r.holds(n) {
+		if !ok || n.Gen>>bucketBits != b || !r.includes(n) {
 			continue
 		}
 		info, err := s.fs.Stat(s.path(n))
@@ -190,7 +196,8 @@ func (s *Store) scan(b uint64, r Range, limit int) ([]Info, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if pieces = append(pieces, Info{n, info.Size()}); len(pieces) == limit {
+		pieces = append(pieces, Info{n, info.Size()})
+		if len(pieces) == limit {
 			break
 		}
 	}

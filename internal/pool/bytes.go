@@ -10,41 +10,42 @@ import (
 	"granary/internal/linux"
 )
 
-// shelf holds the idle buffers of one size, until they are taken or collected. A sync.Pool would
-// keep one aside for each processor, which is all of them when they are few and large.
+// shelf keeps the idle buffers of one size, until they are reused or the garbage collector frees them. A sync.Pool
+// would set one buffer aside for each processor where the others cannot take it. With only a few large buffers,
+// that would be all of them.
 type shelf struct {
 	mu   sync.Mutex
 	idle []weak.Pointer[[]byte]
 }
 
-// shelves has four sizes to each doubling, so a buffer is at most a quarter too long.
+// shelves has four sizes for each power of two, so a buffer is at most a quarter longer than was asked for.
 var shelves [33][4]shelf
 
-// Bytes returns n bytes that may hold old data. They are reused,
-// because the kernel's work on fresh memory costs more than coding and sealing its contents.
+// Bytes returns a buffer of n bytes, which may contain old data, and a function that gives it back. Buffers are
+// reused because the kernel's work on fresh memory costs more than coding and sealing its contents.
 func Bytes(n int64) (buf []byte, release func()) {
 	shift := bits.Len64(uint64(max(n, 64<<10)-1)) - 3
 	steps := (max(n, 64<<10)-1)>>shift + 1 // from 5 to 8
 	s := &shelves[shift][steps-5]
-	held := s.take()
-	if held == nil {
-		held = new(make([]byte, steps<<shift))
-		_ = unix.Madvise(*held, linux.HugePages) // only a hint
+	buffer := s.take()
+	if buffer == nil {
+		buffer = new(make([]byte, steps<<shift))
+		_ = unix.Madvise(*buffer, linux.HugePages) // only a hint
 	}
-	return (*held)[:n], func() { s.put(held) }
+	return (*buffer)[:n], func() { s.put(buffer) }
 }
 
-func (s *shelf) take() (held *[]byte) {
+func (s *shelf) take() (buffer *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for last := len(s.idle) - 1; last >= 0 && held == nil; last-- {
-		held, s.idle = s.idle[last].Value(), s.idle[:last]
+	for last := len(s.idle) - 1; last >= 0 && buffer == nil; last-- {
+		buffer, s.idle = s.idle[last].Value(), s.idle[:last]
 	}
-	return held
+	return buffer
 }
 
-func (s *shelf) put(held *[]byte) {
+func (s *shelf) put(buffer *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.idle = append(s.idle, weak.Make(held))
+	s.idle = append(s.idle, weak.Make(buffer))
 }

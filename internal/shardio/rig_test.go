@@ -72,7 +72,6 @@ func refusingURL(t *testing.T) string {
 // forget makes the fleet one that has seen nothing yet.
 func (r *rig) forget() {
 	r.Fleet = NewWithRoster(rpc.NewClient(rpc.NewSecret(), "test"), func() *remote.Roster { return remote.NewRoster(r.members, r.domainCap) })
-	r.version = func() catalog.Version { return catalog.Latest }
 }
 
 // faults are the ways in which a host fails without its roster entry saying so.
@@ -120,11 +119,11 @@ func (r *rig) record(g storage.Generation, p Placement) storage.Generation {
 	return g
 }
 
-func (r *rig) holder(g storage.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
+func (r *rig) hostOf(g storage.Generation, index int) *rigHost { return r.hosts[g.Shards[index].Node] }
 
 // rot damages the block at off in a shard on disk.
 func (r *rig) rot(g storage.Generation, index int, off int64) {
-	piece := must.Get(r.holder(g, index).store.Open(shardName(g, index)))
+	piece := must.Get(r.hostOf(g, index).store.Open(shardName(g, index)))
 	defer piece.Close()
 	f := must.Get(os.OpenFile(piece.Name(), os.O_WRONLY, 0))
 	defer f.Close()

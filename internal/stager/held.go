@@ -10,7 +10,7 @@ import (
 	"granary/internal/shardio"
 )
 
-// copyHeld makes this stager one more holder of shards that other stagers hold.
+// copyHeld copies held shards from other stagers to this one, so that each is held once more.
 func (s *Stager) copyHeld(ctx context.Context, g storage.Generation, attempt uint64, indexes []uint8, result *leaderapi.Result) (all shardio.Placement, failure error) {
 	roster := s.Cluster.Roster()
 	self, _ := roster.Member(s.Cluster.Self().ID)
@@ -26,7 +26,7 @@ func (s *Stager) copyHeld(ctx context.Context, g storage.Generation, attempt uin
 		for _, holder := range holders {
 			from := g.WithHeld(func(h storage.HeldShard) bool { return h.Index == i && h.Piece.Node == holder })
 			wrote, err := s.fleet.CopyToStager(ctx, from, attempt, int(i), self)
-			all.Receipts, all.Strays = append(all.Receipts, wrote.Receipts...), append(all.Strays, wrote.Strays...)
+			all.Add(wrote)
 			if err == nil {
 				break
 			}

@@ -21,30 +21,26 @@ import (
 	"granary/internal/rpc"
 )
 
-// A gateway answers a pagesRequest with a stream of records. Each starts with
-// three little-endian words: the length of the bytes that follow, and the two edges
-// of the page they belong to. With a length of zero, the second word is a signal.
-// The third word of a signalWaiting is the bytes that have arrived for the page's fill so far, which
-// lets the caller wait for as long as that makes progress. Earlier releases send zero, and ignore it.
+// This file has the protocol by which gateways fetch pages from each other.
 //
-// Gateways of the first release ask at summedPagesPath, and get the page's checksum in
-// place of its edges. We never ask them, since their pages cannot be checked.
+// A gateway answers a pagesRequest with a stream of records. Each record starts with three little-endian 32-bit
+// words: the length of the bytes that follow, and then the two edges of the page that they belong to. A record of
+// length zero is a signal, and its second word says which. For signalWaiting, the third word is how many bytes have
+// arrived so far for the fill that is loading the page, so the caller can keep waiting as long as that grows.
+// The second release sends zero there, and ignores it.
 const (
 	pagesPath = "/v2/cache/pages"
 	recordLen = 12
-
-	summedPagesPath = "/v1/cache/pages"
-	summedRecordLen = 8
 )
 
-// pingMethod is answered by a gateway that serves pagesPath.
+// pingMethod asks a gateway that has failed whether it serves pages again.
 const pingMethod rpc.Method[struct{}, struct{}] = "/v2/cache/ping"
 
 const (
-	signalWaiting = iota // the page is still on its way, so a slow origin does not look like a stalled gateway
+	signalWaiting = iota // the page is still being loaded; this tells a slow origin from a stalled gateway
 	signalGone
 	signalUnreadable
-	signalNotHeld
+	signalNotCached
 )
 
 const (
@@ -52,11 +48,11 @@ const (
 	silenceLimit = 4 * time.Second
 )
 
-var errNotHeld = errors.New("the gateway does not hold the page")
+var errNotCached = errors.New("the gateway has not cached the page")
 
-var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotHeld: errNotHeld}
+var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotCached: errNotCached}
 
-// span is the pages [First, End) of a bundle. The table comes in a span of its own.
+// span is the pages [First, End) of a bundle. The table's page is always a span by itself.
 type span struct {
 	Ref        bundle.Ref
 	First, End int
@@ -86,15 +82,14 @@ func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
 }
 
 type pagesRequest struct {
-	Span     span
-	HeldOnly bool // the gateway must not fetch pages that it lacks
-	AtOnce   bool // as in reader
+	Span       span
+	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch the pages that it lacks
+	AtOnce     bool // see reader.atOnce
 }
 
 // Register adds the routes that other gateways call.
 func (c *Cache) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+pagesPath, c.servePages)
-	mux.HandleFunc("POST "+summedPagesPath, c.servePages)
 	pingMethod.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	loadMethod.Handle(mux, c.serveLoad)
 }
@@ -109,12 +104,12 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	s := req.Span
 	var awaited atomic.Int64 // the index of the page that is to be sent next
 	awaited.Store(int64(s.First))
-	out := newRecordWriter(w, r.URL.Path == summedPagesPath, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
+	out := newRecordWriter(w, func() int64 { return c.arrivedFor(keyOf(s.Ref, int(awaited.Load()))) })
 	defer out.close()
 	reader, err := c.readerFor(r.Context(), s)
-	reader.summing, reader.atOnce = out.summed, req.AtOnce
-	if req.HeldOnly {
-		reader.end, reader.heldOnly = s.First, true
+	reader.atOnce = req.AtOnce
+	if req.CachedOnly {
+		reader.end, reader.cachedOnly = s.First, true
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
 		awaited.Store(int64(i))
@@ -124,7 +119,7 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	}
 	for signal, meaning := range signals {
 		if errors.Is(err, meaning) {
-			_ = out.write(nil, signal, 0) // if this fails, the cut stream tells the caller of a failure anyway
+			_ = out.write(nil, signal, 0) // if this fails, the stream ends early, which tells the caller of a failure too
 		}
 	}
 }
@@ -133,13 +128,12 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 type recordWriter struct {
 	mu     sync.Mutex
 	w      http.ResponseWriter
-	summed bool
 	timer  *time.Timer
 	closed bool
 }
 
-func newRecordWriter(w http.ResponseWriter, summed bool, arrived func() int64) *recordWriter {
-	out := &recordWriter{w: w, summed: summed}
+func newRecordWriter(w http.ResponseWriter, arrived func() int64) *recordWriter {
+	out := &recordWriter{w: w}
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.timer = time.AfterFunc(waitingEvery, func() { _ = out.write(nil, signalWaiting, uint32(arrived())) }) // if this fails, so does the next page's write
@@ -147,9 +141,6 @@ func newRecordWriter(w http.ResponseWriter, summed bool, arrived func() int64) *
 }
 
 func (o *recordWriter) writePart(p part) error {
-	if o.summed {
-		return o.write(p.data, p.sum, 0)
-	}
 	return o.write(p.data, p.edges.Start, p.edges.End)
 }
 
@@ -161,9 +152,6 @@ func (o *recordWriter) write(data []byte, second, third uint32) error {
 	}
 	le := binary.LittleEndian
 	head := le.AppendUint32(le.AppendUint32(le.AppendUint32(nil, uint32(len(data))), second), third)
-	if o.summed {
-		head = head[:summedRecordLen]
-	}
 	control := http.NewResponseController(o.w)
 	deadlineErr := control.SetWriteDeadline(time.Now().Add(giveUpAfter))
 	_, headErr := o.w.Write(head)
@@ -179,13 +167,13 @@ func (o *recordWriter) close() {
 	o.timer.Stop()
 }
 
-// read fills pages from another gateway, checks each, and calls done with its edges.
+// read fills pages from another gateway. It checks each page in turn, and then calls done with its edges.
 func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
-	if !p.usable(gateway{Peer: from.Peer}) { // it has been shunned since this fill began to queue
-		return errNotHeld
+	if !p.usable(gateway{Peer: from.Peer}) { // it has failed since this fill joined the queue
+		return errNotCached
 	}
 	defer func() {
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotHeld) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCached) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
 			p.shun(from.Peer, err)
 		}
 	}()
@@ -194,7 +182,7 @@ func (p *peers) read(ctx context.Context, from lender, atOnce bool, check pageCh
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.heldOnly, atOnce})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly, atOnce})
 	if err != nil {
 		return err
 	}
@@ -241,7 +229,8 @@ func (w *watched) Read(b []byte) (int, error) {
 	return w.Reader.Read(b)
 }
 
-// readPage fills dst from records, and passes the third word of each signalWaiting to waiting.
+// readPage fills dst from a stream of records. For each signalWaiting, it calls waiting with the bytes that have
+// arrived at the other gateway.
 func readPage(in io.Reader, dst []byte, waiting func(arrived uint32)) (edges bundle.Edges, err error) {
 	var head [recordLen]byte
 	for rest := dst; len(rest) > 0; {

@@ -7,24 +7,20 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 )
 
-// passPoll is how often a gateway asks whether a cleanup pass has ended.
-const passPoll = 5 * time.Second
+// cleanupPoll is how often a gateway asks whether a cleanup pass has ended.
+const cleanupPoll = 5 * time.Second
 
 // FollowCleanup deletes the pages of generations that are gone, at the start and after each cleanup pass, until ctx
 // ends. Otherwise a purged file's bytes could stay on this disk for as long as nothing displaced them.
 func (c *Cache) FollowCleanup(ctx context.Context, cluster *remote.Client) error {
 	var done time.Time
-	for ; ctx.Err() == nil; clock.Sleep(ctx, passPoll) {
-		if cluster.Version() < catalog.V2 {
-			continue
-		}
+	for ; ctx.Err() == nil; clock.Sleep(ctx, cleanupPoll) {
 		last, err := remote.Peek(ctx, cluster, files.GetLastCleanup{})
 		if err == nil && !last.Equal(done) {
 			if err = c.forgetGone(ctx, cluster); err == nil {
@@ -53,7 +49,8 @@ func (c *Cache) forgetGone(ctx context.Context, cluster *remote.Client) error {
 	return nil
 }
 
-// keysByGeneration lists the pages in memory and on disk. It holds the lock only for a plain copy.
+// keysByGeneration lists the pages in memory and on disk. It groups them after unlocking, so that readers wait only
+// for a plain copy.
 func (c *Cache) keysByGeneration() map[uint64][]key {
 	c.mu.Lock()
 	keys := make([]key, 0, len(c.policy.files)+len(c.memory.pages))

@@ -68,8 +68,8 @@ func (t *trace) release(pages int, spread, seconds, jitter float64) *trace {
 }
 
 func (t *trace) loop(pages int) *trace {
-	for pass := -2; pass < 5; pass++ {
-		t.pull(100*float64(pass), 90, firstOfNew, pages)
+	for round := -2; round < 5; round++ {
+		t.pull(100*float64(round), 90, firstOfNew, pages)
 	}
 	return t
 }
@@ -93,7 +93,7 @@ func newTrace(add func(*trace) *trace) []access {
 	return t.all
 }
 
-// candidate is a policy for the disk. touch records a use, and reports whether the page was held.
+// candidate is a policy for the disk. touch records a use, and reports whether the page was on disk.
 type candidate interface {
 	touch(page int, now time.Time) bool
 }

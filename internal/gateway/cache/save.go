@@ -4,12 +4,12 @@ import (
 	"time"
 )
 
-// sameUse is how far apart two reads of a page in memory must be to count as
-// two. Closer ones are one burst, or neighbouring ranges of one download.
+// sameUse is how far apart two reads of a page must be for the policy to count them as two uses. Reads that are
+// closer belong to one burst, or to neighbouring ranges of one download.
 const sameUse = 2 * time.Second
 
-// note tells the policy of a use of p, which is loaded and pinned, and queues
-// it for the disk if it is not there. The caller holds mu.
+// note tells the policy that p has been used, and queues p for the disk if it is not there yet. p must be loaded
+// and pinned, and the caller must have locked mu.
 func (c *Cache) note(p *page) {
 	now := time.Now()
 	if now.Sub(p.noted) < sameUse {
@@ -25,7 +25,7 @@ func (c *Cache) note(p *page) {
 	default:
 		return
 	}
-	if m := c.memory; m.mayHoldUnsaved() {
+	if m := c.memory; m.mayPinUnsaved() {
 		p.unsaved = true
 		m.unsaved += p.cost()
 		m.pin(p)
@@ -36,7 +36,7 @@ func (c *Cache) note(p *page) {
 func (c *Cache) diskIsBehind() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.memory.mayHoldUnsaved()
+	return !c.memory.mayPinUnsaved()
 }
 
 // save writes p to disk if it is still in memory and the policy wants it.

@@ -13,7 +13,7 @@ import (
 // loadRequest asks a gateway to bring pages into its cache.
 type loadRequest struct {
 	Span   span
-	Holder rpc.Peer // a gateway that is known to have the pages, if any
+	Source rpc.Peer `cbor:"Holder"` // a gateway that is known to have the pages, if any
 }
 
 const loadMethod rpc.Method[loadRequest, struct{}] = "/v1/cache/load"
@@ -23,7 +23,7 @@ func (c *Cache) serveLoad(ctx context.Context, req loadRequest) (struct{}, error
 	if err != nil {
 		return struct{}{}, err
 	}
-	r.holder = req.Holder
+	r.source = req.Source
 	return struct{}{}, r.load(ctx)
 }
 
@@ -36,7 +36,8 @@ func (c *Cache) Warm(ctx context.Context, ref bundle.Ref, off, end int) error {
 			if above, _ := c.peers.ranked(shareOf(ref, s.First)); len(above) > 0 && c.callLoad(ctx, above[0].Peer, req) == nil {
 				return nil
 			}
-			_, err := c.serveLoad(ctx, req) // a read from here goes on to the next owner, or gives the real error
+			// Load it through this gateway, which tries the next owner, or else reports the real error.
+			_, err := c.serveLoad(ctx, req)
 			return err
 		})
 	}

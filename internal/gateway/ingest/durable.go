@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,21 +16,21 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 	"granary/internal/parallel"
-	"granary/internal/rpc"
 )
 
-// A push gives up on the hosts after this many answers in a row, a second apart, in which none of its top-ups has
-// finished. Answers are counted and not seconds, so that time without a leader is not held against the hosts.
+// topUpStall is how many of the leader's answers in a row may show no progress before a push stops waiting for the
+// hosts. The answers are a second apart. It counts answers instead of seconds, so that time without a leader is not
+// blamed on the hosts.
 const topUpStall = 10
 
 var restagedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_restaged_bytes_total",
 	Help: "Size of the bundles that were staged again, because the hosts could not make them durable for a push."})
 
-// MakeDurable strengthens those bundles of the repository's files that are short
-// of pieces. Call it when a commit is refused with storage.NotDurable, then retry.
+// MakeDurable finds the bundles of these files that lack pieces, and has the pieces written again. Call it when a
+// commit is refused with storage.NotDurable, and then send the commit again.
 func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalog.SHA256) error {
 	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		short, err := remote.ReadEach(ctx, s.Cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
+		short, err := remote.ReadEach(ctx, s.cluster, batch, func(some []catalog.SHA256) catalog.Query[[]storage.Bundle] {
 			return files.WeakBundles{Repo: to.Repo, SHA256s: some}
 		})
 		if err == nil {
@@ -44,8 +43,9 @@ func (s *Store) MakeDurable(ctx context.Context, to upload.Target, sums []catalo
 	return nil
 }
 
-// strengthen returns once a commit may rest on the bundles. The leader has their missing shards
-// rebuilt. Those that the hosts cannot help are staged again, which writes thirty times as much.
+// strengthen returns once the bundles have enough pieces for a commit. It first asks the leader to have their
+// missing shards rebuilt. A bundle whose shards the hosts cannot take soon is staged again instead, which writes
+// thirty times as much as rebuilding one shard.
 func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storage.Bundle) error {
 	for batch := range slices.Chunk(short, leaderapi.MaxTopUp) {
 		refs, gens := map[uint64]bundle.Ref{}, make([]uint64, len(batch))
@@ -64,13 +64,12 @@ func (s *Store) strengthen(ctx context.Context, to upload.Target, short []storag
 	return nil
 }
 
-// topUp waits for the generations' missing shards, and returns the generations that will not get them soon.
+// topUp asks the leader to rebuild the generations' missing shards, and waits for that. It returns the generations
+// that will not get their shards soon.
 func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (stuck []uint64, _ error) {
 	for stalled := 0; len(gens) > 0 && stalled < topUpStall; {
-		left, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
-		if rpc.Status(err) == http.StatusNotFound {
-			break
-		} else if err != nil {
+		left, err := remote.Call(ctx, s.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: gens, Wait: true})
+		if err != nil {
 			return nil, err
 		}
 		stalled++
@@ -84,30 +83,15 @@ func (s *Store) topUp(ctx context.Context, user catalog.UserID, gens []uint64) (
 
 // restage gives a bundle three staged copies again.
 func (s *Store) restage(ctx context.Context, to upload.Target, ref bundle.Ref) error {
-	table, err := s.Cache.Table(ctx, ref)
+	table, err := s.cache.Table(ctx, ref)
 	if err != nil {
 		return err
 	}
 	restagedBytes.Add(float64(ref.BodyLen))
-	return s.Staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
-		return s.Cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
+	return s.staging.Restage(remote.InAnyOrder(ctx), to.Flow(), ref, table, func(body []byte) error {
+		return s.cache.Read(ctx, ref, 0, table.Chunks(), func(frames []byte) error {
 			body = body[copy(body, frames):]
 			return nil
 		})
 	})
-}
-
-// announce tells the leader that a user is building on these bundles. It starts to top them
-// up, and repairs them early from then on. If this fails, a later push waits a little longer.
-func (s *Store) announce(ctx context.Context, user catalog.UserID, refs []bundle.Ref) {
-	gens := make([]uint64, len(refs))
-	for i, ref := range refs {
-		gens[i] = ref.Gen
-	}
-	slices.Sort(gens)
-	for batch := range slices.Chunk(slices.Compact(gens), leaderapi.MaxTopUp) {
-		if _, err := remote.Call(ctx, s.Cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: batch}); err != nil {
-			return
-		}
-	}
 }

@@ -3,33 +3,27 @@ package ingest
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"hash"
 	"io"
-	"runtime"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/upload"
-	"granary/internal/pool"
 )
 
 // Input is a file to be chunked by the hub.
 type Input struct {
 	Body io.Reader
 	Size int64 // Body must yield exactly this much
-	// SHA256, unless zero, is what the bytes must hash to.
+	// SHA256 is the hash that the bytes must have. If it is zero, any bytes are accepted.
 	SHA256 catalog.SHA256
 	// Offset is where the bytes lie in a larger file, if they are a part of one.
 	Offset int64
 
-	whole hash.Hash // if set, it is fed the bytes too
+	whole hash.Hash // if set, the SHA-256 of that larger file, which is fed these bytes too
 }
 
 // Put chunks the inputs and records them as files, ready for a commit. Chunks that the user can
@@ -45,7 +39,8 @@ func (s *Store) Put(ctx context.Context, to upload.Target, inputs ...Input) ([]f
 	return s.put(ctx, to, inputs, (*fileWriter).readBody, total)
 }
 
-// put is Put with any filler. No bundle gets more than total bytes, which bounds the memory.
+// put is Put, except that fill supplies each file's chunks. No bundle gets more than total bytes, which bounds the
+// memory.
 func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill filler, total int64) ([]files.FileInfo, error) {
 	err := memory.Use(ctx, PutMemory(total))
 	if err != nil {
@@ -55,7 +50,7 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 
 	w := &writer{index: s.newIndex(to), packer: &packer{store: s, to: to, most: int(min(total, xet.MaxBundleDecoded))}, guessed: -1}
 	if total > smallBody && total <= xet.MaxBundleLen/2 {
-		// Left to itself the packer would take a whole bundle's buffer.
+		// Allocate just enough, or the packer would take a buffer for the largest bundle.
 		w.packer.body = make([]byte, 0, total+xet.FrameHeaderLen*xet.MaxBundleChunks)
 	}
 	fileList, runs := make([]*files.Located, len(inputs)), make([]pendingTerms, len(inputs))
@@ -73,13 +68,14 @@ func (s *Store) put(ctx context.Context, to upload.Target, inputs []Input, fill 
 		infos[i] = d.FileInfo
 	}
 	if err = s.record(ctx, to, fileList); catalog.CodeOf(err) == files.BundleMissing {
-		err = errors.New("cleanup took chunks that the upload meant to reuse") // a retry sends them, so this is no refusal
+		// A retry will send those chunks, so the error must not look like a final refusal.
+		err = errors.New("cleanup took chunks that the upload meant to reuse")
 	}
 	return infos, err
 }
 
-// PutMemory is the memory that Put takes for total bytes: a bundle, the windows on their way to
-// it, and the index.
+// PutMemory is the memory that Put needs for inputs of this total size. It covers one bundle, the windows of bytes
+// on their way into it, and the index of reusable chunks.
 func PutMemory(total int64) int64 {
 	body := total
 	if total > xet.MaxBundleLen/2 {
@@ -99,192 +95,4 @@ func (s *Store) PutBytes(ctx context.Context, to upload.Target, contents ...[]by
 
 func wrongSize(size int64) error {
 	return invalid("the file changed during upload: it was announced with %d bytes, but a different number was sent; upload it again", size)
-}
-
-// windowLen is how much is read, cut, hashed and compressed at a time.
-const (
-	windowLen    = 4 << 20
-	frameRoomLen = windowLen + (windowLen/xet.MinChunkLen+1)*xet.FrameHeaderLen
-)
-
-var (
-	windows    pool.Of[[windowLen]byte]
-	frameRooms pool.Of[[frameRoomLen]byte]
-	encoders   pool.Of[xet.Encoder]
-)
-
-// writer chunks the files of one Put.
-type writer struct {
-	index   *index
-	packer  *packer
-	guessed int64 // the stretch of guessReach bytes that the index was last prepared for
-}
-
-type chunk struct {
-	data  []byte
-	hash  xet.Hash
-	frame []byte // empty if the chunk is stored already
-}
-
-// A filler adds all of a file's chunks to its writer, and returns the file's SHA-256.
-type filler func(*fileWriter, context.Context) (catalog.SHA256, error)
-
-// write stores one file's chunks.
-func (w *writer) write(ctx context.Context, in Input, fill filler) (_ *files.Located, _ pendingTerms, err error) {
-	d, f := &files.Located{}, &fileWriter{writer: w, in: in}
-	if d.SHA256, err = fill(f, ctx); err != nil {
-		return nil, nil, err
-	}
-	if in.SHA256 != (catalog.SHA256{}) && in.SHA256 != d.SHA256 {
-		return nil, nil, changed(in.SHA256, d.SHA256)
-	}
-	d.Size, d.NewBytes, d.Home = in.Size, min(f.newBytes, in.Size), w.packer.store.Cluster.Self().ID
-	d.Hash, d.Samples = f.id.finish()
-	return d, f.pendingTerms, nil
-}
-
-// readBody is the filler for an input's Body. Reading and cutting run a window ahead of the rest. A SHA-256
-// is the slowest step that cores cannot share, so nothing else waits in line with it.
-func (f *fileWriter) readBody(ctx context.Context) (catalog.SHA256, error) {
-	queue, sums := make(chan []chunk, 1), []hash.Hash{sha256.New()}
-	if f.in.whole != nil {
-		sums = append(sums, f.in.whole)
-	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error {
-		for chunks := range queue {
-			var hashing sync.WaitGroup
-			for _, sha := range sums {
-				hashing.Go(func() {
-					for i := range chunks {
-						sha.Write(chunks[i].data)
-					}
-				})
-			}
-			err := f.store(ctx, chunks)
-			hashing.Wait()
-			if err != nil {
-				return err
-			}
-			windows.Put((*[windowLen]byte)(chunks[0].data[:windowLen]))
-		}
-		return nil
-	})
-	g.Go(func() error {
-		defer close(queue)
-		return cutAll(ctx, f.in, queue)
-	})
-	err := g.Wait()
-	return catalog.SHA256(sums[0].Sum(nil)), err
-}
-
-// cutAll sends the input's chunks, a window at a time.
-func cutAll(ctx context.Context, in Input, queue chan<- []chunk) error {
-	carry := make([]byte, 0, min(in.Size, xet.MaxChunkLen))
-	for left := in.Size; left > 0; {
-		window := windows.Get()
-		fresh := window[copy(window[:], carry):]
-		fresh = fresh[:min(int64(len(fresh)), left)]
-		if _, err := io.ReadFull(in.Body, fresh); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return wrongSize(in.Size)
-		} else if err != nil {
-			return err
-		}
-		left -= int64(len(fresh))
-
-		var chunks []chunk
-		rest := window[:len(carry)+len(fresh)]
-		for len(rest) >= xet.MaxChunkLen || left == 0 && len(rest) > 0 {
-			n := xet.Cut(rest)
-			chunks, rest = append(chunks, chunk{data: rest[:n]}), rest[n:]
-		}
-		carry = append(carry[:0], rest...)
-		select {
-		case queue <- chunks:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	if n, _ := io.ReadFull(in.Body, make([]byte, 1)); n > 0 {
-		return wrongSize(in.Size)
-	}
-	return nil
-}
-
-// fileWriter is a writer's progress through one file.
-type fileWriter struct {
-	*writer
-	in           Input
-	done         int64
-	newBytes     int64
-	id           identifier
-	pendingTerms pendingTerms
-}
-
-func (f *fileWriter) store(ctx context.Context, chunks []chunk) error {
-	eachChunk(chunks, func(c *chunk) { c.hash = xet.ChunkHash(c.data) })
-	f.prepareIndex(ctx, chunks)
-	room := frameRooms.Get()
-	defer frameRooms.Put(room)
-	for i, rest := 0, room[:]; i < len(chunks); i++ {
-		n := xet.FrameHeaderLen + len(chunks[i].data)
-		chunks[i].frame, rest = rest[:0:n], rest[n:]
-	}
-	eachChunk(chunks, func(c *chunk) {
-		if _, ok := f.index.chunks[c.hash]; !ok {
-			e := encoders.Get()
-			c.frame = e.Append(c.frame, c.data, xet.ChooseScheme(c.data))
-			encoders.Put(e)
-		}
-	})
-	for _, c := range chunks {
-		at, ok := f.index.chunks[c.hash]
-		if !ok {
-			var err error
-			if at, err = f.packer.add(ctx, c.hash, c.frame, len(c.data)); err != nil {
-				return err
-			}
-			f.index.chunks[c.hash] = at
-			f.newBytes += int64(len(c.data))
-		}
-		f.add(at, c.hash, len(c.data))
-	}
-	return nil
-}
-
-// add appends a stored chunk to the file.
-func (f *fileWriter) add(at position, hash xet.Hash, size int) {
-	f.pendingTerms.add(at, size)
-	f.id.add(hash, size)
-	f.done += int64(size)
-}
-
-// prepareIndex learns the files that are likely to hold these chunks.
-func (f *fileWriter) prepareIndex(ctx context.Context, chunks []chunk) {
-	offset := f.in.Offset + f.done
-	if stretch := offset / guessReach; stretch != f.guessed {
-		f.guessed = stretch
-		f.index.makeRoom()
-		f.index.guess(ctx, offset)
-	}
-	for i, c := range chunks {
-		// A file of one chunk saves too little to be worth a query.
-		first := i == 0 && offset == 0 && len(chunks) > 1
-		if _, ok := f.index.chunks[c.hash]; !ok && (first || c.hash.Sampled()) {
-			f.index.ask(ctx, c.hash, offset)
-		}
-	}
-}
-
-func eachChunk(chunks []chunk, do func(*chunk)) {
-	workers := min(runtime.GOMAXPROCS(0), 8, len(chunks))
-	var wg sync.WaitGroup
-	for first := range workers {
-		wg.Go(func() {
-			for i := first; i < len(chunks); i += workers {
-				do(&chunks[i])
-			}
-		})
-	}
-	wg.Wait()
 }

@@ -7,16 +7,16 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
-	"granary/internal/catalog/repos"
 	"granary/internal/format/xet"
-	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/upload"
 )
 
-// recordRows bounds one catalog step, counting a file's bundles, terms and samples.
+// recordRows limits the size of one RecordFiles command. It is compared with an estimate of the rows that the
+// files' bundles, terms and samples take.
 const recordRows = 8192
 
-// record adds verified files to the repository, first moving long term lists into bundles.
+// record adds files that have been checked to the repository. A list of terms that is too long for the catalog is
+// first stored in bundles.
 func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.Located) error {
 	fileList := make([]files.File, len(checked))
 	for i, d := range checked {
@@ -30,6 +30,7 @@ func (s *Store) record(ctx context.Context, to upload.Target, checked []*files.L
 	return s.recordFiles(ctx, to, fileList)
 }
 
+// recordFiles sends the files to the catalog, in as many commands as their size needs.
 func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []files.File) error {
 	ctx = remote.InAnyOrder(ctx)
 	for fileList = eachOnce(fileList); len(fileList) > 0; {
@@ -38,7 +39,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 			rows += 8 + len(fileList[n].Bundles) + len(fileList[n].Terms)/16 + len(fileList[n].Samples)
 		}
 		err := remote.InHalves(fileList[:n], func(some []files.File) error {
-			_, err := remote.Do(ctx, s.Cluster, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
+			_, err := remote.Do(ctx, s.cluster, files.RecordFiles{Repo: to.Repo, User: to.User, Files: some})
 			return err
 		})
 		if err != nil {
@@ -49,6 +50,7 @@ func (s *Store) recordFiles(ctx context.Context, to upload.Target, fileList []fi
 	return nil
 }
 
+// storeTermList stores a recipe's terms in bundles, as if they were a file's bytes, and makes the recipe point there.
 func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Recipe) error {
 	p := &packer{store: s, to: to, most: xet.MaxBundleDecoded}
 	var list pendingTerms
@@ -64,47 +66,14 @@ func (s *Store) storeTermList(ctx context.Context, to upload.Target, r *files.Re
 	if err := p.finish(ctx); err != nil {
 		return err
 	}
-	if s.Cluster.Version() >= catalog.V2 {
-		r.Listed = files.ListedChunks(len(r.Bundles), r.Terms)
-	}
+	r.Listed = files.ListedChunks(len(r.Bundles), r.Terms)
 	r.Bundles, r.Terms = list.terms(slices.Clip(r.Bundles))
 	r.Indirect = true
 	return nil
 }
 
-// Find returns the files that the user may commit to the repository without
-// sending them, in order, with the zero FileInfo for the others. Those that the
-// user can read in another repository are copied into this one.
-func (s *Store) Find(ctx context.Context, to upload.Target, sums []catalog.SHA256) ([]files.FileInfo, error) {
-	infos := make([]files.FileInfo, 0, len(sums))
-	for batch := range slices.Chunk(sums, dedup.SumsPerQuery) {
-		err := s.Dedup.EachFound(ctx, repos.FindFiles{User: to.User, Repo: to.Repo, SHA256s: batch}, func(found []files.Located) error {
-			for _, f := range found {
-				infos = append(infos, f.FileInfo)
-			}
-			elsewhere := slices.DeleteFunc(found, func(f files.Located) bool { return f.Repo == 0 || f.Repo == to.Repo })
-			return s.Copy(ctx, to, elsewhere...)
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return infos, nil
-}
-
-// Copy records files of other repositories in this one. The caller checks that the user can read
-// them.
-func (s *Store) Copy(ctx context.Context, to upload.Target, from ...files.Located) error {
-	files := make([]files.File, len(from))
-	for i, f := range from {
-		files[i] = f.File
-		files[i].NewBytes = 0
-	}
-	return s.recordFiles(ctx, to, files)
-}
-
-// eachOnce drops the repeats of a file. Each would write the same rows again, and
-// the catalog's next scan would have to pass every one of their versions.
+// eachOnce removes repeated files from the list. Each repeat would write the same rows again, and the catalog's
+// next scan would have to skip over every old version of those rows.
 func eachOnce(fileList []files.File) []files.File {
 	seen := make(map[catalog.SHA256]bool, len(fileList))
 	return slices.DeleteFunc(fileList, func(f files.File) bool {

@@ -1,10 +1,10 @@
-// Package lfs serves the Git LFS protocol. Uploads come whole or in parts. The hub chunks them
-// itself, so they share storage with files that came by Xet.
+// Package lfs serves the Git LFS protocol. A file is uploaded whole or in parts. The hub cuts it into chunks
+// itself, so it shares storage with files that came through Xet.
 //
-// A batch request gets a signed URL for each object that the caller cannot already read, which
-// works on any gateway. Parts may arrive in any order, and each is chunked as it arrives.
-// Completion chunks the seams again. It reads the parts once more for the SHA-256, unless they
-// all came to this gateway in order.
+// A batch request gets a signed upload URL for each object that the caller cannot already read. The URL works on
+// any gateway. Parts may arrive in any order, and each is chunked as it arrives. When the client completes the
+// upload, the hub joins the parts. It reads them once more to compute the SHA-256, unless they all came to this
+// gateway in order.
 package lfs
 
 import (
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
@@ -24,6 +25,7 @@ import (
 	"granary/internal/gateway/signed"
 	"granary/internal/gateway/upload"
 	"granary/internal/gateway/xetapi"
+	"granary/internal/rpc"
 )
 
 const (
@@ -37,16 +39,26 @@ const (
 	urlLife = 7 * 24 * time.Hour
 )
 
+// Config is what a gateway gives its Server.
+type Config struct {
+	Cluster *remote.Client
+	Secret  *rpc.Signing
+	Uploads *ingest.Store
+	// Xet issues the tokens for clients that would rather upload through the Xet API.
+	Xet *xetapi.Server
+}
+
 // Server is the LFS API of one gateway.
 type Server struct {
-	files   *ingest.Store
+	cluster *remote.Client
+	uploads *ingest.Store
 	xet     *xetapi.Server
 	tickets signed.Codec[ticket]
 }
 
-// New returns a server that stores through store, and sends clients that speak Xet to xet.
-func New(store *ingest.Store, xet *xetapi.Server) *Server {
-	return &Server{store, xet, signed.New[ticket](store.Secret, "lfs upload")}
+// New returns a Server.
+func New(cfg Config) *Server {
+	return &Server{cluster: cfg.Cluster, uploads: cfg.Uploads, xet: cfg.Xet, tickets: signed.New[ticket](cfg.Secret, "lfs upload")}
 }
 
 type batchRequest struct {
@@ -76,7 +88,8 @@ type objectError struct {
 	Message string `json:"message"`
 }
 
-// parseOID refuses zero too, which to ingest.Input would mean that any bytes will do.
+// parseOID parses an object's SHA-256. It refuses all zeros too, which to ingest.Input would mean that any bytes
+// will do.
 func parseOID(text string) (catalog.SHA256, error) {
 	sum, err := api.ParseSHA256(text)
 	if err != nil || sum == (catalog.SHA256{}) {
@@ -132,8 +145,8 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 	}
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
-	t := ticket{Pass: api.NewAdmission(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
-	stored, err := s.files.Find(ctx, t.Pass.Target(t.Rev), sums)
+	t := ticket{Caller: api.NewAdmission(r, caller, repo), Rev: req.Ref.Name, Expires: clock.Now().Add(urlLife).Unix()}
+	stored, err := s.uploads.Find(ctx, t.Caller.Target(t.Rev), sums)
 	if err != nil {
 		return err
 	}
@@ -143,7 +156,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, caller api.Caller
 			missing += o.Size
 		}
 	}
-	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.files.Cluster}, repo, missing); err != nil {
+	if err := api.CheckQuota(api.Lookup{Request: r, Cluster: s.cluster}, repo, missing); err != nil {
 		return err
 	}
 

@@ -21,7 +21,7 @@ import (
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/pullapi"
-	"granary/internal/gateway/xetapi"
+	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
 
@@ -70,7 +70,7 @@ func (recorder) SetWriteDeadline(time.Time) error { return nil }
 func FuzzRequests(f *testing.F) {
 	const model, repo, private = "/USER/model", "/api/models/USER/model", "only ann may read this"
 	rig, users, weights := ingesttest.New(f), 0, ingesttest.Noise(1, 20_000)
-	auth, xet, ann := &api.Auth{Cluster: rig.Cluster}, xetapi.New(rig.Store), rig.User("ann")
+	auth, xet, ann := &api.Auth{Cluster: rig.Cluster}, xetapitest.New(rig), rig.User("ann")
 	browser{rig, nil}.write(ann, "main", "README.md", private)
 	own, anns := rig.Push(ann, weights), rig.Push(ann, append([]byte(private), weights...))
 	const pull = "GET /api/pull/model/USER/model/"
@@ -97,7 +97,7 @@ func FuzzRequests(f *testing.F) {
 	} {
 		f.Add(script)
 	}
-	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(rig.Store, xet)}), admin.New(auth)
+	hubAPI, operators := hub.New(hub.Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Hasher: rig.Hasher, Xet: xet, LFS: lfs.New(lfs.Config{Cluster: rig.Cluster, Secret: rig.Secret, Uploads: rig.Store, Xet: xet})}), admin.New(auth)
 	hubAPI.Fallback = New(Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Operators: operators, SearchMemory: searchMemory})
 	mux := api.NewMux()
 	oauth.Register(mux, rig.Cluster)

@@ -1,32 +1,32 @@
-// Package xetapi serves the Xet API: tokens, bundle and manifest uploads, dedup queries,
-// reconstructions and bundle downloads.
+// Package xetapi serves the Xet API's routes: tokens, uploads of bundles and manifests, dedup queries and
+// reconstructions. Packages ingest, dedup and download do the work behind them.
 //
-// Tokens and download URLs are signed, so any gateway accepts them. Each carries an api.Admission,
-// which is checked at every use, so a revocation holds at once.
+// Tokens are signed, so any gateway accepts them. Each names the Hub token that it came from, which is checked at
+// every use, so revoking that takes effect at once.
 //
-// A token comes with a casUrl, whose last segment (the era) names the cluster, the user and an
-// epoch. The stock client keeps one cache of known bundles for each casUrl, and never resends a
-// bundle that is in it. So the epoch changes when cleanup takes bundles, and when a user's
-// manifest names one that is gone.
+// A token comes with the address to use it at, its casUrl. The last segment of that, which the routes call the era,
+// names the cluster, the user and a number called the epoch. The stock client keeps one cache of known bundles for
+// each casUrl, and never sends a bundle that is in it. So the epoch changes when cleanup deletes bundles, and when
+// a user's manifest names one that is gone.
 //
-// While staging is full, write tokens and bundles are answered with a 200 and then spaces. A
-// refused token would break the client's process, and the client drops a silent connection.
+// While staging is full, requests for write tokens and uploads of bundles get a 200 at once, followed by spaces
+// until the real answer is ready. A refused token would break the client's process, and the client drops a
+// connection that stays silent.
 package xetapi
 
 import (
 	"net/http"
-	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/remote"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/cache"
+	"granary/internal/gateway/dedup"
+	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest"
 	"granary/internal/gateway/signed"
+	"granary/internal/rpc"
 )
 
 // Prefix starts every path of the Xet API.
@@ -34,38 +34,36 @@ const Prefix = "/api/xet/"
 
 const upgradeAdvice = "this-hf_xet-is-too-old--install-1.3.2-or-later"
 
-// Server is the Xet API of one gateway.
-type Server struct {
+// Config is what a gateway gives its Server.
+type Config struct {
+	Cluster   *remote.Client
+	Secret    *rpc.Signing
+	Uploads   *ingest.Store
+	Dedup     *dedup.Finder
+	Downloads *download.Server
 	// AnonymousRead admits the tokens of callers who had no Hub token.
 	AnonymousRead bool
+}
 
-	cluster *remote.Client
-	cache   *cache.Cache
-	files   *ingest.Store
+// Server is the Xet API of one gateway.
+type Server struct {
+	cluster       *remote.Client
+	uploads       *ingest.Store
+	finder        *dedup.Finder
+	downloads     *download.Server
+	anonymousRead bool
 
 	clusterID []byte
 	tokens    signed.Codec[grant]
-	urls      signed.Codec[urlPass]
-	paths     signed.Codec[content]
-
-	releasedURLs signed.Codec[releasedPass]
-
-	mu     sync.Mutex
-	offers *simplelru.LRU[offerID, *offer]
+	offers    *offers
 }
 
-// New returns a server that works through store.
-func New(store *ingest.Store) *Server {
-	s := &Server{
-		clusterID: store.Secret.Seed[:4],
-		cluster:   store.Cluster, cache: store.Cache, files: store,
-		tokens: signed.New[grant](store.Secret, "xet token"),
-		urls:   signed.New[urlPass](store.Secret, "bundle url with holder"),
-		paths:  signed.New[content](store.Secret, "bundle path"),
+// New returns a Server.
+func New(cfg Config) *Server {
+	return &Server{
+		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
+		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
 	}
-	s.offers, _ = simplelru.NewLRU[offerID, *offer](4096, nil)
-	s.releasedURLs = signed.New[releasedPass](store.Secret, "bundle url")
-	return s
 }
 
 // Register adds the API to a gateway's public routes. A casUrl is Prefix and one more segment.
@@ -75,22 +73,34 @@ func (s *Server) Register(mux api.Router) {
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))
 	mux.Handle("GET "+base+"/v1/chunks/{prefix}/{hash}", s.signedFor(accounts.Read, s.dedup))
-	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction((*plan).firstVersion)))
-	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(func(p *plan) any { return p })))
-	mux.Handle("GET "+dataPath+"{bundle}", api.Handler(s.download))
+	mux.Handle("GET "+base+"/v1/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(download.URLPerRange)))
+	mux.Handle("GET "+base+"/v2/reconstructions/{hash}", s.needs(accounts.Read, s.reconstruction(download.RangesPerURL)))
+	s.downloads.Register(mux)
 	mux.Handle("POST "+base+"/v1/telemetry", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	}))
-	// hf_xet 1.2 asks with no version. It must not be served: it writes a file's parts out of order, and
-	// huggingface_hub 0.36 takes an interrupted download of the right length for a whole one. Its error
-	// shows only the last URL, so that carries the advice.
+	// hf_xet 1.2 uses routes that have no version. It must not be served, because it writes a file's parts out of
+	// order, and huggingface_hub 0.36 then takes an interrupted download of the right length for a complete one.
+	// The only part of a failure that it shows its user is the last URL, so it is redirected to a URL that spells
+	// out the advice.
 	for _, route := range []string{"/reconstructions/", "/xorbs/"} {
 		mux.Handle(base+route, http.RedirectHandler(Prefix+upgradeAdvice, http.StatusSeeOther))
 	}
-	// On a 404, clients fall back from routes that only the public Hub has.
+	// Other routes get a 404, on which clients fall back to the routes above.
 	mux.Handle(Prefix, api.Handler(func(http.ResponseWriter, *http.Request) error {
 		return api.Errorf(http.StatusNotFound, "Granary does not serve this part of the Xet API")
 	}))
+}
+
+// reconstruction returns the handler that gives a file's reconstruction in one form.
+func (s *Server) reconstruction(form download.Form) func(http.ResponseWriter, *http.Request, grant) error {
+	return func(w http.ResponseWriter, r *http.Request, g grant) error {
+		hash, err := pathHash(r)
+		if err != nil {
+			return err
+		}
+		return s.downloads.Reconstruct(w, r, g.Caller, hash, form)
+	}
 }
 
 func pathHash(r *http.Request) (xet.Hash, error) {

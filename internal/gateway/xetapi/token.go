@@ -15,12 +15,13 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/download"
 	"granary/internal/gateway/upload"
 )
 
 const (
-	// The client asks for a new token 30 s before the old one ends. Holding that request is the
-	// cheapest way to slow an upload when staging is full, so a write token is short-lived.
+	// The client asks for a new token 30 s before the old one ends. Delaying that request is the cheapest way to
+	// slow an upload when staging is full, so a write token is short-lived.
 	writeTokenLife = time.Minute
 	readTokenLife  = time.Hour
 	// tokenSlack is how long a token works after its stated end, for requests
@@ -31,32 +32,32 @@ const (
 	maxRevHint = 256
 )
 
-// grant is the content of a Xet token. It opens one repository's files (but see renew), and
-// only for as long as the Hub token that it came from would.
+// grant is the content of a Xet token. It gives access to the files of one repository, for only as long as the Hub
+// token that it came from would. renew explains the one case in which the repository changes.
 type grant struct {
-	_    struct{} `cbor:",toarray"`
-	Pass api.Admission
-	// Hint is a write token's revision, and a read token's repository by name. They share a field because
-	// released gateways accept no further one.
+	_      struct{} `cbor:",toarray"`
+	Caller api.Admission
+	// Hint is the revision for a write token, and the repository's name for a read token. The two share a field
+	// because gateways of the second release refuse a token with more fields.
 	Hint    string
 	Write   bool
 	Expires int64 // Unix nanoseconds, which also tell tokens apart
 }
 
-// target says where the holder's uploads go.
+// target says where uploads with this token go.
 func (g grant) target() upload.Target {
 	if !g.Write {
-		return g.Pass.Target("")
+		return g.Caller.Target("")
 	}
-	return g.Pass.Target(g.Hint)
+	return g.Caller.Target(g.Hint)
 }
 
-// needs admits requests whose token has the scope, and whose pass still holds.
+// needs admits a request if its token has the scope and the caller can still read the repository.
 func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return s.signedFor(scope, func(w http.ResponseWriter, r *http.Request, g grant) error {
-		r, err := g.Pass.Check(r, s.cluster)
+		r, err := g.Caller.Check(r, s.cluster)
 		if catalog.CodeOf(err) == repos.RepoNotFound && !g.Write && g.Hint != "" {
-			g.Pass, err = s.renew(r, g)
+			g.Caller, err = s.renew(r, g)
 		}
 		if err != nil {
 			return err
@@ -65,32 +66,31 @@ func (s *Server) needs(scope accounts.Access, serve func(http.ResponseWriter, *h
 	})
 }
 
-// renew gives the pass that a read token's holder would get by asking for a new token. The client keeps a token for
-// a name and a commit id, and no answer makes it ask again, so it may still have that of a deleted repository.
+// renew is for a read token whose repository has been deleted. It looks up the repository that now has the same
+// name, and admits the caller to it if a new token would. The client caches its token by repository name and commit
+// id, and no answer makes it ask for a new one.
 func (s *Server) renew(r *http.Request, g grant) (api.Admission, error) {
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
 	kind, name := repos.SplitPath(g.Hint)
 	repo, err := remote.Fresh(ctx, s.cluster, repos.GetRepo{Type: kind, Name: name})
 	if err != nil {
-		return g.Pass, err
+		return g.Caller, err
 	}
-	g.Pass.Repo = repo.ID
-	return g.Pass, g.Pass.Holds(ctx, s.cluster)
+	g.Caller.Repo = repo.ID
+	return g.Caller, g.Caller.Holds(ctx, s.cluster)
 }
 
-var errNoLongerOpen = api.Errorf(http.StatusUnauthorized, "this hub no longer serves callers without a token")
-
-// signedFor admits requests whose token has the scope. serve must check the pass before it reveals
-// anything.
+// signedFor admits a request if its token is authentic and has the scope. Unlike needs, it does not check the
+// caller's access, so serve must do that before it reveals anything.
 func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter, *http.Request, grant) error) http.Handler {
 	return api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		g, ok := s.tokens.Open(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 		if !ok || clock.Now().Sub(time.Unix(0, g.Expires)) > tokenSlack {
 			return api.Errorf(http.StatusUnauthorized, "the Xet token is missing, wrong or expired")
 		}
-		if g.Pass.User == 0 && !s.AnonymousRead {
-			return errNoLongerOpen
+		if g.Caller.User == 0 && !s.anonymousRead {
+			return download.ErrNoAnonymous
 		}
 		if scope > accounts.Read && !g.Write {
 			return api.Errorf(http.StatusForbidden, "this needs a Xet write token")
@@ -101,7 +101,7 @@ func (s *Server) signedFor(scope accounts.Access, serve func(http.ResponseWriter
 
 // ReadToken answers xet-read-token for a caller who may read the repository.
 func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, _ string) error {
-	t, err := s.issue(r, grant{Pass: api.NewAdmission(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
+	t, err := s.issue(r, grant{Caller: api.NewAdmission(r, caller, repo), Hint: repo.DisplayName()}, readTokenLife)
 	if err != nil {
 		return err
 	}
@@ -109,9 +109,9 @@ func (s *Server) ReadToken(w http.ResponseWriter, r *http.Request, caller api.Ca
 	return api.JSON(w, http.StatusOK, t)
 }
 
-// WriteToken answers xet-write-token for a caller who may upload to the
-// repository. While staging is full it holds the answer open: a refusal would
-// break the client's process, and a held client sends nothing and spends no retry.
+// WriteToken answers xet-write-token for a caller who may upload to the repository. While staging is full it delays
+// the answer. A refusal would break the client's process, whereas a waiting client sends nothing and uses up no
+// retry.
 func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.Caller, repo repos.Repo, rev string) error {
 	g := writeGrant(r, caller, repo, rev)
 	t, err := s.issue(r, g, writeTokenLife)
@@ -120,7 +120,7 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 	}
 	t.setHeaders(w.Header().Set)
 	stop := keepAlive(w, "application/json", " ")
-	s.files.AwaitRoom(r.Context(), g.target())
+	s.uploads.AwaitRoom(r.Context(), g.target())
 	if !stop() {
 		return api.JSON(w, http.StatusOK, t)
 	}
@@ -141,10 +141,11 @@ func writeGrant(r *http.Request, caller api.Caller, repo repos.Repo, rev string)
 	if len(rev) > maxRevHint {
 		rev = ""
 	}
-	return grant{Pass: api.NewAdmission(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
+	return grant{Caller: api.NewAdmission(r, caller, repo), Hint: strings.ToValidUTF8(rev, ""), Write: true}
 }
 
-// token is the reply. Python reads it from the headers, and Rust from the body.
+// token is the answer to a request for a token. The Python client reads it from the headers, and the Rust client
+// from the body.
 type token struct {
 	URL   string `json:"casUrl"`
 	Token string `json:"accessToken"`
@@ -157,9 +158,9 @@ type token struct {
 func (s *Server) issue(r *http.Request, g grant, life time.Duration) (token, error) {
 	ctx, cancel := api.LimitWait(r)
 	defer cancel()
-	s.files.Dedup.NoteUse(g.Pass.User, g.Pass.Repo)
-	epoch, err := s.epoch(ctx, g.Pass.User)
-	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Pass.User, epoch)}
+	s.finder.NoteUse(g.Caller.User, g.Caller.Repo)
+	epoch, err := remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: g.Caller.User})
+	t := token{URL: fmt.Sprintf("%s%s%x-%d-%d", api.BaseURL(r), Prefix, s.clusterID, g.Caller.User, epoch)}
 	t.sign(s, g, life)
 	return t, err
 }
@@ -176,24 +177,11 @@ func (t *token) setHeaders(set func(name, value string)) {
 	set("X-Xet-Token-Expiration", strconv.FormatInt(t.Exp, 10))
 }
 
-// epoch returns the number that ends a user's casUrl. A new number gives the user's clients an
-// empty cache.
-func (s *Server) epoch(ctx context.Context, user catalog.UserID) (uint64, error) {
-	if s.cluster.Version() < catalog.V2 {
-		return remote.Fresh(ctx, s.cluster, storage.GetEpoch{})
-	}
-	return remote.Fresh(ctx, s.cluster, storage.GetUserEpoch{User: user})
-}
-
-// newEpoch moves the user past the epoch of the casUrl that the request was sent to.
-// During an upgrade it has to move everyone, since released gateways know only one epoch.
+// newEpoch gives the user a new epoch, and so gives their clients an empty cache of known bundles. It does nothing
+// if the user's epoch is already beyond that of the casUrl that the request was sent to.
 func (s *Server) newEpoch(ctx context.Context, r *http.Request, user catalog.UserID) error {
 	era := r.PathValue("era")
 	seen, _ := strconv.ParseUint(era[strings.LastIndexByte(era, '-')+1:], 10, 64)
-	var cmd catalog.Command[struct{}] = storage.NewUserEpoch{User: user, Seen: seen}
-	if s.cluster.Version() < catalog.V2 {
-		cmd = storage.ForgetBundles{Epoch: seen}
-	}
-	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, cmd)
+	_, err := remote.Do(remote.InAnyOrder(ctx), s.cluster, storage.NewUserEpoch{User: user, Seen: seen})
 	return err
 }

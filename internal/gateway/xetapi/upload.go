@@ -21,8 +21,8 @@ import (
 // manifestFor bounds the work on one manifest, which for the largest file is mostly its SHA-256.
 const manifestFor = 4 * time.Hour
 
-// refusalTick hides how long a manifest with an unproved term took to check: it is refused after a
-// whole number of ticks.
+// refusalTick hides how long it took to find that a manifest names chunks which it may not use. The refusal is sent
+// only after a whole number of ticks.
 const refusalTick = time.Second
 
 type object = map[string]any
@@ -40,16 +40,16 @@ func (s *Server) putBundle(w http.ResponseWriter, r *http.Request, g grant) erro
 		return tooLong("bundle", upload.MaxBody)
 	}
 	var stop func() bool
-	err = s.files.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
+	err = s.uploads.PutBundle(r.Context(), g.target(), hash, r.ContentLength, r.Body, func() {
 		stop = keepAlive(w, "application/json", " ")
 	})
 	inserted := object{"was_inserted": true}
-	switch held := stop != nil && stop(); {
-	case held && err == nil:
+	switch started := stop != nil && stop(); {
+	case started && err == nil:
 		api.AppendJSON(w, inserted)
-	case held:
-		// An answer that ends with no JSON makes the client send the bundle again.
-		slog.Warn("a held bundle must be sent again", "request", api.RequestID(w), "err", err)
+	case started:
+		// The status has been sent already. An answer that ends without JSON makes the client send the bundle again.
+		slog.Warn("a bundle that had to wait must be sent again", "request", api.RequestID(w), "err", err)
 	case err == nil:
 		return api.JSON(w, http.StatusOK, inserted)
 	default:
@@ -124,15 +124,15 @@ func (s *Server) addManifest(r *http.Request, g grant, manifest []xet.File) erro
 	ctx, cancel := context.WithTimeout(r.Context(), manifestFor)
 	defer cancel()
 	began := time.Now()
-	err := s.files.AddManifest(ctx, g.target(), manifest)
+	err := s.uploads.AddManifest(ctx, g.target(), manifest)
 	if err == nil {
 		// The upload has lasted at least since its token was issued, and any gateway can tell when that was.
-		s.files.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
+		s.uploads.AwaitPlacement(ctx, manifest, time.Unix(0, g.Expires).Add(-writeTokenLife), began)
 	}
 	if catalog.CodeOf(err) != files.BundleMissing {
 		return err
 	}
-	// A bundle that is stored takes longer to refuse, since its table must be read.
-	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // newEpoch reports a context that has ended
-	return cmp.Or(s.newEpoch(ctx, r, g.Pass.User), err)
+	// Refusing takes longer if the bundle is stored, since its table must be read. The time must not reveal that.
+	_ = clock.Sleep(ctx, refusalTick-time.Since(began)%refusalTick) // if ctx has ended, newEpoch reports it
+	return cmp.Or(s.newEpoch(ctx, r, g.Caller.User), err)
 }

@@ -16,7 +16,7 @@ import (
 	"granary/internal/gateway/lfs"
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/upload"
-	"granary/internal/gateway/xetapi"
+	"granary/internal/gateway/xetapi/xetapitest"
 	"granary/internal/must"
 )
 
@@ -42,8 +42,8 @@ func New(t *testing.T) *Hub {
 
 // Serve serves the API of a gateway that exists already. It makes no user.
 func Serve(base *ingesttest.Rig) *Hub {
-	r, xet := &Hub{Rig: base, Auth: &api.Auth{Cluster: base.Cluster}}, xetapi.New(base.Store)
-	r.Server = hub.New(hub.Config{Auth: r.Auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(r.Store, xet)})
+	r, xet := &Hub{Rig: base, Auth: &api.Auth{Cluster: base.Cluster}}, xetapitest.New(base)
+	r.Server = hub.New(hub.Config{Auth: r.Auth, Files: r.Store, Reader: r.Reader, Hasher: r.Hasher, Xet: xet, LFS: lfs.New(lfs.Config{Cluster: r.Cluster, Secret: r.Secret, Uploads: r.Store, Xet: xet})})
 	mux := api.NewMux()
 	oauth.Register(mux, r.Cluster)
 	mux.Handle("/", r.Server)

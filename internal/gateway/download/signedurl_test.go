@@ -1,16 +1,13 @@
-package xetapi
+package download
 
 import (
 	"bytes"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"strings"
 	"testing"
-	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/repos"
 	"granary/internal/format/bundle"
@@ -25,61 +22,58 @@ func (r *pullRig) firstRange() (url, bytes string) {
 	return f.URL, f.Ranges[0].Bytes.text()
 }
 
-func (r *pullRig) resigned(url string, change func(*urlPass)) string {
+func (r *pullRig) resigned(url string, change func(*urlClaims)) string {
 	_, text, _ := strings.Cut(url, "?pass=")
 	p, _ := r.server.urls.Open(text)
-	_, p.releasedPath = r.server.releasedURLs.Open(path.Base(pathOf(url)))
 	change(&p)
 	return r.url + r.server.signedURL(p)
 }
 
 func TestURLEndsWithTheRightToReadAndNeverSendsTheClientToRefresh(t *testing.T) {
-	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
-		r := newPullRigAt(t, version)
-		ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
-		private := func(private bool) {
-			ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
-		}
-		annURL, bytes := r.firstRange()
-		private(false)
-		r.token = r.tokenFor("bob", bob, r.file.Repo)
-		bobURL, _ := r.firstRange()
-		want := func(when, url string, status int) {
-			t.Helper()
-			if got := r.get(url, bytes); got.status != status {
-				t.Errorf("version %d, %s: status %d, want %d: %.200s", version, when, got.status, status, got.body)
-			}
-		}
-
-		want("public", bobURL, http.StatusPartialContent)
-		private(true)
-		want("private", bobURL, http.StatusNotFound)
-		private(false)
-		want("public again", bobURL, http.StatusPartialContent)
-		ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
-		want("revoked", bobURL, http.StatusUnauthorized)
-
-		ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
-		want("renamed", annURL, http.StatusPartialContent)
-		to := r.purge()
-		want("purged", annURL, http.StatusNotFound)
-		r.pushAnew(to)
-		want("pushed in other bundles", annURL, http.StatusPartialContent)
-		want("and the old bundle is gone", r.resigned(annURL, func(p *urlPass) { p.Ref.Gen += 1000 }), http.StatusGone)
-		ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
-		want("deleted", annURL, http.StatusNotFound)
+	r := newPullRig(t)
+	ann, bob := ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, r.User("bob").User
+	private := func(private bool) {
+		ingesttest.Do(r.Rig, repos.SetPrivate{User: ann, Repo: r.file.Repo, Private: private})
 	}
+	annURL, bytes := r.firstRange()
+	private(false)
+	r.token = r.tokenFor("bob", bob, r.file.Repo)
+	bobURL, _ := r.firstRange()
+	want := func(when, url string, status int) {
+		t.Helper()
+		if got := r.get(url, bytes); got.status != status {
+			t.Errorf("%s: status %d, want %d: %.200s", when, got.status, status, got.body)
+		}
+	}
+
+	want("public", bobURL, http.StatusPartialContent)
+	private(true)
+	want("private", bobURL, http.StatusNotFound)
+	private(false)
+	want("public again", bobURL, http.StatusPartialContent)
+	ingesttest.Do(r.Rig, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{accounts.HashToken("bob")}})
+	want("revoked", bobURL, http.StatusUnauthorized)
+
+	ingesttest.Do(r.Rig, repos.MoveRepo{User: ann, Repo: r.file.Repo, To: "ann/renamed"})
+	want("renamed", annURL, http.StatusPartialContent)
+	to := r.purge()
+	want("purged", annURL, http.StatusNotFound)
+	r.pushAnew(to)
+	want("pushed in other bundles", annURL, http.StatusPartialContent)
+	want("and the old bundle is gone", r.resigned(annURL, func(p *urlClaims) { p.Ref.Gen += 1000 }), http.StatusGone)
+	ingesttest.Do(r.Rig, repos.DeleteRepo{User: ann, Repo: r.file.Repo})
+	want("deleted", annURL, http.StatusNotFound)
 }
 
 func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 	r := newPullRig(t)
 	url, whole := r.firstRange()
 	want := r.get(url, whole).body
-	same := r.resigned(url, func(p *urlPass) { p.Ref.Gen += 1000 })
+	same := r.resigned(url, func(p *urlClaims) { p.Ref.Gen += 1000 })
 	if !bytes.Equal(r.get(same, whole).body, want) || !bytes.Equal(r.get(same, "10-19").body, want[10:20]) {
 		t.Error("a generation with the same encoding gave other bytes")
 	}
-	other := r.resigned(url, func(p *urlPass) {
+	other := r.resigned(url, func(p *urlClaims) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To = 100, 200
 	})
@@ -94,7 +88,7 @@ func TestURLFollowsItsChunksIntoANewGeneration(t *testing.T) {
 func TestLaterRangesMoveWithAnEarlierOnesEncoding(t *testing.T) {
 	r := newPullRig(t)
 	f := r.twoRanges()
-	earlier := r.resigned(f.URL, func(p *urlPass) {
+	earlier := r.resigned(f.URL, func(p *urlClaims) {
 		p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{}
 		p.Spans[0].From, p.Spans[0].To, p.Spans[1].From, p.Spans[1].To = 0, 100, 500, 600
 	})
@@ -114,49 +108,17 @@ func TestURLFollowsOnlyChunksThatItNamesAndThatRemain(t *testing.T) {
 		compacted = compacted.Append(xet.Hash{}, make([]byte, size), make([]byte, 500))
 	}
 	for name, c := range map[string]struct {
-		pass    urlPass
+		claims  urlClaims
 		follows bool
 	}{
-		"its chunk remains":                {urlPass{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
-		"one of its chunks was dropped":    {urlPass{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
-		"the first release named no chunk": {urlPass{Spans: []chunkRange{{To: 100}}, released: true}, false},
+		"its chunk remains":             {urlClaims{Spans: []chunkRange{{Start: 2, End: 3, To: 300}}}, true},
+		"one of its chunks was dropped": {urlClaims{Spans: []chunkRange{{Start: 1, End: 3, To: 500}}}, false},
 	} {
-		whole, _ := c.pass.places()
-		next, _, err := c.pass.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
+		whole, _ := c.claims.places()
+		next, _, err := c.claims.moved(whole, compacted.Ref(2, xet.Hash{}), compacted)
 		if c.follows && (err != nil || next.Spans[0] != chunkRange{Start: 2, End: 3, From: 100, To: 400}) || !c.follows && !errors.Is(err, errStoredAnew) {
 			t.Errorf("%s: spans %v, error %v", name, next.Spans, err)
 		}
-	}
-}
-
-func TestURLsWorkAcrossReleasesDuringAnUpgrade(t *testing.T) {
-	r := newPullRigAt(t, catalog.V1)
-	f := r.twoRanges() // the second lies at the bundle's own offsets only in this form of URL
-	url, whole := f.URL, f.Ranges[1].Bytes.text()
-	want := r.get(url, whole).body
-	if !bytes.Equal(want, r.stored(f.Ranges[1].Chunks)) {
-		t.Fatal("the URL gave other chunks")
-	}
-	withoutQuery, _, _ := strings.Cut(url, "?")
-	old, ok := r.server.releasedURLs.Open(path.Base(withoutQuery))
-	if !ok || old.Ref != r.file.Refs[0] || old.Of.Terms == r.file.Digest() {
-		t.Fatalf("a released gateway would refuse %+v, or answer 403 once it has expired", old)
-	}
-
-	ingesttest.Do(r.Rig, catalog.RaiseVersion{To: catalog.Latest})
-	old.Of.Terms = r.file.Digest()
-	for _, url := range []string{url, r.url + dataPath + r.server.releasedURLs.Sign(old)} {
-		if !bytes.Equal(r.get(url, whole).body, want) {
-			t.Errorf("%s gave other bytes", url)
-		}
-	}
-	old.Expires = time.Now().Unix() - 1
-	if got := r.get(r.url+dataPath+r.server.releasedURLs.Sign(old), whole); got.status != http.StatusGone {
-		t.Errorf("an expired URL of the first release: status %d", got.status)
-	}
-	url, _ = r.firstRange()
-	if _, released := r.server.releasedURLs.Open(path.Base(pathOf(url))); released {
-		t.Errorf("after the upgrade the URL is %s", url)
 	}
 }
 
@@ -185,7 +147,7 @@ func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
 		t.Errorf("two callers got %s and %s", annURL, bobURL)
 	}
 
-	earlier := r.resigned(annURL, func(p *urlPass) { p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{} })
+	earlier := r.resigned(annURL, func(p *urlClaims) { p.Ref.Gen, p.Ref.TableSum = p.Ref.Gen+1000, [16]byte{} })
 	sent := r.ask(http.MethodGet, earlier, whole)
 	next := r.url + sent.Header().Get("Location")
 	if sent.Code != http.StatusTemporaryRedirect || pathOf(earlier) == pathOf(annURL) || pathOf(next) == pathOf(annURL) {
@@ -200,7 +162,7 @@ func TestCallersShareAPathWhichNamesOneEncoding(t *testing.T) {
 		strings.Replace(annURL, "?", "-1?", 1),
 	} {
 		if got := r.ask(http.MethodGet, wrong, whole); got.Code < 400 {
-			t.Errorf("%s, whose path is not its pass's, got status %d", wrong, got.Code)
+			t.Errorf("%s, whose path is not that of its claims, got status %d", wrong, got.Code)
 		}
 	}
 }

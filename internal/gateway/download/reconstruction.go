@@ -1,4 +1,4 @@
-package xetapi
+package download
 
 import (
 	"cmp"
@@ -8,17 +8,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
 	"granary/internal/format/bundle"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
 	"granary/internal/gateway/memory"
 )
 
-// interval is a range of chunks, which excludes End, or a range of bytes, which includes it.
+// interval is a range in a reconstruction. A range of chunks excludes End, and a range of bytes includes it.
 type interval struct {
 	Start int `json:"start"`
 	End   int `json:"end"`
@@ -40,71 +40,76 @@ type planFetch struct {
 	Ranges []planRange `json:"ranges"`
 }
 
-// plan is a reconstruction in its second version: the fewest whole chunks that
-// cover a range of a file, and where to fetch them.
+// plan is a reconstruction, in the form RangesPerURL. It lists the fewest whole chunks that cover a range of a
+// file, and says where to fetch them.
 type plan struct {
 	Skip    int                    `json:"offset_into_first_range"`
 	Terms   []planTerm             `json:"terms"`
 	Bundles map[string][]planFetch `json:"xorbs"`
 }
 
-// reconstruction serves a file's plan in the form that one version of the API wants.
-func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, *http.Request, grant) error {
-	return func(w http.ResponseWriter, r *http.Request, g grant) error {
-		hash, err := pathHash(r)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := api.LimitWait(r)
-		defer cancel()
-		file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: g.Pass.Repo, Hash: hash})
-		if err != nil {
-			return err
-		}
-		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
-		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), clock.Now()) {
-			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
-		}
-		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
-		if err != nil {
-			return err
-		}
-		if len(ranges) > 1 {
-			return api.Invalid("a reconstruction covers one range")
-		}
-		plan, err := s.plan(ctx, g.Pass, file, ranges[0], api.BaseURL(r))
-		if goneOrUnreadable(err) {
-			return api.Errorf(http.StatusServiceUnavailable, "%v", err)
-		} else if err != nil {
-			return err
-		}
-		w.Header().Set("Cache-Control", "private, no-store")
-		return api.JSON(w, http.StatusOK, form(plan))
+// Form is one of the two ways in which the Xet API writes a reconstruction.
+type Form int
+
+const (
+	// URLPerRange is the form of /v1/reconstructions.
+	URLPerRange Form = iota
+	// RangesPerURL is the form of /v2/reconstructions.
+	RangesPerURL
+)
+
+// Reconstruct answers a request for the reconstruction of the file with this Xet hash, or of the part
+// in the request's Range header. The caller's access to the repository must have been checked.
+func (s *Server) Reconstruct(w http.ResponseWriter, r *http.Request, caller api.Admission, hash xet.Hash, form Form) error {
+	ctx, cancel := api.LimitWait(r)
+	defer cancel()
+	file, err := remote.Stable(ctx, s.cluster, files.GetFile{Repo: caller.Repo, Hash: hash})
+	if err != nil {
+		return err
 	}
+	ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
+	if err != nil {
+		return err
+	}
+	if len(ranges) > 1 {
+		return api.Invalid("a reconstruction covers one range")
+	}
+	plan, err := s.plan(ctx, caller, file, ranges[0], api.BaseURL(r))
+	if goneOrUnreadable(err) {
+		return api.Errorf(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "private, no-store")
+	if form == URLPerRange {
+		return api.JSON(w, http.StatusOK, plan.withURLPerRange())
+	}
+	return api.JSON(w, http.StatusOK, plan)
 }
 
 const (
-	// tablesInFlight bounds the chunk tables that one reconstruction holds.
+	// tablesInFlight is the most chunk tables that one reconstruction has in memory at once.
 	tablesInFlight = 64
 	// expectedSoon is how much of a reconstruction starts loading before the client asks for it.
 	expectedSoon = 256 << 20
 )
 
-func (s *Server) plan(ctx context.Context, holder api.Admission, file files.Located, want byteRange, base string) (*plan, error) {
-	l, err := s.files.Reader.Layout(ctx, file)
+// plan makes the reconstruction of a range of a file. base is the hub's address, for the URLs.
+func (s *Server) plan(ctx context.Context, caller api.Admission, file files.Located, want byteRange, base string) (*plan, error) {
+	l, err := s.reader.Layout(ctx, file)
 	if err != nil {
 		return nil, err
 	}
 	cover := l.Cover(want.From, want.To)
 	terms := cover.Terms
-	const perTerm, perBundle = 768, 2 << 10 // in the plan and as JSON, with their ranges and URLs
-	const perFileTerm = 32                  // in used, below
+	const perTerm, perBundle = 768, 2 << 10 // bytes in the plan and its JSON, with the ranges and URLs
+	const perFileTerm = 32                  // bytes in the list called used, below
 	if err := memory.Use(ctx, int64(perTerm*len(terms)+perFileTerm*len(l.Terms)+perBundle*min(len(terms), len(file.Refs)))); err != nil {
 		return nil, err
 	}
 	out := &plan{Terms: make([]planTerm, len(terms)), Bundles: map[string][]planFetch{}}
 	users := map[uint32][]int{} // for each bundle, the indexes of the terms that use it
-	soon, at := 0, 0            // terms that the client will fetch at once, and their bytes
+	soon, at := 0, 0            // how many terms the client will fetch straight away, and their size
 	for i, t := range terms {
 		users[t.Bundle] = append(users[t.Bundle], i)
 		if at < expectedSoon {
@@ -112,7 +117,9 @@ func (s *Server) plan(ctx context.Context, holder api.Admission, file files.Loca
 		}
 	}
 
-	// Callers ask for different ranges of a file, and must agree on how the cache is to read a bundle.
+	// used lists the chunks that the whole file uses of each bundle. Whether the cache reads a bundle as stripes or
+	// as frames depends on that, and not on the range, so that clients who ask for different ranges share the same
+	// pages.
 	used := make([][]interval, len(file.Refs))
 	for _, t := range l.Terms {
 		if users[t.Bundle] != nil {
@@ -120,7 +127,7 @@ func (s *Server) plan(ctx context.Context, holder api.Admission, file files.Loca
 		}
 	}
 
-	expires, releasedPath := clock.Now().Add(passLifetime).Unix(), s.cluster.Version() < catalog.V2
+	expires := clock.Now().Add(urlLifetime).Unix()
 	fetches := make([][]planFetch, len(file.Refs))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(tablesInFlight)
@@ -141,13 +148,12 @@ func (s *Server) plan(ctx context.Context, holder api.Admission, file files.Loca
 				out.Terms[i] = planTerm{name, int(t.Size), chunks[n]}
 			}
 			scattered := isScattered(table, used[b])
-			for group := range slices.Chunk(merged(chunks), rangesPerPass) {
-				p := urlPass{Expires: expires, Holder: holder, File: file.SHA256, Ref: ref, Spans: spansOf(table, group),
-					Scattered: scattered, releasedPath: releasedPath}
+			for group := range slices.Chunk(merged(chunks), rangesPerURL) {
+				c := urlClaims{Expires: expires, Caller: caller, File: file.SHA256, Ref: ref, Spans: spansOf(table, group), Scattered: scattered}
 				if indexes[0] < soon && fetches[b] == nil {
-					s.expect(ctx, p, -1)
+					s.expect(ctx, c, -1)
 				}
-				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(p), p.planRanges()})
+				fetches[b] = append(fetches[b], planFetch{base + s.signedURL(c), c.planRanges()})
 			}
 			return nil
 		})
@@ -193,17 +199,16 @@ func spansOf(table bundle.Table, chunks []interval) (spans []chunkRange) {
 	return spans
 }
 
-func (p urlPass) planRanges() (ranges []planRange) {
-	places, _ := p.places()
-	for i, s := range p.Spans {
+func (c urlClaims) planRanges() (ranges []planRange) {
+	places, _ := c.places()
+	for i, s := range c.Spans {
 		ranges = append(ranges, planRange{interval{s.Start, s.End}, interval{int(places[i].From), int(places[i].To) - 1}})
 	}
 	return ranges
 }
 
-// firstVersion returns the plan in the form of the API's first version, with a URL beside each
-// range.
-func (p *plan) firstVersion() any {
+// withURLPerRange returns the plan in the form URLPerRange.
+func (p *plan) withURLPerRange() any {
 	type fetch struct {
 		Chunks interval `json:"range"`
 		URL    string   `json:"url"`
