@@ -20,22 +20,6 @@ import (
 	"granary/internal/node"
 )
 
-// reachLeader returns a client once a leader has answered it.
-func (k keyHolder) reachLeader(ctx context.Context) (*remote.Client, error) {
-	client, controls, err := k.connect()
-	if err != nil {
-		return nil, err
-	}
-	leader := remote.New(client, controls)
-	patience, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	defer waiting(func() string { return "Waiting for the leader" })()
-	if _, err := leader.Versions(patience); err != nil {
-		return nil, errNoLeader
-	}
-	return leader, nil
-}
-
 func takeBackup(ctx context.Context, leader *remote.Client) (storage.Backup, error) {
 	defer waiting(func() string { return "Backing up" })()
 	return remote.CallLong(ctx, leader, backup.TakeMethod, struct{}{})

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/clock"
 	"granary/internal/control/consensus"
@@ -62,20 +63,50 @@ func leaderWith(key node.Key, controls node.Peers) *remote.Client {
 	return remote.New(rpc.NewClient(key.Root(), "operator"), controls)
 }
 
+// floorPatience is how long a command waits for the cluster to reach catalog.Floor. A new cluster does so
+// a moment after its last control node has started.
+const floorPatience = 10 * time.Second
+
+// leaderIfAny is leaderWith for a command that can also do without a leader. It returns nil if none answers
+// within the given time, and fails if the cluster is below the floor.
+func leaderIfAny(ctx context.Context, key node.Key, controls node.Peers, wait time.Duration) (*remote.Client, error) {
+	leader := leaderWith(key, controls)
+	asking, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if _, err := leader.Versions(asking); err != nil {
+		return nil, ctx.Err()
+	}
+	ctx, cancel = context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return leader, leader.AwaitFloor(ctx, floorPatience)
+}
+
+// reachLeader returns a client once a leader has answered it, and the cluster is not below the floor.
+func (k keyHolder) reachLeader(ctx context.Context) (*remote.Client, error) {
+	key, controls, err := k.Read()
+	if err != nil {
+		return nil, err
+	}
+	defer waiting(func() string { return "Waiting for the leader" })()
+	leader, err := leaderIfAny(ctx, key, controls, time.Minute)
+	if leader == nil {
+		return nil, errNoLeader
+	}
+	return leader, err
+}
+
 var errNoLeader = fmt.Errorf("%w: `granary control status` says why", remote.ErrUnavailable)
 
 type adminTokenCmd struct{ keyHolder }
 
 func (c *adminTokenCmd) Run(ctx context.Context) error {
-	client, controls, err := c.connect()
+	leader, err := c.reachLeader(ctx)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	stop := waiting(func() string { return "Waiting for the control nodes" })
-	token, err := node.AdminToken(ctx, remote.New(client, controls))
-	stop()
+	token, err := node.AdminToken(ctx, leader)
 	if errors.Is(err, remote.ErrUnavailable) {
 		return errNoLeader
 	}
@@ -118,11 +149,30 @@ func (c *controlStatus) Run(ctx context.Context) error {
 		for _, line := range waits(views) {
 			t.row(line)
 		}
+		if advice := upgradeAdvice(ctx, client, best); advice != "" {
+			t.row(advice)
+		}
 	})
 	if err == nil && !leads(best) {
 		return errors.New("there is no leader")
 	}
 	return err
+}
+
+// upgradeAdvice says what keeps the cluster below the floor, if the view is a leader's. A load balancer
+// sends no requests to the gateways then, so `granary status` may be unable to say it.
+func upgradeAdvice(ctx context.Context, client *rpc.Client, view consensus.Status) string {
+	i := slices.IndexFunc(view.Members, func(m consensus.Member) bool { return m.Name == view.Self })
+	if !leads(view) || i < 0 {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	upgrade, err := remote.UpgradeMethod.Call(ctx, client, view.Members[i].Peer, struct{}{})
+	if err != nil || upgrade.Version >= catalog.Floor {
+		return ""
+	}
+	return upgrade.Advice()
 }
 
 // waits gives each reason to wait once, after the names of the nodes that state it.

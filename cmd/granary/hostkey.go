@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/node"
@@ -31,15 +30,21 @@ func (c *hostKey) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leader := leaderWith(key, controls)
-	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	known, err := remote.Read(asking, leader, storage.ListNodes{})
-	if err != nil && c.Revoke {
+	leader, err := leaderIfAny(ctx, key, controls, 5*time.Second)
+	var known []storage.Node
+	switch {
+	case err != nil:
+		return err
+	case leader != nil:
+		asking, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		if known, err = remote.Read(asking, leader, storage.ListNodes{}); err != nil {
+			return err
+		}
+	case c.Revoke:
 		return fmt.Errorf("--revoke needs the control nodes: %w", remote.ErrUnavailable)
-	} else if err != nil {
+	default:
 		fmt.Fprintln(os.Stderr, "No control node leads. The cluster learns of each key when its host answers with it.")
-		leader = nil
 	}
 	for _, name := range c.Names {
 		added := slices.ContainsFunc(known, func(n storage.Node) bool { return n.Name == name })
@@ -55,26 +60,20 @@ func (c *hostKey) Run(ctx context.Context) error {
 func (c *hostKey) issue(ctx context.Context, key node.Key, leader *remote.Client, name string, added bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	raise := storage.RaiseHostKeys{Name: name}
-	upgraded := leader != nil && leader.Version() >= catalog.V2
-	switch {
-	case leader == nil:
-		raise.To.Issued = rpc.NextKey(0)
-	case upgraded:
-		last, err := remote.Read(ctx, leader, storage.GetHostKeys{Name: name})
-		if err != nil {
+	var last storage.HostKeys
+	if leader != nil {
+		var err error
+		if last, err = remote.Read(ctx, leader, storage.GetHostKeys{Name: name}); err != nil {
 			return err
 		}
-		raise.To.Issued = rpc.NextKey(last.Issued)
-	case added || c.Revoke: // nodes of the first release can call a host only with its first key
-		return fmt.Errorf("replacing the key of %s: %w", name, leader.Version().Allows(catalog.V2))
 	}
+	raise := storage.RaiseHostKeys{Name: name, To: storage.HostKeys{Issued: rpc.NextKey(last.Issued)}}
 	path := filepath.Join(c.Out, name+".key")
 	err := writeKey(path, key.For(name, raise.To.Issued))
 	if c.Revoke {
 		raise.To.Least = raise.To.Issued
 	}
-	if err == nil && upgraded {
+	if err == nil && leader != nil {
 		_, err = remote.Do(ctx, leader, raise)
 	}
 	if added && !c.Revoke {

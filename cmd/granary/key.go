@@ -7,10 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"granary/internal/catalog"
-	"granary/internal/catalog/remote"
-	"granary/internal/clock"
-	"granary/internal/control/leaderapi"
 	"granary/internal/node"
 )
 
@@ -40,7 +36,8 @@ func (c *keyIssue) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := checkUpgraded(ctx, leaderWith(key, controls)); err != nil {
+	// Below the floor, some node may be unable to use the new keys. With no leader the cluster is taken to be new.
+	if _, err := leaderIfAny(ctx, key, controls, 3*time.Second); err != nil {
 		return err
 	}
 	key.Controls = controls.String()
@@ -51,30 +48,4 @@ func (c *keyIssue) Run(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// checkUpgraded fails if a node runs the first release, which takes only the cluster's key.
-// With no leader the cluster is taken to be new.
-func checkUpgraded(ctx context.Context, leader *remote.Client) error {
-	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	if _, err := leader.Versions(asking); err != nil {
-		return nil //nolint:nilerr // see above
-	}
-	ctx, cancel = context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	// A new cluster reaches version 2 a moment after its last control node has started.
-	for range clock.Tries(ctx, 100, clock.Steady(100*time.Millisecond)) {
-		if _, err := leader.Versions(ctx); err != nil || leader.Version() >= catalog.V2 {
-			break
-		}
-	}
-	if err := leader.Version().Allows(catalog.V2); err != nil {
-		return err
-	}
-	st, err := remote.Call(ctx, leader, leaderapi.StatusMethod, struct{}{})
-	if err == nil && len(st.Keys.OldHosts) > 0 {
-		err = fmt.Errorf("upgrade these hosts first, since the first release takes only the cluster's key: %s", some(st.Keys.OldHosts))
-	}
-	return err
 }

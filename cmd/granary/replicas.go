@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/control/consensus"
 	"granary/internal/rpc"
 )
@@ -30,14 +28,6 @@ func (k keyHolder) leader(ctx context.Context) (*rpc.Client, rpc.Peer, error) {
 	return nil, rpc.Peer{}, errors.New("there is no leader: `granary control status` says why")
 }
 
-// explainOldLeader rewords the answer of a leader that runs the first release, and so does not know the call.
-func explainOldLeader(err error) error {
-	if rpc.Status(err) == http.StatusNotFound {
-		return catalog.V1.Allows(catalog.V2)
-	}
-	return err
-}
-
 type controlCompare struct{ keyHolder }
 
 func (c *controlCompare) Run(ctx context.Context) error {
@@ -49,7 +39,7 @@ func (c *controlCompare) Run(ctx context.Context) error {
 		found, err := consensus.CompareRange.Call(ctx, client, leader, from)
 		switch {
 		case err != nil:
-			return explainOldLeader(err)
+			return err
 		case len(found.Differ) > 0:
 			return fmt.Errorf("the catalog of %s differs from that of %s. One that most nodes outvote is replaced by theirs, so compare again once all vote",
 				strings.Join(found.Differ, ", "), strings.Join(found.Agree, ", "))
@@ -72,5 +62,5 @@ func (c *controlSkip) Run(ctx context.Context) error {
 	if err == nil {
 		_, err = consensus.Skip.Call(ctx, client, leader, c.Entry)
 	}
-	return confirm(explainOldLeader(err), "Ordered. Follow it with 'granary control status'. The control nodes' logs say how entry %d failed.", c.Entry)
+	return confirm(err, "Ordered. Follow it with 'granary control status'. The control nodes' logs say how entry %d failed.", c.Entry)
 }

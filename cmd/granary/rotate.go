@@ -41,13 +41,10 @@ func (c *keyRotate) Run(ctx context.Context) error {
 	}
 	leader := leaderWith(key, controls)
 	nodes, err := everyNode(ctx, leader)
-	if err != nil && c.Step == "switch" && c.SkipSilent && !repeated {
+	if errors.Is(err, remote.ErrUnavailable) && c.Step == "switch" && c.SkipSilent && !repeated {
 		// After a disaster the only copy of the key may be from the step before. This step drops no secret.
 		return confirm(key.Switch().Replace(c.Key), "No control node leads, so only %s has changed. It now uses the new key.", c.Key)
 	} else if err != nil {
-		return err
-	}
-	if err := leader.Version().Allows(catalog.V2); err != nil {
 		return err
 	}
 	survey := surveyKeys(ctx, leader.RPC, key, nodes, !repeated)
@@ -153,6 +150,9 @@ func (c *keyCheck) Run(ctx context.Context) error {
 func everyNode(ctx context.Context, leader *remote.Client) (peers []rpc.Peer, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
+	if err := leader.AwaitFloor(ctx, floorPatience); catalog.CodeOf(err) == catalog.Upgrading {
+		return nil, err
+	}
 	nodes, unlisted := remote.Read(ctx, leader, storage.ListNodes{})
 	controls, err := remote.Call(ctx, leader, consensus.ReadStatus, struct{}{})
 	if unlisted != nil || err != nil {

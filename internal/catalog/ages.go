@@ -33,7 +33,7 @@ func (t *Timeline) note(e Entry) {
 func (v *View) Age(stamp, now time.Time) time.Duration {
 	t, age := v.Meta().Timeline, now.Sub(stamp)
 	switch {
-	case t.Latest.IsZero(): // before version 2
+	case t.Latest.IsZero(): // see TimesAreTracked
 		return age
 	case t.Guessed:
 		return 0

@@ -106,7 +106,7 @@ func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	if err != nil {
 		return v.Reply(nil, err)
 	}
-	v.scope, v.memos = Scope{Narrow: v.Version() >= V2}, nil // a row that came from a memo would not be noted
+	v.scope, v.memos = Scope{Narrow: true}, nil // a row that came from a memo would not be noted
 	reply := v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
 	reply.Scope = v.scope
 	return reply
@@ -179,7 +179,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 		return Marshal(tx.Reply(nil, Refuse(Expired, "the request is too old to tell whether it already ran")))
 	}
 	meta.LastCommand++
-	if tx.Version() >= V2 {
+	if tx.Has(TimesAreTracked) {
 		meta.Timeline.note(e)
 	}
 	before := *meta

@@ -70,7 +70,7 @@ var repoChanges = NewTable[RepoChange](0x9a).AddedIn(V2) // command number modul
 
 // recordChange leaves a RepoChange if the command qualifies for one.
 func (tx *Tx) recordChange(previous uint64) {
-	if tx.Version() < V2 || !tx.changedRepos || tx.changedAll {
+	if !tx.changedRepos || tx.changedAll {
 		return
 	}
 	written := Scope{Narrow: true}

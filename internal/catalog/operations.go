@@ -42,7 +42,7 @@ func RegisterCommand[C Command[R], R any](since Version, name string, command C)
 	register(&operation{name: name, since: since, args: reflect.TypeFor[C](), result: reflect.TypeFor[R](), audited: audited,
 		apply: func(tx *Tx, args any) (any, error) {
 			result, err := args.(C).Apply(tx)
-			if audited && err == nil && len(tx.undo) > 0 && tx.Version() >= V2 {
+			if audited && err == nil && len(tx.undo) > 0 && tx.Has(ChangesAreAudited) {
 				args.(Audited[R]).Audit(tx, result)
 			}
 			return result, err

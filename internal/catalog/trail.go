@@ -83,7 +83,7 @@ func (a Act) indexKeys() []Key {
 
 // Record adds an entry to the trail. If its user has too many of its kind, their oldest goes.
 func (tx *Tx) Record(a Act) {
-	if tx.Version() < V2 {
+	if !tx.Has(ChangesAreAudited) {
 		return
 	}
 	if a.User.Scoped() {

@@ -9,32 +9,58 @@ import (
 	"granary/internal/rpc"
 )
 
-// Version numbers the behaviour that all control nodes, stagers and gateways share.
-// The cluster's version is in the catalog and only rises. The leader raises it once
-// every one of those nodes runs a release that supports the next.
+// Version numbers the behaviour that all control nodes, stagers and gateways share. The cluster's
+// version is stored in the catalog. The leader raises it, with the command RaiseVersion, once
+// those nodes all support a higher one. There is no way back.
 //
-// Until then a newer release must act exactly as the older one does, since both
-// apply the same log. So a change to the catalog follows three rules:
+// A release works at the versions from Floor to Latest, so a cluster can be upgraded one node at a
+// time. Below Floor it serves nobody and does no background work: it only applies the log and
+// raises the version (see floor.go in package control). So there are two kinds of code:
 //
-//  1. A new operation or table is registered with the version that brings it.
-//  2. A new field of a command, query, result or row is tagged `since:"N"` and
-//     `cbor:",omitzero"`, and stays zero until the cluster is at version N.
-//  3. Any other change to what a command writes or returns, if only to the text of a
-//     refusal, or to what it reads, which counts against its budget, is made under
-//     `if tx.Version() >= VN`.
+//   - A command's Apply must do at every version exactly what the releases of that version did, even
+//     below Floor. Replicas of two releases may share one log, and replicas that were stopped at
+//     different entries of an old log replay the rest under a new release.
+//   - All other code, queries included, may assume that the version is at least Floor.
 //
-// wire_test.go checks the first two against what was released. The upgrade test in
-// test/upgrade runs both releases on one log and compares their replicas.
+// # Changing the catalog
+//
+// Until the version has risen to N, a change that comes with N must have no effect:
+//
+//  1. Register a new operation with VN, and declare a new table AddedIn(VN). Below VN the operation
+//     is refused, and the table reads as empty and drops its writes, so neither needs a check.
+//  2. Tag a new field of a command, query, result or row `since:"N"` and `cbor:",omitzero"`,
+//     and leave it zero below VN.
+//  3. For any other change, add a constant that names the new behaviour to behaviours.go, and ask
+//     for it with Has. That goes for everything that a command writes or returns, even the text of
+//     a refusal, and for what it reads, because reads count against its budget.
+//  4. If existing rows must be converted, do so in OnReaching(VN).
+//
+// wire_test.go checks the first two rules against what was released. test/upgrade runs two releases
+// on one log and compares their replicas.
+//
+// # Adding a version
+//
+// When Latest is released, run `go test ./internal/catalog -run WireForm -release` to record its wire
+// form, and add its commit to test/upgrade/releases_test.go. Then declare the next version below, and
+// raise rpc.Supported to it.
+//
+// # Raising the floor
+//
+// Raise rpc.Floor to the Latest of the oldest release from which upgrading node by node is to work, and
+// say in the changelog that older clusters must be stopped to be upgraded. Nothing else has to change.
+// Outside of Apply, every check for a behaviour at or below the new floor is then true and can be deleted.
 type Version int
 
 const (
-	// V1 is the first release. It is also the version of any node that does not state one.
+	// V1 is the version of the first release, and of any node that does not state one.
 	V1 Version = 1
-	// V2 is the second release. docs/formats.md says what each version adds.
+	// V2 is the version of the second release. docs/formats.md says what each version adds.
 	V2 Version = 2
-	// V3 is the release in the making.
+	// V3 has not been released yet.
 	V3 Version = 3
 
+	// Floor is the lowest version at which this release serves users and does background work.
+	Floor Version = rpc.Floor
 	// Latest is the highest version that this release supports.
 	Latest Version = rpc.Supported
 )

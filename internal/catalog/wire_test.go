@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,10 @@ var release = flag.Bool("release", false, "record the present wire form as relea
 
 // releasedForm lists every operation, table and field of the last release.
 const releasedForm = "testdata/released.txt"
+
+// retired matches the released lines that may be gone. They are parts of answers to queries, which are never
+// stored, and only nodes below the floor gave them a value.
+var retired = regexp.MustCompile(`^query \w+:result(\[\])?\.Promise\b`)
 
 // leftOutWhenZero asks the encoder, which ignores omitzero on a struct that it writes as an array.
 func leftOutWhenZero(field reflect.StructField) bool {
@@ -96,7 +101,7 @@ func TestWireFormKeepsWhatWasReleased(t *testing.T) {
 	}
 	for line := range strings.Lines(string(must.Get(os.ReadFile(releasedForm)))) {
 		line = strings.TrimSpace(line)
-		if _, ok := now[line]; !ok {
+		if _, ok := now[line]; !ok && !retired.MatchString(line) {
 			t.Errorf("%q was released, and is gone", line)
 		}
 		delete(now, line)

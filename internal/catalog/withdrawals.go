@@ -13,7 +13,7 @@ func (tx *Tx) noteWithdrawals() {
 		withdrawn := tables[k[0]].withdrawn
 		return before != nil && withdrawn != nil && withdrawn(tx.View, k[1:], before)
 	}
-	if tx.Version() >= V2 && (tx.meta.Withdrawn == 0 || slices.ContainsFunc(tx.undo, withdraws)) {
+	if tx.Has(WithdrawalsAreTracked) && (tx.meta.Withdrawn == 0 || slices.ContainsFunc(tx.undo, withdraws)) {
 		tx.meta.Withdrawn = tx.meta.LastCommand
 	}
 }

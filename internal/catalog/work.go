@@ -88,10 +88,10 @@ func (m *meter) limited(req Request, budget, allowance Work, run func() (any, er
 	return run()
 }
 
-// run applies a command. Before version 2 it has no limit.
+// run applies a command within its budget.
 func (tx *Tx) run(e Entry, apply func(*Tx) (any, error)) (any, error) {
 	budget := CommandBudget
-	if tx.Version() < V2 {
+	if !tx.Has(CommandsHaveBudgets) {
 		budget = math.MaxInt64 / ReadPrice
 	}
 	return tx.limited(e.Request, budget, e.Allowance, func() (any, error) { return apply(tx) })
@@ -103,7 +103,7 @@ const StepWrites = 2048
 // Spent tells a loop in a background step to stop and leave the rest to the next
 // step. It leaves enough of CommandBudget for the largest object that the loop can meet.
 func (tx *Tx) Spent() bool {
-	return len(tx.undo) >= StepWrites || tx.Version() >= V2 && tx.WorkDone() >= stepWork
+	return len(tx.undo) >= StepWrites || tx.Has(CommandsHaveBudgets) && tx.WorkDone() >= stepWork
 }
 
 // LeastWork is what the request costs before it has read anything.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,8 +48,9 @@ type Node struct {
 	client   *remote.Client
 	turns    *turns
 	provider Provider
-	controls []rpc.Peer // as configured
-	callers  sync.Map   // name to lastCall
+	controls []rpc.Peer                // as configured
+	callers  sync.Map                  // name to lastCall
+	elected  atomic.Pointer[time.Time] // when this node began to lead, while it has the version to raise
 }
 
 // Open opens the node's folder.
@@ -71,11 +73,7 @@ func Open(cfg Config) (*Node, error) {
 // leaveGap returns the commands that skip the numbers which lost commands may have issued.
 func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 	gap := storage.LeaveGap{Era: era, Lossy: lossy}
-	commands := []any{gap}
-	if v := catalog.NewView(state); v.Version() < catalog.V2 {
-		commands = gap.AtV1(v)
-	}
-	for _, command := range commands {
+	for _, command := range gap.Commands(catalog.NewView(state)) {
 		const neverStale = 1 << 62
 		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: clock.Now().UTC()}
 		rand.Read(e.ID[:])
@@ -86,10 +84,13 @@ func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 
 // Routes serves the other nodes and the operator's commands.
 func (n *Node) Routes() http.Handler {
+	background := http.NewServeMux()
+	n.upkeep.Register(background)
+	n.backups.Register(background)
+
 	mux := http.NewServeMux()
+	mux.Handle("/", n.routesFromFloor(background))
 	n.Raft.Register(mux)
-	n.upkeep.Register(mux)
-	n.backups.Register(mux)
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
 	remote.PeekMethod.Handle(mux, n.peek)
@@ -103,11 +104,11 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.client.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
-	g.Go(func() error { n.Raft.Lead(ctx, n.upkeep.Lead); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.noteControls); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.lapseGroupRoles); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.warnBelowFloor); return nil })
+	for _, work := range []func(context.Context){n.upkeep.Lead, n.backups.Lead, n.noteControls, n.lapseGroupRoles} {
+		g.Go(func() error { n.leadFromFloor(ctx, work); return nil })
+	}
 	return g.Wait()
 }
 
@@ -127,6 +128,9 @@ func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
 	var version catalog.Version
 	if err := n.view(func(v *catalog.View) (err error) {
+		if err := checkFloor(v, e.Op); err != nil {
+			return err
+		}
 		version = v.Version()
 		if err = e.Admit(version); err == nil {
 			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
@@ -158,7 +162,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		if n.Raft.Era() != era { // the pieces were confirmed before another roll call
 			return reply, consensus.ErrNotLeader
 		}
-		e.TimeGuessed = n.Raft.TimeGuessed() && version >= catalog.V2 // read first, as it is cleared after the time is set
+		e.TimeGuessed = n.Raft.TimeGuessed() // read first, as it is cleared after the time is set
 		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
 		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
 		if err == nil {
@@ -166,11 +170,7 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		}
 		return reply, err
 	}
-	if version < catalog.V2 {
-		reply, err = try(ctx, 0)
-	} else {
-		reply, err = n.turns.command(ctx, e, try)
-	}
+	reply, err = n.turns.command(ctx, e, try)
 	return reply, elsewhere(err)
 }
 
@@ -202,7 +202,13 @@ func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, er
 		return catalog.Reply{}, err
 	}
 	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
-		err = n.view(func(v *catalog.View) error { reply = catalog.AnswerWithin(v, req, allowance); return nil })
+		err = n.view(func(v *catalog.View) error {
+			if err := checkFloor(v, req.Op); err != nil {
+				return err
+			}
+			reply = catalog.AnswerWithin(v, req, allowance)
+			return nil
+		})
 		return reply, err
 	})
 	reply.Era = n.Raft.Era()

@@ -18,7 +18,7 @@ var permits = map[rpc.Role][]string{
 		ListNodes ListChanges GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
 		GetEpoch GetUserEpoch NewUserEpoch ForgetBundles
-		RecordFiles PrepareFiles IndexFiles PromiseTerms GetFile KnownFiles WeakBundles LostFiles NewHashes
+		RecordFiles PrepareFiles IndexFiles GetFile KnownFiles WeakBundles LostFiles NewHashes
 
 		NoteListing LastListing LastReadable
 		GetRepo ListRepos GetAccess AbandonDuplicate ListRefs Resolve MayCommit ReplacedAt GetReplaced LastReassigned Diff

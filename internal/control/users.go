@@ -19,10 +19,9 @@ import (
 // No query gives such hashes out, so a gateway knows only those of the clients that it has served.
 
 // checkUser returns the reply to a gateway's command that is not to be proposed, because it lacks the right token.
-// Before version 2 an entry has no room for one.
 func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.Reply, _ error) {
 	from := rpc.From(ctx)
-	if from.Role != rpc.Gateway || catalog.Version(n.Raft.Version()) < catalog.V2 || !forUser(from, e.Request) {
+	if from.Role != rpc.Gateway || !forUser(from, e.Request) {
 		return nil, nil
 	}
 	err := n.withBearer(ctx, e.Token, func(v *catalog.View, bearer accounts.Bearer) {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -108,8 +109,24 @@ func (m member) service(c Common, register func(*http.ServeMux), work func(conte
 	return service{routes: c.simulated(mux, nil), ready: m.ready, work: func(ctx context.Context) error {
 		defer m.client.Close()
 		go m.warnUntilJoined(ctx)
+		if err := m.awaitFloor(ctx); err != nil {
+			return err
+		}
 		return work(ctx)
 	}}
+}
+
+// awaitFloor returns once the cluster's version is at least catalog.Floor. The node joins only after that,
+// so until then a stager takes no jobs, and a gateway makes its users' requests wait. Asking also
+// tells the leader that this node runs a release for which the version can be raised.
+func (m member) awaitFloor(ctx context.Context) error {
+	for patience := 10 * time.Second; ; patience = time.Minute {
+		err := m.client.AwaitFloor(ctx, patience)
+		if catalog.CodeOf(err) != catalog.Upgrading {
+			return err
+		}
+		slog.Warn("waiting for the upgrade", "why", err)
+	}
 }
 
 func (m member) warnUntilJoined(ctx context.Context) {

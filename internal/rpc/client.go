@@ -28,9 +28,6 @@ import (
 // MaxMessage bounds one CBOR request or reply.
 const MaxMessage = 256 << 20
 
-// Supported is the highest cluster version that this release supports. Every call states it.
-const Supported = 3
-
 const (
 	callerHeader  = "Granary-Caller"
 	versionHeader = "Granary-Version"

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
-	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -40,10 +39,4 @@ func UserToken(r *http.Request) (hash [32]byte) {
 	b, _ := hex.DecodeString(r.Header.Get(userHeader)) // a damaged one is no user's
 	copy(hash[:], b)
 	return hash
-}
-
-// CallerSupports is the highest cluster version that the sender of r supports. The first release states none.
-func CallerSupports(r *http.Request) int {
-	version, _ := strconv.Atoi(r.Header.Get(versionHeader))
-	return max(version, 1)
 }

@@ -31,10 +31,7 @@ func TestCompactsAroundAReleasedTermList(t *testing.T) {
 	must(t, hub.CommitFile(t.Context(), repo, "weights.bin", file))
 	in.await(cluster.Whole)
 
-	in.Crash()
-	in.install(cluster.Binary)
-	must(t, in.Restart())
-	in.eventually("the version rises", func() bool { return in.version() == latest })
+	in.stopAndReplace()
 	var freed int64
 	in.eventually("the bundle is compacted", func() bool {
 		var r leaderapi.GCReport

@@ -47,6 +47,15 @@ func (in installation) install(binary func() (string, error)) {
 	must(in.t, os.Rename(in.path+".new", in.path))
 }
 
+// stopAndReplace kills every node at once, and starts them all on this release.
+func (in installation) stopAndReplace() {
+	in.t.Helper()
+	in.Crash()
+	in.install(cluster.Binary)
+	must(in.t, in.Restart())
+	in.awaitVersion(latest)
+}
+
 func (in installation) granary(args ...string) string {
 	in.t.Helper()
 	out, err := in.Granary(args...)
@@ -128,9 +137,7 @@ func TestOpensAReleasedCluster(t *testing.T) { forEachRelease(t, openCluster) }
 
 func openCluster(t *testing.T, from release) {
 	in, record, reader, revoked := leaveData(t, from)
-	in.Crash()
-	in.install(cluster.Binary)
-	must(t, in.Restart())
+	in.stopAndReplace()
 	in.expectSound()
 	in.tour(reader, "check", record)
 	in.expectTokens(reader, revoked)
@@ -161,16 +168,11 @@ func TestAReleasedKeyIsRotated(t *testing.T) {
 	in.await(cluster.Whole)
 	backup := strings.Fields(in.granary("control", "backup", in.key()))[1]
 
-	in.install(cluster.Binary)
-	for _, role := range []string{"control", "stager", "gateway"} {
-		in.restart(in.Nodes(role)...)
-	}
+	in.stopAndReplaceAllBut(in.Names("host")...)
 	in.await(func(s cluster.Status) bool { return len(s.Keys.Shared) == 7 && len(s.Keys.OldHosts) == 40 })
-	for _, command := range [][]string{{"issue", "gateway-0"}, {"rotate", "add", "--skip-silent"}} {
-		_, err := in.Granary(append([]string{"key", command[0], in.key(), "--out", t.TempDir()}, command[1:]...)...)
-		if err == nil || !strings.Contains(err.Error(), "the first release") {
-			t.Fatalf("key %v beside old hosts: %v", command, err)
-		}
+	_, err := in.Granary("key", "rotate", "add", "--skip-silent", in.key(), "--out", t.TempDir())
+	if err == nil || !strings.Contains(err.Error(), "the first release") {
+		t.Fatalf("rotating the key beside old hosts: %v", err)
 	}
 
 	must(t, in.Restart())

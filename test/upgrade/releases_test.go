@@ -1,7 +1,7 @@
 package upgrade
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,13 +20,11 @@ type release struct {
 	name    string
 	version int
 	binary  func() (string, error)
-	// tooNew is what its control node logs when it refuses the catalog of a later release.
-	tooNew string
 }
 
 var (
-	firstRelease  = release{"first release", 1, buildOnce("7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa"), "another format"}
-	secondRelease = release{"second release", 2, buildOnce("258acbebc9d6df34d69b243a2a76b79658920baf"), "written by a newer release"}
+	firstRelease  = release{"first release", 1, buildOnce("7bc04b9262aa0a6d83c4bc7c53327e2e523e94aa")}
+	secondRelease = release{"second release", 2, buildOnce("258acbebc9d6df34d69b243a2a76b79658920baf")}
 )
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
@@ -43,6 +41,9 @@ func buildOnce(commit string) func() (string, error) {
 		if err != nil {
 			return "", err
 		}
+		if exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run() != nil {
+			return "", fmt.Errorf("this test builds the released commit %.8s, which the checkout lacks: run `git fetch --depth=1 origin %[1]s`, or `make test`", commit)
+		}
 		source, err := os.MkdirTemp("", "granary-released-")
 		if err != nil {
 			return "", err
@@ -52,7 +53,7 @@ func buildOnce(commit string) func() (string, error) {
 		build := exec.Command("sh", "-ec", `git -C "$1" archive "$2" | tar -x; CGO_ENABLED=0 go build -trimpath -o "$3" ./cmd/granary`, "sh", root, commit, binary)
 		build.Dir = source
 		if out, err := build.CombinedOutput(); err != nil {
-			return "", errors.New("building a released commit, which needs the git history: " + string(out))
+			return "", fmt.Errorf("building the released commit %.8s: %w\n%s", commit, err, out)
 		}
 		return binary, nil
 	})

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -56,14 +57,10 @@ type tourist struct {
 }
 
 func (in installation) startTourist(endpoint string, env ...string) *tourist {
-	verb := "make"
-	if in.from.version == 1 {
-		verb = "make-during-upgrade" // a purge may be refused until version 2
-	}
 	client := in.Client(cluster.Current)
 	client.Endpoint, client.Env = endpoint, append(env, "HF_HUB_DISABLE_PROGRESS_BARS=1")
 	tr := &tourist{record: filepath.Join(in.t.TempDir(), "record"), ended: make(chan struct{})}
-	cmd := client.Command(in.t.Context(), "python", "-c", tour, verb, tr.record)
+	cmd := client.Command(in.t.Context(), "python", "-c", tour, "make", tr.record)
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
 	var err error
@@ -94,14 +91,18 @@ func (in installation) eventually(what string, ok func() bool) {
 	}
 }
 
+func (in installation) stopAndStart(names ...string) {
+	must(in.t, in.Terminate(names...))
+	must(in.t, in.Revive(names...))
+}
+
 // restart does what docs/operations.md says: stop, start, and wait for /readyz.
 func (in installation) restart(nodes ...cluster.Node) {
 	var names []string
 	for _, n := range nodes {
 		names = append(names, n.Name)
 	}
-	must(in.t, in.Terminate(names...))
-	must(in.t, in.Revive(names...))
+	in.stopAndStart(names...)
 	for _, n := range nodes {
 		in.eventually(n.Name+" to be ready", func() bool {
 			resp, err := http.Get(n.Ops + "/readyz")
@@ -110,19 +111,36 @@ func (in installation) restart(nodes ...cluster.Node) {
 	}
 }
 
+// awaitVersion waits until the status gives the version. The status fails while the cluster is below the floor.
+func (in installation) awaitVersion(want int) {
+	in.t.Helper()
+	in.eventually(fmt.Sprint("version ", want), func() bool {
+		var status struct{ Version int }
+		return in.JSON(&status, "status", "--json") == nil && status.Version == want
+	})
+}
+
 func (in installation) version() int {
 	var status struct{ Version int }
 	must(in.t, in.JSON(&status, "status", "--json"))
-	return max(status.Version, 1) // a gateway of the first release does not say
+	return status.Version
+}
+
+// upgradeAllButOneGateway leaves the cluster at the version that it had. It returns the gateway that is not upgraded.
+func (in installation) upgradeAllButOneGateway() (old cluster.Node) {
+	in.install(cluster.Binary)
+	gateways := in.Nodes("gateway")
+	for _, n := range slices.Concat(in.Nodes("control"), in.Nodes("stager"), gateways[:len(gateways)-1]) {
+		in.restart(n)
+	}
+	return gateways[len(gateways)-1]
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, from release) {
-		t.Parallel()
-		for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
-			t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, from, roles) })
-		}
-	})
+	t.Parallel()
+	for _, roles := range [][]string{{"control", "stager", "gateway", "host"}, {"host", "gateway", "stager", "control"}} {
+		t.Run(roles[0]+"s first", func(t *testing.T) { upgradeInOrder(t, secondRelease, roles) })
+	}
 }
 
 func upgradeInOrder(t *testing.T, from release, roles []string) {
@@ -135,9 +153,7 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 	dwell := func() {
 		before := tourists[0].rounds()
 		in.granary("gc")
-		if from.version >= 2 {
-			in.leaveLab().undoAndCheck()
-		}
+		in.leaveLab().undoAndCheck()
 		in.eventually("a whole round", func() bool { return tourists[0].rounds() >= before+2 })
 	}
 	dwell()
@@ -145,7 +161,7 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 	in.install(cluster.Binary)
 	left := len(in.Names("")) - len(in.Names("host"))
 	for _, role := range roles {
-		if role == "host" { // ten stay as they were, as hosts may
+		if role == "host" { // ten stay as they were, since hosts do not keep the version from rising
 			for batch := range slices.Chunk(in.Nodes(role)[10:], 10) {
 				in.restart(batch...)
 			}
@@ -161,7 +177,7 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 			dwell()
 		}
 	}
-	in.eventually("the version to rise", func() bool { return in.version() == latest })
+	in.awaitVersion(latest)
 	dwell()
 	for _, tr := range tourists {
 		tr.stop.Close()
@@ -178,7 +194,7 @@ func upgradeInOrder(t *testing.T, from release, roles []string) {
 // expectNoWayBack starts a node of each role from the released binary again.
 func (in installation) expectNoWayBack() {
 	in.install(in.from.binary)
-	for name, why := range map[string]string{"control-0": in.from.tooNew, "stager-0": "install a newer one", "gateway-1": "install a newer one"} {
+	for name, why := range map[string]string{"control-0": "written by a newer release", "stager-0": "install a newer one", "gateway-1": "install a newer one"} {
 		must(in.t, in.Kill(name))
 		_ = in.Revive(name) // it may listen for a moment first
 		in.eventually(name+" to be refused", func() bool {

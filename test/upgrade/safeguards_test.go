@@ -85,10 +85,7 @@ func (l lab) undoAndCheck() {
 func TestMistakesUnderTheSecondReleaseAreUndoneAfterTheUpgrade(t *testing.T) {
 	in := start(t, secondRelease)
 	lab := in.leaveLab()
-	in.Crash()
-	in.install(cluster.Binary)
-	must(t, in.Restart())
-	in.eventually("the version rises", func() bool { return in.version() == latest })
+	in.stopAndReplace()
 	in.expectSound()
 	lab.undoAndCheck()
 }

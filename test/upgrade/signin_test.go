@@ -51,7 +51,7 @@ for name, private in {"lab/secret": True, "lab/open": False}.items():
 
 	// The released `granary up` gives the control nodes no provider, like an operator who skips that step.
 	in.restart(old)
-	in.eventually("the version rises", func() bool { return in.version() == latest })
+	in.awaitVersion(latest)
 	expectPage("gives the control nodes --oidc-issuer")
 	if members := in.granary("org", "members", "lab"); !strings.Contains(members, "ann") {
 		t.Errorf("the upgrade took her role:\n%s", members)

@@ -21,10 +21,7 @@ h.permanently_delete_lfs_files("admin/model", [first], rewrite_history=False)`)
 	must(t, err)
 	commits := strings.Fields(out)
 
-	in.Crash()
-	in.install(cluster.Binary)
-	must(t, in.Restart())
-	in.eventually("the version rises", func() bool { return in.version() == latest })
+	in.stopAndReplace()
 	expect := func(files int64) {
 		t.Helper()
 		var s admin.Space

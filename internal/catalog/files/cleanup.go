@@ -70,7 +70,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 		switch {
 		case !mark.IsRetired():
 			mark = (storage.Idle{Pass: c.Pass, Retired: tx.Now})
-			if tx.Version() >= catalog.V2 {
+			if tx.Has(catalog.GenerationsStayForBackups) {
 				mark.LastID = tx.Meta().LastID
 			}
 			marks.Put(tx, k, mark)

@@ -35,7 +35,7 @@ const (
 
 // accepts reports whether a file of this origin may rest on a bundle.
 func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
-	return h.Durable() || o == Copied && v.Version() >= catalog.V2 && h.Readable()
+	return h.Durable() || o == Copied && v.Has(catalog.CopiesNeedOnlyBeReadable) && h.Readable()
 }
 
 // Commit makes a file readable and takes references on its bundles. It refuses unless the file is verified,
@@ -105,7 +105,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
 	row.Committed = false
-	if tx.Version() >= catalog.V2 {
+	if tx.Has(catalog.PurgesAreDated) {
 		row.Purged = tx.Meta().LastCommand
 	}
 	fileRows.Put(tx, k, row)

@@ -8,7 +8,10 @@
 package files
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
@@ -50,6 +53,20 @@ type Recipe struct {
 	Samples []uint64          // the Sample of each chunk that clients ask about
 	// Home is the gateway that hashed the file, and so has it cached for the next version.
 	Home catalog.NodeID
+}
+
+// Digest is a short hash that tells one list of terms from another.
+func (r Recipe) Digest() uint64 {
+	b := make([]byte, 0, 32*len(r.Bundles)+12*len(r.Terms))
+	for _, hash := range r.Bundles {
+		b = append(b, hash[:]...)
+	}
+	for _, t := range r.Terms {
+		for _, n := range [...]uint32{t.Bundle, t.Start, t.End} {
+			b = binary.LittleEndian.AppendUint32(b, n)
+		}
+	}
+	return xxhash.Sum64(b)
 }
 
 // File is a file's whole record.
@@ -187,7 +204,7 @@ func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 // One that is passed over is healed by a later upload of the file.
 func affordsHealing(tx *catalog.Tx, repo catalog.RepoID, f File) bool {
 	const perBundle, perSample = 12, 5 // of each recipe, with room to spare
-	if tx.Version() < catalog.V2 {
+	if !tx.Has(catalog.CommandsHaveBudgets) {
 		return true
 	}
 	if tx.WorkDone() > catalog.CommandBudget/2 {

@@ -22,8 +22,6 @@ type Located struct {
 	File
 	Repo catalog.RepoID
 	Refs []bundle.Ref // in the order of Bundles
-	// Promise is the latest one made about the file's terms. Only GetFile fills it in.
-	Promise Promise
 }
 
 // locate adds the recipe and its generations to a file. It fails if cleanup has taken one of an uncommitted file's bundles.
@@ -82,7 +80,6 @@ func (q GetFile) Run(v *catalog.View) (Located, error) {
 	}
 	if info, ok := Committed(v, q.Repo, q.SHA256); ok {
 		if l, ok := locate(v, q.Repo, info); ok {
-			l.Promise, _ = promises.Get(v, Key(q.Repo, q.SHA256))
 			return l, nil
 		}
 	}

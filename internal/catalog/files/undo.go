@@ -45,22 +45,15 @@ func OpenWindow(tx *catalog.Tx) uint64 {
 // CloseWindow closes one before its time.
 func CloseWindow(tx *catalog.Tx, id uint64) {
 	undoWindows.Delete(tx, catalog.IDKey(id))
-	if tx.Version() >= catalog.V3 {
-		heldWindows.Delete(tx, catalog.IDKey(id))
-	}
+	heldWindows.Delete(tx, catalog.IDKey(id))
 }
 
 // HoldWindow keeps a window open for the next step of its undo, even if the grace ends meanwhile.
 func HoldWindow(tx *catalog.Tx, id uint64) {
-	if tx.Version() >= catalog.V3 {
-		heldWindows.Put(tx, catalog.IDKey(id), tx.Now)
-	}
+	heldWindows.Put(tx, catalog.IDKey(id), tx.Now)
 }
 
 func isHeld(v *catalog.View, id uint64, now time.Time) bool {
-	if v.Version() < catalog.V3 {
-		return false
-	}
 	stepped, ok := heldWindows.Get(v, catalog.IDKey(id))
 	return ok && now.Sub(stepped).Abs() <= WindowHold
 }
@@ -81,19 +74,14 @@ func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
 func OldestWindow(v *catalog.View) uint64 {
-	if v.Version() >= catalog.V2 {
-		if k, ok := undoWindows.First(v, nil); ok {
-			return k.U64At(0)
-		}
+	if k, ok := undoWindows.First(v, nil); ok {
+		return k.U64At(0)
 	}
 	return math.MaxUint64
 }
 
 // closeOldWindows is one bounded step, and reports whether another is needed.
 func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
-	if tx.Version() < catalog.V2 {
-		return false
-	}
 	for k, opened := range undoWindows.Scan(tx.View, nil, nil) {
 		switch {
 		case tx.Spent():
@@ -140,7 +128,7 @@ func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA2
 	recipe, _ := recipes.Get(tx.View, k)
 	prefetchRecipe(tx, repo, recipe)
 	generation := recipe.generations(tx.View)
-	doubtful := tx.Version() >= catalog.V3 && PrecedesGap(tx.View, window)
+	doubtful := tx.Has(catalog.UndoChecksForLostBytes) && PrecedesGap(tx.View, window)
 	for i := range recipe.Bundles {
 		if generation(i).Ref.Gen == 0 {
 			return catalog.Refuse(FileMissing, "part of file %s is gone, though it should have been kept", sum)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/storage"
 )
 
 // barrier batches confirmations. At most one is under way, and a caller always
@@ -82,18 +81,14 @@ func (c *Client) runBarrier() {
 	}
 }
 
-// askVersions makes one confirmation. Before version 2 it lists no changes, so each counts as a change to everything.
+// askVersions makes one confirmation, and learns from it which repositories have changed.
 func (c *Client) askVersions(ctx context.Context) (catalog.Versions, error) {
-	var question any = storage.GetEpoch{}
-	if c.Version() >= catalog.V2 {
-		question = c.changes.question()
-	}
-	reply, err := c.ask(ctx, catalog.NewRequest(question))
+	reply, err := c.ask(ctx, catalog.NewRequest(c.changes.question()))
 	if err != nil {
 		return catalog.Versions{}, err
 	}
 	listed, err := catalog.Result[[]catalog.RepoChange](reply)
-	if err != nil { // it is the answer to GetEpoch, or a refusal
+	if err != nil { // even a refusal has the versions, and with no list everything counts as changed
 		listed = nil
 	}
 	c.changes.learn(reply, listed)

@@ -46,16 +46,13 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 	if err != nil {
 		return catalog.Reply{}, err
 	}
-	fence := catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
-	token, _ := ctx.Value(tokenKey{}).(accounts.TokenHash)
+	entry.Fence = catalog.Fence{Arrived: arrived.LastCommand, Connected: arrived.LastCommand}
+	entry.Token, _ = ctx.Value(tokenKey{}).(accounts.TokenHash)
+	entry.Needs = max(entry.Needs, catalog.Floor) // so that an older leader refuses the entry below the floor
+	fence := &entry.Fence
 	for overtaken := 0; ; {
 		// The number is read before the connection is checked, so the client was still connected at that command.
 		fence.Connected = max(fence.Connected, c.latestCommand.Load())
-		if c.Version() >= catalog.V2 {
-			entry.Fence, entry.Token, entry.Needs = fence, token, max(entry.Needs, catalog.V2)
-		} else if err := c.checkToken(ctx, token); err != nil {
-			return catalog.Reply{}, err
-		}
 		if hungUp() {
 			return catalog.Reply{}, ErrHungUp
 		}
@@ -76,22 +73,7 @@ func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hung
 				return reply, fmt.Errorf("waiting for earlier changes: %w", err)
 			}
 		default:
-			// The cluster may have just reached version 2, at which the leader wants the token.
-			if reply.Err.Code != catalog.Forbidden || entry.Token == token || c.Version() < catalog.V2 {
-				return reply, nil
-			}
+			return reply, nil
 		}
 	}
-}
-
-// checkToken stands in for the catalog's own check until the cluster is at version 2.
-func (c *Client) checkToken(ctx context.Context, token accounts.TokenHash) error {
-	if token == (accounts.TokenHash{}) {
-		return nil
-	}
-	bearer, err := Read(ctx, c, accounts.Identify{Hash: token})
-	if catalog.CodeOf(err) == catalog.NotFound || bearer.Token.ExpiredAt(clock.Now()) {
-		return accounts.ErrTokenEnded
-	}
-	return err
 }

@@ -105,15 +105,6 @@ func TestAProposalThatIsDelayedPastItsClientsNextChangeIsRefused(t *testing.T) {
 	}
 }
 
-func TestBeforeTheUpgradeAChangeNeedsOnlyItsConnection(t *testing.T) {
-	r := newFenceRig(t, catalog.V1)
-	made := must.Get(remote.Do(r.connected(), r.slow, r.commit("kept")))
-	_, err := remote.Do(remote.ForClient(t.Context(), func() bool { return true }), r.slow, r.commit("abandoned"))
-	if !errors.Is(err, remote.ErrHungUp) || r.head().ID != made.ID {
-		t.Fatalf("the abandoned commit gave %v, and the head is %q", err, r.head().Summary)
-	}
-}
-
 func TestAChangeToAnotherRepositoryCostsNoSecondProposal(t *testing.T) {
 	r := newFenceRig(t, catalog.Latest)
 	elsewhere, proposals := r.commit("elsewhere"), 0
@@ -173,16 +164,12 @@ func TestConcurrentCommitsToOneBranchAllSucceed(t *testing.T) {
 }
 
 func TestAChangeNeedsItsTokenUntilItRuns(t *testing.T) {
-	for _, version := range []catalog.Version{catalog.V1, catalog.Latest} {
+	for version := catalog.Floor; version <= catalog.Latest; version++ {
 		r, token := newFenceRig(t, version), accounts.HashToken("admin")
 		ctx := remote.WithToken(r.connected(), token)
 		made := must.Get(remote.Do(ctx, r.slow, r.commit("kept")))
-		revoke := func() {
+		r.beforeProposal = func() {
 			must.Get(remote.Do(t.Context(), r.quick, accounts.RevokeSecrets{Hashes: []accounts.TokenHash{token}}))
-		}
-		r.beforeProposal = revoke
-		if version == catalog.V1 {
-			revoke() // only the gateway can check
 		}
 		if _, err := remote.Do(ctx, r.slow, r.commit("late")); catalog.CodeOf(err) != accounts.TokenEnded || r.head().ID != made.ID {
 			t.Errorf("at version %d the late commit gave %v, and the head is %q", version, err, r.head().Summary)

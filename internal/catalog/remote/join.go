@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/rpc"
@@ -37,9 +36,6 @@ func (c *Client) Join(ctx context.Context, self storage.Node) error {
 				return err
 			}
 		}
-	}
-	if c.Version() < catalog.V2 {
-		self.Disk = 0
 	}
 	return c.register(ctx, self)
 }
@@ -126,13 +122,17 @@ func (n *nameClaim) renew(ctx context.Context, c *Client) error {
 		n.said = time.Now()
 		slog.Error("this node is not in use", "error", why)
 	}
-	if m, listed := c.Roster().Member(self.ID); !listed || m.Up {
+	m, listed := c.Roster().Member(self.ID)
+	if !listed || m.Up {
 		n.silent = 0
-	} else if n.silent++; n.silent == silentBeats {
-		n.silent = 0
-		slog.Info("taking this node's name back", "from", m.URL)
-		// The leader's next probe finds the incarnation and the disk.
-		return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
+		return nil
 	}
-	return nil
+	n.silent++
+	if n.silent < silentBeats {
+		return nil
+	}
+	n.silent = 0
+	slog.Info("taking this node's name back", "from", m.URL)
+	// The leader's next probe finds this process's boot id and its disk.
+	return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
 }

@@ -33,7 +33,7 @@ type Roster struct {
 	// HostsSum is a digest of the hosts, apart from their Used and Capacity. Hosts are most of a roster and seldom
 	// change, so a node that has them is not sent them again.
 	HostsSum uint64 `cbor:"Stamp"`
-	// Time is the cluster's, in Unix microseconds, when the leader answered. The first release sends none.
+	// Time is the cluster's, in Unix microseconds, when the leader answered.
 	Time int64 `cbor:",omitzero"`
 	byID map[catalog.NodeID]int
 }
@@ -139,7 +139,7 @@ func (c *Client) beat(ctx context.Context, have *Roster) error {
 	if err != nil {
 		return err
 	}
-	if r.Time != 0 && beat.Node != 0 { // a control node never joins, and has the time from Raft
+	if beat.Node != 0 { // a control node never joins, and has the time from Raft
 		clock.Follow(clock.Read(time.UnixMicro(r.Time), asked))
 	}
 	if r.HostsSum != 0 && r.HostsSum == have.HostsSum {

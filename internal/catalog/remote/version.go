@@ -2,12 +2,14 @@ package remote
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
-	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/rpc"
 )
 
@@ -28,6 +30,23 @@ func (c *Client) require(ctx context.Context, needed catalog.Version) error {
 	return c.Version().Allows(needed)
 }
 
+// AwaitFloor returns once the cluster's version is at least catalog.Floor. If the leader still reports
+// a lower one after the given time, it fails with catalog.Upgrading, and says which nodes are behind and what to do.
+func (c *Client) AwaitFloor(ctx context.Context, patience time.Duration) error {
+	for deadline := time.Now().Add(patience); ; clock.Sleep(ctx, searchEvery) {
+		if _, err := c.confirm(ctx); err != nil || c.Has(catalog.Floor) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			break
+		}
+	}
+	if upgrade, err := c.Upgrade(ctx); err == nil && upgrade.Version < catalog.Floor && len(upgrade.Behind) > 0 {
+		return catalog.Refuse(catalog.Upgrading, "%s", upgrade.Advice())
+	}
+	return c.Version().Allows(catalog.Floor) // a stager's key may not ask for the names
+}
+
 // Upgrade says how far an upgrade has got.
 type Upgrade struct {
 	Version catalog.Version `json:"version"`
@@ -39,34 +58,32 @@ type Upgrade struct {
 // UpgradeMethod is served by the leader.
 const UpgradeMethod rpc.Method[struct{}, Upgrade] = "/v1/catalog/upgrade"
 
-// Upgrade asks the leader how far the upgrade has got. A leader of the first release does not know the question,
-// so each node is asked then.
+// Upgrade asks the leader how far the upgrade has got.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	upgrade, err := Call(ctx, c, UpgradeMethod, struct{}{})
-	if rpc.Status(err) == http.StatusNotFound {
-		return Upgrade{catalog.V1, c.findBehind(ctx)}, nil
+	if rpc.Status(err) == http.StatusNotFound { // the leader itself runs the first release, which lacks this route
+		return Upgrade{catalog.V1, []string{c.Leader().Name}}, nil
 	}
 	return upgrade, err
 }
 
-// findBehind names the control nodes, stagers and gateways that run the first release or are silent.
-func (c *Client) findBehind(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	controls := c.Controls()
-	peers := slices.Clone(controls)
-	for _, m := range slices.Concat(c.Roster().WithRole(storage.Stager), c.Roster().WithRole(storage.Gateway)) {
-		peers = append(peers, m.Peer())
+// Advice tells the operator which nodes are behind and what to do about them. It is empty if none is.
+func (u Upgrade) Advice() string {
+	if len(u.Behind) == 0 {
+		return ""
 	}
-	names := rpc.Each(peers, func(p rpc.Peer) string {
-		if slices.Contains(controls, p) {
-			if _, err := UpgradeMethod.Call(ctx, c.RPC, p, struct{}{}); err == nil || rpc.Status(err) == http.StatusMisdirectedRequest {
-				return ""
-			}
-		} else if h, _ := rpc.Probe.Call(ctx, c.RPC, p, struct{}{}); h.Supports == rpc.Supported {
-			return ""
-		}
-		return p.Name
-	})
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	names := strings.Join(u.Behind, ", ")
+	if u.Version >= catalog.Floor {
+		return fmt.Sprintf("The upgrade waits for %s. Each runs an older release or is silent: upgrade or remove it.", names)
+	}
+	advice := fmt.Sprintf("This release serves nobody until the cluster is at version %d, and that waits for %s. "+
+		"Each is silent or runs a release that is too old: start it on this release.", catalog.Floor, names)
+	isControl := func(name string) bool { return rpc.RoleOf(name) == rpc.Control }
+	if slices.ContainsFunc(u.Behind, isControl) {
+		advice += " If a control node is gone for good, run `granary control replace NAME` and start an empty one, or run `granary control remove NAME`."
+	}
+	if slices.ContainsFunc(u.Behind, func(name string) bool { return !isControl(name) }) {
+		advice += " A stager or gateway can also just stay stopped: once the control nodes are upgraded, they soon go on without it."
+	}
+	return advice
 }

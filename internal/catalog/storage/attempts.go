@@ -61,7 +61,7 @@ func IsCondemned(v *catalog.View, at Location) bool {
 	if at.Attempt > v.Meta().LastID || attempts.Has(v, catalog.IDKey(at.Attempt)) {
 		return false
 	}
-	if v.Version() >= catalog.V3 && NodeByID(v, at.Node).Trial.Uses(at) {
+	if v.Has(catalog.TestPiecesAreSpared) && NodeByID(v, at.Node).Trial.Uses(at) {
 		return false
 	}
 	g, _ := GenerationByID(v, at.Gen)
@@ -178,7 +178,7 @@ func mergeOutcome(v *catalog.View, g Generation, o Outcome) Generation {
 		case r.BootID == 0 || n.BootID != r.BootID || n.Lost || !n.Trial.admits(o.Attempt):
 		case n.Role == Stager && r.Index == CopyIndex:
 			g.Copies = append(slices.DeleteFunc(g.Copies, func(q Piece) bool { return q.Node == n.ID }), p)
-		case n.Role == Stager && r.Index < Shards && g.Placed && len(g.Shards) == Shards && v.Version() >= catalog.V2:
+		case n.Role == Stager && r.Index < Shards && g.Placed && len(g.Shards) == Shards && v.Has(catalog.StagersHoldShards):
 			g.hold(r.Index, p)
 		case n.Role == Host && r.Index < Shards:
 			if len(g.Shards) == 0 {

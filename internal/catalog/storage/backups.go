@@ -102,7 +102,7 @@ func (c BeginBackup) Apply(tx *catalog.Tx) (Backups, error) {
 		return b, catalog.Refuse(AttemptClosed, "the hosts must first be asked which backups they have")
 	}
 	b.Latest, b.Abandoned = tx.NewID(), false
-	if tx.Version() >= catalog.V2 {
+	if tx.Has(catalog.BackupsSpanTheGrace) {
 		b.Grace = c.KeepFor
 	}
 	return putBackups(tx, b, c.KeepFor), nil
@@ -120,7 +120,7 @@ func (c FinishBackup) Apply(tx *catalog.Tx) (Backups, error) {
 	if c.Backup.ID != b.Latest {
 		return b, catalog.Refuse(AttemptClosed, "a later backup has begun")
 	}
-	if tx.Version() >= catalog.V2 && !b.Unfinished() {
+	if tx.Has(catalog.BackupsSpanTheGrace) && !b.Unfinished() {
 		return b, catalog.Refuse(AttemptClosed, "the backup has been given up or recorded already")
 	}
 	b.Kept, b.Restored = append(b.Kept, c.Backup), false
@@ -174,7 +174,7 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 const recentBackups = 3
 
 func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
-	if tx.Version() < catalog.V2 {
+	if !tx.Has(catalog.BackupsSpanTheGrace) {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
 	for i := 0; i < len(b.Kept)-1 && tx.Age(b.Kept[i].Time, tx.Now) >= keepFor; {

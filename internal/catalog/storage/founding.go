@@ -17,7 +17,7 @@ func init() {
 	catalog.OnReaching(catalog.V2, func(tx *catalog.Tx) {
 		m := tx.Meta()
 		m.LastIDAtV1 = m.LastID
-		recordMarkedGaps(tx)
+		recordPlaceholderGaps(tx)
 		if m.Bundles == 0 && ReadBackups(tx.View).Latest == 0 { // no piece on the hosts can be this catalog's
 			drawNumbers(tx)
 		}

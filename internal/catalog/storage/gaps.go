@@ -42,15 +42,6 @@ func init() {
 // A catalog issues shortGap numbers in some weeks, and longGap in some years.
 const shortGap, longGap = 1 << 28, 1 << 36
 
-// SkipIDs is what a cluster of version 1 has in place of LeaveGap: see LeaveGap.AtV1.
-type SkipIDs struct{}
-
-// Apply implements Command.
-func (SkipIDs) Apply(tx *catalog.Tx) (struct{}, error) {
-	tx.Meta().LastID += shortGap
-	return struct{}{}, nil
-}
-
 // LeaveGap is each leader's first command after an election among all control nodes.
 type LeaveGap struct {
 	Era   uint64 // names that election
@@ -82,7 +73,7 @@ type MarkRestored struct {
 
 // Apply also makes every gateway drop its cache.
 func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
-	if err := tx.Version().Allows(catalog.V2); err != nil {
+	if err := tx.Version().Allows(catalog.GapsAreRecorded); err != nil {
 		return struct{}{}, err
 	}
 	b := ReadBackups(tx.View)

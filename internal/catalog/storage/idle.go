@@ -32,7 +32,7 @@ func DeleteBundle(tx *catalog.Tx, hash xet.Hash, lastUse uint64) (size int64, co
 		panic("catalog: referenced bundle " + hash.String() + " is marked idle")
 	}
 	g := CurrentGeneration(tx.View, hash)
-	if tx.Version() >= catalog.V2 && ReadBackups(tx.View).need(g.Ref.Gen, lastUse) {
+	if tx.Has(catalog.GenerationsStayForBackups) && ReadBackups(tx.View).need(g.Ref.Gen, lastUse) {
 		supersede(tx, g, supersession{LastUse: lastUse})
 	} else {
 		condemned = dropGeneration(tx, g)

@@ -10,7 +10,7 @@ import (
 // Health follows only from nodes and generations, so the two functions that store those do the counting.
 
 func countLoss(tx *catalog.Tx) {
-	if tx.Version() >= catalog.V2 {
+	if tx.Has(catalog.LossesAreCounted) {
 		tx.Meta().Losses++
 	}
 }
@@ -35,7 +35,7 @@ func noteNodeChange(tx *catalog.Tx, old, now Node) {
 
 // noteGenerationChange counts a loss if a generation has stopped being durable, or readable.
 func noteGenerationChange(tx *catalog.Tx, old, now Generation) {
-	if tx.Version() < catalog.V2 || old.Ref.Gen == 0 || now.Ref.Gen == 0 {
+	if old.Ref.Gen == 0 || now.Ref.Gen == 0 {
 		return
 	}
 	if was, is := HealthOf(tx.View, old), HealthOf(tx.View, now); was.Durable() && !is.Durable() || was.Readable() && !is.Readable() {

@@ -30,7 +30,7 @@ type MarkPieces struct{ Missing []Location }
 // Apply ignores pieces that are no longer listed.
 func (c MarkPieces) Apply(tx *catalog.Tx) (struct{}, error) {
 	changePieces(tx, c.Missing, func(p *Piece) {
-		if !p.Missing && tx.Version() >= catalog.V2 {
+		if !p.Missing && tx.Has(catalog.AbsenceIsToldFromDamage) {
 			p.NodeStarts = max(p.NodeStarts, absentMark+1) // it may have been absent once, and read back since
 		}
 		p.Missing = true

@@ -33,7 +33,7 @@ func IsSuperseded(v *catalog.View, gen uint64) bool { return superseded.Has(v, c
 func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Location) {
 	switch {
 	case old.Ref.Gen == 0:
-	case tx.Version() >= catalog.V2:
+	case tx.Has(catalog.GenerationsStayForBackups):
 		supersede(tx, old, supersession{tx.Meta().LastID, tx.Now})
 	default:
 		condemned = changeGeneration(tx, old, Generation{})

@@ -84,7 +84,7 @@ type NoteControls struct{ Names string }
 
 // IsNews reports whether the command would leave an entry.
 func (c NoteControls) IsNews(v *catalog.View) bool {
-	return v.Version() >= catalog.V2 && v.Meta().Controls != xxhash.Sum64String(c.Names)
+	return v.Meta().Controls != xxhash.Sum64String(c.Names)
 }
 
 // Apply implements Command.

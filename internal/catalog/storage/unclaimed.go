@@ -29,13 +29,8 @@ func IsUnclaimed(v *catalog.View, id uint64) bool {
 	return (skipped || id > v.Meta().LastID) && id > ReadBackups(v).GivenUp
 }
 
-// GapAround returns the gap that a number is in, also if it is one that waits for V2.
+// GapAround returns the gap that a number is in.
 func GapAround(v *catalog.View, id uint64) (_ Gap, found bool) {
-	for _, a := range markers(v) {
-		if a.ID <= id && id <= a.ID+shortGap {
-			return Gap{From: a.ID, To: a.ID + shortGap, Time: a.Opened}, true
-		}
-	}
 	for _, gap := range gaps.Scan(v, nil, catalog.IDKey(id)) {
 		if gap.From <= id {
 			return gap, true
@@ -52,7 +47,7 @@ func UnclaimedBackups(v *catalog.View) []Backup {
 
 // waitsForOperator is IsUnclaimed as commands see it.
 func waitsForOperator(tx *catalog.Tx, k Backup) bool {
-	return tx.Version() >= catalog.V3 && IsUnclaimed(tx.View, k.ID)
+	return tx.Has(catalog.UnclaimedBackupsStay) && IsUnclaimed(tx.View, k.ID)
 }
 
 // MayPruneBackup reports whether a backup's pieces may be deleted. An unclaimed one stays even if no search has found it.

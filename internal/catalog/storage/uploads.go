@@ -37,7 +37,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
 	}
 	out := Upload{Gen: id, Stored: health.Durable()}
-	if tx.Version() >= catalog.V2 && health.Readable() && !out.Stored {
+	if tx.Has(catalog.UploadsMendWeakBundles) && health.Readable() && !out.Stored {
 		out.Weak = &g.Ref
 	}
 	return out, nil
@@ -73,7 +73,7 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		bundles.Put(tx, hash[:], b)
 	}
 	winner := CurrentGeneration(tx.View, hash)
-	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Version() >= catalog.V2 && !health.Durable() {
+	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Has(catalog.UploadsMendWeakBundles) && !health.Durable() {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)

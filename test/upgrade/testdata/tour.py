@@ -14,7 +14,6 @@ import uuid
 from pathlib import Path
 
 from huggingface_hub import CommitOperationAdd, HfApi
-from huggingface_hub.errors import HfHubHTTPError
 
 api = HfApi()
 
@@ -50,13 +49,7 @@ def throw_away(source: str, name: str) -> None:
     commit(name, {"old.bin": os.urandom(200_000)})
     api.delete_file("old.bin", name)
     old = [f for f in api.list_lfs_files(name) if f.filename == "old.bin"]
-    try:
-        api.permanently_delete_lfs_files(name, old)
-    except HfHubHTTPError as e:
-        # An upgraded gateway purges nothing until it can see what protects a file.
-        if sys.argv[1] != "make-during-upgrade" or "the upgrade is not finished" not in str(e):
-            raise
-        assert "old.bin" in [f.filename for f in api.list_lfs_files(name)]
+    api.permanently_delete_lfs_files(name, old)
     api.super_squash_history(name)
     api.delete_repo(name)
 

@@ -13,12 +13,10 @@ func (w *world) raise() {
 	w.version = catalog.V2
 }
 
-// sweepAsLeader closes the attempts and deletes the strays that this release's leader would.
+// sweepAsLeader closes the attempts and deletes the strays that the leader would.
 func (w *world) sweepAsLeader() {
 	for _, a := range slices.Collect(storage.Attempts(w.view)) {
-		if !storage.MustStayOpen(w.view, a) {
-			must(w, storage.CloseAttempts{IDs: []uint64{a.ID}})
-		}
+		must(w, storage.CloseAttempts{IDs: []uint64{a.ID}})
 	}
 	for _, node := range w.nodes() {
 		w.erase(w.strays(slices.DeleteFunc(w.list(node), func(at location) bool { return storage.IsHeldBack(w.view, at) })))
@@ -39,16 +37,15 @@ func TestGapLeftAtV1IsRecordedWhenTheVersionRises(t *testing.T) {
 		}
 		gap := storage.LeaveGap{Era: 1}
 		for range 2 { // the first leader dies between its two commands
-			must(w, gap.AtV1(w.view)[0].(storage.OpenUpload))
+			must(w, gap.Commands(w.view)[0].(storage.OpenUpload))
 		}
-		must(w, gap.AtV1(w.view)[1].(storage.SkipIDs))
-		w.expect(gap.AtV1(w.view) == nil && storage.LeaveGap{Era: 2}.AtV1(w.view) != nil, "each era should leave one gap")
+		must(w, gap.Commands(w.view)[1].(storage.SkipIDs))
+		w.expect(gap.Commands(w.view) == nil && storage.LeaveGap{Era: 2}.Commands(w.view) != nil, "each era should leave one gap")
 		found := w.lostShards(gen, attempt)
-		w.sweepAsLeader()
-		w.holds(33) // the shard that was condemned before the gap is gone
 
 		w.raise()
 		w.sweepAsLeader()
+		w.holds(33) // the shard that was condemned before the gap is gone
 		w.expect(must(w, found) == 30, "a shard was left out")
 		w.has('a', 3, 30)
 		last := w.upload('b').Gen
@@ -65,10 +62,10 @@ func TestGenerationReplacedAtV1StaysUntilItsBackupExpires(t *testing.T) {
 	ref := w.openUpload('a', 100)
 	_, err := w.recordUpload(ref, w.stage(ref.Gen, ref.Gen, 1, 2, 3))
 	w.refused(err, "")
-	w.sweepAsLeader()
-	w.holds(33)
 
 	w.raise()
+	w.sweepAsLeader()
+	w.holds(33)
 	w.backUp()
 	w.sweepAsLeader()
 	w.holds(33)

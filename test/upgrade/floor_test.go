@@ -1,0 +1,300 @@
+package upgrade
+
+// These tests start below the floor: with the first release's data, at cluster version 1.
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"granary/internal/catalog"
+	"granary/internal/control/leaderapi"
+	"granary/test/cluster"
+)
+
+func (in installation) namesBut(except ...string) []string {
+	return slices.DeleteFunc(in.Names(""), func(name string) bool { return slices.Contains(except, name) })
+}
+
+// stopAndReplaceAllBut kills the other nodes, and starts them on this release. It does not wait for them to be ready.
+func (in installation) stopAndReplaceAllBut(left ...string) {
+	names := in.namesBut(left...)
+	must(in.t, in.Kill(names...))
+	in.install(cluster.Binary)
+	must(in.t, in.Revive(names...))
+}
+
+// startStuck starts a cluster of the second release that stays at version 1, because the named node still runs the first.
+func startStuck(t *testing.T, old string) installation {
+	in := startReleased(t)
+	in.install(secondRelease.binary)
+	in.restart(in.Nodes("host")...)
+	for _, n := range slices.Concat(in.Nodes("control"), in.Nodes("stager"), in.Nodes("gateway")) {
+		if n.Name != old {
+			in.restart(n)
+		}
+	}
+	in.awaitVersion(1)
+	return in
+}
+
+func (in installation) randomFile() string {
+	path, data := filepath.Join(in.t.TempDir(), "weights.bin"), make([]byte, 1<<20)
+	rand.Read(data)
+	must(in.t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func (in installation) push(repo, path string) {
+	in.t.Helper()
+	_, err := in.Client(cluster.Current).HF("upload", repo, path)
+	must(in.t, err)
+}
+
+// expectNamed waits until `granary status`, `granary control status` and the leader's log all say that the upgrade
+// waits for this node alone, and give the remedy.
+func (in installation) expectNamed(name, remedy string) {
+	in.t.Helper()
+	says := func(text string) bool {
+		return strings.Contains(text, "waits for "+name+".") && strings.Contains(text, remedy)
+	}
+	in.eventually("the status to name "+name, func() bool {
+		_, err := in.Granary("status")
+		return err != nil && says(err.Error())
+	})
+	in.eventually("the control nodes' status to name "+name, func() bool {
+		out, _ := in.Granary("control", "status", in.key())
+		return says(out)
+	})
+	in.eventually("the log to name "+name, func() bool {
+		return slices.ContainsFunc(in.Names("control"), func(control string) bool {
+			log, _ := os.ReadFile(in.Log(control))
+			return says(string(log))
+		})
+	})
+}
+
+// download prints the SHA-256 of what the stock client gives for the file, which it may have in its cache.
+const download = `
+import hashlib, pathlib, huggingface_hub as h
+print(hashlib.sha256(pathlib.Path(h.hf_hub_download("admin/model", "weights.bin")).read_bytes()).hexdigest())`
+
+func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
+	t.Parallel()
+	for _, old := range []string{"stager-1", "gateway-1"} {
+		t.Run(old, func(t *testing.T) {
+			in := startStuck(t, old)
+			record, reader := filepath.Join(t.TempDir(), "record"), in.Client(cluster.Current)
+			in.push("admin/model", in.randomFile())
+			stale, err := reader.Python(download)
+			must(t, err)
+			in.push("admin/model", in.randomFile())
+
+			in.install(cluster.Binary)
+			for _, n := range in.Nodes("control") {
+				in.restart(n)
+			}
+			in.stopAndStart(in.namesBut(append(in.Names("control"), old)...)...)
+			in.expectNamed(old, "start it on this release")
+			if _, err := in.Granary("control", "backup", in.key()); err == nil || !strings.Contains(err.Error(), old) {
+				t.Errorf("a backup below the floor: %v", err)
+			}
+
+			// The reader waits with an old copy in its cache, while the command below keeps failing for 10 seconds.
+			var got string
+			read := make(chan error, 1)
+			go func() {
+				var err error
+				got, err = reader.Python(download)
+				read <- err
+			}()
+			if _, err := in.Granary("admin-token", in.key()); err == nil || len(read) > 0 {
+				t.Errorf("below the floor a token was made (%v), or a download ended", err)
+			}
+			in.stopAndStart(old)
+			must(t, <-read)
+			if got == stale {
+				t.Error("the client used its old copy")
+			}
+			in.awaitVersion(latest)
+			in.expectSound()
+			in.tour(in.Token, "make", record)
+		})
+	}
+}
+
+func TestAStuckClusterIsUpgradedNodeByNodeOnceItsOldNodeIsGone(t *testing.T) {
+	in := startStuck(t, "gateway-1")
+	in.push("admin/model", in.randomFile())
+	must(t, in.Kill("gateway-1"))
+	in.install(cluster.Binary)
+	for _, n := range in.Nodes("control") {
+		in.restart(n)
+	}
+	in.awaitVersion(int(catalog.Floor)) // the stagers and gateway-0 still run the second release
+	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "record"))
+	for _, n := range append(in.Nodes("stager"), in.Nodes("gateway")[0]) {
+		in.restart(n)
+	}
+	in.granary("remove", "gateway-1")
+	in.awaitVersion(latest)
+	in.expectSound()
+}
+
+func TestDeadNodesDoNotKeepReleasedDataShut(t *testing.T) {
+	in, record, reader, _ := leaveData(t, firstRelease)
+	must(t, in.Heal())
+	dead := []string{"control-4", "stager-1", "gateway-1"}
+	must(t, in.Kill(dead...))
+	in.stopAndReplaceAllBut(dead...)
+	in.eventually("the control nodes to wait for control-4", func() bool {
+		_, err := in.Granary("control", "replace", "control-4", in.key())
+		return err == nil
+	})
+	in.expectNamed("control-4", "granary control remove")
+	in.granary("control", "remove", "control-4", in.key())
+	in.awaitVersion(int(catalog.Floor))
+	in.tour(reader, "check", record)
+
+	in.granary("drain", "stager-1")
+	in.granary("remove", "stager-1")
+	in.granary("remove", "gateway-1")
+	in.awaitVersion(latest)
+	in.await(cluster.Whole)
+	in.granary("fsck", "--deep")
+}
+
+func TestStatusNamesALeaderOfTheFirstRelease(t *testing.T) {
+	in := startReleased(t)
+	in.install(cluster.Binary)
+	in.stopAndStart("gateway-0")
+	var status struct {
+		Leader string
+		Behind []string
+	}
+	must(t, in.JSON(&status, "status", "--json"))
+	if !slices.Equal(status.Behind, []string{status.Leader}) {
+		t.Errorf("the upgrade waits for %v, want %s", status.Behind, status.Leader)
+	}
+	in.eventually("the gateway to say why it does not join", func() bool {
+		log, _ := os.ReadFile(in.Log("gateway-0"))
+		return strings.Contains(string(log), "waits for "+status.Leader)
+	})
+}
+
+func TestALeftoverHostIsNamedAndUnusedUntilItIsUpgraded(t *testing.T) {
+	const old = "host-3"
+	in, record, reader, _ := leaveData(t, firstRelease)
+	must(t, in.Heal())
+	in.await(cluster.Whole)
+	before := in.filesOf(old)
+	in.stopAndReplaceAllBut(old)
+	in.awaitVersion(latest)
+	in.eventually(old+" to count as down", func() bool {
+		var nodes []leaderapi.NodeStatus
+		must(t, in.JSON(&nodes, "nodes", "--json"))
+		return slices.ContainsFunc(nodes, func(n leaderapi.NodeStatus) bool { return n.Name == old && n.State == leaderapi.Down })
+	})
+	if out := in.granary("status"); !strings.Contains(out, "(it runs a release that is too old to be used: upgrade it") {
+		t.Errorf("the status does not name %s with the remedy:\n%s", old, out)
+	}
+	in.tour(reader, "check", record)
+	in.tour(in.Token, "make", filepath.Join(t.TempDir(), "more"))
+	in.await(cluster.Drained)
+	in.granary("gc")
+	if after := in.filesOf(old); !slices.Equal(after, before) {
+		t.Errorf("the folder of %s had %v, and now has %v", old, before, after)
+	}
+	in.stopAndStart(old)
+	in.expectSound()
+}
+
+// filesOf lists everything in a node's folder.
+func (in installation) filesOf(name string) (paths []string) {
+	must(in.t, filepath.WalkDir(in.NodeDir(name), func(path string, _ os.DirEntry, err error) error {
+		paths = append(paths, path)
+		return err
+	}))
+	return paths
+}
+
+// rollBackAPlacement saves a file, and returns with the control nodes dead and their folders from before it was placed.
+// Its staged copies are gone, so only the shards that the lost commands wrote can rebuild it.
+func (in installation) rollBackAPlacement() {
+	controls := in.Names("control")
+	must(in.t, in.Partition(in.Names("stager"), in.Names("host"), false))
+	in.push("admin/model", in.randomFile())
+	must(in.t, in.Pause(controls...))
+	for _, name := range controls {
+		must(in.t, in.Snapshot(name))
+	}
+	must(in.t, in.Resume(controls...))
+	must(in.t, in.Heal())
+	in.await(cluster.Whole)
+	must(in.t, in.Kill(controls...))
+	for _, name := range controls {
+		must(in.t, in.Rollback(name))
+	}
+}
+
+func TestShardsOfCommandsLostAtVersion1SaveTheirFile(t *testing.T) {
+	t.Parallel()
+	t.Run("old disks start on this release", func(t *testing.T) {
+		in := startReleased(t)
+		in.rollBackAPlacement()
+		in.stopAndReplace()
+		in.granary("gc")
+		in.expectSound()
+	})
+	t.Run("the loss is accepted on this release", func(t *testing.T) {
+		in := startReleased(t)
+		in.rollBackAPlacement()
+		must(t, in.Wipe(in.Names("control")[:3]...))
+		in.stopAndReplaceAllBut()
+		in.eventually("the loss to be accepted", func() bool {
+			_, err := in.Granary("control", "replace", "control-0", "--accept-loss", in.key())
+			return err == nil
+		})
+		in.awaitVersion(latest)
+		in.granary("gc")
+		in.expectSound()
+	})
+	t.Run("old disks start on the second release", func(t *testing.T) {
+		in := startStuck(t, "gateway-1")
+		in.rollBackAPlacement()
+		must(t, in.Revive(in.Names("control")...))
+		in.granary("gc")
+		in.await(cluster.Whole)
+		in.granary("fsck", "--deep")
+		in.stopAndReplace()
+		in.expectSound()
+	})
+}
+
+func TestBackupOutlivesAReplacementAtVersion1(t *testing.T) {
+	in := startStuck(t, "gateway-1")
+	path, hosts := in.randomFile(), in.Nodes("host")
+	in.push("admin/model", path)
+	in.await(cluster.Whole)
+	backup := strings.Fields(in.granary("control", "backup", in.key()))[1]
+	must(t, in.Partition(in.Names("host")[6:], nil, false))
+	in.eventually("the file to be stored again", func() bool {
+		in.push("admin/"+rand.Text(), path)
+		s, err := in.Status()
+		return err == nil && s.Bundles.Staged == 1
+	})
+	must(t, in.Heal())
+	in.await(cluster.Whole)
+	in.granary("gc")
+	in.stopAndReplace()
+	in.expectSound()
+
+	must(t, in.Wipe(in.Names("control")...))
+	must(t, in.Kill(append(in.Names("stager"), in.Names("gateway")...)...))
+	in.granary("control", "restore", in.key(), "--backup", backup, "--dir", in.NodeDir("control-0"), "--hosts", hosts[0].Name+"="+hosts[0].PeerURL)
+	must(t, in.Restart())
+	in.expectSound()
+}
