@@ -169,7 +169,8 @@ func (c *orgAddMember) Run(ctx context.Context) error {
 	return confirm(err, "%s has the role %s in %s.", c.User, m.Role, c.Org)
 }
 
-// presentRole gives "none" if the members cannot be listed. The change is then refused, and says why.
+// presentRole returns the role that the user has now, or "none" if the members cannot be listed.
+// In that case the change that follows is refused too, and its error says why.
 func (c *orgAddMember) presentRole(ctx context.Context) string {
 	members, _ := admin.ListMembersRoute.Call(ctx, c.Client, c.Org)
 	for _, m := range members {

@@ -38,7 +38,7 @@ func (*importCmd) Help() string {
 		"Run it again to resume, or to bring what is new. It never moves a tag, or a branch that has commits of its own."
 }
 
-// reposAtOnce keeps the transfers busy while other repositories commit.
+// reposAtOnce is how many repositories are imported side by side, so that transfers go on while some of them commit.
 const reposAtOnce = 4
 
 func (c *importCmd) Run(ctx context.Context) error {

@@ -42,7 +42,7 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	p := &pull.Puller{Hub: hub, Revision: c.Revision, CacheDir: cacheDir, LocalDir: c.LocalDir, Include: c.Include, Exclude: c.Exclude,
 		Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }, Watch: watchPull}
 	release := func() (wait func(context.Context)) { return func(context.Context) {} }
-	host, _ := os.Hostname() // a server needs no name
+	host, _ := os.Hostname() // the name is only for reports, so it may be empty
 	server := pull.Server{Name: cmp.Or(c.Name, host), Rack: c.Peers.Rack, Follows: c.Follow}
 	if !c.Peers.NoPeers {
 		node, err := c.Peers.join(p)
@@ -60,7 +60,8 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	if err := c.print(result); err != nil {
 		return err
 	}
-	if linger := release(); !c.Follow {
+	linger := release()
+	if !c.Follow {
 		linger(ctx)
 		return nil
 	}

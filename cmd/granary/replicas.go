@@ -2,31 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"granary/internal/control/consensus"
-	"granary/internal/rpc"
 )
-
-// leader finds the control node that leads.
-func (k keyHolder) leader(ctx context.Context) (*rpc.Client, rpc.Peer, error) {
-	client, controls, err := k.connect()
-	if err != nil {
-		return nil, rpc.Peer{}, err
-	}
-	views := survey(ctx, client, controls)
-	if i := slices.IndexFunc(views, leads); i >= 0 {
-		for _, m := range views[i].Members {
-			if m.Name == views[i].Self {
-				return client, m.Peer, nil
-			}
-		}
-	}
-	return nil, rpc.Peer{}, errors.New("there is no leader: `granary control status` says why")
-}
 
 type controlCompare struct{ keyHolder }
 

@@ -47,9 +47,9 @@ func (c *keyRotate) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	survey := surveyKeys(ctx, leader.RPC, key, nodes, !repeated)
+	found := checkKeys(ctx, leader.RPC, key, nodes, !repeated)
 	if !repeated {
-		if key, err = c.advance(ctx, key, leader, survey); err != nil {
+		if key, err = c.advance(ctx, key, leader, found); err != nil {
 			return err
 		}
 		// This file is written first, so that no node ever has a secret that the operator lacks.
@@ -77,7 +77,7 @@ func (c *keyRotate) Run(ctx context.Context) error {
 }
 
 // advance returns the key after the step, if every node has taken the one before.
-func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Client, s keySurvey) (node.Key, error) {
+func (c *keyRotate) advance(ctx context.Context, key node.Key, leader *remote.Client, s keyReport) (node.Key, error) {
 	if c.SkipSilent && len(s.silent) > 0 {
 		fmt.Fprintf(os.Stderr, "Going on without %s.\n", some(s.silent))
 		s.silent = nil
@@ -138,7 +138,7 @@ func (c *keyCheck) Run(ctx context.Context) error {
 	leader := leaderWith(key, controls)
 	nodes, err := everyNode(ctx, leader)
 	if err == nil {
-		err = surveyKeys(ctx, leader.RPC, key, nodes, true).failure()
+		err = checkKeys(ctx, leader.RPC, key, nodes, true).failure()
 	}
 	if key.Rotating() {
 		return confirm(err, "All %d nodes have taken the step %s. The next is 'granary key rotate %s'.", len(nodes), lastStep(key), nextStep(key))
@@ -167,8 +167,8 @@ func everyNode(ctx context.Context, leader *remote.Client) (peers []rpc.Peer, _ 
 	return peers, nil
 }
 
-// keySurvey names the nodes whose key files are not known to follow from the cluster's.
-type keySurvey struct {
+// keyReport names the nodes whose key files are not known to follow from the cluster's.
+type keyReport struct {
 	behind   []string // they have the files of an earlier step
 	outdated []string // they run the first release
 	silent   []string
@@ -176,8 +176,8 @@ type keySurvey struct {
 	quiet    time.Duration // for how long no gateway has seen a token or URL of the other key
 }
 
-// surveyKeys asks every node. If patient, it gives them a moment to notice a file that has just been installed.
-func surveyKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []rpc.Peer, patient bool) keySurvey {
+// checkKeys asks every node. If patient, it gives them a moment to notice a file that has just been installed.
+func checkKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []rpc.Peer, patient bool) keyReport {
 	const askTime, noticeTime = 10 * time.Second, 3 * time.Second
 	type answer struct {
 		node.KeyState
@@ -197,7 +197,7 @@ func surveyKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []r
 			clock.Sleep(ctx, 200*time.Millisecond)
 		}
 	})
-	s := keySurvey{quiet: math.MaxInt64}
+	s := keyReport{quiet: math.MaxInt64}
 	for i, a := range answers {
 		switch name := nodes[i].Name; {
 		case rpc.Status(a.err) == http.StatusNotFound:
@@ -213,7 +213,7 @@ func surveyKeys(ctx context.Context, client *rpc.Client, key node.Key, nodes []r
 	return s
 }
 
-func (s keySurvey) failure() (err error) {
+func (s keyReport) failure() (err error) {
 	if len(s.outdated) > 0 {
 		err = fmt.Errorf("these nodes run the first release, so upgrade them: %s", some(s.outdated))
 	}

@@ -6,10 +6,11 @@ import (
 	"granary/internal/clock"
 )
 
-// Timeline is what the catalog knows of the times that its entries carried. The cluster's time goes wrong only if
-// most control nodes' clocks do, but the stamps from then stay. This lets Age judge them without rewriting any.
+// Timeline is what the catalog knows about the times that its entries carried. The cluster's time is wrong only
+// while most control nodes' clocks are, but the timestamps that were stored meanwhile stay wrong afterwards.
+// With a Timeline, Age can allow for that without rewriting any of them.
 type Timeline struct {
-	Latest  time.Time // the highest time since SetBack
+	Latest  time.Time // the latest time that any entry has carried since SetBack
 	SetBack time.Time // when the time last went back, or else when this record began
 	// Guessed says that the last entry's time was a guess. Confirmed is when the last run of guesses ended.
 	Guessed   bool      `cbor:",omitzero"`
@@ -29,7 +30,8 @@ func (t *Timeline) note(e Entry) {
 	t.Guessed = e.TimeGuessed
 }
 
-// Age is how old a stamp in the catalog is at least. Use it wherever age ends something.
+// Age returns a lower bound on the age of a timestamp that is stored in the catalog.
+// Use it wherever something expires or is deleted by age, so that a wrong clock does not end it early.
 func (v *View) Age(stamp, now time.Time) time.Duration {
 	t, age := v.Meta().Timeline, now.Sub(stamp)
 	switch {
@@ -37,8 +39,8 @@ func (v *View) Age(stamp, now time.Time) time.Duration {
 		return age
 	case t.Guessed:
 		return 0
-	case -age > clock.Tolerance && stamp.Sub(t.Latest) > clock.Tolerance: // so it was made before the time went back
+	case -age > clock.Tolerance && stamp.Sub(t.Latest) > clock.Tolerance: // it lies in the future, so it dates from before the time went back
 		age = now.Sub(t.SetBack)
 	}
-	return max(min(age, now.Sub(t.Confirmed)), 0) // a guessed stamp may be too early by any amount
+	return max(min(age, now.Sub(t.Confirmed)), 0) // a timestamp from a time of guessing may be too early by any amount
 }

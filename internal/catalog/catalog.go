@@ -2,8 +2,8 @@
 // the leader stamps the time on each entry.
 //
 // This package is the machine alone: log entries, tables, budgets and versions.
-// What it stores is in four packages, each of which imports only those after it:
-// repos, files, storage and accounts. Each declares its own tables and operations.
+// What it stores is in the packages below this one, such as repos, files, storage and
+// accounts. Each of those declares its own tables and operations.
 //
 // An operation is a struct with an Apply method (a Command) or a Run method (a
 // Query), registered under a fixed name in the file that defines it. Read Version
@@ -24,8 +24,8 @@ type Entry struct {
 	Request
 	// ID makes a resent entry return its first result instead of running twice.
 	ID [16]byte
-	// After is the number of a command that had run before the entry was first sent. It
-	// tells the catalog whether it would still remember the entry, had it run already.
+	// After is the number of a command that had run before the entry was first sent. The catalog remembers
+	// only recent results, so it refuses an entry that is so old that its first result could be forgotten.
 	After uint64
 	Time  time.Time
 	// TimeGuessed says that the control nodes have not agreed on the time since they started.
@@ -38,18 +38,7 @@ type Entry struct {
 	Allowance Work `cbor:",omitzero" since:"2"`
 }
 
-// Bearer is the id of a token, and its user.
-type Bearer struct {
-	User  UserID
-	Token uint64
-}
-
-var checkToken func(*Tx, [32]byte) (Bearer, error)
-
-// RegisterTokenCheck says how to check an Entry's Token.
-func RegisterTokenCheck(check func(*Tx, [32]byte) (Bearer, error)) { checkToken = check }
-
-// Versions tells a cache whether anything it holds may be out of date.
+// Versions tells a cache whether any of its answers may be out of date. It has nothing to do with the cluster's Version.
 type Versions struct {
 	LastCommand uint64 `cbor:"Step"` // the number of the latest command
 	Names       uint64 // the last command that changed accounts, repositories, refs, what is committed, or the dedup epoch
@@ -106,13 +95,13 @@ func AnswerWithin(v *View, req Request, allowance Work) Reply {
 	if err != nil {
 		return v.Reply(nil, err)
 	}
-	v.scope, v.memos = Scope{Narrow: true}, nil // a row that came from a memo would not be noted
+	v.scope, v.memos = Scope{Narrow: true}, nil // a row that came from an earlier query's memo would be left out of the scope
 	reply := v.Reply(v.limited(req, QueryBudget, allowance, func() (any, error) { return op.run(v, args) }))
 	reply.Scope = v.scope
 	return reply
 }
 
-// remembered is for how many commands a result is kept, in case its entry is sent again.
+// remembered is how many of the latest commands have their results stored, in case an entry is sent again.
 const remembered = 1 << 17
 
 var (
@@ -124,7 +113,7 @@ var (
 func (v *View) ReplyTo(e Entry) (_ Reply, ran bool) { return results.Get(v, e.ID[:]) }
 
 // Machine applies log entries. It panics if the disk fails or an entry comes
-// from a newer release: a replica that passed over an entry would differ for ever.
+// from a newer release: a replica that skipped an entry would differ for ever.
 type Machine struct {
 	Feed *Feed // may be nil
 }
@@ -167,7 +156,8 @@ func (Machine) Refuse(b *pebble.Batch, raw []byte) []byte {
 	})
 }
 
-// applyOnce runs a command once, however often its entry is sent. scopes are those of its fence.
+// applyOnce runs a command once, however often its entry is sent, and undoes its writes if it fails.
+// scopes lists the scopes in which its Fence orders it.
 func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, error)) []byte {
 	tx := newTx(b, e.Time)
 	tx.entry = e.ID
@@ -193,7 +183,7 @@ func applyOnce(b *pebble.Batch, e Entry, scopes []uint64, run func(*Tx) (any, er
 	}
 	tx.recordTurn(e.Fence, scopes, CodeOf(err))
 	if CodeOf(err) == OverAllowance {
-		return Marshal(tx.Reply(nil, err)) // not remembered, since the same entry is to come again
+		return Marshal(tx.Reply(nil, err)) // this is not remembered, since the leader sends the same entry again with a larger allowance
 	}
 	tx.checkVersion(value)
 	reply := tx.Reply(value, err)

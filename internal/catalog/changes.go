@@ -1,17 +1,18 @@
 package catalog
 
-// This file lets a change to one repository leave what gateways have cached about the others.
+// This file lets gateways keep their cached answers about one repository when another one changes.
 //
-// Every change still advances Versions.Names. A command that advanced it only through rows that
-// belong to repositories also leaves a record of which. A query's answer says which repositories'
-// rows it read. Both are found from the tables, so no command or query has to declare anything.
+// Every change advances Versions.Names. If a command did so only by writing rows that belong to
+// repositories, it also leaves a RepoChange that lists them. Likewise, the answer to a query lists
+// the repositories whose rows it read. A cached answer is still right if the two lists do not meet.
+// Both lists come from the rows that were touched, so no command or query has to declare anything.
 //
-// A table that is not marked ByRepo is safe. If it is a names table, a write to it counts as a
-// change to everything. If it is not, a query that reads it depends on every repository.
+// Leaving ByRepo off a table costs only speed. If it is a names table (see NewNamesTable), a write to
+// it counts as a change to everything. Otherwise, a query that reads it depends on every repository.
 
 import "slices"
 
-// ByRepo marks a table whose every key starts with the id of the repository that the row belongs to.
+// ByRepo declares that every key of the table starts with the id of the repository that the row belongs to.
 func (t Table[V]) ByRepo() Table[V] {
 	tables[t.prefix].byRepo = true
 	return t
@@ -27,7 +28,8 @@ type Scope struct {
 // widestScope is the most repositories in a narrow scope.
 const widestScope = 8
 
-// add takes a row's key in the database, or the start of the keys of a scan, in a ByRepo table.
+// add widens the scope by the repository of a row in a ByRepo table. It is given the row's
+// key in the database, or the prefix of a scan. A prefix that names no repository covers them all.
 func (s *Scope) add(row Key) {
 	if len(row) < 1+8 {
 		*s = Scope{}
@@ -68,7 +70,7 @@ const (
 
 var repoChanges = NewTable[RepoChange](0x9a).AddedIn(V2) // command number modulo changesKept
 
-// recordChange leaves a RepoChange if the command qualifies for one.
+// recordChange leaves a RepoChange if the command has advanced Versions.Names only for a few repositories.
 func (tx *Tx) recordChange(previous uint64) {
 	if !tx.changedRepos || tx.changedAll {
 		return
@@ -90,8 +92,8 @@ func init() { RegisterQuery(V2, "ListChanges", ListChanges{}) }
 // ListChanges explains how Versions.Names has advanced since it had the given value.
 type ListChanges struct{ Since uint64 }
 
-// Run answers with the newest first, and stops at a change that has no record. Anything may have
-// changed at the Previous of the last one listed, or at Versions.Names if none is.
+// Run lists the changes, newest first, and stops at the first that left no RepoChange. The caller must assume that
+// this one changed everything. Its number is Previous in the last one listed, or Versions.Names if none is listed.
 func (q ListChanges) Run(v *View) (out []RepoChange, _ error) {
 	for at := v.Meta().Names; at > q.Since && len(out) < changesListed; {
 		change, _ := repoChanges.Get(v, IDKey(at%changesKept))

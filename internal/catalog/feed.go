@@ -14,7 +14,7 @@ type RowChange struct {
 	key, old, now []byte // a value is nil if there is no row
 }
 
-// Followed marks a table whose changes a Feed passes on.
+// Followed declares that a Feed reports the changes to the table.
 func (t Table[V]) Followed() Table[V] {
 	tables[t.prefix].followed = true
 	return t
@@ -34,7 +34,7 @@ func (t Table[V]) Change(c RowChange) (k Key, old, now *V) {
 	return c.key[1:], old, now
 }
 
-// Feed passes on what a Machine does to the followed tables, so that state derived from
+// Feed reports what a Machine does to the followed tables, so that state derived from
 // them can be kept current in memory. It is local to one replica and changes no result.
 type Feed struct {
 	mu        sync.Mutex
@@ -48,7 +48,7 @@ type Follower struct {
 }
 
 // Follow collects the changes of the commands that start from now until ctx ends. A change is
-// collected before any View shows it. A state that is installed whole brings no changes.
+// collected before any View shows it. Installing a snapshot from another replica brings no changes.
 func (f *Feed) Follow(ctx context.Context) *Follower {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -77,7 +77,7 @@ func (f *Follower) Take(upTo uint64) (taken []RowChange) {
 	return taken
 }
 
-// publish passes on what a finished command has changed. f may be nil.
+// publish tells the followers what a finished command has changed. f may be nil.
 func (f *Feed) publish(tx *Tx) {
 	if f == nil {
 		return

@@ -14,9 +14,9 @@ import (
 // once it has run one of the same scope that arrived so late, and the gateway looks at
 // the connection again and proposes anew.
 //
-// Requests that were merely waiting side by side all arrived before their refusals, so
-// each goes round at most once because of the others. Only new arrivals can overtake it
-// again, and Reserve ends that.
+// A command that is proposed anew has a later Connected, so the requests that had arrived
+// by then cannot overtake it a second time. Only new arrivals can. If they keep doing so,
+// the gateway sets Reserve, which makes them wait.
 type Fence struct {
 	// Arrived is a command number that the leader confirmed after the request had arrived.
 	Arrived uint64
@@ -38,7 +38,7 @@ func (c Code) AtFence() bool { return c == Overtaken || c == Reserved }
 
 // scopeOrder is what a scope remembers of the requests that it has seen.
 type scopeOrder struct {
-	// Past is one more than the highest Arrived of any command that has run.
+	// Past is one more than the highest Fence.Arrived of any command that has run in the scope.
 	Past uint64
 	// Until the reservation ends, commands that arrived after ReservedFor are refused.
 	ReservedFor   uint64    `cbor:",omitzero"`
@@ -47,17 +47,18 @@ type scopeOrder struct {
 
 var scopeOrders = NewTable[scopeOrder](0x62).AddedIn(V2) // scope
 
-// A scope is a number for commands whose order matters. Repositories share repoScopes
-// of them, so that no row needs deleting. Sharing one costs only a rare second proposal.
+// A fence orders only the commands of one scope, which is a number. Repositories are spread over a fixed number of
+// scopes, so that no row ever needs deleting. When two share a scope, the only cost is a rare second proposal.
 const (
 	hubScope   = 0 // accounts, tokens, members, nodes and the names of repositories
 	repoScopes = 1 << 16
 )
 
-// RepoNamer marks a command on one repository that also takes or frees a repository's name.
+// RepoNamer is implemented by a command on one repository that also takes or frees a repository's name.
 type RepoNamer interface{ ChangesRepoNames() }
 
-// scopesOf gives the repositories that a command names, or else the hub.
+// scopesOf returns the scopes of the repositories that a command names. It adds
+// hubScope if there are none, or if the command also changes repositories' names.
 func scopesOf(command any) (scopes []uint64) {
 	for _, field := range reflect.ValueOf(command).Fields() {
 		if field.Type() == reflect.TypeFor[RepoID]() {
@@ -83,7 +84,7 @@ func (tx *Tx) checkFence(f Fence, scopes []uint64) (refusal error) {
 	return refusal
 }
 
-// recordTurn notes how a fenced command has ended. One that passed its fence counts as having run
+// recordTurn notes how a fenced command has ended. One that its fence let through counts as having run
 // even if it then failed, since a client may act on a refusal as on a success.
 func (tx *Tx) recordTurn(f Fence, scopes []uint64, outcome Code) {
 	f.Arrived = tx.arrival(f)
@@ -95,7 +96,7 @@ func (tx *Tx) recordTurn(f Fence, scopes []uint64, outcome Code) {
 				o.ReservedFor, o.ReservedUntil = f.Arrived, tx.Now.Add(f.Reserve)
 			}
 		case f.Reserve > 0 && f.Arrived == o.ReservedFor:
-			// This holds for OverAllowance too, or others would be barred while it waits for a larger turn.
+			// The reservation ends even after OverAllowance. Otherwise others would wait while this command queues for a larger one.
 			o = scopeOrder{Past: o.Past}
 		}
 		if !outcome.AtFence() && outcome != OverAllowance {
@@ -105,10 +106,11 @@ func (tx *Tx) recordTurn(f Fence, scopes []uint64, outcome Code) {
 	}
 }
 
-// arrival is f.Arrived, unless the catalog has lost commands that the gateway saw.
+// arrival returns f.Arrived, but never a number that this catalog has yet to reach.
+// A gateway can send such a number if the catalog has lost commands.
 func (tx *Tx) arrival(f Fence) uint64 { return min(f.Arrived, tx.meta.LastCommand-1) }
 
-// bars reports whether an earlier request holds a reservation.
+// bars reports whether the command must wait for an earlier request's reservation.
 func (o scopeOrder) bars(f Fence, now time.Time) bool {
 	// A reservation further off than any can be was made by a leader whose clock ran ahead.
 	left := o.ReservedUntil.Sub(now)

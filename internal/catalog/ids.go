@@ -11,7 +11,7 @@ type NodeID uint32
 // is judged, cached or remembered by the caller's id keeps within the scope, and need not know of scopes.
 type UserID uint64
 
-// A scoped id is the top bit, the low bits of the user's id, and then serialBits of a serial number.
+// From the top, a scoped id has a set bit, the low bits of the user's id, and serialBits bits of a serial number.
 const (
 	scopedBit  = 1 << 63
 	serialBits = 40
@@ -25,7 +25,8 @@ func (u UserID) WithScope(serial uint64) UserID {
 // Scoped reports whether the id is that of a scoped token.
 func (u UserID) Scoped() bool { return u&scopedBit != 0 }
 
-// Share is the id under which the caller takes turns with others. All of a user's scoped tokens have one share between them.
+// Share returns the id by which the caller gets a fair share of a resource. It is the same for all of a
+// user's scoped tokens, so that making more tokens gains nothing.
 func (u UserID) Share() UserID {
 	if u.Scoped() {
 		return u >> serialBits << serialBits

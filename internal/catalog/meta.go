@@ -2,7 +2,7 @@ package catalog
 
 import "github.com/fxamacker/cbor/v2"
 
-// Meta is the catalog's one row of counters. If a cached query reads one, its changes must call NamesChanged.
+// Meta is the catalog's one row of counters. If a cached query reads a counter, each command that changes that counter must call NamesChanged.
 type Meta struct {
 	Versions
 	Version Version `cbor:",omitzero" since:"2"` // the cluster's, or zero for V1
@@ -11,10 +11,11 @@ type Meta struct {
 	LastNode  NodeID
 	DomainCap int // most shards of one bundle in one failure domain
 
-	// This catalog's numbers begin above EarlierIDs, which is drawn by chance and so tells it from other catalogs with the
-	// same key. Pieces and backups with lower numbers are never swept or adopted. It is zero if anything was stored at V1.
+	// The numbers that this catalog issues begin above EarlierIDs. It is random, and so tells this catalog from any other
+	// that was founded with the same key. Pieces and backups with lower numbers are never deleted or adopted.
+	// It is zero if the catalog had bundles or backups at version 1.
 	EarlierIDs uint64 `cbor:",omitzero" since:"2"`
-	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose
+	LastIDAtV1 uint64 `cbor:",omitzero" since:"2"` // LastID when the version rose to 2
 
 	LastAct  uint64 `cbor:",omitzero" since:"2"` // the number of the newest audit entry
 	Controls uint64 `cbor:",omitzero" since:"2"` // a digest of the control nodes that the trail last named

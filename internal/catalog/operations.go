@@ -55,7 +55,7 @@ func RegisterQuery[Q Query[R], R any](since Version, name string, _ Q) {
 		run: func(v *View, args any) (any, error) { return args.(Q).Run(v) }})
 }
 
-// Operations gives the type of each command and query, by its name on the wire.
+// Operations returns the type of each command and query, by its name on the wire.
 func Operations() map[string]reflect.Type {
 	types := map[string]reflect.Type{}
 	for name, op := range operations {
@@ -103,8 +103,8 @@ func (r Request) Decoded() any {
 	return args
 }
 
-// Admit says why a command must stay out of the log of a cluster at the given
-// version. Every replica can apply a command that it lets in.
+// Admit fails if a command must stay out of the log of a cluster at the given version.
+// If it succeeds, every replica can apply the command, whichever release it runs.
 func (r Request) Admit(cluster Version) error {
 	op, args, err := r.decode()
 	switch {
@@ -114,7 +114,7 @@ func (r Request) Admit(cluster Version) error {
 		return Refuse(Invalid, "%s is not a command", r.Op)
 	}
 	if _, raises := args.(RaiseVersion); raises {
-		return nil // its sender has checked that every replica understands it
+		return nil // the leader has checked that every replica understands it
 	}
 	return cluster.Allows(max(r.Needs, op.since, versionNeeded(args)))
 }

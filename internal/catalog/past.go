@@ -6,15 +6,16 @@ import (
 	"time"
 )
 
-// PastKept is for how long a Past remembers a change at least.
+// PastKept is the least time for which a Past remembers a change.
 const PastKept = 30 * 24 * time.Hour
 
-// Past remembers what some subjects were before each of their recent changes.
+// Past is a table of recent history. A subject is anything that has a key, such as a repository's name.
+// For each recent change to a subject, the Past remembers the value that the subject had before it.
 type Past[V any] struct {
 	changes Table[Change[V]] // hash of the subject, command
 }
 
-// Change is the end of one state of a subject.
+// Change says what a subject was until a command changed it.
 type Change[V any] struct {
 	Command uint64
 	Time    time.Time
@@ -43,7 +44,7 @@ func (p Past[V]) Note(tx *Tx, subject Key, before V) {
 	forgetOldChanges(tx)
 }
 
-// forgetOldChanges deletes more than Note adds, so the tables need no cleanup. All Pasts forget in one
+// forgetOldChanges deletes up to two expired changes for each that Note adds, so the tables need no cleanup. All Pasts forget in one
 // order, so whoever finds a change in one of them also finds every later change in the others.
 func forgetOldChanges(tx *Tx) {
 	left := 2

@@ -56,7 +56,7 @@ func NewTable[V any](prefix byte) Table[V] {
 	return Table[V]{prefix: prefix, since: V1}
 }
 
-// AddedIn marks a table that does not exist until the cluster is at the version. Until then writes to it
+// AddedIn declares that the table does not exist until the cluster is at the version. Until then writes to it
 // are dropped and reads find nothing, both at no cost, so a command does just what the older release's does.
 func (t Table[V]) AddedIn(version Version) Table[V] {
 	t.since, tables[t.prefix].since = version, version
@@ -66,7 +66,7 @@ func (t Table[V]) AddedIn(version Version) Table[V] {
 func (t Table[V]) exists(v *View) bool { return t.since == V1 || v.Has(t.since) }
 
 // NewNamesTable makes a table in which every write advances Versions.Names. That
-// makes gateways look everything up again, unless the table is marked ByRepo.
+// makes gateways look everything up again, unless the table is also declared ByRepo.
 func NewNamesTable[V any](prefix byte) Table[V] {
 	t := NewTable[V](prefix)
 	t.names, tables[prefix].names = true, true
@@ -175,7 +175,7 @@ func (t Table[V]) First(v *View, prefix Key) (Key, bool) {
 	return nil, false
 }
 
-// after is the least key above all that start with prefix.
+// after returns the least key that is greater than every key with the prefix, or nil if there is none.
 func after(prefix []byte) []byte {
 	end := slices.Clone(prefix)
 	for len(end) > 0 {

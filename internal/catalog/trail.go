@@ -26,7 +26,7 @@ type Act struct {
 	User   UserID `cbor:",omitzero"`
 	Action string // such as "tag.delete"
 	Detail string `cbor:",omitzero"`
-	// Routine marks everyday work, which is counted apart so that it cannot push out the user's other entries.
+	// Routine is set for everyday work, which is counted separately so that it cannot push out the user's other entries.
 	Routine bool `cbor:",omitzero"`
 
 	Owner    UserID `cbor:",omitzero"` // the account that it concerns, whose admins may read it
@@ -49,11 +49,11 @@ const (
 var (
 	actsKept uint64 = ActsKept
 
-	// Numbers are inverted in keys, so that the newest comes first.
+	// The bits of a number are inverted in keys, so that the newest comes first.
 	acts      = NewTable[Act](0xb8).AddedIn(V2)      // number
 	actIndex  = NewTable[struct{}](0xb9).AddedIn(V2) // subject, number
 	actCounts = NewTable[uint64](0xba).AddedIn(V2)   // user, whether routine: how many there have been
-	actRings  = NewTable[uint64](0xbb).AddedIn(V2)   // the same, then that count modulo actsKept: the entry's number
+	actRings  = NewTable[uint64](0xbb).AddedIn(V2)   // user, whether routine, that count modulo actsKept: the entry's number
 )
 
 // A Subject is something by which entries are looked up.

@@ -62,7 +62,7 @@ func (v *View) load(k []byte) []byte {
 // Tx is the state during one command, which sees its own writes.
 type Tx struct {
 	*View
-	// Now is the cluster's time, as the leader read it. Judge stamps with Age.
+	// Now is the cluster's time, as the leader read it. Use Age to compare a stored timestamp with it.
 	Now time.Time
 
 	bearer Bearer // of the entry's token, if it has one
@@ -79,7 +79,7 @@ func newTx(b *pebble.Batch, now time.Time) *Tx {
 	return &Tx{View: &View{reader: b, rows: map[string][]byte{}}, Now: now, batch: b}
 }
 
-// Random returns a number below n that the proposer drew by chance, and that is the same on every replica.
+// Random returns a number below n that is the same on every replica. It comes from the entry's ID, which the proposer chose at random.
 func (tx *Tx) Random(n uint64) uint64 {
 	sum := sha256.Sum256(tx.entry[:])
 	return binary.BigEndian.Uint64(sum[:]) % n

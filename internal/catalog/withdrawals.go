@@ -6,7 +6,7 @@ import (
 
 // noteWithdrawals advances Versions.Withdrawn if the command may have taken away
 // someone's right to read a file. It judges by the rows that were written, so no
-// command has to remember to say so.
+// command has to declare it.
 func (tx *Tx) noteWithdrawals() {
 	withdraws := func(undo [2][]byte) bool {
 		k, before := undo[0], undo[1]

@@ -6,7 +6,7 @@ import "math"
 //
 // Commands run one at a time, so a long one holds up every user. Each therefore
 // has a budget, which the tables charge for every row that they read or write.
-// A command that passes it is rolled back and refused, wherever it has got to, so
+// A command that exceeds it is rolled back and refused, wherever it has got to, so
 // no command has to count for itself and a new one cannot forget to.
 //
 // Every replica must stop at the same row. So a read costs the same whether it
@@ -20,11 +20,11 @@ const (
 	CommandBudget Work = 3 << 19
 	// QueryBudget also bounds an answer, since it is made of what the query has read.
 	QueryBudget Work = 1 << 19
-	// stepWork is where a background step stops taking on more.
+	// stepWork is the work after which a background step stops taking on more.
 	stepWork Work = 1 << 14
 )
 
-// The prices, in bytes. A row's key and value are added to the first two.
+// The meter counts in bytes. A read or a write costs its price below, plus the length of the row's key and value.
 const (
 	ReadPrice  = 512 // one unit of Work
 	writePrice = 2 * ReadPrice
@@ -109,7 +109,7 @@ func (tx *Tx) Spent() bool {
 // LeastWork is what the request costs before it has read anything.
 func (r Request) LeastWork() Work { return Work(len(r.Args) / ReadPrice) }
 
-// Payer is whom the leader charges for a request when it shares its time out: the
+// Payer says whose share of the leader's time a request uses. It is the
 // id of the user that it names, or else of its repository. It is zero for the hub's own work.
 func (r Request) Payer() uint64 {
 	var named struct{ User, By, Repo any } // a User may also be a name

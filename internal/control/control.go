@@ -6,15 +6,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
@@ -27,14 +24,11 @@ import (
 	"granary/internal/rpc"
 )
 
-var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_catalog_request_seconds",
-	Help: "Time to answer a catalog command or query.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}, []string{"op"})
-
 // Config describes a control node.
 type Config struct {
 	Raft   consensus.Config // Machine and AfterRollCall are filled in
 	Upkeep upkeep.Settings
-	// BackupKeys and Rotating follow the key file.
+	// BackupKeys and Rotating are functions because the key file can change while the node runs.
 	BackupKeys backup.Keys
 	Rotating   func() bool
 	Provider   Provider
@@ -70,7 +64,8 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-// leaveGap returns the commands that skip the numbers which lost commands may have issued.
+// leaveGap returns the log entries with which a leader starts after an election among all control
+// nodes. They skip the numbers that lost commands may have issued: see storage.Gap.
 func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 	gap := storage.LeaveGap{Era: era, Lossy: lossy}
 	for _, command := range gap.Commands(catalog.NewView(state)) {
@@ -116,6 +111,7 @@ func (n *Node) view(f func(*catalog.View) error) error {
 	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
+// claim tells a node that is looking for the leader whether this one leads, and which control nodes there are.
 func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 	s := n.Raft.Status()
 	claim := remote.Claim{Leading: s.Leader == s.Self, Term: s.Term}
@@ -123,106 +119,4 @@ func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 		claim.Controls = append(claim.Controls, m.Peer)
 	}
 	return claim, nil
-}
-
-func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	var version catalog.Version
-	if err := n.view(func(v *catalog.View) (err error) {
-		if err := checkFloor(v, e.Op); err != nil {
-			return err
-		}
-		version = v.Version()
-		if err = e.Admit(version); err == nil {
-			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
-		}
-		if rpc.Status(err) == http.StatusForbidden {
-			err = catalog.Refuse(catalog.Forbidden, "%v", err)
-		}
-		if err != nil {
-			reply = v.Reply(nil, err)
-		}
-		return nil
-	}); err != nil || reply.Err != nil {
-		return reply, elsewhere(err)
-	}
-	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
-		return *cmp.Or(refusal, &reply), err
-	}
-	checked, err := n.checkSignIn(ctx, version, e.Request)
-	if err != nil {
-		return n.refuse(err)
-	}
-	e.Request = checked
-	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
-	era := n.Raft.Era()
-	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
-		return reply, elsewhere(err)
-	}
-	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
-		if n.Raft.Era() != era { // the pieces were confirmed before another roll call
-			return reply, consensus.ErrNotLeader
-		}
-		e.TimeGuessed = n.Raft.TimeGuessed() // read first, as it is cleared after the time is set
-		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
-		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
-		if err == nil {
-			err = catalog.Unmarshal(raw, &reply)
-		}
-		return reply, err
-	}
-	reply, err = n.turns.command(ctx, e, try)
-	return reply, elsewhere(err)
-}
-
-// refuse answers with the error as the catalog's own refusal if it is one, and otherwise has the caller try again.
-func (n *Node) refuse(refusal error) (reply catalog.Reply, _ error) {
-	if catalog.CodeOf(refusal) == "" {
-		return reply, elsewhere(refusal)
-	}
-	err := n.view(func(v *catalog.View) error {
-		reply = v.Reply(nil, refusal)
-		return nil
-	})
-	return reply, elsewhere(err)
-}
-
-func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
-	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
-		return reply, err
-	}
-	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
-	if err := n.Raft.Confirm(ctx); err != nil {
-		return reply, elsewhere(err)
-	}
-	return n.peek(ctx, req)
-}
-
-func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
-	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
-		return catalog.Reply{}, err
-	}
-	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
-		err = n.view(func(v *catalog.View) error {
-			if err := checkFloor(v, req.Op); err != nil {
-				return err
-			}
-			reply = catalog.AnswerWithin(v, req, allowance)
-			return nil
-		})
-		return reply, err
-	})
-	reply.Era = n.Raft.Era()
-	return reply, elsewhere(err)
-}
-
-// elsewhere turns an error into one that makes the caller try again, since another control node may be able to
-// serve it.
-func elsewhere(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, consensus.ErrNotLeader):
-		return remote.ErrNotLeader
-	}
-	return rpc.Errorf(http.StatusServiceUnavailable, "%v", err)
 }

@@ -9,7 +9,7 @@ import (
 	"granary/internal/rpc"
 )
 
-// permits is all the commands and queries that a stager's or gateway's key opens.
+// permits lists the commands and queries that a stager or gateway may send with a key of its own.
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
 	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetEpoch GetGenerations
@@ -37,7 +37,7 @@ var (
 		Undo Protect SetRule SetQuota
 		AddAccount SetMember CreateToken CreateScopedToken RevokeToken ApproveDevice
 		SetDisabled SetOperator SetPrivateByDefault SetLogin SetGroup HandOver`)
-	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // which name no user whose rights the catalog would check
+	forOperators = strings.Fields(`AddNodes DrainNode RemoveNode`) // these name no user, so the leader checks that the token is an operator's
 )
 
 // mayAsk refuses an operation that is not for the caller's role.
@@ -48,7 +48,8 @@ func mayAsk(from rpc.Party, op string) error {
 	return nil
 }
 
-// permit refuses a command that is not for the caller's role, or returns it as that role may have it.
+// permit refuses a command that is not for the caller's role. Otherwise it returns
+// the command, without any part that the role must not be able to ask for.
 func (n *Node) permit(v *catalog.View, from rpc.Party, r catalog.Request) (catalog.Request, error) {
 	if err := mayAsk(from, r.Op); err != nil || from.Role == rpc.Control {
 		return r, err
@@ -81,7 +82,8 @@ func onlyCopies(from rpc.Party, receipts []storage.Receipt) error {
 	return nil
 }
 
-// spareRecordedCopies voids each receipt that would displace a good copy, and so have it deleted.
+// spareRecordedCopies voids each receipt that would displace a good staged copy. Otherwise a gateway
+// could have that copy deleted, by claiming to have written another in its place.
 func spareRecordedCopies(v *catalog.View, o storage.Outcome) {
 	g, _ := storage.GenerationByID(v, o.Gen)
 	for i, r := range o.Receipts {
@@ -94,7 +96,7 @@ func spareRecordedCopies(v *catalog.View, o storage.Outcome) {
 // mayAdd lets a node add itself, and a gateway add or move hosts for an operator.
 //
 // The leader sends a node's token to whatever address the catalog has, and only TLS makes the node prove its name
-// first. So a gateway gives no host another role's name, or an address without TLS where TLS is the rule.
+// first. So a gateway must not give a host another role's name, or an address without TLS where TLS is the rule.
 func (n *Node) mayAdd(v *catalog.View, from rpc.Party, nodes []storage.Node) error {
 	known, err := storage.ListNodes{}.Run(v)
 	if err != nil {

@@ -17,15 +17,15 @@ import (
 const (
 	smallAllowance  catalog.Work = 1 << 11 // a few milliseconds: nearly every request
 	mediumAllowance catalog.Work = 1 << 15 // the commit of a 140 GB file, or a step of a copy
-	// listWork is about what a command does for each unit of its arguments, when those list files or bundles.
+	// listWork estimates the work of a command that lists files or bundles, as a multiple of its Request.LeastWork.
 	listWork = 128
 	// payerAllowance bounds the small and medium allowances of one payer's commands in the log.
 	payerAllowance = 2 * mediumAllowance
 
-	// proposeWithin bounds a proposal, so that no turn is held for ever.
+	// proposeWithin bounds a proposal, so that every turn ends.
 	proposeWithin = time.Minute
 	maxRest       = 3 * time.Second
-	// keepFor is how long a turn waits for a command that its fence has sent back.
+	// keepFor is how long a turn is kept for a command that its fence has refused, and that should be proposed again.
 	keepFor = time.Second
 )
 
@@ -58,7 +58,7 @@ type turn struct {
 // allowances are tried in this order. Zero is the whole budget.
 var allowances = []catalog.Work{smallAllowance, mediumAllowance, 0}
 
-// proposal is the same each time that a gateway proposes one request.
+// proposal identifies a request. It is the same each time that a gateway proposes that request.
 type proposal struct{ arrived, args uint64 }
 
 var proposalSeed = maphash.MakeSeed()
@@ -126,14 +126,14 @@ func (t *turns) await(ctx context.Context, payer uint64, size int) (*turn, error
 	}}, t.largeCommands.Acquire(ctx, payer, 1)
 }
 
-// keep holds a turn for the proposal's return. It reports false if an equal proposal has one already.
-func (t *turns) keep(id proposal, held *turn) bool {
+// keep sets a turn aside until the same proposal comes again, or keepFor is over. It reports false if an equal proposal has one already.
+func (t *turns) keep(id proposal, current *turn) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.kept[id] != nil {
 		return false
 	}
-	kept := new(*held) // the timer must not take the same turn when it is kept for a second time
+	kept := new(*current) // the timer must not take the same turn when it is kept for a second time
 	t.kept[id] = kept
 	time.AfterFunc(keepFor, func() {
 		if t.takeKept(id, kept) != nil {

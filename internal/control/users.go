@@ -28,7 +28,7 @@ func (n *Node) checkUser(ctx context.Context, e catalog.Entry) (reply *catalog.R
 		var refusal error
 		switch actor, named := actorOf(e.Decoded()); {
 		case bearer.ID == 0 && e.Token != [32]byte{}:
-			if first, ran := v.ReplyTo(e); ran { // which may be what has ended the token
+			if first, ran := v.ReplyTo(e); ran { // the entry is being sent again, and may itself have revoked the token
 				reply = &first
 				return
 			}
@@ -48,7 +48,7 @@ func forUser(from rpc.Party, r catalog.Request) bool {
 	switch c := r.Decoded().(type) {
 	case storage.AddNodes:
 		return slices.ContainsFunc(c.Nodes, func(n storage.Node) bool { return n.Name != from.Name })
-	case accounts.SignIn: // the provider's proof opens an account that is linked already: see checkSignIn
+	case accounts.SignIn: // to sign in to an account that is linked already, the provider's proof is enough: see checkSignIn
 		return c.LinkTo != 0
 	}
 	return slices.Contains(forUsers, r.Op) || slices.Contains(forOperators, r.Op)
@@ -72,7 +72,8 @@ func actorOf(command any) (_ catalog.UserID, named bool) {
 	return 0, false
 }
 
-// withBearer calls f with the token's holder, or with nobody. Only a token that seems unknown costs a confirmation.
+// withBearer calls f with the token's user, or with the zero Bearer if the token is unknown. Before it calls a token
+// unknown, it makes sure that this node's catalog is the latest, since the token may have just been made.
 func (n *Node) withBearer(ctx context.Context, token accounts.TokenHash, f func(*catalog.View, accounts.Bearer)) error {
 	var unknown error
 	err := n.view(func(v *catalog.View) error {

@@ -71,13 +71,13 @@ func (f *Control) build(keys *Keyring) (service, error) {
 	if err != nil {
 		return service{}, err
 	}
-	marker := filepath.Join(f.Dir, BootstrapFile)
-	_, noMarker := os.Stat(marker)
+	bootstrap := filepath.Join(f.Dir, BootstrapFile)
+	_, absent := os.Stat(bootstrap)
 	n, err := control.Open(control.Config{
 		BackupKeys: func() []backup.Key { return keys.Key().Backups() },
 		Rotating:   func() bool { return keys.Key().Rotating() },
 		Provider:   provider,
-		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: noMarker == nil,
+		Raft: consensus.Config{Dir: f.Dir, Self: f.Name, Peers: controls, Bootstrap: absent == nil,
 			RPC: &keys.Client, CacheSize: int64(f.Memory) / 4},
 		Upkeep: upkeep.Settings{GCGrace: f.GCGrace, GCEvery: f.GCEvery, HostLostAfter: f.HostLostAfter,
 			StagerLostAfter: f.StagerLostAfter, AuditEvery: f.AuditEvery, RepairBandwidth: int64(f.RepairBandwidth)},
@@ -88,7 +88,7 @@ func (f *Control) build(keys *Keyring) (service, error) {
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "granary_control_voting", Help: "1 while this control node has caught up and votes."},
 		func() float64 { return map[bool]float64{true: 1}[n.Raft.Status().Voting] })
 	work := func(ctx context.Context) error {
-		if err := os.RemoveAll(marker); err != nil {
+		if err := os.RemoveAll(bootstrap); err != nil {
 			return err
 		}
 		return n.Run(ctx)

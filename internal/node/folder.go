@@ -17,33 +17,33 @@ import (
 // only sign of its role.
 var contents = map[string]string{"control": "db", "gateway": "pages-v1", "stager": "pieces-v1", "host": "pieces-v1"}
 
-// folder returns the node's folder, unless it is another's.
+// folder returns the node's folder. It fails if the folder belongs to another node.
 func (c Common) folder(role string, keys *Keyring) (piece.Folder, error) {
 	folder := piece.NewFolder(c.Dir, piece.Owner{Cluster: keys.cluster, Node: c.Name})
-	if disk, err := folder.Disk(); disk != 0 || err != nil || c.holds(contents[role]) {
+	if disk, err := folder.Disk(); disk != 0 || err != nil || c.folderHas(contents[role]) {
 		return folder, err
 	}
 	for _, name := range contents {
-		if c.holds(name) {
+		if c.folderHas(name) {
 			return folder, fmt.Errorf("%w: %s has %s, which no %s writes. Give %s its own folder back, or an empty one", piece.ErrForeign, c.Dir, name, role, c.Name)
 		}
 	}
 	return folder, nil
 }
 
-func (c Common) holds(name string) bool {
+func (c Common) folderHas(name string) bool {
 	_, err := os.Stat(filepath.Join(c.Dir, name))
 	return err == nil
 }
 
-// guarded builds a control node or gateway on its own folder. Unlike a piece store, neither can change folders
-// while it runs. So it stops if another node's folder takes the place of its own.
+// guarded builds a control node or gateway, and guards its folder. Unlike a host or stager, such a node cannot change
+// folders while it runs. So it stops if another node's folder takes the place of its own.
 //
 // An empty folder is stamped at once. One of the first release is stamped when the
 // node is ready, which shows that the cluster has accepted what is in it.
 func (c Common) guarded(role string, keys *Keyring, build func(*Keyring) (service, error)) (service, error) {
 	folder, err := c.folder(role, keys)
-	if err == nil && !c.holds(contents[role]) {
+	if err == nil && !c.folderHas(contents[role]) {
 		_, err = folder.Stamp()
 	}
 	if err != nil {

@@ -66,13 +66,13 @@ func FuzzKeyFile(f *testing.F) {
 		if _, err := ring.load(); err != nil && !reflect.DeepEqual(ring.Key(), before) {
 			t.Fatalf("the file is in use, though %v", err)
 		}
-		if key := ring.Key(); cmp.Or(key.Cluster, ring.held.Load().Uses) != stamp || rpc.RoleOf(names[i]) == rpc.Host && key.Secret != nil {
+		if key := ring.Key(); cmp.Or(key.Cluster, ring.loaded.Load().Uses) != stamp || rpc.RoleOf(names[i]) == rpc.Host && key.Secret != nil {
 			t.Fatalf("%s took up %+v", names[i], key)
 		}
 		// Whatever an operator's command accepts must give each node a key.
 		if key, _, err := (Access{Key: path, Controls: Peers{}}).Read(); err == nil {
 			must.Do(os.WriteFile(path, keyOf(key, names[i]), 0o600))
-			if ring, err := OpenKeyring(path, names[i]); err != nil || !reflect.DeepEqual(ring.held.Load().KeyState, key.State()) {
+			if ring, err := OpenKeyring(path, names[i]); err != nil || !reflect.DeepEqual(ring.loaded.Load().KeyState, key.State()) {
 				t.Fatalf("the key that it gives to %s does not fit: %v", names[i], err)
 			}
 		}

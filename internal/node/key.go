@@ -28,11 +28,11 @@ type Key struct {
 	Next     *Credentials `json:"next,omitempty"`
 	Previous *Credentials `json:"previous,omitempty"`
 
-	// These two come from the cluster's first secret, and are written out once that is to be replaced.
+	// These two are derived from the cluster's first secret and must never change. So the first rotation stores them here.
 	Cluster string `json:"cluster,omitempty"` // the name in the folders' stamps
 	Seed    []byte `json:"seed,omitempty"`    // see rpc.Signing; a gateway's own file always has it
 
-	// BackupKeys are what the cluster's key keeps of its retired secrets.
+	// BackupKeys open the backups that were taken under retired secrets. Only the cluster's key has them.
 	BackupKeys []backup.Key `json:"backup_keys,omitempty"`
 }
 
@@ -63,7 +63,6 @@ func (c Credentials) Root() rpc.Secret { return rpc.Secret(c.Secret) }
 func (c Credentials) hasRoot() bool { return len(c.Secret) == len(rpc.Secret{}) }
 
 // For derives the key of a stager, gateway or host from the cluster's. Only a host's has a serial.
-// Every release can call a host whose serial is zero.
 func (k Key) For(name string, serial uint64) Key {
 	role := rpc.RoleOf(name)
 	derive := func(c *Credentials) *Credentials {
@@ -102,7 +101,7 @@ func (k Key) Backups() (keys []backup.Key) {
 	return append(keys, k.BackupKeys...)
 }
 
-// Access holds the flags that open the cluster to a node or an operator.
+// Access holds the flags with which a node or an operator reaches the control nodes.
 type Access struct {
 	Key      string `required:"" env:"GRANARY_KEY" placeholder:"FILE" help:"The cluster's key file, or a stager's or gateway's own."`
 	Controls Peers  `placeholder:"NAME=ADDR,..." help:"The control nodes (default: those in the key file)."`

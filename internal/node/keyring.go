@@ -22,10 +22,11 @@ type Keyring struct {
 
 	path, name string
 	cluster    string // as in the folder's stamp
-	held       atomic.Pointer[held]
+	loaded     atomic.Pointer[loaded]
 }
 
-type held struct {
+// loaded is the content of the key file as it was last accepted.
+type loaded struct {
 	Key
 	KeyState
 }
@@ -38,14 +39,14 @@ func OpenKeyring(path, name string) (*Keyring, error) {
 }
 
 // Key is the file as it was last accepted.
-func (r *Keyring) Key() Key { return r.held.Load().Key }
+func (r *Keyring) Key() Key { return r.loaded.Load().Key }
 
-// Follow takes up each change of the file until ctx ends. A file that does not fit this node changes nothing.
+// Follow reads the file again every second until ctx ends. A file that is not for this node is logged and ignored.
 func (r *Keyring) Follow(ctx context.Context) {
 	for said := ""; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
 		changed, err := r.load()
 		if changed {
-			state := r.held.Load().KeyState
+			state := r.loaded.Load().KeyState
 			slog.Info("the key file has changed", "uses", state.Uses, "accepts", state.Accepts)
 		} else if err != nil && err.Error() != said {
 			slog.Error("keeping the key that is in use", "err", err)
@@ -56,7 +57,7 @@ func (r *Keyring) Follow(ctx context.Context) {
 
 func (r *Keyring) load() (changed bool, _ error) {
 	key, err := readKey(r.path)
-	old := r.held.Load()
+	old := r.loaded.Load()
 	if err != nil || old != nil && reflect.DeepEqual(old.Key, key) {
 		return false, err
 	}
@@ -98,7 +99,7 @@ func (r *Keyring) load() (changed bool, _ error) {
 	if signing != nil {
 		r.Signing.Set(signing...)
 	}
-	r.held.Store(&held{key, state})
+	r.loaded.Store(&loaded{key, state})
 	return true, nil
 }
 
@@ -124,7 +125,7 @@ func (r *Keyring) identity(c Credentials) (rpc.Identity, error) {
 func (r *Keyring) guard(routes http.Handler) http.Handler {
 	own := http.NewServeMux()
 	ReadKeyState.Handle(own, func(context.Context, struct{}) (KeyState, error) {
-		state := r.held.Load().KeyState
+		state := r.loaded.Load().KeyState
 		if rpc.RoleOf(r.name) == rpc.Gateway {
 			state.Quiet = r.Signing.Quiet()
 		}

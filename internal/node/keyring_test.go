@@ -28,7 +28,7 @@ func TestAFileThatDoesNotFitChangesNothing(t *testing.T) {
 			"without its next key": must.Get(json.Marshal(mixed)),
 		} {
 			must.Do(os.WriteFile(path, text, 0o600))
-			if _, err := ring.load(); err == nil || ring.held.Load().Uses != key.State().Uses || ring.Key().Rotating() {
+			if _, err := ring.load(); err == nil || ring.loaded.Load().Uses != key.State().Uses || ring.Key().Rotating() {
 				t.Errorf("%s took a file that is %s", name, why)
 			}
 		}

@@ -13,10 +13,10 @@ import (
 
 const relockEvery = 500 * time.Millisecond
 
-// holdDir is LockDir for a node, whose folder may be moved while it runs. The lock would move with the folder, and
-// keep out the node that should use the folder next. So holdDir lets that lock go, and locks whatever folder is at
+// keepDirLocked is LockDir for a node, whose folder may be moved while it runs. The lock would move with the folder, and
+// keep out the node that should use the folder next. So keepDirLocked lets that lock go, and locks whatever folder is at
 // the path now.
-func holdDir(ctx context.Context, dir string) (release func(), _ error) {
+func keepDirLocked(ctx context.Context, dir string) (release func(), _ error) {
 	var lock *os.File
 	// Another node may be about to let the lock go.
 	err := clock.Retry(ctx, 2, clock.Steady(3*relockEvery), func() (err error) { lock, err = LockDir(dir); return err })

@@ -17,8 +17,9 @@ import (
 //	switch  new                    old
 //	retire  new
 //
-// All of its state is in the key files, so no crash, emptied folder or restored catalog brings an old secret back.
-// New credentials never travel between nodes, where only the old secret, which may be stolen, would guard them.
+// A rotation's whole state is in the key files, so no crash, emptied folder or restored catalog brings an old secret back.
+// The operator copies those files. Nodes never send each other new credentials, since only the old secret would protect
+// them on the way, and that may have been stolen.
 
 // KeyState says which secrets a node's key file is from, each by its rpc.Identity.Issuer.
 type KeyState struct {
@@ -43,7 +44,7 @@ func stateOf(ids []rpc.Identity) (state KeyState, _ error) {
 	return state, nil
 }
 
-// State is that of a node whose file follows from this key, which is the cluster's.
+// State returns the KeyState that a node has once its file is derived from this key, which must be the cluster's.
 func (k Key) State() KeyState {
 	var ids []rpc.Identity
 	for _, c := range k.all() {

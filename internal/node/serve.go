@@ -46,7 +46,7 @@ type public struct {
 	tls     *tls.Config
 	// A stopping gateway fails its readiness check for notice, and then lets requests go on for wait.
 	notice, wait time.Duration
-	// Requests hold this for reading, until stop asks for it.
+	// Each request locks this for reading, so that stop can wait for them by locking it.
 	underWay sync.RWMutex
 }
 
@@ -93,7 +93,7 @@ func (c Common) run(ctx context.Context, role, keyFile string, heap Size, build 
 	c.setUpLog()
 	signal.Ignore(syscall.SIGHUP) // SIGHUP asks for a reload, which only a gateway with a certificate does
 	debug.SetMemoryLimit(int64(heap))
-	release, err := holdDir(ctx, c.Dir)
+	release, err := keepDirLocked(ctx, c.Dir)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 // Package rpc carries calls between nodes: HTTP/1.1, with CBOR for records and raw bodies for bulk data.
 //
-// Every credential is derived from the cluster's Secret. A caller proves its role with a token or a pass (pass.go),
+// Every credential is derived from the cluster's Secret. A caller proves its role with a token or a proof (proof.go),
 // and the callee checks that role against the route (routes.go). Over TLS the callee proves its name with a
 // certificate.
 package rpc
@@ -100,7 +100,7 @@ func (id Identity) Client() (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(&caller{self: Party{id.Name, RoleOf(id.Name)}, authority: ca, prove: id.pass}), nil
+	return newClient(&caller{self: Party{id.Name, RoleOf(id.Name)}, authority: ca, prove: id.proof}), nil
 }
 
 // Become makes c call with the credentials of other. Calls that are under way go on.

@@ -8,11 +8,11 @@ import (
 func FuzzAPassIsForOneCallerAndOneKey(f *testing.F) {
 	secret := Secret{1}
 	host, caller := secret.Reissue("host-0", 7), secret.Member("stager-0")
-	pass := func(from Identity, serial uint64) string {
-		return strings.TrimPrefix(from.pass(keyName(host.Name, serial)), passScheme)
+	proof := func(from Identity, serial uint64) string {
+		return strings.TrimPrefix(from.proof(keyName(host.Name, serial)), proofScheme)
 	}
-	good := pass(caller, 7)
-	for _, seed := range []string{good, pass(caller, 0), pass(Secret{2}.Member(caller.Name), 7)} {
+	good := proof(caller, 7)
+	for _, seed := range []string{good, proof(caller, 0), proof(Secret{2}.Member(caller.Name), 7)} {
 		f.Add(seed, caller.Name)
 	}
 	f.Add(good, "gateway-0")

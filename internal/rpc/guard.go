@@ -34,7 +34,8 @@ func (p Party) Forbid(format string, args ...any) error {
 	return Errorf(http.StatusForbidden, "the key of a %s may not %s", p.Role, fmt.Sprintf(format, args...))
 }
 
-// Gate is how a node meets its callers. It has one Identity, or during a rotation one from each Secret.
+// Gate authenticates a node's callers, and proves the node's name to them. It has one
+// Identity, or during a rotation one from each Secret.
 type Gate struct{ guards atomic.Pointer[[]*guard] }
 
 // Set replaces the identities, also for connections that are open. They differ only in the Secret that issued them.
@@ -68,7 +69,7 @@ func (id Identity) Guard(next http.Handler) http.Handler {
 	return g.Guard(next)
 }
 
-// Guard admits a holder of this node's token to every route, and a holder of a pass to the routes of its role.
+// Guard admits a holder of this node's token to every route, and a holder of a proof to the routes of its role.
 func (g *Gate) Guard(next http.Handler) http.Handler {
 	open := map[Role]*http.ServeMux{}
 	for _, role := range []Role{Stager, Gateway} {
@@ -99,7 +100,7 @@ type guard struct {
 	cert     tls.Certificate
 	protocol string
 	tokenSum []byte
-	accepted sync.Map // a caller's name to the hash of its pass, which is slow to check
+	accepted sync.Map // a caller's name to the hash of its proof, which is slow to check
 }
 
 // identify returns the role that the request proves, if any.
@@ -110,10 +111,10 @@ func (g *guard) identify(r *http.Request) Role {
 			return Control
 		}
 	}
-	if pass, ok := strings.CutPrefix(header, passScheme); ok {
-		caller, sum := Caller(r), sha256.Sum256([]byte(pass))
+	if proof, ok := strings.CutPrefix(header, proofScheme); ok {
+		caller, sum := Caller(r), sha256.Sum256([]byte(proof))
 		if known, _ := g.accepted.Load(caller); known != sum {
-			if !g.id.accepts(pass, caller) {
+			if !g.id.accepts(proof, caller) {
 				return ""
 			}
 			g.accepted.Store(caller, sum)

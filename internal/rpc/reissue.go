@@ -18,7 +18,7 @@ import (
 //
 // A caller starts with Peer.Key. A host with a later key says which, and the caller
 // follows it. A caller never goes below Peer.Key, so once the catalog has recorded
-// a key, nobody can pass for the host with an earlier one.
+// a key, nobody can pose as the host with an earlier one.
 
 const keyHeader = "Granary-Key"
 

@@ -5,13 +5,14 @@ import (
 	"slices"
 )
 
-// permit opens routes on the nodes of one role to the keys of another.
+// permit lets the nodes of one role call some routes on the nodes of another.
 type permit struct {
 	caller, callee Role
 	routes         []string // patterns of http.ServeMux
 }
 
-// permits is all that a stager's or gateway's key opens. Every other route needs the cluster's key.
+// permits lists the routes that a stager or gateway may call with a key of its own.
+// Every other route needs the cluster's key.
 // Package control narrows the catalog's routes by operation, and package piece the pieces' by name.
 var permits = []permit{
 	{Gateway, Control, slices.Concat(membership, []string{
@@ -31,7 +32,7 @@ var permits = []permit{
 var membership = []string{"/v1/catalog/claim", "/v1/catalog/propose", "/v1/catalog/query", "/v1/catalog/peek",
 	"/v1/heartbeat", "/v1/keeper/suspect", "/v2/keeper/discard"}
 
-// routesFor passes on what the caller may ask of the callee, and refuses the rest.
+// routesFor hands to next what the caller may ask of the callee, and refuses the rest.
 func routesFor(caller, callee Role, next http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

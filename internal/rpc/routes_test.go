@@ -69,18 +69,18 @@ func TestAPassOpensOneNodeToOneRole(t *testing.T) {
 		why, caller, header, request string
 		want                         int
 	}{
-		{"a read", "gateway-0", gateway.pass("host-0"), "GET /v1/pieces/x", 200},
-		{"a stager's write", "stager-0", stager.pass("host-0"), "PUT /v1/pieces/x", 200},
+		{"a read", "gateway-0", gateway.proof("host-0"), "GET /v1/pieces/x", 200},
+		{"a stager's write", "stager-0", stager.proof("host-0"), "PUT /v1/pieces/x", 200},
 		{"the cluster's key", "gateway-0", tokenScheme + secret.token("host-0"), "POST /v1/delete", 200},
-		{"a gateway's write", "gateway-0", gateway.pass("host-0"), "PUT /v1/pieces/x", 403},
-		{"a delete", "stager-0", stager.pass("host-0"), "POST /v1/delete", 403},
-		{"an unknown route", "stager-0", stager.pass("host-0"), "POST /v9/new", 403},
-		{"another's name", "stager-0", gateway.pass("host-0"), "PUT /v1/pieces/x", 401},
-		{"a control node's name", "control-0", gateway.pass("host-0"), "POST /v1/delete", 401},
-		{"a pass that another host was shown", "gateway-0", gateway.pass("host-1"), "GET /v1/pieces/x", 401},
-		{"another cluster", "gateway-0", NewSecret().Member("gateway-0").pass("host-0"), "GET /v1/pieces/x", 401},
-		{"a host with a grant that it was shown", "gateway-0", host.pass("host-0"), "GET /v1/pieces/x", 401},
-		{"a short pass", "gateway-0", passScheme + "AAAA", "GET /v1/pieces/x", 401},
+		{"a gateway's write", "gateway-0", gateway.proof("host-0"), "PUT /v1/pieces/x", 403},
+		{"a delete", "stager-0", stager.proof("host-0"), "POST /v1/delete", 403},
+		{"an unknown route", "stager-0", stager.proof("host-0"), "POST /v9/new", 403},
+		{"another's name", "stager-0", gateway.proof("host-0"), "PUT /v1/pieces/x", 401},
+		{"a control node's name", "control-0", gateway.proof("host-0"), "POST /v1/delete", 401},
+		{"a proof that another host was shown", "gateway-0", gateway.proof("host-1"), "GET /v1/pieces/x", 401},
+		{"another cluster", "gateway-0", NewSecret().Member("gateway-0").proof("host-0"), "GET /v1/pieces/x", 401},
+		{"a host with a grant that it was shown", "gateway-0", host.proof("host-0"), "GET /v1/pieces/x", 401},
+		{"a short proof", "gateway-0", proofScheme + "AAAA", "GET /v1/pieces/x", 401},
 		{"an empty token", "gateway-0", tokenScheme, "GET /v1/pieces/x", 401},
 	} {
 		method, path, _ := strings.Cut(c.request, " ")

@@ -79,5 +79,6 @@ func (s *Signing) Verify(purpose string, signedBy func(key [32]byte) bool) bool 
 	return false
 }
 
-// Quiet is for how long only the first key has signed, and has been seen by Verify. It starts anew with the process.
+// Quiet returns how long it is since any key but the first signed something or was seen by Verify.
+// It starts from zero when the process does. A rotation waits for it before it retires the old key.
 func (s *Signing) Quiet() time.Duration { return time.Since(*s.otherUsed.Load()) }

@@ -99,8 +99,10 @@ func TestAStuckClusterNamesItsOldNodeAndServesOnceThatIsUpgraded(t *testing.T) {
 			}
 			in.stopAndStart(in.namesBut(append(in.Names("control"), old)...)...)
 			in.expectNamed(old, "start it on this release")
-			if _, err := in.Granary("control", "backup", in.key()); err == nil || !strings.Contains(err.Error(), old) {
-				t.Errorf("a backup below the floor: %v", err)
+			for _, command := range [][]string{{"gc"}, {"control", "backup", in.key()}} {
+				if _, err := in.Granary(command...); err == nil || !strings.Contains(err.Error(), old) {
+					t.Errorf("%v below the floor: %v", command, err)
+				}
 			}
 
 			// The reader waits with an old copy in its cache, while the command below keeps failing for 10 seconds.
@@ -272,6 +274,38 @@ func TestShardsOfCommandsLostAtVersion1SaveTheirFile(t *testing.T) {
 		in.stopAndReplace()
 		in.expectSound()
 	})
+}
+
+func TestDisksFromBeforeTheUpgradeCostNoLaterShard(t *testing.T) {
+	in := startReleased(t)
+	controls := in.Names("control")
+	in.push("admin/model", in.randomFile())
+	in.await(cluster.Whole)
+	must(t, in.Kill(controls...))
+	for _, name := range controls {
+		must(t, in.Snapshot(name))
+	}
+	in.stopAndReplace()
+	in.push("admin/later", in.randomFile())
+	in.expectSound()
+	var stored []string
+	for _, host := range in.Names("host") {
+		stored = append(stored, in.filesOf(host)...)
+	}
+
+	must(t, in.Kill(controls...))
+	for _, name := range controls {
+		must(t, in.Rollback(name))
+	}
+	must(t, in.Revive(controls...)) // the stagers and gateways run on, and see the version fall
+	in.awaitVersion(latest)
+	in.push("admin/latest", in.randomFile())
+	in.expectSound()
+	for _, path := range stored {
+		if _, err := os.Stat(path); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestBackupOutlivesAReplacementAtVersion1(t *testing.T) {

@@ -2,7 +2,7 @@
 //
 // A compacted bundle keeps its hash and its chunks' numbers, so no file's terms change. It gets a new generation,
 // with a new key, that lacks the dead chunks. The catalog counts no references to chunks. Instead each cleanup
-// pass surveys one snapshot of it, on the leader and outside the log, and compaction takes two passes as deletion does:
+// pass reads one snapshot of it, on the leader and outside the log, and compaction takes two passes as deletion does:
 //
 //  1. A pass retires the chunks that no file wants (storage.RetireChunks). Clients then forget the bundles they know.
 //  2. A later pass finds the retired chunks that no recorded file has. That decision is a storage.Compaction.
@@ -16,7 +16,7 @@
 // Recording a file cannot. RecordFiles refuses a file that names a dropped chunk, and every other
 // command that records a file copies a recipe that is recorded already.
 //
-// Nor can the swap. In the survey's snapshot its chunks were retired, and no recorded file had any of them. The
+// Nor can the swap. In the plan's snapshot its chunks were retired, and no recorded file had any of them. The
 // first file to have one afterwards cannot be a copy, so it comes through RecordFiles, which in the same command
 // takes that chunk out of the retired ones. Only RetireChunks puts chunks in, and it changes the retirement's ID.
 // So if the ID is the same and the chunks are all still retired, no file has had one since. The swap is refused otherwise.
@@ -51,7 +51,7 @@ import (
 const (
 	// A bundle is worth rewriting once that frees this share of it, so stored bytes settle within 1.25 times the live ones.
 	worthwhile = 0.2
-	// After this many graces it is rewritten whatever that frees, so that purged bytes leave in a known time.
+	// After this many grace periods a bundle is rewritten however little that frees, so that purged bytes are gone within a known time.
 	overdueGraces = 2
 	// mostPerPass bounds each of a Plan's lists. It is 32 TB of full bundles.
 	mostPerPass = 1 << 19
@@ -74,8 +74,9 @@ type Plan struct {
 	DeadBytes int64
 }
 
-// Survey reads every file's record and every generation. v must be one snapshot, and have no budget.
-func Survey(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
+// MakePlan decides what a cleanup pass retires and compacts. It reads every file's record and every generation,
+// so v must be one snapshot, and have no budget.
+func MakePlan(ctx context.Context, v *catalog.View, now time.Time, grace time.Duration) (p Plan, _ error) {
 	gap := storage.LastGap(v).To
 	err := eachPartlyUsed(ctx, v, mostRuns(v.Meta().Bundles), func(ref bundle.Ref, wanted, recorded bundle.ChunkSet) {
 		state := storage.ChunksOf(v, ref.Hash)

@@ -12,11 +12,12 @@ import (
 	"granary/internal/format/xet"
 )
 
-// Freeable says how many stored bytes cleanup and compaction would free if all of one holder's committed files went.
-// holderOf numbers the holders. groups gives some of them a further number, for which the same is worked out.
-// Nothing is worked out for holder 0. v must be one snapshot, and have no budget.
+// Freeable says, for each holder, how many stored bytes cleanup and compaction would free if all its committed files were deleted.
+// A holder is any set of files, such as a repository's, and holderOf gives each file the number of its holder. groups maps holders
+// to larger ones, such as their owners, which get an answer too. Holder 0 gets none. v must be one snapshot, and have no budget.
 //
-// A bundle that only one holder uses counts in full. Of any other, each chunk that only it has counts at the bundle's mean.
+// A bundle that only one holder uses counts in full. Of a shared bundle, a holder frees the chunks that no other holder
+// has. The catalog does not know chunks' sizes, so each is taken to have the mean size of its bundle's.
 func Freeable(ctx context.Context, v *catalog.View, holderOf func(catalog.RepoID, catalog.SHA256) uint32, groups map[uint32]uint32) (map[uint32]int64, error) {
 	return freeable(ctx, v, storage.CurrentRefs(v), files.CommittedRecipes(v, holderOf), groups)
 }
@@ -67,7 +68,7 @@ func FreeableFiles(ctx context.Context, v *catalog.View, going []File) (int64, e
 	return freed[1], err
 }
 
-func freeable(ctx context.Context, v *catalog.View, generations iter.Seq[bundle.Ref], recipes heldRecipes, groups map[uint32]uint32) (map[uint32]int64, error) {
+func freeable(ctx context.Context, v *catalog.View, generations iter.Seq[bundle.Ref], recipes labelledRecipes, groups map[uint32]uint32) (map[uint32]int64, error) {
 	freed := map[uint32]int64{}
 	add := func(ref bundle.Ref, runs []run, as func(holder uint32) uint32) {
 		first := as(runs[0].holder)

@@ -14,7 +14,7 @@ import (
 	"granary/internal/format/xet"
 )
 
-// mostRuns bounds a survey's memory to 24 bytes a bundle, a third of what the leader's index takes, or to 256 MB if that is
+// mostRuns is how many runs may be in memory at once. They take 24 bytes a bundle, a third of what the leader's index takes, or to 256 MB if that is
 // more. With more runs the catalog is read several times, for one window of bundles each. Under a fixed bound
 // the number of windows would grow with the catalog, and the time with its square.
 func mostRuns(bundles int64) int { return max(1<<24, int(bundles)*3/2) }
@@ -28,7 +28,7 @@ type run struct {
 
 func shortHash(hash xet.Hash) uint64 { return catalog.Key(hash[:]).U64At(0) }
 
-// window holds the runs of every bundle whose short hash is in [first, last].
+// window has the runs of every bundle whose short hash is in [first, last].
 type window struct {
 	first, last uint64
 	runs        []run
@@ -36,11 +36,11 @@ type window struct {
 
 func (w *window) covers(bundle uint64) bool { return w.first <= bundle && bundle <= w.last }
 
-// heldRecipes yields recipes, each with the number of whatever holds its chunks. It may be run several times.
-type heldRecipes = iter.Seq2[files.Recipe, uint32]
+// labelledRecipes yields recipes, each with the number of its holder (see Freeable). It may be run several times.
+type labelledRecipes = iter.Seq2[files.Recipe, uint32]
 
-// eachPartlyUsed visits each current generation of whose bundle wanted files do not have every chunk. It passes the chunks
-// that they have, and those that any recorded file has. It holds little more than most runs at a time.
+// eachPartlyUsed visits each current generation that has a chunk which no wanted file uses. It gives visit the chunks that
+// wanted files use, and those that any recorded file uses. The argument most bounds the runs that are in memory at once.
 func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(ref bundle.Ref, wanted, recorded bundle.ChunkSet)) error {
 	const staying, leaving = 0, 1
 	recipes := func(yield func(files.Recipe, uint32) bool) {
@@ -69,7 +69,7 @@ func eachPartlyUsed(ctx context.Context, v *catalog.View, most int, visit func(r
 }
 
 // eachGeneration visits each of the generations with the runs that the recipes have of its bundle, sorted by holder and then by position.
-func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, recipes heldRecipes, visit func(bundle.Ref, []run)) error {
+func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most int, recipes labelledRecipes, visit func(bundle.Ref, []run)) error {
 	for w := (window{}); ; w.first = w.last + 1 {
 		if err := w.fill(ctx, recipes, most); err != nil {
 			return err
@@ -91,7 +91,7 @@ func eachGeneration(ctx context.Context, generations iter.Seq[bundle.Ref], most 
 }
 
 // fill reads every recipe, and makes the window as wide as its memory allows.
-func (w *window) fill(ctx context.Context, recipes heldRecipes, most int) error {
+func (w *window) fill(ctx context.Context, recipes labelledRecipes, most int) error {
 	w.last, w.runs = math.MaxUint64, w.runs[:0]
 	for recipe, holder := range recipes {
 		if err := ctx.Err(); err != nil {

@@ -55,8 +55,8 @@ func ListedChunks(bundles int, terms []Term) []bundle.ChunkSet {
 
 var everyChunk = bundle.Chunks(0, xet.MaxBundleChunks)
 
-// Chunks returns the chunks that the file has of each of its bundles. Where the recipe does not tell,
-// it has them all. Callers must not modify the sets.
+// Chunks returns the chunks that the file uses of each of its bundles. If the recipe does not say,
+// the file is taken to use them all. Callers must not modify the sets.
 func (r Recipe) Chunks() []bundle.ChunkSet {
 	sets := make([]bundle.ChunkSet, len(r.Bundles))
 	if !r.isOpaque() {
@@ -77,6 +77,7 @@ func (r Recipe) Chunks() []bundle.ChunkSet {
 	return sets
 }
 
+// isOpaque reports whether the terms lie in bundles, and the recipe does not say which chunks they name.
 func (r Recipe) isOpaque() bool { return r.Indirect && len(r.Listed) == 0 }
 
 // generations returns a function that finds the generation of the recipe's ith bundle. It gives the zero Generation if
@@ -97,9 +98,9 @@ func (r Recipe) generations(v *catalog.View) func(i int) storage.Generation {
 func Recorded(v *catalog.View) iter.Seq2[Recipe, bool] {
 	return func(yield func(Recipe, bool) bool) {
 		for k, recipe := range recipes.Scan(v, nil, nil) {
-			mark, idle := idleFiles.Get(v, k)
+			state, idle := idleFiles.Get(v, k)
 			wanted := !idle
-			if idle && !mark.IsRetired() {
+			if idle && !state.IsRetired() {
 				row, _ := fileRows.Get(v, k)
 				wanted = len(row.Uploaders) > 0
 			}
@@ -122,7 +123,7 @@ func CommittedRecipes(v *catalog.View, label func(catalog.RepoID, catalog.SHA256
 }
 
 // Opaque yields the files whose terms lie in bundles, and whose recipe does not say which chunks they have.
-// The first release recorded long files so.
+// The first release recorded every file with a long term list that way.
 func Opaque(v *catalog.View) iter.Seq[Located] {
 	return func(yield func(Located) bool) {
 		for k, recipe := range recipes.Scan(v, nil, nil) {

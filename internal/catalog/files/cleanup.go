@@ -56,32 +56,32 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 		tx.Meta().CleanupPass++
 		c.Pass = tx.Meta().CleanupPass
 	}
-	marks, retired := idleFiles, &out.RetiredFiles
+	idleRows, retired := idleFiles, &out.RetiredFiles
 	if c.Bundles {
-		marks, retired = storage.IdleBundles, &out.RetiredBundles
+		idleRows, retired = storage.IdleBundles, &out.RetiredBundles
 	}
 	rows, oldestWindow := 0, OldestWindow(tx.View)
-	for k, mark := range marks.Scan(tx.View, nil, c.From) {
+	for k, idle := range idleRows.Scan(tx.View, nil, c.From) {
 		rows++
 		if rows > storage.SweepRows || out.DeletedBundles == storage.SweepDeletes || tx.Spent() {
 			c.From, out.Next = k, &c
 			return out, nil
 		}
 		switch {
-		case !mark.IsRetired():
-			mark = (storage.Idle{Pass: c.Pass, Retired: tx.Now})
+		case !idle.IsRetired():
+			idle = (storage.Idle{Pass: c.Pass, Retired: tx.Now})
 			if tx.Has(catalog.GenerationsStayForBackups) {
-				mark.LastID = tx.Meta().LastID
+				idle.LastID = tx.Meta().LastID
 			}
-			marks.Put(tx, k, mark)
+			idleRows.Put(tx, k, idle)
 			*retired++
 			if !c.Bundles {
-				releaseHeld(tx, k) // so that this same pass retires its bundles
+				releasePrepared(tx, k) // so that this same pass retires its bundles
 			}
-		case mark.Pass >= c.Pass || tx.Age(mark.Retired, tx.Now) < c.Grace || isSpared(mark, oldestWindow):
+		case idle.Pass >= c.Pass || tx.Age(idle.Retired, tx.Now) < c.Grace || isSpared(idle, oldestWindow):
 			continue
 		case c.Bundles:
-			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(mark.LastID, tx.Meta().LastID))
+			size, condemned := storage.DeleteBundle(tx, xet.Hash(k), cmp.Or(idle.LastID, tx.Meta().LastID))
 			out.DeletedBundles++
 			out.DeletedBytes += size
 			out.Condemned = append(out.Condemned, condemned...)
@@ -103,6 +103,7 @@ func (c Sweep) Apply(tx *catalog.Tx) (out Swept, _ error) {
 	return out, nil
 }
 
+// deleteFile forgets a file that is not committed.
 func deleteFile(tx *catalog.Tx, k catalog.Key) {
 	repo, sum := splitFileKey(k)
 	row, _ := fileRows.Get(tx.View, k)
@@ -131,7 +132,7 @@ func (c FinishCleanup) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// ForgetCleanup makes a pass due at once. A restored catalog needs one: it lists retired bundles whose
+// ForgetCleanup makes a cleanup pass due at once. A restored catalog needs one, because it lists retired bundles whose
 // shards have been deleted since its backup, and those count as degraded until a pass deletes them again.
 type ForgetCleanup struct{}
 

@@ -58,18 +58,19 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		}
 	}
 	if !row.Committed {
-		markCommitted(tx, k, row, recipe, now)
+		setCommitted(tx, k, row, recipe, now)
 	}
 	return row.FileInfo, nil
 }
 
-// markCommitted indexes the samples in now, and leaves the others to IndexFiles.
-func markCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
+// setCommitted makes the file readable, and takes the references that its preparation has not taken.
+// It indexes the samples in now, and leaves the others to IndexFiles.
+func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
 	repo, sum := splitFileKey(k)
 	row.Purged = 0
-	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Held:], +1)
+	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
 	indexSamples(tx, repo, sum, now)
-	row.Committed, row.Uploaders, row.Prepared.Held, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
+	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
 	fileRows.Put(tx, k, row)
 	idleFiles.Delete(tx, k)
 	tx.Meta().LogicalBytes += row.Size

@@ -1,7 +1,7 @@
 // Package files is the part of the catalog that says how each repository's files
 // are put together from bundles, and finds files and chunks for deduplication.
 //
-// An upload records a file. The record holds no reference until a commit names it,
+// An upload records a file. The record has no references on its bundles until a commit names it,
 // which is allowed only while all its bundles are durable. A large file's commit is
 // prepared in small steps beforehand (prepare.go). Purging the file gives
 // the references up. Sweep then deletes what nothing references, in two passes.
@@ -48,7 +48,7 @@ type Recipe struct {
 	// Indirect means that the list was too long for the catalog: Terms gives
 	// the bytes of the real list, whose bundles are in Bundles too.
 	Indirect bool
-	// Listed holds the chunks that the real list names, in the order of Bundles. See Recipe.Chunks.
+	// Listed has the chunks that the real list names, in the order of Bundles. See Recipe.Chunks.
 	Listed  []bundle.ChunkSet `cbor:",omitzero" since:"2"`
 	Samples []uint64          // the Sample of each chunk that clients ask about
 	// Home is the gateway that hashed the file, and so has it cached for the next version.
@@ -78,8 +78,8 @@ type File struct {
 // Sample shortens a chunk hash for the dedup index. A collision costs only a useless answer.
 func Sample(chunk xet.Hash) uint64 { return catalog.Key(chunk[:]).U64At(0) }
 
-// fileRow belongs to one repository. Only a committed file can be read; until then it is its
-// uploaders' to commit. It holds references on its bundles once it is committed, or is prepared for that.
+// fileRow is one repository's record of a file. Only a committed file can be read, and until then
+// only its uploaders may commit it. It has references on its bundles once it is committed, or is prepared for that.
 type fileRow struct {
 	FileInfo
 	Committed bool
@@ -178,7 +178,7 @@ func RowKeys(repo catalog.RepoID, sum catalog.SHA256) [][]byte {
 	return [][]byte{fileRows.RowKey(k), recipes.RowKey(k), idleFiles.RowKey(k)}
 }
 
-// rowKeys has all the rows of a small file. Those of a large one are left to prefetchRecipe.
+// rowKeys lists all the rows of a small file. Those of a large one are left to prefetchRecipe.
 func (c RecordFiles) rowKeys(f File) [][]byte {
 	keys := append(RowKeys(c.Repo, f.SHA256), filesByHash.RowKey(hashRepoKey(f.Hash, c.Repo)), filesBySHA.RowKey(hashRepoKey(f.SHA256, c.Repo)))
 	if len(f.Samples) > 0 {
@@ -190,7 +190,8 @@ func (c RecordFiles) rowKeys(f File) [][]byte {
 // maxHealed bounds the other repositories that one upload looks at.
 const maxHealed = 16
 
-// healElsewhere offers a file's recipe to the other repositories that have committed it, in case they have lost it.
+// healElsewhere offers a new upload's recipe to the other repositories that have committed the same file.
+// Each takes it only if its own recipe names a bundle that cannot be read.
 func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 	f.NewBytes = 0
 	for k := range atMost(maxHealed+1, filesByHash.Scan(tx.View, f.Hash[:], nil)) {
@@ -200,8 +201,8 @@ func healElsewhere(tx *catalog.Tx, except catalog.RepoID, f File) {
 	}
 }
 
-// affordsHealing keeps the other repositories from using up the budget of an upload.
-// One that is passed over is healed by a later upload of the file.
+// affordsHealing reports whether healing the file in one more repository leaves the upload enough of its budget.
+// A repository that is skipped is healed by a later upload of the file.
 func affordsHealing(tx *catalog.Tx, repo catalog.RepoID, f File) bool {
 	const perBundle, perSample = 12, 5 // of each recipe, with room to spare
 	if !tx.Has(catalog.CommandsHaveBudgets) {

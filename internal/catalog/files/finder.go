@@ -27,15 +27,15 @@ func NewFinder(v *catalog.View, user catalog.UserID, canRead func(catalog.RepoID
 	return &Finder{v: v, user: user, canRead: canRead, readable: map[catalog.RepoID]bool{}, bundles: map[xet.Hash]storage.Bundle{}}
 }
 
-// maxHolders bounds the search for a readable repository that holds something.
-const maxHolders = 1024
+// maxReposSearched bounds the search for a readable repository that has a file or chunk.
+const maxReposSearched = 1024
 
 // BySHA256 finds a file that new uploads can build on, in the given repository first.
 func (f *Finder) BySHA256(first catalog.RepoID, sum catalog.SHA256) (Located, bool) {
 	if l, ok := f.offer(first, sum); ok {
 		return l, true
 	}
-	for k := range atMost(maxHolders, filesBySHA.Scan(f.v, sum[:], nil)) {
+	for k := range atMost(maxReposSearched, filesBySHA.Scan(f.v, sum[:], nil)) {
 		if l, ok := f.offer(catalog.RepoID(k.U64At(32)), sum); ok {
 			return l, true
 		}
@@ -50,7 +50,7 @@ func (f *Finder) ByChunk(first catalog.RepoID, chunk xet.Hash) (Located, bool) {
 			return l, true
 		}
 	}
-	for k, sum := range atMost(maxHolders, samples.Scan(f.v, catalog.IDKey(Sample(chunk)), nil)) {
+	for k, sum := range atMost(maxReposSearched, samples.Scan(f.v, catalog.IDKey(Sample(chunk)), nil)) {
 		if l, ok := f.offer(catalog.RepoID(k.U64At(8)), sum); ok {
 			return l, true
 		}
@@ -63,7 +63,7 @@ func (f *Finder) MayUseSingle(hash xet.Hash) bool {
 	if storage.UploadedSingle(f.v, hash, f.user) {
 		return true
 	}
-	for k := range atMost(maxHolders, singleFiles.Scan(f.v, hash[:], nil)) {
+	for k := range atMost(maxReposSearched, singleFiles.Scan(f.v, hash[:], nil)) {
 		if _, ok := f.visible(splitFileKey(k[32:])); ok {
 			return true
 		}
@@ -78,7 +78,7 @@ func (f *Finder) IsCopy(repo catalog.RepoID, sum catalog.SHA256) bool {
 		return true
 	}
 	recipe, _ := recipes.Get(f.v, Key(repo, sum))
-	for k := range atMost(maxHolders, filesBySHA.Scan(f.v, sum[:], nil)) {
+	for k := range atMost(maxReposSearched, filesBySHA.Scan(f.v, sum[:], nil)) {
 		if from := catalog.RepoID(k.U64At(32)); IsCommitted(f.v, from, sum) && f.canRead(from) {
 			if source, _ := recipes.Get(f.v, Key(from, sum)); slices.Equal(source.Bundles, recipe.Bundles) {
 				return true
@@ -109,7 +109,7 @@ func (f *Finder) offer(repo catalog.RepoID, sum catalog.SHA256) (Located, bool) 
 		return Located{}, false
 	}
 	recipe, _ := recipes.Get(f.v, Key(repo, sum))
-	// The answer is larger than what is read for it, and a gateway has to hold it.
+	// The answer is larger than what is read for it, and a gateway needs memory for it.
 	f.v.Charge(2*catalog.ReadPrice*len(recipe.Bundles) + catalog.GlancePrice*len(recipe.Terms))
 	l := Located{File: File{info, recipe}, Repo: repo, Refs: make([]bundle.Ref, len(recipe.Bundles))}
 	for i, hash := range recipe.Bundles {

@@ -12,17 +12,18 @@ func init() {
 
 // preparation is the part of a file's commit that has been done beforehand, in small steps.
 //
-// Its judgement holds while Meta.Losses stands still, since nothing else can make a referenced
-// bundle less safe. Commit does whatever is not done or no longer holds. So a preparation
-// saves only time, and however often pieces are lost, no commit has to wait for a quiet moment.
+// Those steps take references on the file's bundles and check their health. What they found stays true
+// while Meta.Losses is unchanged, since nothing else can make a referenced bundle less safe. Commit
+// does whatever has not been done or is out of date. So a preparation only saves time: a commit
+// succeeds without one, however often pieces are being lost.
 type preparation struct {
-	Held   int            // the first this many bundles have a reference, though the file is not committed
-	Judged int            // the first this many have been judged
-	Losses uint64         // Meta.Losses when the first was
-	Worst  storage.Health // an unreadable one if there was any, or else one that was not durable
+	Referenced int            `cbor:"Held"` // how many bundles, from the first, have a reference although the file is not committed
+	Judged     int            // how many bundles, from the first, have had their health checked
+	Losses     uint64         // Meta.Losses when the first of them was checked
+	Worst      storage.Health // the health of an unreadable bundle if there was one, or else of one that was not durable
 }
 
-// vouches reports whether a file of this origin may rest on all its bundles.
+// vouches reports whether the preparation shows that all the bundles are safe enough for a file of this origin.
 func (p preparation) vouches(v *catalog.View, r Recipe, origin Origin) bool {
 	return p.Judged > 0 && p.Judged == len(r.Bundles) && p.Losses == v.Meta().Losses && origin.accepts(v, p.Worst)
 }
@@ -36,7 +37,7 @@ const (
 )
 
 // PrepareFiles is one step of taking references on files' bundles and judging their health, so that
-// their commit need only confirm. It passes over a file that is not the user's to commit. If no commit
+// their commit need only confirm. It skips a file that the user may not commit. If no commit
 // follows, the next cleanup pass gives the references up.
 type PrepareFiles struct {
 	User    catalog.UserID
@@ -83,9 +84,9 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 			}
 		}
 		p.Judged += len(next)
-		if !row.Committed && p.Judged > p.Held {
-			storage.RefBundles(tx, recipe.Bundles[p.Held:p.Judged], +1)
-			p.Held = p.Judged
+		if !row.Committed && p.Judged > p.Referenced {
+			storage.RefBundles(tx, recipe.Bundles[p.Referenced:p.Judged], +1)
+			p.Referenced = p.Judged
 		}
 		fileRows.Put(tx, k, row)
 		if p.Judged < len(recipe.Bundles) {
@@ -97,13 +98,13 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 
 // unprepare undoes a file's preparation. The caller stores the row.
 func unprepare(tx *catalog.Tx, row *fileRow, r Recipe) {
-	storage.RefBundles(tx, r.Bundles[:row.Prepared.Held], -1)
+	storage.RefBundles(tx, r.Bundles[:row.Prepared.Referenced], -1)
 	row.Prepared, row.Unindexed = preparation{}, 0
 }
 
-// releaseHeld gives up the references of a file that was prepared and never committed.
-func releaseHeld(tx *catalog.Tx, k catalog.Key) {
-	if row, _ := fileRows.Get(tx.View, k); row.Prepared.Held > 0 {
+// releasePrepared gives up the references of a file that was prepared and never committed.
+func releasePrepared(tx *catalog.Tx, k catalog.Key) {
+	if row, _ := fileRows.Get(tx.View, k); row.Prepared.Referenced > 0 {
 		recipe, _ := recipes.Get(tx.View, k)
 		unprepare(tx, &row, recipe)
 		fileRows.Put(tx, k, row)

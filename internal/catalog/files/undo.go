@@ -2,15 +2,15 @@ package files
 
 // This file keeps cleanup from taking what an undo would need.
 //
-// A change that can be undone gives its references up at once, like any other, and leaves a numbered
-// window open. Whatever it gave up is retired in a later command, so the mark's LastID is at least the
-// window's number. Sweep deletes nothing whose mark is as new as the oldest open window. So while a
-// window is open, every file that was committed when it opened keeps its record and its bundles. They
-// are repaired like any others, and compaction spares the chunks of every recorded file.
+// A change that can be undone, such as a purge, gives up its references at once, like any other. But it also opens
+// a window, which is a row with a number from Meta.LastID. Cleanup retires the files and bundles in a later command,
+// so their Idle.LastID is at least that number. Sweep deletes nothing whose Idle.LastID is as high as the number
+// of the oldest open window. So while a window is open, every file that was committed when it opened keeps its record
+// and its bundles. Those are repaired like any others, and compaction spares the chunks of every recorded file.
 //
-// Only the closing of windows goes by the clock. A pass begins by closing those that are a grace old.
-// A window opens before its files are retired, so it has closed by the pass that would delete them anyway.
-// Only an undo that is under way keeps one open for longer.
+// Only the closing of windows goes by the clock. A cleanup pass begins by closing those that are older than the grace.
+// A window opens before its files are retired, so it delays no deletion: it has closed by the pass that would
+// delete them anyway. Only an undo that is under way keeps a window open for longer.
 
 import (
 	"bytes"
@@ -24,14 +24,14 @@ import (
 )
 
 var (
-	undoWindows = catalog.NewTable[time.Time](0xbc).AddedIn(catalog.V2) // number: when it opened
-	heldWindows = catalog.NewTable[time.Time](0xdc).AddedIn(catalog.V3) // number: when its undo last took a step
+	undoWindows     = catalog.NewTable[time.Time](0xbc).AddedIn(catalog.V2) // number: when it opened
+	extendedWindows = catalog.NewTable[time.Time](0xdc).AddedIn(catalog.V3) // number: when its undo last took a step
 )
 
 const (
-	// WindowHold is how long a window stays open after a step of its undo.
-	WindowHold = time.Minute
-	// longestOvertime bounds all holds together, because one open window holds up every later deletion in the hub.
+	// WindowExtension is how long a window stays open after a step of its undo.
+	WindowExtension = time.Minute
+	// longestOvertime bounds how far extensions can take a window past the grace, because one open window delays every later deletion in the hub.
 	longestOvertime = 24 * time.Hour
 )
 
@@ -42,20 +42,20 @@ func OpenWindow(tx *catalog.Tx) uint64 {
 	return id
 }
 
-// CloseWindow closes one before its time.
+// CloseWindow closes a window, so that cleanup may delete what it protected.
 func CloseWindow(tx *catalog.Tx, id uint64) {
 	undoWindows.Delete(tx, catalog.IDKey(id))
-	heldWindows.Delete(tx, catalog.IDKey(id))
+	extendedWindows.Delete(tx, catalog.IDKey(id))
 }
 
-// HoldWindow keeps a window open for the next step of its undo, even if the grace ends meanwhile.
-func HoldWindow(tx *catalog.Tx, id uint64) {
-	heldWindows.Put(tx, catalog.IDKey(id), tx.Now)
+// ExtendWindow keeps a window open for the next step of its undo, even if the grace ends meanwhile.
+func ExtendWindow(tx *catalog.Tx, id uint64) {
+	extendedWindows.Put(tx, catalog.IDKey(id), tx.Now)
 }
 
-func isHeld(v *catalog.View, id uint64, now time.Time) bool {
-	stepped, ok := heldWindows.Get(v, catalog.IDKey(id))
-	return ok && now.Sub(stepped).Abs() <= WindowHold
+func isExtended(v *catalog.View, id uint64, now time.Time) bool {
+	stepped, ok := extendedWindows.Get(v, catalog.IDKey(id))
+	return ok && now.Sub(stepped).Abs() <= WindowExtension
 }
 
 // IsOpen reports whether a window is open.
@@ -65,11 +65,11 @@ func IsOpen(v *catalog.View, id uint64) bool { return undoWindows.Has(v, catalog
 func PrecedesGap(v *catalog.View, id uint64) bool { return id < storage.LastGap(v).To }
 
 // MayHaveClosed reports whether commands that have been lost may have closed a window, and then deleted what it kept.
-// It goes by the present grace, which need not be the one that they had. So Revive looks for the bytes as well.
+// It goes by the present grace, and they may have had a shorter one. So Revive also checks that the bundles are readable.
 func MayHaveClosed(v *catalog.View, id uint64, now time.Time) bool {
 	opened, _ := undoWindows.Get(v, catalog.IDKey(id))
 	grace := storage.ReadBackups(v).Grace
-	return PrecedesGap(v, id) && !isHeld(v, id, now) && grace > 0 && max(now.Sub(opened), v.Age(opened, now)) >= grace
+	return PrecedesGap(v, id) && !isExtended(v, id, now) && grace > 0 && max(now.Sub(opened), v.Age(opened, now)) >= grace
 }
 
 // OldestWindow is the lowest number of an open window, or the highest possible if none is open.
@@ -80,7 +80,7 @@ func OldestWindow(v *catalog.View) uint64 {
 	return math.MaxUint64
 }
 
-// closeOldWindows is one bounded step, and reports whether another is needed.
+// closeOldWindows closes some of the windows that are older than the grace, and reports whether it must be called again.
 func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 	for k, opened := range undoWindows.Scan(tx.View, nil, nil) {
 		switch {
@@ -88,7 +88,7 @@ func closeOldWindows(tx *catalog.Tx, grace time.Duration) (more bool) {
 			return true
 		case tx.Age(opened, tx.Now) < grace:
 			return false
-		case isHeld(tx.View, k.U64At(0), tx.Now) && tx.Age(opened, tx.Now)-grace < longestOvertime:
+		case isExtended(tx.View, k.U64At(0), tx.Now) && tx.Age(opened, tx.Now)-grace < longestOvertime:
 			continue
 		default:
 			CloseWindow(tx, k.U64At(0))
@@ -138,9 +138,9 @@ func Revive(tx *catalog.Tx, window uint64, repo catalog.RepoID, sum catalog.SHA2
 				"before the control nodes were restored. If the restore was only minutes ago, try again later", sum)
 		}
 	}
-	markCommitted(tx, k, row, recipe, recipe.Samples)
+	setCommitted(tx, k, row, recipe, recipe.Samples)
 	return nil
 }
 
-// isSpared reports whether an open window may need what the mark is on.
-func isSpared(mark storage.Idle, oldestWindow uint64) bool { return mark.LastID >= oldestWindow }
+// isSpared reports whether an open window may need an idle file or bundle.
+func isSpared(idle storage.Idle, oldestWindow uint64) bool { return idle.LastID >= oldestWindow }

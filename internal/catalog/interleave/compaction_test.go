@@ -27,7 +27,7 @@ func (w *world) checkChunks() {
 }
 
 func (w *world) plan() compaction.Plan {
-	plan, err := compaction.Survey(w.t.Context(), w.view, w.now, grace)
+	plan, err := compaction.MakePlan(w.t.Context(), w.view, w.now, grace)
 	w.expect(err == nil, "%v", err)
 	return plan
 }

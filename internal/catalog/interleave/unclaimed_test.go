@@ -60,7 +60,7 @@ func (r rollback) cleanUpAsLeader() {
 // isRestorable reports whether the leader would leave the backup and the shards that it needs on the hosts.
 func (r rollback) isRestorable() bool {
 	for _, at := range r.good {
-		if storage.IsCondemned(r.view, at) && !storage.IsHeldBack(r.view, at) {
+		if storage.IsCondemned(r.view, at) && !storage.MustStayOnHost(r.view, at) {
 			return false
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// barrier batches confirmations. At most one is under way, and a caller always
-// waits for the next: the one under way may have been answered already, before
+// barrier lets many callers share a confirmation (see the package comment). At most one is under way,
+// and a caller always waits for the next one. The one under way may have been answered already, before
 // a commit that the caller is entitled to see.
 type barrier struct {
 	mu      sync.Mutex

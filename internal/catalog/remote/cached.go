@@ -39,8 +39,8 @@ func Stable[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, e
 }
 
 // Granted is Fresh for a query about a right to read: a token, a role or a committed
-// file. An answer that grants the right still holds, but its other details may be old,
-// and so may a role that denies it. Commits and uploads withdraw no right, so they
+// file. If the answer grants the right, the right exists now. Its other details may be out of date,
+// and so may a role that denies the right. Commits and uploads withdraw no right, so they
 // cause the leader no query.
 func Granted[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
 	v, err := c.Versions(ctx)
@@ -57,7 +57,8 @@ func Forever[R any](ctx context.Context, c *Client, q catalog.Query[R]) (R, erro
 	return cached(ctx, c, q, readSince(0, math.MaxUint64))
 }
 
-// readSince accepts a value that was read at command number value or later, and likewise a refusal.
+// readSince returns a test for cached answers. It accepts a value that was read at command number value or
+// later, and a refusal that was read at command number refusal or later.
 func readSince(value, refusal uint64) func(*flight) bool {
 	return func(f *flight) bool { return f.err == nil && f.readAt >= value || f.err != nil && f.readAt >= refusal }
 }
@@ -85,7 +86,7 @@ func (f *flight) wait(ctx context.Context) error {
 	}
 }
 
-// answers holds query results, finished or not, within a budget of encoded bytes.
+// answers caches query results, finished or not, within a budget of encoded bytes.
 type answers struct {
 	mu    sync.Mutex
 	byKey *simplelru.LRU[[32]byte, *flight]
@@ -121,9 +122,9 @@ func (a *answers) enter(era uint64) {
 	}
 }
 
-// cached answers a query from the cache if the answer there still holds.
+// cached answers a query from the cache if isCurrent accepts the answer there.
 // Otherwise it waits for a call that began after this one did.
-func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], holds func(*flight) bool) (out R, _ error) {
+func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], isCurrent func(*flight) bool) (out R, _ error) {
 	req := catalog.NewRequest(q)
 	id := sha256.Sum256(append([]byte(req.Op), req.Args...))
 	a := c.answers
@@ -142,7 +143,7 @@ func cached[R any](ctx context.Context, c *Client, q catalog.Query[R], holds fun
 			return out, err
 		}
 		// A flight that replaced a stale one began after this call did.
-		if f.read && (mine || stale != nil || holds(f)) {
+		if f.read && (mine || stale != nil || isCurrent(f)) {
 			return f.value.(R), f.err
 		}
 		if !f.read && mine && !errors.Is(f.err, ErrUnavailable) {
@@ -167,7 +168,7 @@ func fetch[R any](c *Client, req catalog.Request, id [32]byte, f *flight) {
 	a := c.answers
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if held, _ := a.byKey.Peek(id); held == f {
+	if stored, _ := a.byKey.Peek(id); stored == f {
 		f.size = len(reply.Value)
 		for a.bytes += f.size; a.bytes > a.most; {
 			a.byKey.RemoveOldest()

@@ -12,7 +12,7 @@ type changes struct {
 	era    uint64
 	names  uint64                    // Versions.Names at the last confirmation
 	all    uint64                    // the last command at which anything may have changed
-	byRepo map[catalog.RepoID]uint64 // later commands, which changed only these
+	byRepo map[catalog.RepoID]uint64 // for repositories that have changed since then, the last command that did so
 }
 
 // mostChangedRepos bounds changes.byRepo.
@@ -44,8 +44,8 @@ func (c *changes) learn(reply catalog.Reply, listed []catalog.RepoChange) {
 	}
 }
 
-// last is the last command that changed names within the scope, or a later one. It counts no
-// command after names, which must come from a confirmation that learn has been given.
+// last returns the number of the last command that may have changed anything within the scope. The result is
+// at most names, which must be Versions.Names from a confirmation that learn has been given.
 func (c *changes) last(scope catalog.Scope, names uint64) uint64 {
 	if !scope.Narrow {
 		return names

@@ -1,11 +1,12 @@
 // Package remote is how stagers and gateways reach the control nodes: commands and queries on the catalog, and the
-// roster of nodes. Calls are held and retried through elections until their context ends.
+// roster of nodes. Calls wait and are retried through elections until their context ends.
 //
 // Do runs a command exactly once, however often it is resent. Read is linearizable, and costs the leader a query.
-// The cached reads (Fresh, Stable and Granted) are linearizable for what they promise, yet the leader's load
-// follows only the number of nodes. Each waits for a confirmation that began after it did, and a client has one
-// under way at a time. The confirmation says at which commands things last changed, and in which repositories. That
-// tells the client which of its cached answers still hold.
+//
+// The cached reads (Fresh, Stable and Granted) are linearizable too, yet the leader's load grows only with the
+// number of nodes. Each waits for a confirmation: one small query, shared by all who are waiting, that began after
+// the read did. Its answer says which command last changed each kind of thing, and in which repositories. From that
+// the client can tell which of its cached answers are still right.
 package remote
 
 import (
@@ -58,7 +59,7 @@ func New(client *rpc.Client, controls []rpc.Peer) *Client {
 	return c
 }
 
-// Close stops calls from waiting for a leader. That ends the shared ones, which outlive their callers.
+// Close stops calls from waiting for a leader. That also ends the calls that are shared between callers, and so outlive them.
 func (c *Client) Close() { c.close() }
 
 // Do runs a command exactly once. If ctx ends first, it may or may not have run.
@@ -140,6 +141,7 @@ func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, e
 	return reply, err
 }
 
+// saw notes what a reply says about the cluster.
 func (c *Client) saw(reply catalog.Reply) {
 	c.leaders.heard()
 	c.version.Store(int64(reply.Version))

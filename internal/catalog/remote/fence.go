@@ -16,7 +16,7 @@ var ErrHungUp = errors.New("the client has closed its connection")
 
 type hungUpKey struct{}
 
-// ForClient marks the commands under the returned context as a client's changes. None
+// ForClient makes the commands under the returned context count as a client's changes. None
 // is proposed once hungUp reports true, and none that was proposed before can take
 // effect after that client's later changes: see catalog.Fence.
 func ForClient(ctx context.Context, hungUp func() bool) context.Context {
@@ -40,7 +40,7 @@ const (
 	reservedPause            = 10 * time.Millisecond
 )
 
-// proposeForClient proposes a command until it passes its fence or the client has gone.
+// proposeForClient proposes a command until its fence lets it through or the client has gone.
 func (c *Client) proposeForClient(ctx context.Context, entry catalog.Entry, hungUp func() bool) (catalog.Reply, error) {
 	arrived, err := c.Versions(ctx)
 	if err != nil {

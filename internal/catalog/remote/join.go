@@ -19,8 +19,8 @@ import (
 // The name stays with the one that the leader can reach. The other waits, says
 // why, and takes the name as soon as the first has stopped answering.
 
-// silentBeats is how many rosters in a row must show a name's holder as down before it loses the name. A single
-// one could date from before the leader first probed that holder.
+// silentBeats is how many rosters in a row must show the process that has a name as down before it loses that name. A single
+// one could date from before the leader first probed that process.
 const silentBeats = 3
 
 // Join registers this node by Name, Role, URL, BootID and Disk, and fetches the

@@ -128,7 +128,7 @@ func Call[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp]
 	return call(ctx, c, m, in, firstTry)
 }
 
-// CallLong is Call for a method that may take as long as it likes. It also passes on the token of WithToken.
+// CallLong is Call for a method that may take as long as it likes. It also sends the token of WithToken.
 func CallLong[Req, Resp any](ctx context.Context, c *Client, m rpc.Method[Req, Resp], in Req) (Resp, error) {
 	if token, ok := ctx.Value(tokenKey{}).(accounts.TokenHash); ok {
 		ctx = rpc.WithUserToken(ctx, token)

@@ -17,18 +17,19 @@ func (p AuditPosition) before(other AuditPosition) bool {
 	return cmp.Or(cmp.Compare(p.Round, other.Round), cmp.Compare(p.Next, other.Next)) < 0
 }
 
-// auditMark says that the audit read nothing from this position on before this time.
-type auditMark struct {
+// auditCheckpoint says when the audit reached a position. Everything from that position on was read later.
+type auditCheckpoint struct {
 	Position AuditPosition
 	Time     time.Time
 }
 
 type auditRow struct {
 	Position AuditPosition
-	Trail    []auditMark // the oldest first, which is at least a round behind, except in the first round
+	Trail    []auditCheckpoint // oldest first; after the first round, the oldest is at least a whole round behind Position
 }
 
-// maxTrail bounds the row. With a full trail, ages are overstated and never understated.
+// maxTrail bounds the size of the row. When checkpoints have to be left out, the time since
+// a bundle was audited is overstated, and never understated.
 const maxTrail = 256
 
 var audits = catalog.NewTable[auditRow](0x8c).AddedIn(catalog.V2)
@@ -52,7 +53,7 @@ func (c NoteAudit) Apply(tx *catalog.Tx) (struct{}, error) {
 		row.Trail = row.Trail[1:]
 	}
 	if n := len(row.Trail); n == 0 || n < maxTrail && tx.Now.Sub(row.Trail[n-1].Time) >= c.Grain {
-		row.Trail = append(row.Trail, auditMark{c.Position, tx.Now})
+		row.Trail = append(row.Trail, auditCheckpoint{c.Position, tx.Now})
 	}
 	audits.Put(tx, nil, row)
 	return struct{}{}, nil

@@ -35,17 +35,18 @@ type Backups struct {
 	Restored bool     // the catalog has been restored, and no backup has finished since
 	// Abandoned means that Latest will never finish.
 	Abandoned bool `cbor:",omitzero" since:"2"`
-	// Unsearched is the end of a Gap in which backups may have been taken, until the hosts have been asked for them.
+	// Unsearched is the end of the last Gap, whose lost commands may have taken backups. It is zero once the hosts have been asked for those.
 	Unsearched uint64 `cbor:",omitzero" since:"2"`
-	// InheritedAt is the number issued when generations were last inherited.
+	// InheritedAt is a number that was issued when InheritGenerations last finished with a backup.
 	InheritedAt uint64 `cbor:",omitzero" since:"2"`
-	// Foreign lists the numbers of other catalogs that overlap this one's: see passBackups.
+	// Foreign lists the numbers of other catalogs that overlap this one's: see skipPastBackups.
 	Foreign []span `cbor:",omitzero" since:"2"`
-	// Grace is the cleanup grace when Latest began, which a catalog restored from it thus knows.
+	// Grace is what the cleanup grace was when Latest began. It is stored so that a catalog restored from that backup knows it.
 	Grace time.Duration `cbor:",omitzero" since:"2"`
-	// Held keeps the Adopted backups however old they are, since they may have the only key to a bundle that this catalog
-	// has lost. It is one more than the last cleanup pass that found so. A later pass that finds otherwise clears it.
-	Held uint64 `cbor:",omitzero" since:"2"`
+	// KeepAdopted, unless it is zero, keeps the Adopted backups however old they are, because one of them may have the
+	// only key to a bundle that this catalog cannot read. It is one more than the number of the last cleanup pass that
+	// found such a bundle. A later pass that finds none clears it.
+	KeepAdopted uint64 `cbor:"Held,omitzero" since:"2"`
 	// GivenUp is the number up to which the operator has given up what lost commands wrote: see IsUnclaimed.
 	GivenUp uint64 `cbor:",omitzero" since:"3"`
 }
@@ -54,7 +55,7 @@ func (b Backups) keeps(id uint64) bool {
 	return slices.ContainsFunc(b.Kept, func(k Backup) bool { return k.ID == id })
 }
 
-// Condemned reports whether this catalog is done with a backup.
+// Condemned reports whether a backup has expired or been abandoned, so that this catalog will never keep it again.
 func (b Backups) Condemned(id uint64) bool {
 	return (id < b.Latest || id == b.Latest && b.Abandoned) && !b.keeps(id) && !b.isForeign(id)
 }
@@ -62,8 +63,8 @@ func (b Backups) Condemned(id uint64) bool {
 // Unfinished reports whether Latest is still being written, as far as the catalog knows.
 func (b Backups) Unfinished() bool { return b.Latest != 0 && !b.Abandoned && !b.keeps(b.Latest) }
 
-// need reports whether a file of some backup may need a generation. No file of
-// this catalog has used the generation since Meta.LastID was lastUse.
+// need reports whether restoring some backup may need a generation. lastUse is what Meta.LastID was when a
+// file of this catalog could last have used the generation, so a backup that began later does not need it.
 func (b Backups) need(gen, lastUse uint64) bool {
 	return b.Unsearched != 0 || b.Unfinished() && b.Latest <= lastUse || slices.ContainsFunc(b.Kept, func(k Backup) bool {
 		return (k.ID <= lastUse || k.Adopted) && (k.LastID == 0 || gen <= k.LastID)
@@ -152,7 +153,7 @@ func (c AdoptBackups) Apply(tx *catalog.Tx) (Backups, error) {
 	if c.Gap == 0 || c.Gap != b.Unsearched {
 		return b, nil
 	}
-	passBackups(tx, c.Found)
+	skipPastBackups(tx, c.Found)
 	b = ReadBackups(tx.View)
 	own := slices.DeleteFunc(slices.Clone(c.Found), func(k Backup) bool { return k.EarlierIDs != tx.Meta().EarlierIDs })
 	found := Backups{Kept: slices.SortedFunc(slices.Values(own), func(a, b Backup) int { return cmp.Compare(a.ID, b.ID) })}
@@ -178,7 +179,7 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 		b.Kept = b.Kept[max(len(b.Kept)-recentBackups, 0):]
 	}
 	for i := 0; i < len(b.Kept)-1 && tx.Age(b.Kept[i].Time, tx.Now) >= keepFor; {
-		if b.Held != 0 && b.Kept[i].Adopted || waitsForOperator(tx, b.Kept[i]) {
+		if b.KeepAdopted != 0 && b.Kept[i].Adopted || waitsForOperator(tx, b.Kept[i]) {
 			i++
 		} else {
 			b.Kept = slices.Delete(b.Kept, i, i+1)
@@ -189,17 +190,16 @@ func putBackups(tx *catalog.Tx, b Backups, keepFor time.Duration) Backups {
 	return b
 }
 
-// setHeld sets Backups.Held.
-func setHeld(tx *catalog.Tx, held uint64) {
-	if b := ReadBackups(tx.View); b.Held != held {
-		b.Held = held
+func setKeepAdopted(tx *catalog.Tx, pass uint64) {
+	if b := ReadBackups(tx.View); b.KeepAdopted != pass {
+		b.KeepAdopted = pass
 		backups.Put(tx, nil, b)
 	}
 }
 
-// thin drops a backup if its neighbours are no further apart than the newer of
-// them is old, nor than a seventh of keepFor. So backups lie further apart with
-// age, and the oldest is never far from keepFor.
+// thin drops backups so that the older ones lie further apart. A backup goes if the time between its two
+// neighbours is at most the age of the newer neighbour, and at most a seventh of keepFor. The second
+// limit means that when the oldest backup expires, the next is not much younger.
 func thin(tx *catalog.Tx, kept []Backup, keepFor time.Duration) []Backup {
 	for i := 1; i < len(kept)-recentBackups; {
 		older, newer := kept[i-1].Time, kept[i+1].Time

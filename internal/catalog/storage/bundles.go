@@ -26,16 +26,16 @@ type bundleRow struct {
 	Chunks ChunkState `cbor:"4,keyasint,omitzero" since:"2"`
 }
 
-// NotDurable refuses a step that would rest on too few pieces. Topping the
-// bundles up, or staging them again, cures it.
+// NotDurable refuses a step that would rest on too few pieces. The step can succeed once the
+// missing shards have been rebuilt, or the bundles have been uploaded again.
 const NotDurable catalog.Code = "NotDurable"
 
 var (
 	bundles     = catalog.NewTable[bundleRow](0x18) // hash
 	IdleBundles = catalog.NewTable[Idle](0x19)      // hash of a bundle with no references
 
-	// A one-chunk bundle's hash is its chunk's, so a manifest's verification
-	// hash proves nothing about it. This table says who has sent each.
+	// A manifest proves that its sender has some chunks with a hash of those chunks' hashes. A bundle of one chunk has
+	// that chunk's hash as its own, so anyone who knows it could make the proof. This table says who has really sent each.
 	singleUploaders = catalog.NewTable[struct{}](0x1a) // hash, user
 )
 
@@ -54,7 +54,7 @@ func CurrentWithDropped(v *catalog.View, hash xet.Hash) (Generation, bundle.Chun
 	return g, b.Chunks.Dropped
 }
 
-// AllBundles reports whether the health of every bundle passes a test.
+// AllBundles reports whether the health of every bundle satisfies a condition.
 func AllBundles(v *catalog.View, hashes []xet.Hash, is func(Health) bool) bool {
 	return !slices.ContainsFunc(hashes, func(h xet.Hash) bool { return !is(HealthOf(v, CurrentGeneration(v, h))) })
 }
@@ -76,7 +76,8 @@ func UploadedSingle(v *catalog.View, hash xet.Hash, user catalog.UserID) bool {
 	return singleUploaders.Has(v, catalog.Key(hash[:]).U64(uint64(user)))
 }
 
-// KeepBundle reports whether the bundle is stored with these chunks, and takes it and them back from cleanup if they were retired.
+// KeepBundle reports whether the bundle is stored and still has these chunks. If cleanup
+// has retired the bundle or the chunks, that is undone, since a file is about to use them.
 func KeepBundle(tx *catalog.Tx, hash xet.Hash, chunks bundle.ChunkSet) bool {
 	b, ok := bundles.Get(tx.View, hash[:])
 	if ok && b.Refs == 0 {

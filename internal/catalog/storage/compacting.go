@@ -16,11 +16,11 @@ func init() {
 	catalog.RegisterCommand(catalog.V2, "RecordCompaction", RecordCompaction{})
 }
 
-// Retirement marks the chunks of a bundle that compaction may come to drop.
+// Retirement lists the chunks of a bundle that no file wanted at a cleanup pass, and that compaction may drop later.
 type Retirement struct {
-	ID     uint64          // new whenever chunks may have been added
+	ID     uint64          // it changes whenever chunks may have been added
 	Chunks bundle.ChunkSet // recording a file takes its chunks out
-	Since  time.Time       // when the first was marked
+	Since  time.Time       // when the first of them was retired
 }
 
 // ChunkState is what the catalog knows of a bundle's chunks.
@@ -35,7 +35,7 @@ func ChunksOf(v *catalog.View, hash xet.Hash) ChunkState {
 	return b.Chunks
 }
 
-// keepChunks takes chunks back from compaction. It reports false if one of them is gone already.
+// keepChunks takes chunks out of the retired ones. It reports false if compaction has dropped one of them already.
 func keepChunks(tx *catalog.Tx, hash xet.Hash, b bundleRow, chunks bundle.ChunkSet) bool {
 	if retired := &b.Chunks.Retired; retired.Chunks.Meets(chunks) {
 		retired.Chunks = retired.Chunks.Minus(chunks)
@@ -54,10 +54,11 @@ type Unwanted struct {
 	Chunks bundle.ChunkSet
 }
 
-// RetireChunks sets the retired chunks of at most SweepDeletes bundles. A mark drops nothing, so it is safe to be wrong or late.
+// RetireChunks sets the retired chunks of at most SweepDeletes bundles. Retiring drops
+// nothing, so the command is harmless if it is wrong or late.
 type RetireChunks struct{ Bundles []Unwanted }
 
-// Apply passes over bundles that have another generation by now.
+// Apply skips bundles that have another generation by now.
 func (c RetireChunks) Apply(tx *catalog.Tx) (struct{}, error) {
 	for _, u := range c.Bundles {
 		b, _ := bundles.Get(tx.View, u.Hash[:])
@@ -87,18 +88,18 @@ type Compaction struct {
 	Hash       xet.Hash
 	Gen        uint64
 	Drop       bundle.ChunkSet
-	Retirement uint64 // the ID of the bundle's, in that state
+	Retirement uint64 // the bundle's Retirement.ID, in that state
 	Gap        uint64 // LastGap.To, in that state
 }
 
-// Holds reports whether the chunks have stayed retired ever since, so that still no file has any.
-func (c Compaction) Holds(v *catalog.View) bool {
+// StillValid reports whether the chunks have stayed retired since the decision, which proves that no file has any of them.
+func (c Compaction) StillValid(v *catalog.View) bool {
 	b, _ := bundles.Get(v, c.Hash[:])
 	retired := b.Chunks.Retired
 	return c.Gap == LastGap(v).To && b.Gen == c.Gen && retired.ID != 0 && retired.ID == c.Retirement && len(c.Drop.Minus(retired.Chunks)) == 0
 }
 
-// Overtaken refuses a compaction that no longer holds.
+// Overtaken refuses a compaction that is no longer valid.
 const Overtaken catalog.Code = "Overtaken"
 
 // RecordCompaction swaps in a compacted generation, which OpenUpload opened and whose 30 shards have been read back.
@@ -116,7 +117,7 @@ func (c RecordCompaction) Apply(tx *catalog.Tx) (none struct{}, _ error) {
 	if err := closeUpload(tx, c.Ref); err != nil {
 		return none, err
 	}
-	if !c.Compaction.Holds(tx.View) {
+	if !c.Compaction.StillValid(tx.View) {
 		return none, catalog.Refuse(Overtaken, "bundle %s has changed, or a file has come to use its retired chunks", hash)
 	}
 	b, _ := bundles.Get(tx.View, hash[:])

@@ -2,7 +2,7 @@ package storage
 
 import "granary/internal/catalog"
 
-// Counts reports whether a piece that the node holds adds to a bundle's durability.
+// Counts reports whether a piece on the node adds to a bundle's durability.
 // It is the one definition: commits rest on the pieces that count, and repair
 // replaces those that do not.
 //
@@ -25,7 +25,7 @@ func ProvenHealth(v *catalog.View, g Generation) Health {
 }
 
 // booted counts a start of the node, unless this boot id has been recorded already.
-// The disk is zero if the node's folder has no stamp, and before V2.
+// The disk is zero if the node's folder has no stamp, and in commands of version 1.
 func (n *Node) booted(boot, disk uint64) {
 	if boot == n.BootID && !n.Lost {
 		n.Disk = disk // a folder of the first release is stamped while its node runs

@@ -47,7 +47,8 @@ func (c RenameDomains) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// updateDomainCap sets Meta.DomainCap to the lowest value, from 8 up, that leaves a placement a few spare hosts.
+// updateDomainCap sets Meta.DomainCap, the most shards of one bundle that a failure domain may have.
+// It picks the lowest value, from 8 up, at which a bundle can be placed with a few hosts to spare.
 func updateDomainCap(tx *catalog.Tx) {
 	const tightest, wanted = 8, Shards + 6
 	sizes, usable := map[string]int{}, 0

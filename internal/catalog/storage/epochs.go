@@ -25,7 +25,6 @@ func (q GetUserEpoch) Run(v *catalog.View) (uint64, error) {
 
 // NewUserEpoch makes one user's clients forget the bundles that they know, because one
 // of them named a bundle that it cannot use, and will not send it again until it forgets.
-// It replaces ForgetBundles, which let any uploader do that to everyone.
 type NewUserEpoch struct {
 	User catalog.UserID
 	Seen uint64 // the client's epoch; nothing changes if that one is already past
@@ -39,8 +38,8 @@ func (c NewUserEpoch) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// ForgetBundles raises the dedup epoch of all users, because a client named a bundle that is gone
-// or unreadable and will not send it again until it forgets.
+// ForgetBundles raises the dedup epoch of all users. Gateways sent it in place of NewUserEpoch
+// at version 1, so a log from then may have it.
 type ForgetBundles struct {
 	Epoch uint64 // the client's epoch; nothing changes if that one is already past
 }

@@ -70,10 +70,10 @@ func recordPlaceholderGaps(tx *catalog.Tx) {
 	}
 }
 
-// IsHeldBack reports whether a shard whose generation is not in the catalog must stay on its host, even if it
+// MustStayOnHost reports whether a shard whose generation is not in the catalog must stay on its host, even if it
 // is condemned. That is so if the generation is unclaimed (see IsUnclaimed). It is also so if the
 // generation was deleted at version 1, and a backup from that time, which may list it, is still kept.
-func IsHeldBack(v *catalog.View, at Location) bool {
+func MustStayOnHost(v *catalog.View, at Location) bool {
 	if generations.Has(v, catalog.IDKey(at.Gen)) || OnStager(v, at) {
 		return false
 	}

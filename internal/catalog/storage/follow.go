@@ -6,7 +6,7 @@ import (
 	"granary/internal/catalog"
 )
 
-// GenerationChange decodes c if it is about a generation. The side on which that does not exist is nil.
+// GenerationChange decodes c if it is about a generation. old is nil if the generation is new, and now is nil if it is gone.
 func GenerationChange(c catalog.RowChange) (gen uint64, old, now *Generation) {
 	k, before, after := generations.Change(c)
 	if k == nil {
@@ -15,8 +15,8 @@ func GenerationChange(c catalog.RowChange) (gen uint64, old, now *Generation) {
 	return k.U64At(0), (*Generation)(before), (*Generation)(after)
 }
 
-// Supersession returns the generation that c supersedes, or zero. It follows any change that
-// the same command makes to the generation itself, and lasts until the generation is gone.
+// Supersession returns the generation that c supersedes, or zero. If the same command changes the generation
+// itself, a Feed reports that change first. A generation stays superseded until it is gone.
 func Supersession(c catalog.RowChange) (gen uint64) {
 	if k, _, now := superseded.Change(c); now != nil {
 		return k.U64At(0)

@@ -1,7 +1,8 @@
 package storage
 
-// A catalog that is founded again with an old key finds the hosts full of pieces that bear its own stamp, and that a restore
-// needs. Either catalog may run after the other. So each has numbers of its own, and condemns no other.
+// An operator may found a new catalog with the key of an old one, as after losing every control node. The hosts are then full
+// of the old catalog's pieces, in folders that bear this cluster's stamp, and a restore would need those pieces. The two catalogs
+// may even run in turn. So each catalog issues numbers from a random range of its own, and condemns no piece outside it.
 
 import (
 	"cmp"
@@ -10,7 +11,8 @@ import (
 	"granary/internal/catalog"
 )
 
-// A catalog's numbers start above those of the first release, and so far below 2^53 that JSON readers never round them.
+// A catalog's first number lies between these. The lower is above any number of the first release, which counted from 1.
+// The higher is far enough below 2^53 that readers of JSON never round a number.
 const lowestStart, highestStart = 1 << 46, 1<<53 - 1<<50
 
 func init() {
@@ -43,14 +45,14 @@ func (b Backups) isForeign(id uint64) bool {
 	return slices.ContainsFunc(b.Foreign, func(s span) bool { return s.After < id && id <= s.Last })
 }
 
-// passBackups moves the numbers above each backup whose catalog's numbers overlap this one's. That is so for the backups of
-// lost commands, which the last gap may have fallen short of. It can be so for another catalog's by chance, and that
-// catalog's numbers are then noted as foreign.
-func passBackups(tx *catalog.Tx, found []Backup) {
+// skipPastBackups makes sure that this catalog issues no number that is in use by a backup found on the hosts. That could happen
+// in two ways. Lost commands may have taken the backup, and gone further than the last gap allowed for. Or the backup is another
+// catalog's, whose range overlaps this one's by chance. That catalog's numbers are then also noted in Backups.Foreign.
+func skipPastBackups(tx *catalog.Tx, found []Backup) {
 	m := tx.Meta()
 	for _, k := range slices.SortedFunc(slices.Values(found), func(a, b Backup) int { return cmp.Compare(a.EarlierIDs, b.EarlierIDs) }) {
 		last := max(k.ID, k.LastID)
-		used := span{k.EarlierIDs, last + shortGap} // it went on after the backup
+		used := span{k.EarlierIDs, last + shortGap} // that catalog may have issued more numbers after the backup
 		if used.After >= m.LastID || used.Last <= m.EarlierIDs {
 			continue
 		}

@@ -10,10 +10,10 @@ import (
 // Gap is a run of numbers that this catalog skipped, because commands that it
 // has lost may have issued them. Commands are lost by a restore, by accepting
 // the loss of most control nodes' disks, and by starting them from old disks.
-// Nothing shows the last of these, so every election among all members leaves a gap.
+// The last of these cannot be detected, so every election among all control nodes leaves a gap.
 //
-// Lost commands placed bundles and moved shards, and then deleted the pieces
-// that this catalog lists. So the rule of Attempt has one exception. A piece is
+// Lost commands may have placed bundles or moved shards, and then deleted the pieces that this
+// catalog lists, so that only theirs are left. So the rule of Attempt has one exception. A piece is
 // an orphan if its attempt is in a gap, was open when one was left, or is yet to be issued, and its
 // generation exists and does not list it. An orphan is not condemned, and
 // AdoptPieces can list it, once. From then on it is a piece like any other.
@@ -25,7 +25,7 @@ type Gap struct {
 
 var (
 	gaps          = catalog.NewTable[Gap](0x32).AddedIn(catalog.V2)      // To
-	lastGap       = catalog.NewTable[Gap](0x33).AddedIn(catalog.V2)      //
+	lastGap       = catalog.NewTable[Gap](0x33).AddedIn(catalog.V2)      // one row
 	cutAttempts   = catalog.NewTable[struct{}](0x34).AddedIn(catalog.V2) // attempt that was open when a gap was left, and has had no result since
 	formerOrphans = catalog.NewTable[struct{}](0x35).AddedIn(catalog.V2) // generation, attempt, node, index
 	searchedNodes = catalog.NewTable[uint64](0x36).AddedIn(catalog.V2)   // node: the last gap for whose orphans it was searched
@@ -39,7 +39,7 @@ func init() {
 	catalog.RegisterCommand(catalog.V2, "NodesSearched", NodesSearched{})
 }
 
-// A catalog issues shortGap numbers in some weeks, and longGap in some years.
+// These are the least sizes of a gap. A busy catalog takes weeks to issue shortGap numbers, and years to issue longGap.
 const shortGap, longGap = 1 << 28, 1 << 36
 
 // LeaveGap is each leader's first command after an election among all control nodes.
@@ -71,7 +71,7 @@ type MarkRestored struct {
 	Floor  uint64 // a number above any command that the lost catalog reached
 }
 
-// Apply also makes every gateway drop its cache.
+// Apply leaves a gap, and raises the numbers in Versions so far that every gateway drops its cached answers.
 func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 	if err := tx.Version().Allows(catalog.GapsAreRecorded); err != nil {
 		return struct{}{}, err
@@ -86,9 +86,12 @@ func (c MarkRestored) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// leaveGap skips at least n numbers. The cluster may have been started from this same state before, leaving no
-// trace. So the gap grows with the clock, to cover what was issued then and have it swept, and ends at a random
-// number, so that none is issued twice. A gap that falls short loses nothing: see resultMayBeLost and passBackups.
+// leaveGap skips at least n numbers.
+//
+// The cluster may have been started from this very state before, and this catalog would have no trace of that. So the
+// gap grows with the time since the last one, to cover the numbers that were issued in such a run. It also ends at a
+// random number, so that two runs do not issue the same numbers even if the clock stands still. If the gap is
+// too short all the same, no piece is lost: see resultMayBeLost and skipPastBackups.
 func leaveGap(tx *catalog.Tx, era, n uint64) {
 	const perSecond, seconds = 1 << 20, 1 << 20 // the count of seconds wraps, so a wrong clock uses up few numbers
 	var since time.Time
@@ -110,8 +113,8 @@ func leaveGap(tx *catalog.Tx, era, n uint64) {
 	backups.Put(tx, nil, b)
 }
 
-// distrust runs when commands are certain to have been lost. No piece counts until an inventory has
-// found it, no node's number is given out again, and clients forget their bundles.
+// distrust runs when commands are certain to have been lost. It stops every piece from counting until an inventory
+// has found it, skips the node ids that those commands may have given out, and makes clients forget their bundles.
 func distrust(tx *catalog.Tx) {
 	for _, n := range nodes.Scan(tx.View, nil, nil) {
 		changeNodes(tx, []catalog.NodeID{n.ID}, (*Node).doubt)
@@ -127,7 +130,7 @@ func LastGap(v *catalog.View) Gap {
 	return gap
 }
 
-// IssuedID picks one of the numbers that were really issued, passing over gaps.
+// IssuedID picks one of the numbers that were really issued, leaving out the gaps.
 // A share of 0 gives the first, and 1 the last.
 func IssuedID(v *catalog.View, share float64) uint64 {
 	issued := v.Meta().LastID
@@ -146,7 +149,7 @@ func IssuedID(v *catalog.View, share float64) uint64 {
 // resultMayBeLost reports whether lost commands may have recorded the attempt's result.
 func resultMayBeLost(v *catalog.View, attempt uint64) bool {
 	if end := LastGap(v).To; attempt > end {
-		return end != 0 && attempt > v.Meta().LastID // they may have gone beyond the gap
+		return end != 0 && attempt > v.Meta().LastID // lost commands may have issued numbers beyond the gap
 	}
 	for _, gap := range gaps.Scan(v, nil, catalog.IDKey(attempt)) {
 		return attempt >= gap.From || cutAttempts.Has(v, catalog.IDKey(attempt))
@@ -154,8 +157,8 @@ func resultMayBeLost(v *catalog.View, attempt uint64) bool {
 	return false
 }
 
-// resultArrived notes the result of an open attempt. Its writer had no answer
-// from a lost command, so this catalog is the one that decides about its pieces.
+// resultArrived notes that the result of an open attempt has reached this catalog. The writer would not
+// have sent it if a lost command had accepted it, so the attempt's pieces are not orphans.
 func resultArrived(tx *catalog.Tx, attempt uint64) {
 	if k := catalog.IDKey(attempt); cutAttempts.Has(tx.View, k) {
 		cutAttempts.Delete(tx, k)
@@ -257,7 +260,7 @@ func (c AdoptPieces) Apply(tx *catalog.Tx) (adopted int, _ error) {
 }
 
 // NodesSearched says that the nodes have had an inventory since the SearchRound
-// named by Gap, and hold no orphan that is known to be of use.
+// named by Gap, and have no orphan that is known to be of use.
 type NodesSearched struct {
 	Gap uint64
 	IDs []catalog.NodeID

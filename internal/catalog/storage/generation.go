@@ -100,7 +100,7 @@ type Location struct {
 	Index   uint8 // a shard's, or CopyIndex
 }
 
-// WithOnly returns g with one shard, listed or not, in place of its own, so that a reader checks that very piece.
+// WithOnly returns a copy of g that lists this one shard and no other, so that a reader has to read that very piece.
 func (g Generation) WithOnly(at Location) Generation {
 	g.Shards = make(Pieces, Shards)
 	g.Shards[at.Index] = Piece{Node: at.Node, Attempt: at.Attempt}
@@ -169,7 +169,7 @@ func HealthOf(v *catalog.View, g Generation) Health {
 	return g.HealthBy(func(p Piece, _ uint8) bool { return pieceCounts(v, p) })
 }
 
-// HealthBy counts the pieces that pass a test, which is also given a shard's index or CopyIndex.
+// HealthBy counts the pieces for which test is true. It gives test a shard's index or CopyIndex too.
 func (g *Generation) HealthBy(test func(p Piece, index uint8) bool) (h Health) {
 	for _, p := range g.Copies {
 		if test(p, CopyIndex) {
@@ -304,6 +304,7 @@ func changeGeneration(tx *catalog.Tx, old, now Generation) (condemned []Location
 	return condemned
 }
 
+// tally adds a generation to the counters in Meta, or with a sign of -1 takes it out. A superseded one is never counted.
 func tally(tx *catalog.Tx, g Generation, sign int64) {
 	if g.Ref.Gen == 0 || IsSuperseded(tx.View, g.Ref.Gen) {
 		return
@@ -332,7 +333,7 @@ func (q GetGenerations) Run(v *catalog.View) ([]Generation, error) {
 	return out, nil
 }
 
-// FilterGone keeps the generations that do not exist and never will. That holds for ever, so any view may answer.
+// FilterGone keeps the generations that do not exist and never will. That never changes, so even an old view may answer.
 type FilterGone struct{ Gens []uint64 }
 
 // Run implements Query.

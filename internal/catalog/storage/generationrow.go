@@ -8,8 +8,8 @@ import (
 )
 
 // generationRow is a Generation as stored. It is packed by hand because every
-// new leader decodes all of them: fixed fields, the length of the
-// list of copies, that list, any held shards, and the list of shards.
+// new leader decodes all of them. A row has the fixed fields, the length of the
+// list of copies, that list, any held shards, and then the list of shards.
 type generationRow Generation
 
 const generationRowHead = 8 + 32 + 4 + 4 + 16 + 32 + 1 + 2

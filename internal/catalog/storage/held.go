@@ -23,7 +23,7 @@ func (g *Generation) Holds(at Location) bool {
 	return slices.ContainsFunc(g.Held, func(h HeldShard) bool { return g.locate(h.Piece, h.Index) == at })
 }
 
-// Holders lists the stagers that hold one of g's shards, as a piece that passes the test.
+// Holders lists the stagers that hold one of g's shards, counting only the pieces for which test is true.
 func (g *Generation) Holders(index uint8, test func(Piece) bool) (stagers []catalog.NodeID) {
 	for _, h := range g.Held {
 		if h.Index == index && test(h.Piece) {
@@ -33,7 +33,7 @@ func (g *Generation) Holders(index uint8, test func(Piece) bool) (stagers []cata
 	return stagers
 }
 
-// WithHeld returns g as a reader should see it: each held shard that passes the test takes its host's place.
+// WithHeld returns g as a reader should see it: each usable held shard takes the place of the one that is listed on a host.
 func (g Generation) WithHeld(usable func(HeldShard) bool) Generation {
 	g.Shards = slices.Clone(g.Shards)
 	for _, h := range g.Held {

@@ -5,7 +5,7 @@ import "granary/internal/catalog"
 // HostKeys are the serial numbers of one host's keys. They are kept by name,
 // since a key is issued before its host is added and must stay void after it is removed.
 type HostKeys struct {
-	Least  uint64 // earlier keys are void; Node.Key repeats it
+	Least  uint64 // keys with a lower serial are refused; Node.Key has a copy of it
 	Issued uint64 // the latest, which the host may not have yet
 }
 

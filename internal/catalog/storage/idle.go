@@ -7,16 +7,16 @@ import (
 	"granary/internal/format/xet"
 )
 
-// Idle marks a file or bundle that nothing references. Taking a reference
-// removes the mark in the same command, and only marked things are ever deleted,
-// so the grace period spares uploads in progress but safety does not rest on it.
+// Idle is the row that a file or bundle has while nothing references it. The command that takes
+// a reference deletes the row, and cleanup deletes only what has such a row. So safety does not
+// rest on the grace period, which is only there to spare uploads in progress.
 type Idle struct {
 	Pass    uint64    `cbor:",omitempty"` // the cleanup pass that retired it, or zero
 	Retired time.Time `cbor:",omitzero"`
 	LastID  uint64    `cbor:",omitzero" since:"2"` // Meta.LastID when it was retired
 }
 
-// IsRetired reports whether a cleanup pass has seen the mark, so that a later one may delete what it marks.
+// IsRetired reports whether a cleanup pass has found the file or bundle idle, so that a later one may delete it.
 func (i Idle) IsRetired() bool { return i.Pass != 0 }
 
 // One step of a cleanup pass looks at and deletes at most this many rows and generations.

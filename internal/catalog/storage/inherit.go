@@ -33,8 +33,8 @@ func MayInherit(v *catalog.View, gen uint64) bool {
 }
 
 // InheritGenerations adds generations that only an Adopted backup knows, so that they are repaired and drained like
-// any other. They come in superseded, and so go when no backup needs them. They list no pieces: theirs are orphans
-// from now on, and are adopted.
+// any other. They are added as superseded, so cleanup drops them once no backup needs them. They list no pieces at first.
+// Their pieces on the hosts become orphans (see Gap), which the leader then finds and adopts.
 type InheritGenerations struct {
 	Backup      uint64
 	Generations []Generation
@@ -49,12 +49,13 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 		return struct{}{}, nil
 	}
 	for _, g := range c.Generations {
-		if k := catalog.IDKey(g.Ref.Gen); MayInherit(tx.View, g.Ref.Gen) {
+		if MayInherit(tx.View, g.Ref.Gen) {
+			k := catalog.IDKey(g.Ref.Gen)
 			attempts.Delete(tx, k) // its upload may still be open here, and must not record it a second time
 			superseded.Put(tx, k, supersession{})
 			changeGeneration(tx, Generation{}, Generation{Ref: g.Ref, Key: g.Key, Placed: g.Placed})
 			if IsReferenced(tx.View, g.Ref.Hash) {
-				b.Held = tx.Meta().CleanupPass + 1 // it may have replaced a generation whose loss has yet to show
+				b.KeepAdopted = tx.Meta().CleanupPass + 1 // it may have replaced this catalog's generation, whose shards may turn out to be gone
 			}
 		}
 	}
@@ -65,5 +66,6 @@ func (c InheritGenerations) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// SearchRound names the last event after which nodes may hold new orphans, or is zero if there has been none.
+// SearchRound returns a number that rises whenever nodes may have new orphans, and must be searched again.
+// That is so after a gap, and after generations are inherited. It is zero until the first of those.
 func SearchRound(v *catalog.View) uint64 { return max(LastGap(v).To, ReadBackups(v).InheritedAt) }

@@ -15,7 +15,7 @@ func countLoss(tx *catalog.Tx) {
 	}
 }
 
-// countsFrom is the least NodeStarts of a piece that counts on the node. A restart on the same disk leaves it as it was.
+// countsFrom returns the lowest Piece.NodeStarts with which a piece counts on the node. A restart on the same disk does not change it.
 func (n Node) countsFrom() uint32 {
 	switch {
 	case n.ID == 0 || n.Lost:

@@ -31,7 +31,7 @@ type MarkPieces struct{ Missing []Location }
 func (c MarkPieces) Apply(tx *catalog.Tx) (struct{}, error) {
 	changePieces(tx, c.Missing, func(p *Piece) {
 		if !p.Missing && tx.Has(catalog.AbsenceIsToldFromDamage) {
-			p.NodeStarts = max(p.NodeStarts, absentMark+1) // it may have been absent once, and read back since
+			p.NodeStarts = max(p.NodeStarts, absentMark+1) // an earlier absence may have left absentMark here, which would now be false
 		}
 		p.Missing = true
 	})

@@ -13,7 +13,7 @@ import (
 // Role is what a node does.
 type Role string
 
-// The roles of the nodes that the catalog lists. Control nodes are Raft's business.
+// The roles of the nodes that the catalog lists. The list of control nodes is kept by package consensus.
 const (
 	Stager  Role = "stager"
 	Gateway Role = "gateway"
@@ -30,9 +30,9 @@ type Node struct {
 
 	// BootID names the node's present process. Receipts from any other are refused.
 	BootID uint64 `cbor:"Boot"`
-	// Starts counts the node's starts. Being doubted, or returning from being lost, counts as one too.
-	// Until an inventory has made the node Verified, a piece counts only if it was recorded
-	// since the last start, or since one of the Carried starts before that.
+	// Starts counts the node's starts. NodesDoubted, and returning from being lost, each count as one too.
+	// The node may have lost pieces at any start. So until an inventory has made it Verified again, a piece
+	// counts only if it was recorded since the last start, or since one of the Carried starts before that.
 	Starts   uint32 `cbor:"Life"`
 	Verified bool
 	Lost     bool // absent for so long that its pieces do not count; undone if it returns
@@ -171,7 +171,7 @@ func (c NodesLost) Apply(tx *catalog.Tx) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// NodesDoubted stops counting what the nodes hold until their next inventory, as
+// NodesDoubted stops counting the nodes' pieces until their next inventory, as
 // a new disk would. Unlike NodesLost it lets them take new pieces.
 type NodesDoubted struct{ IDs []catalog.NodeID }
 
@@ -227,7 +227,7 @@ func (c DrainNode) Apply(tx *catalog.Tx) (Node, error) {
 	return n, nil
 }
 
-// RemoveNode forgets a node, and with it any piece that it still holds.
+// RemoveNode forgets a node, and with it any piece that it still has.
 type RemoveNode struct{ Name string }
 
 // Apply implements Command.

@@ -6,7 +6,7 @@ import (
 	"granary/internal/catalog"
 )
 
-// Silence is how long leaders have watched a host fail to answer. It holds lengths and not
+// Silence is how long leaders have watched a host fail to answer. It stores durations and not
 // dates, so neither a wrong clock nor time in which the hub was down counts against the host.
 type Silence struct {
 	Total   time.Duration

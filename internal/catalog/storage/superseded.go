@@ -7,14 +7,14 @@ import (
 	"granary/internal/format/xet"
 )
 
-// supersession marks a generation that no hash stands for any more, because an upload
+// supersession is the row of a generation that no hash stands for any more, because an upload
 // or compaction replaced it, or cleanup deleted its bundle. A backup knows only that
 // generation's key, and a download under way knows only its number.
 //
 // So it stays a generation like any other, which is read, audited and repaired,
 // but is left out of the counters. Cleanup drops it once no backup needs it.
-// That follows from the order of commands: a backup needs it only if it was begun
-// by the time of LastUse, and numbers only rise.
+// No clock is involved: a backup can need it only if the backup's number is at most
+// LastUse, and backups that begin later get higher numbers.
 type supersession struct {
 	LastUse  uint64    // Meta.LastID when a file could last have used it
 	Replaced time.Time `cbor:",omitzero"` // downloads get a grace period from then
@@ -29,7 +29,7 @@ var superseded = catalog.NewTable[supersession](0x37).AddedIn(catalog.V2).Follow
 func IsSuperseded(v *catalog.View, gen uint64) bool { return superseded.Has(v, catalog.IDKey(gen)) }
 
 // replaceGeneration makes fresh the generation of its hash in place of old, which may be the zero Generation.
-// It returns the pieces that this condemns, which are none from version 2 on.
+// It returns the pieces that this condemns, and there are none from version 2 on.
 func replaceGeneration(tx *catalog.Tx, old, fresh Generation) (condemned []Location) {
 	switch {
 	case old.Ref.Gen == 0:
@@ -83,7 +83,7 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 		switch g, _ := GenerationByID(tx.View, k.U64At(0)); {
 		case s.isInherited() && isLostInUse(tx.View, g.Ref.Hash):
 			// Lost commands stored the bundle anew, and then deleted the generation that this catalog knows.
-			setHeld(tx, thisPass)
+			setKeepAdopted(tx, thisPass)
 			fallthrough
 		case kept.need(g.Ref.Gen, s.LastUse):
 			forBackups += int64(g.Ref.BodyLen)
@@ -92,8 +92,8 @@ func SweepSuperseded(tx *catalog.Tx, from catalog.Key, grace time.Duration) (con
 			dropped++
 		}
 	}
-	if ReadBackups(tx.View).Held < thisPass {
-		setHeld(tx, 0)
+	if ReadBackups(tx.View).KeepAdopted < thisPass {
+		setKeepAdopted(tx, 0)
 	}
 	return condemned, forBackups, nil
 }

@@ -43,7 +43,7 @@ func auditNodes(tx *catalog.Tx) {
 			act.Action = "node.undrain"
 		case n.Lost && !old.Lost:
 			act.Action, act.Routine = "node.lost", true
-		case old.Disk != 0 && old.Disk != n.Disk && n.Role == Host: // an empty folder counts as new, and a stager's is mostly empty
+		case old.Disk != 0 && old.Disk != n.Disk && n.Role == Host: // stagers are left out, because an empty folder counts as a new disk and theirs are often empty
 			act.Action, act.Routine = "node.new-disk", true
 		case old.Lost && !n.Lost:
 			act.Action, act.Routine = "node.return", true

@@ -19,7 +19,7 @@ type Trial struct {
 	ID     uint64 // the generation and the attempt in the test pieces' names
 	Stage  TrialStage
 	Since  time.Time // when the host took the test pieces, or, once the trial is over, when it ended
-	Lapses int       // how many trials the host has had, this one included, less those that were forgiven
+	Lapses int       // how many trials the host has had, this one included, less those that were forgiven; more mean a longer trial
 }
 
 // TrialStage is how far a trial has got.
@@ -34,7 +34,7 @@ const (
 	TrialOver                // it kept them to the end
 )
 
-// maxLapses bounds how much there is to forgive.
+// maxLapses bounds Trial.Lapses, so that even the worst host is forgiven in the end.
 const maxLapses = 12
 
 // Running reports whether the host is on trial.
@@ -43,8 +43,8 @@ func (t Trial) Running() bool { return t.Stage != NoTrial && t.Stage != TrialOve
 // Bars reports whether the host may take no shard, however much it is needed.
 func (t Trial) Bars() bool { return t.Running() && t.Stage < PiecesChecked }
 
-// admits reports whether the catalog lists a shard that this attempt gave the host. A stager
-// may have chosen the host before it heard of the trial, and staged copies must not go on the strength of that.
+// admits reports whether the catalog accepts a shard that this attempt gave the host. A stager may have chosen
+// the host before it heard of the trial, and such a shard must not be a reason to free the staged copies.
 func (t Trial) admits(attempt uint64) bool { return !t.Running() || !t.Bars() && attempt > t.ID }
 
 // Uses reports whether a piece on the host is a test piece that is still wanted.
@@ -66,7 +66,7 @@ func IsLapse(v *catalog.View, lost Location) bool {
 	case lost.Attempt <= LastGap(v).To && !IsSearched(v, n.ID):
 		return false // a lost command may have told the host to delete it
 	}
-	// One mishap is often found piece by piece, and the running trial answers for all of it.
+	// One failure is often discovered a piece at a time. So losing a shard from before the running trial starts no new one.
 	return n.Trial.admits(lost.Attempt)
 }
 
@@ -77,7 +77,7 @@ type OpenTrials struct {
 	ForgiveEvery time.Duration
 }
 
-// Apply ignores the losses that are no lapse, so reporting one twice during its trial is harmless.
+// Apply ignores a loss for which IsLapse is false, so reporting one twice during its trial is harmless.
 func (c OpenTrials) Apply(tx *catalog.Tx) (struct{}, error) {
 	if c.ForgiveEvery <= 0 {
 		return struct{}{}, catalog.Refuse(catalog.Invalid, "the time that forgives a lapse must be positive")

@@ -45,7 +45,7 @@ func UnclaimedBackups(v *catalog.View) []Backup {
 	return slices.DeleteFunc(slices.Clone(ReadBackups(v).Kept), func(k Backup) bool { return !IsUnclaimed(v, k.ID) })
 }
 
-// waitsForOperator is IsUnclaimed as commands see it.
+// waitsForOperator reports whether a command must keep a backup because it is unclaimed.
 func waitsForOperator(tx *catalog.Tx, k Backup) bool {
 	return tx.Has(catalog.UnclaimedBackupsStay) && IsUnclaimed(tx.View, k.ID)
 }
@@ -63,12 +63,12 @@ func IsLateBackup(v *catalog.View, k Backup) bool {
 // AdoptLateBackups keeps the unclaimed backups that the search after a gap missed, because the hosts that had them were away.
 type AdoptLateBackups struct{ Found []Backup }
 
-// Apply leaves them to AdoptBackups while a search is due.
+// Apply does nothing while the hosts have yet to be searched, since AdoptBackups will then take these backups.
 func (c AdoptLateBackups) Apply(tx *catalog.Tx) (struct{}, error) {
 	if ReadBackups(tx.View).Unsearched != 0 {
 		return struct{}{}, nil
 	}
-	passBackups(tx, c.Found)
+	skipPastBackups(tx, c.Found)
 	for _, k := range c.Found {
 		if !IsLateBackup(tx.View, k) {
 			continue

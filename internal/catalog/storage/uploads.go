@@ -102,8 +102,8 @@ func closeUpload(tx *catalog.Tx, ref bundle.Ref) error {
 	return nil
 }
 
-// RestsOn names the bundle, whose stored generation may save the upload.
+// RestsOn names the bundle, because the upload is not staged if the stored generation is durable.
 func (c OpenUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Hash} }
 
-// RestsOn names the bundle, whose stored generation may win over this one.
+// RestsOn names the bundle, because the upload is discarded if the stored generation is durable.
 func (c RecordUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Ref.Hash} }

@@ -11,23 +11,23 @@ import (
 	"granary/internal/must"
 )
 
-// A caller proves itself in one of two ways. Both open only the callee, so a
-// callee learns nothing that opens another node.
+// A caller authenticates in one of two ways. What it presents is valid only for that
+// callee, so a callee learns nothing with which it could call another node.
 //
 // A holder of the cluster's Secret presents the callee's token, and may do everything.
 //
-// A stager or gateway with a key of its own presents a pass, and may do what its role may. A pass is:
+// A stager or gateway with a key of its own presents a proof, and may do what its role may. A proof is:
 //
 //	the authority's public key  which the callee's own certificate names by its hash
 //	the caller's public key
 //	the caller's Grant          the authority's signature of the caller's name and public key
 //	a signature                 the caller's, of the callee's key name
 //
-// So a host checks a pass with the key file that it has always had. A host has no Grant, and can call nobody.
+// So a host needs nothing but its own certificate to check a proof. A host has no Grant, and can call nobody.
 
 const (
 	tokenScheme = "Bearer "
-	passScheme  = "Pass "
+	proofScheme = "Pass "
 )
 
 // Role is what a caller acts as.
@@ -57,6 +57,7 @@ func (s Secret) Member(name string) Identity {
 	return id
 }
 
+// tokenSum returns the hash with which the node recognises its token.
 func (id Identity) tokenSum() []byte {
 	if id.Token == "" {
 		return id.TokenSum
@@ -69,29 +70,30 @@ func (id Identity) private() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(
 
 func publicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
-// These keys also sign certificates and handshakes, none of which starts with these words.
+// The keys that sign these two texts also sign certificates and handshakes. None of those
+// starts with the same words, so one kind of signature cannot be used as another.
 func grantText(name string, key ed25519.PublicKey) []byte {
 	return slices.Concat([]byte("granary grant "), key, []byte(name))
 }
 
-func passText(callee string) []byte { return []byte("granary pass " + callee) }
+func proofText(callee string) []byte { return []byte("granary pass " + callee) }
 
-// pass returns the header with which a Member calls the node that has the given key name.
-func (id Identity) pass(callee string) string {
+// proof returns the header with which a Member calls the node that has the given key name.
+func (id Identity) proof(callee string) string {
 	authority := must.Get(id.authority()).PublicKey.(ed25519.PublicKey)
 	key := id.private()
-	return passScheme + base64.RawURLEncoding.EncodeToString(slices.Concat(authority, publicKey(key), id.Grant, ed25519.Sign(key, passText(callee))))
+	return proofScheme + base64.RawURLEncoding.EncodeToString(slices.Concat(authority, publicKey(key), id.Grant, ed25519.Sign(key, proofText(callee))))
 }
 
-// accepts reports whether pass is the named caller's, for this node.
-func (id Identity) accepts(pass, caller string) bool {
+// accepts reports whether proof is the named caller's, for this node.
+func (id Identity) accepts(proof, caller string) bool {
 	const keyLen, signatureLen = ed25519.PublicKeySize, ed25519.SignatureSize
-	b, err := base64.RawURLEncoding.DecodeString(pass)
+	b, err := base64.RawURLEncoding.DecodeString(proof)
 	if err != nil || len(b) != 2*keyLen+2*signatureLen {
 		return false
 	}
 	authority, key, grant, signature := b[:keyLen], b[keyLen:2*keyLen], b[2*keyLen:][:signatureLen], b[2*keyLen+signatureLen:]
 	own, err := id.authorityID()
 	return err == nil && bytes.Equal(authorityID(authority), own) &&
-		ed25519.Verify(authority, grantText(caller, key), grant) && ed25519.Verify(key, passText(keyName(id.Name, id.Serial)), signature)
+		ed25519.Verify(authority, grantText(caller, key), grant) && ed25519.Verify(key, proofText(keyName(id.Name, id.Serial)), signature)
 }

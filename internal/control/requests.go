@@ -1,0 +1,128 @@
+package control
+
+// This file serves the catalog's commands and queries to other nodes.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"granary/internal/catalog"
+	"granary/internal/catalog/remote"
+	"granary/internal/clock"
+	"granary/internal/control/consensus"
+	"granary/internal/rpc"
+)
+
+var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_catalog_request_seconds",
+	Help: "Time to answer a catalog command or query.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}, []string{"op"})
+
+// propose checks that the caller may send a command, puts it in the log, and returns its result.
+func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
+	var version catalog.Version
+	if err := n.view(func(v *catalog.View) (err error) {
+		if err := checkFloor(v, e.Op); err != nil {
+			return err
+		}
+		version = v.Version()
+		if err = e.Admit(version); err == nil {
+			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
+		}
+		if rpc.Status(err) == http.StatusForbidden {
+			err = catalog.Refuse(catalog.Forbidden, "%v", err)
+		}
+		if err != nil {
+			reply = v.Reply(nil, err)
+		}
+		return nil
+	}); err != nil || reply.Err != nil {
+		return reply, elsewhere(err)
+	}
+	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
+		return *cmp.Or(refusal, &reply), err
+	}
+	checked, err := n.checkSignIn(ctx, version, e.Request)
+	if err != nil {
+		return n.refuse(err)
+	}
+	e.Request = checked
+	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
+	era := n.Raft.Era()
+	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
+		return reply, elsewhere(err)
+	}
+	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
+		if n.Raft.Era() != era { // commands may have been lost since the pieces were confirmed
+			return reply, consensus.ErrNotLeader
+		}
+		e.TimeGuessed = n.Raft.TimeGuessed() // this comes before reading the time, because it is cleared after the time is corrected
+		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
+		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
+		if err == nil {
+			err = catalog.Unmarshal(raw, &reply)
+		}
+		return reply, err
+	}
+	reply, err = n.turns.command(ctx, e, try)
+	return reply, elsewhere(err)
+}
+
+// refuse answers with the error as the catalog's own refusal if it is one, and otherwise has the caller try again.
+func (n *Node) refuse(refusal error) (reply catalog.Reply, _ error) {
+	if catalog.CodeOf(refusal) == "" {
+		return reply, elsewhere(refusal)
+	}
+	err := n.view(func(v *catalog.View) error {
+		reply = v.Reply(nil, refusal)
+		return nil
+	})
+	return reply, elsewhere(err)
+}
+
+// query answers from a state that has every command which was committed before the call.
+func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return reply, err
+	}
+	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
+	if err := n.Raft.Confirm(ctx); err != nil {
+		return reply, elsewhere(err)
+	}
+	return n.peek(ctx, req)
+}
+
+// peek answers from this node's state, without checking that it is the latest.
+func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
+		return catalog.Reply{}, err
+	}
+	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
+		err = n.view(func(v *catalog.View) error {
+			if err := checkFloor(v, req.Op); err != nil {
+				return err
+			}
+			reply = catalog.AnswerWithin(v, req, allowance)
+			return nil
+		})
+		return reply, err
+	})
+	reply.Era = n.Raft.Era()
+	return reply, elsewhere(err)
+}
+
+// elsewhere turns an error into one that makes the caller try again, since another control node may be able to
+// serve it.
+func elsewhere(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, consensus.ErrNotLeader):
+		return remote.ErrNotLeader
+	}
+	return rpc.Errorf(http.StatusServiceUnavailable, "%v", err)
+}
