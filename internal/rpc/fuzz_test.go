@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func FuzzAPassIsForOneCallerAndOneKey(f *testing.F) {
+func FuzzAProofIsForOneCallerAndOneKey(f *testing.F) {
 	secret := Secret{1}
 	host, caller := secret.Reissue("host-0", 7), secret.Member("stager-0")
 	proof := func(from Identity, serial uint64) string {

@@ -59,7 +59,7 @@ func TestEveryRouteStatesItsRoles(t *testing.T) {
 	}
 }
 
-func TestAPassOpensOneNodeToOneRole(t *testing.T) {
+func TestAProofOpensOneNodeToOneRole(t *testing.T) {
 	secret := NewSecret()
 	gateway, stager := secret.Member("gateway-0"), secret.Member("stager-0")
 	host := secret.Identity("host-0")

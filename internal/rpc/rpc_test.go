@@ -43,7 +43,7 @@ func TestCallAndRefusal(t *testing.T) {
 	}
 }
 
-func TestNodeCannotPassForAnother(t *testing.T) {
+func TestNodeCannotPoseAsAnother(t *testing.T) {
 	secret := NewSecret()
 	c := NewClient(secret, "stager-0")
 	for name, id := range map[string]Identity{"another node": secret.Identity("host-1"), "another cluster": NewSecret().Identity("host-0")} {
