@@ -33,7 +33,7 @@ func (c *surveyCmd) Run(ctx context.Context) error {
 	fmt.Printf("dry_run: freed_gb=%.1f took_s=%.1f cpu_s=%.1f\n", float64(freed)/1e9, time.Since(start).Seconds(), dryRun)
 
 	start = time.Now()
-	plan, err := compaction.Survey(ctx, v, start, time.Hour)
+	plan, err := compaction.MakePlan(ctx, v, start, time.Hour)
 	cpu, peak := usage()
 	fmt.Printf("survey: bundles=%d partly_dead=%d took_s=%.1f cpu_s=%.1f peak_memory_gb=%.2f\n", v.Meta().Bundles, len(plan.Retire),
 		time.Since(start).Seconds(), cpu-dryRun, peak)

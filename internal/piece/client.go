@@ -98,6 +98,9 @@ func (c Client) Probe(ctx context.Context, peer rpc.Peer) (rpc.Health, error) {
 	if err == nil && (min(h.Used, h.Capacity) < 0 || h.Used > most) {
 		return rpc.Health{}, fmt.Errorf("%s claims to use %d bytes of %d", peer.Name, h.Used, h.Capacity)
 	}
+	if err == nil {
+		err = h.CheckRelease()
+	}
 	h.Capacity = min(h.Capacity, most)
 	return h, err
 }

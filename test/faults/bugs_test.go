@@ -76,7 +76,7 @@ var plantedBugs = []struct {
 	{name: "bytes that flip before they are sealed are stored", breaks: Recovers, edits: []edit{
 		{"if fingerprint(plain) != e.want[index][s] {", "if false {"}}},
 	{name: "an upload condemns the generation that a backup names", breaks: KeepsUsed, restore: true, edits: []edit{
-		{"case tx.Version() >= catalog.V2:\n\t\tsupersede(", "case fresh.Placed:\n\t\tsupersede("}}},
+		{"case tx.Has(catalog.GenerationsStayForBackups):\n\t\tsupersede(", "case fresh.Placed:\n\t\tsupersede("}}},
 	{name: "compaction does not keep the old generation for a backup", breaks: KeepsUsed, restore: true, edits: []edit{
 		{"Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n", "Dropped: c.Dropped}\n\tbundles.Put(tx, hash[:], b)\n" +
 			"defer superseded.Put(tx, catalog.IDKey(old.Ref.Gen), supersession{old.Ref.Gen, tx.Now})\n"}}},

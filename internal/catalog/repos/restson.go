@@ -72,7 +72,7 @@ func (c BeginDuplicate) RestsOn(v *catalog.View) (hashes []xet.Hash) {
 // RestsOn lists the source's bundles again if commands may have been lost since the copy began.
 func (c ContinueDuplicate) RestsOn(v *catalog.View) []xet.Hash {
 	job, ok := repoCopies.Get(v, catalog.IDKey(c.Repo))
-	if !ok || uint64(c.Repo) > max(storage.LastGap(v).To, storage.MarkedGapEnd(v)) {
+	if !ok || uint64(c.Repo) > storage.LastGap(v).To {
 		return nil
 	}
 	return BeginDuplicate{User: c.User, Source: job.Source}.RestsOn(v)

@@ -35,7 +35,7 @@ type undoJob struct {
 }
 
 // undoIdle is when a job whose gateway has gone is given up. Nothing is lost by that: the undo can start again.
-const undoIdle = files.WindowHold
+const undoIdle = files.WindowExtension
 
 func (j undoJob) isIdle(tx *catalog.Tx) bool {
 	return tx.Now.Sub(j.Stepped).Abs() > undoIdle || !files.IsOpen(tx.View, j.Change)
@@ -163,7 +163,7 @@ func (c Undo) Apply(tx *catalog.Tx) (Undone, error) {
 	if !done {
 		u.Stepped = tx.Now
 		undoJobs.Put(tx, k, u.undoJob)
-		files.HoldWindow(tx, c.ID)
+		files.ExtendWindow(tx, c.ID)
 		if ch.Action == purgeAction && u.repo.Bytes > repo.Bytes { // they can be read already, and stay if no step follows
 			return Undone{false, ch.Action, fmt.Sprintf("some of the purged files are back: bytes %d", u.repo.Bytes-repo.Bytes)}, nil
 		}

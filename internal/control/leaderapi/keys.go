@@ -20,13 +20,11 @@ func (k Keys) Warnings() (all []string) {
 	if k.Rotating {
 		all = append(all, "The cluster's key is being rotated, and the old one still opens everything. `granary key check` gives the next step.")
 	}
-	switch {
-	case len(k.Shared) > 0 && len(k.OldHosts) > 0:
-		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Upgrade %s, then use `granary key issue`.", Few(k.Shared), Few(k.OldHosts)))
-	case len(k.Shared) > 0:
+	if len(k.Shared) > 0 {
 		all = append(all, fmt.Sprintf("The cluster's key, which opens everything, is on %s. Give each its own with `granary key issue`.", Few(k.Shared)))
-	case len(k.OldHosts) > 0:
-		all = append(all, fmt.Sprintf("Upgrade %s: stagers and gateways with keys of their own cannot use a host of the first release.", Few(k.OldHosts)))
+	}
+	if len(k.OldHosts) > 0 {
+		all = append(all, fmt.Sprintf("Upgrade %s: a host whose release is too old counts as down, and is used again once it is upgraded.", Few(k.OldHosts)))
 	}
 	return all
 }

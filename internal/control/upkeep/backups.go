@@ -29,7 +29,7 @@ func lostBackupWarnings(v *catalog.View, c *census) []string {
 		switch {
 		case storage.IsUnclaimed(v, b.ID):
 			until = "To go on without them and get their space back, run `granary control give-up`."
-		case b.Adopted && state.Held != 0 && c.lost > 0:
+		case b.Adopted && state.KeepAdopted != 0 && c.lost > 0:
 			until = "It is kept until the lost files are back or deleted."
 		default:
 			continue

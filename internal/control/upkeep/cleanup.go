@@ -30,7 +30,7 @@ func (l *leader) closeStaleAttempts() error {
 		for a := range storage.Attempts(v) {
 			owner := storage.NodeByID(v, a.Owner)
 			orphaned := a.Owner != 0 && (owner.ID == 0 || owner.Lost || owner.Starts != a.OwnerStarts)
-			if (orphaned || v.Age(a.Opened, clock.Now()) > longestAttempt) && !storage.MustStayOpen(v, a) {
+			if orphaned || v.Age(a.Opened, clock.Now()) > longestAttempt {
 				if stale = append(stale, a.ID); len(stale) == stepPieces {
 					return
 				}

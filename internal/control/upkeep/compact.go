@@ -33,7 +33,7 @@ type compactor struct {
 func (l *leader) surveyChunks(ctx context.Context) (plan compaction.Plan, err error) {
 	began := time.Now()
 	err = l.View(func(v *catalog.View) (err error) {
-		plan, err = compaction.Survey(ctx, v, clock.Now(), l.GCGrace)
+		plan, err = compaction.MakePlan(ctx, v, clock.Now(), l.GCGrace)
 		return err
 	})
 	l.surveyTook.Store(int64(time.Since(began)))
@@ -127,7 +127,7 @@ func (l *leader) isCompacting(c *compactor) bool {
 
 // planCompaction returns the job for a compaction, if it could succeed now.
 func (p *picture) planCompaction(v *catalog.View, g *storage.Generation, c *storage.Compaction) (leaderapi.Job, bool) {
-	ok := c.Holds(v) && !p.cutOff && health(g, p.reaches).Readable() && p.room(&storage.Generation{}) >= storage.Shards
+	ok := c.StillValid(v) && !p.cutOff && health(g, p.reaches).Readable() && p.room(&storage.Generation{}) >= storage.Shards
 	return leaderapi.Job{Generation: *g, Compaction: c}, ok
 }
 

@@ -102,8 +102,7 @@ func (l *leader) checkReadableWithout(pieces map[storage.Location]bool) (unconfi
 // doubtfulPieces lists the pieces under a command that count, are from before the last
 // gap, and lie on a node that has not been listed since.
 func (l *leader) doubtfulPieces(v *catalog.View, cmd resting) map[catalog.NodeID][]expected {
-	marked := storage.MarkedGapEnd(v)
-	gap := max(storage.LastGap(v).To, marked)
+	gap := storage.LastGap(v).To
 	if gap == 0 {
 		return nil
 	}
@@ -112,7 +111,7 @@ func (l *leader) doubtfulPieces(v *catalog.View, cmd resting) map[catalog.NodeID
 		if _, listed := l.listed.Load(m.ID); listed || m.Role == storage.Gateway || m.Lost {
 			continue
 		}
-		if marked == 0 && storage.IsSearched(v, m.ID) {
+		if storage.IsSearched(v, m.ID) {
 			l.listed.Store(m.ID, true)
 		} else {
 			unlisted[m.ID] = true

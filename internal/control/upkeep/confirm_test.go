@@ -17,18 +17,11 @@ import (
 var _ = []resting{storage.OpenUpload{}, storage.RecordUpload{}, repos.MakeCommit{}, repos.Merge{}, repos.BeginDuplicate{}, repos.ContinueDuplicate{}}
 
 func TestUploadAfterAGapRestsOnlyOnPiecesThatAreThere(t *testing.T) {
-	for version := catalog.V1; version <= catalog.Latest; version++ {
+	for version := catalog.Floor; version <= catalog.Latest; version++ {
 		r := newRigAt(t, version, 30, 30)
 		onHosts := func(i int) catalog.NodeID { return catalog.NodeID(4 + i) }
 		intact, deleted := r.place(onHosts), r.place(onHosts)
-		if version == catalog.V1 {
-			var commands []any
-			must.Do(r.read(func(v *catalog.View) { commands = storage.LeaveGap{Era: 1}.AtV1(v) }))
-			must.Get(remote.Do(r.ctx, r.Cluster, commands[0].(storage.OpenUpload)))
-			must.Get(remote.Do(r.ctx, r.Cluster, commands[1].(storage.SkipIDs)))
-		} else {
-			must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
-		}
+		must.Get(remote.Do(r.ctx, r.Cluster, storage.LeaveGap{Era: 1}))
 		must.Do(r.disks[deleted[7].Node].Delete(piece.NameAt(deleted[7])))
 		open := func(shards []storage.Location) storage.OpenUpload {
 			var hash xet.Hash

@@ -14,7 +14,7 @@ func (l *leader) keys(p *picture) (k leaderapi.Keys) {
 		case n == nil || l.live.version < catalog.V2:
 		case n.hasClusterKey:
 			k.Shared = append(k.Shared, n.Name)
-		case n.Role == storage.Host && n.health.Boot != 0 && n.health.Supports == 0:
+		case n.Role == storage.Host && n.tooOld:
 			k.OldHosts = append(k.OldHosts, n.Name)
 		}
 	}

@@ -35,6 +35,7 @@ type vitals struct {
 	failures  int
 	inherited bool // it has been silent since before this leader
 	err       string
+	tooOld    bool // its last probe failed with rpc.ErrTooOld
 
 	reports       map[string]cbor.RawMessage
 	load          uint64
@@ -147,7 +148,7 @@ func (l *liveness) observe(id catalog.NodeID, h rpc.Health, err error, life uint
 		return
 	}
 	n.probed, n.took = true, now.Sub(began)
-	n.probeAt = now.Add(l.probeEvery(n))
+	n.probeAt, n.tooOld = now.Add(l.probeEvery(n)), errors.Is(err, rpc.ErrTooOld)
 	if err == nil {
 		n.owesList, n.inherited = n.owesList || !n.up(), false
 		n.health, n.healthIn, n.heard, n.failures, n.err = h, life, began, 0, ""

@@ -268,9 +268,6 @@ func orphanWarnings(v *catalog.View, p *picture, c *census) []string {
 
 // searchWarnings says that bundles which look lost may yet be found.
 func searchWarnings(v *catalog.View, p *picture, c *census) []string {
-	if storage.MarkedGapEnd(v) != 0 && c.lost > 0 {
-		return []string{"The catalog may not know of pieces that were written before it started again. They are kept, and are adopted once the upgrade is finished."}
-	}
 	gap, left := storage.LastGap(v), 0
 	if gap.To == 0 || c.lost == 0 {
 		return nil

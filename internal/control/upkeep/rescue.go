@@ -88,7 +88,7 @@ func (l *leader) rescue(ctx context.Context, gen uint64, nodes []storage.Node, w
 		g, _ = storage.GenerationByID(v, gen)
 		for i, n := range nodes {
 			for _, have := range held[i][:min(len(held[i]), storage.Shards)] { // a host may claim any number
-				if seen, _ := identify(v, n.ID, have); seen.at.Gen == gen && seen.fits && (storage.IsCondemned(v, seen.at) || storage.IsHeldBack(v, seen.at)) {
+				if seen, _ := identify(v, n.ID, have); seen.at.Gen == gen && seen.fits && (storage.IsCondemned(v, seen.at) || storage.MustStayOnHost(v, seen.at)) {
 					strays = append(strays, seen.at)
 				}
 			}

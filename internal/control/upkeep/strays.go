@@ -45,11 +45,11 @@ func (s *straySweep) add(ctx context.Context, unlisted []piece.Info) error {
 	if err := s.readInTurn(ctx, len(unlisted), func(v *catalog.View) {
 		for _, have := range unlisted {
 			switch seen, g := identify(v, s.node.ID, have); {
-			case seen.stored && storage.IsHeldBack(v, seen.at):
+			case seen.stored && storage.MustStayOnHost(v, seen.at):
 				s.spared++ // which lets a rescue read it
 			case !storage.IsCondemned(v, seen.at):
 				s.noteOrphan(v, seen.at)
-			case !seen.stored && seen.at.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained, storage.IsHeldBack(v, seen.at):
+			case !seen.stored && seen.at.Attempt <= storage.NodeByID(v, s.node.ID).Unexplained, storage.MustStayOnHost(v, seen.at):
 				s.spared++
 			case !seen.fits:
 				useless = append(useless, seen.at)

@@ -57,9 +57,8 @@ func (s *Server) Status(ctx context.Context) (st Status, err error) {
 	if st.Upgrade, err = s.cluster.Upgrade(ctx); err != nil {
 		return st, err
 	}
-	if len(st.Behind) > 0 {
-		st.Warnings = append(st.Warnings, fmt.Sprintf("The upgrade waits for %s. Each runs an older release or is silent: upgrade or remove it.",
-			strings.Join(st.Behind, ", ")))
+	if advice := st.Advice(); advice != "" {
+		st.Warnings = append(st.Warnings, advice)
 	}
 	group, err := remote.Call(ctx, s.cluster, consensus.ReadStatus, struct{}{})
 	st.Controls = group.Members

@@ -287,19 +287,6 @@ func FuzzParseRanges(f *testing.F) {
 	})
 }
 
-// A released gateway's 403 came while the terms were the same, and they changed before the client asked again.
-func TestPlanDoesNotChangeUnderAClientThatWasSentToRefresh(t *testing.T) {
-	r := newPullRig(t)
-	ingesttest.Do(r.Rig, files.PromiseTerms{Repo: r.file.Repo, SHA256: r.file.SHA256, Terms: r.file.Digest()})
-	if got := r.reconstruct(2, ""); got.status != http.StatusOK {
-		t.Fatalf("the same plan got status %d", got.status)
-	}
-	r.pushAnew(r.purge())
-	if got := r.reconstruct(2, ""); got.status != http.StatusServiceUnavailable {
-		t.Fatalf("another plan got status %d", got.status)
-	}
-}
-
 // purge leaves nothing for a push to build on.
 func (r *pullRig) purge() upload.Target {
 	to := upload.Target{User: ingesttest.Get(r.Rig, accounts.GetAccount{Name: "ann"}).ID, Repo: r.file.Repo}

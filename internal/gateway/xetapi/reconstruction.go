@@ -61,10 +61,6 @@ func (s *Server) reconstruction(form func(*plan) any) func(http.ResponseWriter, 
 		if err != nil {
 			return err
 		}
-		// Only a gateway of the first release makes promises, when it answers 403 during an upgrade.
-		if p := file.Promise; !p.Until.IsZero() && p.Bars(file.Digest(), clock.Now()) {
-			return api.Errorf(http.StatusServiceUnavailable, "the file was stored anew during a download, and can be read through Xet again from %s", api.Time(p.Until))
-		}
 		ranges, err := parseRanges(r.Header.Get("Range"), file.Size)
 		if err != nil {
 			return err
