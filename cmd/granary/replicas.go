@@ -2,41 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"strings"
 
-	"granary/internal/catalog"
 	"granary/internal/control/consensus"
-	"granary/internal/rpc"
 )
-
-// leader finds the control node that leads.
-func (k keyHolder) leader(ctx context.Context) (*rpc.Client, rpc.Peer, error) {
-	client, controls, err := k.connect()
-	if err != nil {
-		return nil, rpc.Peer{}, err
-	}
-	views := survey(ctx, client, controls)
-	if i := slices.IndexFunc(views, leads); i >= 0 {
-		for _, m := range views[i].Members {
-			if m.Name == views[i].Self {
-				return client, m.Peer, nil
-			}
-		}
-	}
-	return nil, rpc.Peer{}, errors.New("there is no leader: `granary control status` says why")
-}
-
-// explainOldLeader rewords the answer of a leader that runs the first release, and so does not know the call.
-func explainOldLeader(err error) error {
-	if rpc.Status(err) == http.StatusNotFound {
-		return catalog.V1.Allows(catalog.V2)
-	}
-	return err
-}
 
 type controlCompare struct{ keyHolder }
 
@@ -49,7 +19,7 @@ func (c *controlCompare) Run(ctx context.Context) error {
 		found, err := consensus.CompareRange.Call(ctx, client, leader, from)
 		switch {
 		case err != nil:
-			return explainOldLeader(err)
+			return err
 		case len(found.Differ) > 0:
 			return fmt.Errorf("the catalog of %s differs from that of %s. One that most nodes outvote is replaced by theirs, so compare again once all vote",
 				strings.Join(found.Differ, ", "), strings.Join(found.Agree, ", "))
@@ -72,5 +42,5 @@ func (c *controlSkip) Run(ctx context.Context) error {
 	if err == nil {
 		_, err = consensus.Skip.Call(ctx, client, leader, c.Entry)
 	}
-	return confirm(explainOldLeader(err), "Ordered. Follow it with 'granary control status'. The control nodes' logs say how entry %d failed.", c.Entry)
+	return confirm(err, "Ordered. Follow it with 'granary control status'. The control nodes' logs say how entry %d failed.", c.Entry)
 }

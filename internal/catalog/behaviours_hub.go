@@ -14,8 +14,6 @@ const (
 	FormerReadersAreKnown = V3
 	// DeviceClaimsCarrySecret makes a device that collects its token show the catalog the secret behind its code.
 	DeviceClaimsCarrySecret = V3
-	// LeaderChecksSignIns moves the check of an OpenID Connect provider's answer from the gateway to the leader.
-	LeaderChecksSignIns = V3
 	// MemberChangesNameOldRole lets a change of a member's role be refused if the role is not the one that the caller saw.
 	MemberChangesNameOldRole = V3
 )

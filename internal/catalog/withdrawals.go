@@ -6,14 +6,14 @@ import (
 
 // noteWithdrawals advances Versions.Withdrawn if the command may have taken away
 // someone's right to read a file. It judges by the rows that were written, so no
-// command has to remember to say so.
+// command has to declare it.
 func (tx *Tx) noteWithdrawals() {
 	withdraws := func(undo [2][]byte) bool {
 		k, before := undo[0], undo[1]
 		withdrawn := tables[k[0]].withdrawn
 		return before != nil && withdrawn != nil && withdrawn(tx.View, k[1:], before)
 	}
-	if tx.Version() >= V2 && (tx.meta.Withdrawn == 0 || slices.ContainsFunc(tx.undo, withdraws)) {
+	if tx.Has(WithdrawalsAreTracked) && (tx.meta.Withdrawn == 0 || slices.ContainsFunc(tx.undo, withdraws)) {
 		tx.meta.Withdrawn = tx.meta.LastCommand
 	}
 }

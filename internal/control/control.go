@@ -6,14 +6,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/catalog"
@@ -26,14 +24,11 @@ import (
 	"granary/internal/rpc"
 )
 
-var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "granary_catalog_request_seconds",
-	Help: "Time to answer a catalog command or query.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}, []string{"op"})
-
 // Config describes a control node.
 type Config struct {
 	Raft   consensus.Config // Machine and AfterRollCall are filled in
 	Upkeep upkeep.Settings
-	// BackupKeys and Rotating follow the key file.
+	// BackupKeys and Rotating are functions because the key file can change while the node runs.
 	BackupKeys backup.Keys
 	Rotating   func() bool
 	Provider   Provider
@@ -47,8 +42,9 @@ type Node struct {
 	client   *remote.Client
 	turns    *turns
 	provider Provider
-	controls []rpc.Peer // as configured
-	callers  sync.Map   // name to lastCall
+	controls []rpc.Peer                // as configured
+	callers  sync.Map                  // name to lastCall
+	elected  atomic.Pointer[time.Time] // when this node began to lead, while it has the version to raise
 }
 
 // Open opens the node's folder.
@@ -68,14 +64,11 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-// leaveGap returns the commands that skip the numbers which lost commands may have issued.
+// leaveGap returns the log entries with which a leader starts after an election among all control
+// nodes. They skip the numbers that lost commands may have issued: see storage.Gap.
 func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 	gap := storage.LeaveGap{Era: era, Lossy: lossy}
-	commands := []any{gap}
-	if v := catalog.NewView(state); v.Version() < catalog.V2 {
-		commands = gap.AtV1(v)
-	}
-	for _, command := range commands {
+	for _, command := range gap.Commands(catalog.NewView(state)) {
 		const neverStale = 1 << 62
 		e := catalog.Entry{Request: catalog.NewRequest(command), After: neverStale, Time: clock.Now().UTC()}
 		rand.Read(e.ID[:])
@@ -86,10 +79,13 @@ func leaveGap(era uint64, lossy bool, state pebble.Reader) (entries [][]byte) {
 
 // Routes serves the other nodes and the operator's commands.
 func (n *Node) Routes() http.Handler {
+	background := http.NewServeMux()
+	n.upkeep.Register(background)
+	n.backups.Register(background)
+
 	mux := http.NewServeMux()
+	mux.Handle("/", n.routesFromFloor(background))
 	n.Raft.Register(mux)
-	n.upkeep.Register(mux)
-	n.backups.Register(mux)
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
 	remote.PeekMethod.Handle(mux, n.peek)
@@ -103,11 +99,11 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.client.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Raft.Run(ctx) })
-	g.Go(func() error { n.Raft.Lead(ctx, n.upkeep.Lead); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.backups.Lead); return nil })
 	g.Go(func() error { n.Raft.Lead(ctx, n.raiseVersion); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.noteControls); return nil })
-	g.Go(func() error { n.Raft.Lead(ctx, n.lapseGroupRoles); return nil })
+	g.Go(func() error { n.Raft.Lead(ctx, n.warnBelowFloor); return nil })
+	for _, work := range []func(context.Context){n.upkeep.Lead, n.backups.Lead, n.noteControls, n.lapseGroupRoles} {
+		g.Go(func() error { n.leadFromFloor(ctx, work); return nil })
+	}
 	return g.Wait()
 }
 
@@ -115,6 +111,7 @@ func (n *Node) view(f func(*catalog.View) error) error {
 	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
+// claim tells a node that is looking for the leader whether this one leads, and which control nodes there are.
 func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 	s := n.Raft.Status()
 	claim := remote.Claim{Leading: s.Leader == s.Self, Term: s.Term}
@@ -122,101 +119,4 @@ func (n *Node) claim(context.Context, struct{}) (remote.Claim, error) {
 		claim.Controls = append(claim.Controls, m.Peer)
 	}
 	return claim, nil
-}
-
-func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	var version catalog.Version
-	if err := n.view(func(v *catalog.View) (err error) {
-		version = v.Version()
-		if err = e.Admit(version); err == nil {
-			e.Request, err = n.permit(v, rpc.From(ctx), e.Request)
-		}
-		if rpc.Status(err) == http.StatusForbidden {
-			err = catalog.Refuse(catalog.Forbidden, "%v", err)
-		}
-		if err != nil {
-			reply = v.Reply(nil, err)
-		}
-		return nil
-	}); err != nil || reply.Err != nil {
-		return reply, elsewhere(err)
-	}
-	if refusal, err := n.checkUser(ctx, e); refusal != nil || err != nil {
-		return *cmp.Or(refusal, &reply), err
-	}
-	checked, err := n.checkSignIn(ctx, version, e.Request)
-	if err != nil {
-		return n.refuse(err)
-	}
-	e.Request = checked
-	defer prometheus.NewTimer(requestSeconds.WithLabelValues(e.Op)).ObserveDuration()
-	era := n.Raft.Era()
-	if err := n.upkeep.ConfirmPieces(ctx, e.Decoded()); err != nil {
-		return reply, elsewhere(err)
-	}
-	try := func(ctx context.Context, allowance catalog.Work) (reply catalog.Reply, _ error) {
-		if n.Raft.Era() != era { // the pieces were confirmed before another roll call
-			return reply, consensus.ErrNotLeader
-		}
-		e.TimeGuessed = n.Raft.TimeGuessed() && version >= catalog.V2 // read first, as it is cleared after the time is set
-		e.Time, e.Allowance = clock.Now().UTC().Truncate(time.Millisecond), allowance
-		raw, err := n.Raft.Propose(ctx, catalog.Marshal(e))
-		if err == nil {
-			err = catalog.Unmarshal(raw, &reply)
-		}
-		return reply, err
-	}
-	if version < catalog.V2 {
-		reply, err = try(ctx, 0)
-	} else {
-		reply, err = n.turns.command(ctx, e, try)
-	}
-	return reply, elsewhere(err)
-}
-
-// refuse answers with the error as the catalog's own refusal if it is one, and otherwise has the caller try again.
-func (n *Node) refuse(refusal error) (reply catalog.Reply, _ error) {
-	if catalog.CodeOf(refusal) == "" {
-		return reply, elsewhere(refusal)
-	}
-	err := n.view(func(v *catalog.View) error {
-		reply = v.Reply(nil, refusal)
-		return nil
-	})
-	return reply, elsewhere(err)
-}
-
-func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
-	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
-		return reply, err
-	}
-	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
-	if err := n.Raft.Confirm(ctx); err != nil {
-		return reply, elsewhere(err)
-	}
-	return n.peek(ctx, req)
-}
-
-func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
-	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
-		return catalog.Reply{}, err
-	}
-	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
-		err = n.view(func(v *catalog.View) error { reply = catalog.AnswerWithin(v, req, allowance); return nil })
-		return reply, err
-	})
-	reply.Era = n.Raft.Era()
-	return reply, elsewhere(err)
-}
-
-// elsewhere turns an error into one that makes the caller try again, since another control node may be able to
-// serve it.
-func elsewhere(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, consensus.ErrNotLeader):
-		return remote.ErrNotLeader
-	}
-	return rpc.Errorf(http.StatusServiceUnavailable, "%v", err)
 }

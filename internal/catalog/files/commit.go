@@ -35,7 +35,7 @@ const (
 
 // accepts reports whether a file of this origin may rest on a bundle.
 func (o Origin) accepts(v *catalog.View, h storage.Health) bool {
-	return h.Durable() || o == Copied && v.Version() >= catalog.V2 && h.Readable()
+	return h.Durable() || o == Copied && v.Has(catalog.CopiesNeedOnlyBeReadable) && h.Readable()
 }
 
 // Commit makes a file readable and takes references on its bundles. It refuses unless the file is verified,
@@ -58,18 +58,19 @@ func Commit(tx *catalog.Tx, user catalog.UserID, repo catalog.RepoID, sum catalo
 		}
 	}
 	if !row.Committed {
-		markCommitted(tx, k, row, recipe, now)
+		setCommitted(tx, k, row, recipe, now)
 	}
 	return row.FileInfo, nil
 }
 
-// markCommitted indexes the samples in now, and leaves the others to IndexFiles.
-func markCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
+// setCommitted makes the file readable, and takes the references that its preparation has not taken.
+// It indexes the samples in now, and leaves the others to IndexFiles.
+func setCommitted(tx *catalog.Tx, k catalog.Key, row fileRow, recipe Recipe, now []uint64) {
 	repo, sum := splitFileKey(k)
 	row.Purged = 0
-	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Held:], +1)
+	storage.RefBundles(tx, recipe.Bundles[row.Prepared.Referenced:], +1)
 	indexSamples(tx, repo, sum, now)
-	row.Committed, row.Uploaders, row.Prepared.Held, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
+	row.Committed, row.Uploaders, row.Prepared.Referenced, row.Unindexed = true, nil, 0, len(recipe.Samples)-len(now)
 	fileRows.Put(tx, k, row)
 	idleFiles.Delete(tx, k)
 	tx.Meta().LogicalBytes += row.Size
@@ -105,7 +106,7 @@ func Purge(tx *catalog.Tx, repo catalog.RepoID, sum catalog.SHA256) (freed int64
 	recipe, _ := recipes.Get(tx.View, k)
 	unprepare(tx, &row, recipe)
 	row.Committed = false
-	if tx.Version() >= catalog.V2 {
+	if tx.Has(catalog.PurgesAreDated) {
 		row.Purged = tx.Meta().LastCommand
 	}
 	fileRows.Put(tx, k, row)

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/rpc"
@@ -20,8 +19,8 @@ import (
 // The name stays with the one that the leader can reach. The other waits, says
 // why, and takes the name as soon as the first has stopped answering.
 
-// silentBeats is how many rosters in a row must show a name's holder as down before it loses the name. A single
-// one could date from before the leader first probed that holder.
+// silentBeats is how many rosters in a row must show the process that has a name as down before it loses that name. A single
+// one could date from before the leader first probed that process.
 const silentBeats = 3
 
 // Join registers this node by Name, Role, URL, BootID and Disk, and fetches the
@@ -37,9 +36,6 @@ func (c *Client) Join(ctx context.Context, self storage.Node) error {
 				return err
 			}
 		}
-	}
-	if c.Version() < catalog.V2 {
-		self.Disk = 0
 	}
 	return c.register(ctx, self)
 }
@@ -126,13 +122,17 @@ func (n *nameClaim) renew(ctx context.Context, c *Client) error {
 		n.said = time.Now()
 		slog.Error("this node is not in use", "error", why)
 	}
-	if m, listed := c.Roster().Member(self.ID); !listed || m.Up {
+	m, listed := c.Roster().Member(self.ID)
+	if !listed || m.Up {
 		n.silent = 0
-	} else if n.silent++; n.silent == silentBeats {
-		n.silent = 0
-		slog.Info("taking this node's name back", "from", m.URL)
-		// The leader's next probe finds the incarnation and the disk.
-		return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
+		return nil
 	}
-	return nil
+	n.silent++
+	if n.silent < silentBeats {
+		return nil
+	}
+	n.silent = 0
+	slog.Info("taking this node's name back", "from", m.URL)
+	// The leader's next probe finds this process's boot id and its disk.
+	return c.register(ctx, storage.Node{Name: self.Name, Role: self.Role, URL: self.URL})
 }

@@ -10,12 +10,12 @@ import (
 // Health follows only from nodes and generations, so the two functions that store those do the counting.
 
 func countLoss(tx *catalog.Tx) {
-	if tx.Version() >= catalog.V2 {
+	if tx.Has(catalog.LossesAreCounted) {
 		tx.Meta().Losses++
 	}
 }
 
-// countsFrom is the least NodeStarts of a piece that counts on the node. A restart on the same disk leaves it as it was.
+// countsFrom returns the lowest Piece.NodeStarts with which a piece counts on the node. A restart on the same disk does not change it.
 func (n Node) countsFrom() uint32 {
 	switch {
 	case n.ID == 0 || n.Lost:
@@ -35,7 +35,7 @@ func noteNodeChange(tx *catalog.Tx, old, now Node) {
 
 // noteGenerationChange counts a loss if a generation has stopped being durable, or readable.
 func noteGenerationChange(tx *catalog.Tx, old, now Generation) {
-	if tx.Version() < catalog.V2 || old.Ref.Gen == 0 || now.Ref.Gen == 0 {
+	if old.Ref.Gen == 0 || now.Ref.Gen == 0 {
 		return
 	}
 	if was, is := HealthOf(tx.View, old), HealthOf(tx.View, now); was.Durable() && !is.Durable() || was.Readable() && !is.Readable() {

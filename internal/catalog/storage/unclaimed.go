@@ -29,13 +29,8 @@ func IsUnclaimed(v *catalog.View, id uint64) bool {
 	return (skipped || id > v.Meta().LastID) && id > ReadBackups(v).GivenUp
 }
 
-// GapAround returns the gap that a number is in, also if it is one that waits for V2.
+// GapAround returns the gap that a number is in.
 func GapAround(v *catalog.View, id uint64) (_ Gap, found bool) {
-	for _, a := range markers(v) {
-		if a.ID <= id && id <= a.ID+shortGap {
-			return Gap{From: a.ID, To: a.ID + shortGap, Time: a.Opened}, true
-		}
-	}
 	for _, gap := range gaps.Scan(v, nil, catalog.IDKey(id)) {
 		if gap.From <= id {
 			return gap, true
@@ -50,9 +45,9 @@ func UnclaimedBackups(v *catalog.View) []Backup {
 	return slices.DeleteFunc(slices.Clone(ReadBackups(v).Kept), func(k Backup) bool { return !IsUnclaimed(v, k.ID) })
 }
 
-// waitsForOperator is IsUnclaimed as commands see it.
+// waitsForOperator reports whether a command must keep a backup because it is unclaimed.
 func waitsForOperator(tx *catalog.Tx, k Backup) bool {
-	return tx.Version() >= catalog.V3 && IsUnclaimed(tx.View, k.ID)
+	return tx.Has(catalog.UnclaimedBackupsStay) && IsUnclaimed(tx.View, k.ID)
 }
 
 // MayPruneBackup reports whether a backup's pieces may be deleted. An unclaimed one stays even if no search has found it.
@@ -68,12 +63,12 @@ func IsLateBackup(v *catalog.View, k Backup) bool {
 // AdoptLateBackups keeps the unclaimed backups that the search after a gap missed, because the hosts that had them were away.
 type AdoptLateBackups struct{ Found []Backup }
 
-// Apply leaves them to AdoptBackups while a search is due.
+// Apply does nothing while the hosts have yet to be searched, since AdoptBackups will then take these backups.
 func (c AdoptLateBackups) Apply(tx *catalog.Tx) (struct{}, error) {
 	if ReadBackups(tx.View).Unsearched != 0 {
 		return struct{}{}, nil
 	}
-	passBackups(tx, c.Found)
+	skipPastBackups(tx, c.Found)
 	for _, k := range c.Found {
 		if !IsLateBackup(tx.View, k) {
 			continue

@@ -37,7 +37,7 @@ func (c OpenUpload) Apply(tx *catalog.Tx) (Upload, error) {
 		return Upload{Gen: id}, nil // a compacted generation cannot stand in for the upload
 	}
 	out := Upload{Gen: id, Stored: health.Durable()}
-	if tx.Version() >= catalog.V2 && health.Readable() && !out.Stored {
+	if tx.Has(catalog.UploadsMendWeakBundles) && health.Readable() && !out.Stored {
 		out.Weak = &g.Ref
 	}
 	return out, nil
@@ -73,7 +73,7 @@ func (c RecordUpload) Apply(tx *catalog.Tx) (out Uploaded, _ error) {
 		bundles.Put(tx, hash[:], b)
 	}
 	winner := CurrentGeneration(tx.View, hash)
-	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Version() >= catalog.V2 && !health.Durable() {
+	if health := HealthOf(tx.View, winner); compacted || !health.Readable() || tx.Has(catalog.UploadsMendWeakBundles) && !health.Durable() {
 		fresh := mergeOutcome(tx.View, Generation{Ref: c.Ref, Key: c.Key}, o)
 		if !HealthOf(tx.View, fresh).Durable() {
 			return out, catalog.Refuse(NotDurable, "bundle %s has fewer than %d staged copies", hash, Copies)
@@ -102,8 +102,8 @@ func closeUpload(tx *catalog.Tx, ref bundle.Ref) error {
 	return nil
 }
 
-// RestsOn names the bundle, whose stored generation may save the upload.
+// RestsOn names the bundle, because the upload is not staged if the stored generation is durable.
 func (c OpenUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Hash} }
 
-// RestsOn names the bundle, whose stored generation may win over this one.
+// RestsOn names the bundle, because the upload is discarded if the stored generation is durable.
 func (c RecordUpload) RestsOn(*catalog.View) []xet.Hash { return []xet.Hash{c.Ref.Hash} }
