@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 // figures is a run's last line.
@@ -78,17 +78,17 @@ type meter struct {
 	failedTries    int
 }
 
-func (m *meter) observe(try hubclient.Try) {
+func (m *meter) observe(try stockmimic.Try) {
 	m.add(string(try.Step)+"_s", try.Took.Seconds())
 	switch try.Step {
-	case hubclient.StepRevision, hubclient.StepTree, hubclient.StepToken, hubclient.StepReconstruction:
+	case stockmimic.StepRevision, stockmimic.StepTree, stockmimic.StepToken, stockmimic.StepReconstruction:
 		m.add("metadata_s", try.Took.Seconds())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sent += try.Sent
 	m.received += try.Received
-	if try.Err != nil && hubclient.Retryable(try.Err) {
+	if try.Err != nil && stockmimic.Retryable(try.Err) {
 		m.failedTries++
 		if m.failedTries <= 10 {
 			fmt.Printf("a %s request failed: %v\n", try.Step, try.Err)

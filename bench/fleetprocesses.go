@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"granary/bench/checkpoint"
+	"granary/internal/client/hubcall"
 	"granary/internal/client/pull"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/swarm"
@@ -225,7 +226,7 @@ type fleetLiarCmd struct {
 }
 
 func (c fleetLiarCmd) Run(ctx context.Context) error {
-	hub, cache, err := pull.FromEnvironment("model", c.Repo)
+	hub, cache, err := hubcall.FromEnvironment("model", c.Repo)
 	if err != nil {
 		return err
 	}

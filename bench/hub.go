@@ -11,7 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 )
 
 type hubCmd struct {
@@ -29,7 +30,7 @@ type hubRun struct {
 	*hubCmd
 	samples
 	ctx    context.Context
-	client *hubclient.Client
+	client *stockmimic.Client
 	rng    *rand.Rand
 	big    string
 	err    error // the first, after which nothing more is done
@@ -67,12 +68,12 @@ func (r *hubRun) time(name string, job func() error) {
 
 func (r *hubRun) path(i int) string { return fmt.Sprintf("data/sample-%07d.json", i) }
 
-func (r *hubRun) file(path string) hubclient.Added {
-	return hubclient.Added{Path: path, Inline: true, Content: fmt.Appendf(nil, `{"value": %d}`, r.rng.Uint64())}
+func (r *hubRun) file(path string) hubapi.Added {
+	return hubapi.Added{Path: path, Inline: true, Content: fmt.Appendf(nil, `{"value": %d}`, r.rng.Uint64())}
 }
 
-func (r *hubRun) commit(repo string, add ...hubclient.Added) error {
-	_, err := r.client.Commit(r.ctx, repo, hubclient.Commit{Summary: "Update", Add: add, Once: true})
+func (r *hubRun) commit(repo string, add ...hubapi.Added) error {
+	_, err := r.client.Commit(r.ctx, repo, stockmimic.Commit{Summary: "Update", Add: add, Once: true})
 	return err
 }
 
@@ -86,7 +87,7 @@ func (r *hubRun) createRepos() error {
 				return err
 			}
 			card := fmt.Appendf(nil, "---\nlicense: mit\npipeline_tag: text-generation\ntags: [bench, team-%d]\n---\n# Model\n", i%50)
-			return r.commit(name, hubclient.Added{Path: "README.md", Inline: true, Content: card})
+			return r.commit(name, hubapi.Added{Path: "README.md", Inline: true, Content: card})
 		})
 	}
 	return g.Wait()
@@ -102,7 +103,7 @@ func (r *hubRun) createHistory() error {
 
 func (r *hubRun) createFiles() (err error) {
 	for from := min(r.Commits, r.Files); from < r.Files && err == nil; from += 1000 {
-		var add []hubclient.Added
+		var add []hubapi.Added
 		for i := from; i < min(from+1000, r.Files); i++ {
 			add = append(add, r.file(r.path(i)))
 		}
@@ -118,7 +119,7 @@ var nextLink = regexp.MustCompile(`<([^>]+)>; rel="next"`)
 func (r *hubRun) call(name, method, path string, body any, marker string, n int) {
 	var pages []string
 	r.time(name, func() (err error) {
-		req := r.client.API(hubclient.Step(name), method, path, body)
+		req := r.client.API(stockmimic.Step(name), method, path, body)
 		if lines, ok := body.(string); ok {
 			req.Body = []byte(lines)
 		}

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 type ingestCmd struct {
@@ -127,7 +127,7 @@ func (c *ingestCmd) upload(ctx context.Context, t *target, m *meter, rng *rand.R
 }
 
 // pushVersions pushes a new checkpoint and then its changed versions, and leaves the last in p.
-func (c *ingestCmd) pushVersions(ctx context.Context, client *hubclient.Client, m *meter, p *pushedTo, first *checkpoint.Checkpoint) error {
+func (c *ingestCmd) pushVersions(ctx context.Context, client *stockmimic.Client, m *meter, p *pushedTo, first *checkpoint.Checkpoint) error {
 	if c.Delete && p.checkpoint != nil {
 		if err := client.DeleteRepo(ctx, p.repo); err != nil {
 			return err

@@ -11,7 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/internal/clock"
 )
 
@@ -97,15 +98,15 @@ func (c crowd) run(ctx context.Context, t *target, repo string, sums map[string]
 
 type fileTrace struct {
 	path  string
-	trace hubclient.Trace
+	trace stockmimic.Trace
 }
 
-func (c crowd) pullOne(ctx context.Context, client *hubclient.Client, repo string, traces *sync.Map) error {
-	transport := hubclient.NewTransport()
+func (c crowd) pullOne(ctx context.Context, client *stockmimic.Client, repo string, traces *sync.Map) error {
+	transport := stockmimic.NewTransport()
 	defer transport.CloseIdleConnections()
 	client.Transport = transport
 	snapshot, err := client.Snapshot(ctx, repo, "main")
-	if err != nil && hubclient.Retryable(err) { // the stock client asks once, and leaves this to a load balancer
+	if err != nil && stockmimic.Retryable(err) { // the stock client asks once, and leaves this to a load balancer
 		snapshot, err = client.Snapshot(ctx, repo, "main")
 	}
 	if err != nil {
@@ -130,7 +131,7 @@ func (c crowd) pullOne(ctx context.Context, client *hubclient.Client, repo strin
 	return g.Wait()
 }
 
-func listedDigests(ctx context.Context, client *hubclient.Client, repo string) (map[string]string, error) {
+func listedDigests(ctx context.Context, client *stockmimic.Client, repo string) (map[string]string, error) {
 	files, err := client.Tree(ctx, repo, "main")
 	sums := map[string]string{}
 	for _, e := range files {
@@ -142,13 +143,13 @@ func listedDigests(ctx context.Context, client *hubclient.Client, repo string) (
 }
 
 // download checks every file of main, or only those in sums, against its listed hash, and the listed hashes against sums.
-func download(ctx context.Context, client *hubclient.Client, repo string, sums map[string]string, only bool) (map[string]hubclient.Trace, error) {
+func download(ctx context.Context, client *stockmimic.Client, repo string, sums map[string]string, only bool) (map[string]stockmimic.Trace, error) {
 	snapshot, err := client.Snapshot(ctx, repo, "main")
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
-	traces := map[string]hubclient.Trace{}
+	traces := map[string]stockmimic.Trace{}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(8)
 	for _, e := range snapshot.Files {
@@ -260,7 +261,7 @@ func keepCommitting(ctx context.Context, t *target, clients int) (stop func() (p
 	for i, repo := range repos {
 		g.Go(func() error {
 			for n := 1; clock.Sleep(running, time.Until(start.Add(time.Duration(n)*100*time.Millisecond))) == nil && running.Err() == nil; n++ {
-				step := hubclient.Commit{Summary: "Log a step", Add: []hubclient.Added{{Path: "step", Inline: true, Content: fmt.Append(nil, n)}}}
+				step := stockmimic.Commit{Summary: "Log a step", Add: []hubapi.Added{{Path: "step", Inline: true, Content: fmt.Append(nil, n)}}}
 				if _, err := t.client(i, nil).Commit(ctx, repo, step); err != nil {
 					return err
 				}

@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 )
 
 type pushCmd struct {
@@ -78,7 +78,7 @@ func (c *chainCmd) Run(ctx context.Context, out *figures) error {
 				return err
 			}
 			fmt.Printf("version %2d: %6.2f s, %8.1f MB changed, %8.1f MB sent, %6.1f MB of dedup answers, manifest %.2f s\n", version, seconds,
-				float64(cp.Changed)/1e6, float64(m.sent)/1e6, float64(m.received)/1e6, m.quantile(string(hubclient.StepManifest)+"_s", 1))
+				float64(cp.Changed)/1e6, float64(m.sent)/1e6, float64(m.received)/1e6, m.quantile(string(stockmimic.StepManifest)+"_s", 1))
 			name := fmt.Sprintf("v%d_", version)
 			if version <= 2 || version == c.Versions {
 				out.set(name+"push_s", seconds)

@@ -26,7 +26,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"granary/internal/client/hubclient"
+	"granary/internal/client/stockmimic"
 	"granary/internal/clock"
 )
 
@@ -106,14 +106,14 @@ func pin(pid, from, to int) (err error) {
 }
 
 // collect fetches the ranges of each file's first reconstruction, and saves them for nginx.
-func (r *race) collect(ctx context.Context, client *hubclient.Client, repo string) error {
+func (r *race) collect(ctx context.Context, client *stockmimic.Client, repo string) error {
 	snapshot, err := client.Snapshot(ctx, repo, "main")
 	if err != nil {
 		return err
 	}
-	save := func(link string, bytes hubclient.Span) error {
+	save := func(link string, bytes stockmimic.Span) error {
 		b := blob{ranges: fmt.Sprintf("bytes=%d-%d", bytes.Start, bytes.End)}
-		return client.Do(ctx, hubclient.Request{Method: http.MethodGet, URL: link, Range: b.ranges}, func(resp *http.Response) error {
+		return client.Do(ctx, stockmimic.Request{Method: http.MethodGet, URL: link, Range: b.ranges}, func(resp *http.Response) error {
 			data, err := io.ReadAll(resp.Body)
 			u, urlErr := url.Parse(link)
 			if err := errors.Join(err, urlErr); err != nil {
@@ -197,10 +197,10 @@ func (r *race) time(ctx context.Context, name, base string, command ...string) e
 		}
 		clock.Sleep(ctx, 100*time.Millisecond)
 	}
-	transport := hubclient.NewTransport()
+	transport := stockmimic.NewTransport()
 	transport.TLSClientConfig = r.trust
 	defer transport.CloseIdleConnections()
-	client := &hubclient.Client{Transport: transport}
+	client := &stockmimic.Client{Transport: transport}
 	if _, err := r.load(ctx, client, base, r.For/2); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -211,7 +211,7 @@ func (r *race) time(ctx context.Context, name, base string, command ...string) e
 	return err
 }
 
-func (r *race) load(ctx context.Context, client *hubclient.Client, base string, d time.Duration) (int64, error) {
+func (r *race) load(ctx context.Context, client *stockmimic.Client, base string, d time.Duration) (int64, error) {
 	var total atomic.Int64
 	g, ctx := errgroup.WithContext(ctx)
 	end := time.Now().Add(d)
@@ -220,12 +220,12 @@ func (r *race) load(ctx context.Context, client *hubclient.Client, base string, 
 			buf := make([]byte, 256<<10)
 			for next := i; err == nil && time.Now().Before(end); next++ {
 				b := r.blobs[next%len(r.blobs)]
-				err = client.Do(ctx, hubclient.Request{Method: http.MethodGet, URL: base + b.path, Range: b.ranges}, func(resp *http.Response) error {
+				err = client.Do(ctx, stockmimic.Request{Method: http.MethodGet, URL: base + b.path, Range: b.ranges}, func(resp *http.Response) error {
 					sum := crc32.New(castagnoli)
 					n, err := io.CopyBuffer(sum, resp.Body, buf)
 					total.Add(n)
 					if err == nil && sum.Sum32() != b.sum {
-						return hubclient.ErrWrongBytes
+						return stockmimic.ErrWrongBytes
 					}
 					return err
 				})

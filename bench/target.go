@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"granary/bench/checkpoint"
-	"granary/internal/client/hubclient"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/stockmimic"
 	"granary/test/cluster"
 )
 
@@ -131,8 +132,8 @@ func (t *target) startYardstick() error {
 func (t *target) endpoint(i int) string { return t.endpoints[i%len(t.endpoints)] }
 
 // client returns the i-th Go client. Clients take the gateways in turn.
-func (t *target) client(i int, m *meter) *hubclient.Client {
-	c := &hubclient.Client{Endpoint: t.endpoint(i), Token: t.token}
+func (t *target) client(i int, m *meter) *stockmimic.Client {
+	c := &stockmimic.Client{Endpoint: t.endpoint(i), Token: t.token}
 	if m != nil {
 		c.Observe = m.observe
 	}
@@ -143,19 +144,19 @@ func (t *target) client(i int, m *meter) *hubclient.Client {
 func (t *target) repo() string { return fmt.Sprintf("%s/bench-%x", t.user, time.Now().UnixNano()) }
 
 // push streams files into a repository, which it creates if need be.
-func push(ctx context.Context, c *hubclient.Client, repo string, files []*checkpoint.File) (commit string, err error) {
-	if err := c.CreateRepo(ctx, repo, false); err != nil && hubclient.Status(err) != http.StatusConflict {
+func push(ctx context.Context, c *stockmimic.Client, repo string, files []*checkpoint.File) (commit string, err error) {
+	if err := c.CreateRepo(ctx, repo, false); err != nil && hubapi.Status(err) != http.StatusConflict {
 		return "", err
 	}
-	var sources []hubclient.Source
+	var sources []stockmimic.Source
 	for _, f := range files {
-		sources = append(sources, hubclient.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
+		sources = append(sources, stockmimic.Source{Path: f.Name, Size: f.Size(), Data: f.Reader()})
 	}
 	added, err := c.Upload(ctx, repo, sources)
 	if err != nil {
 		return "", err
 	}
-	return c.Commit(ctx, repo, hubclient.Commit{Summary: "Upload a checkpoint", Add: added})
+	return c.Commit(ctx, repo, stockmimic.Commit{Summary: "Upload a checkpoint", Add: added})
 }
 
 // The methods below do nothing, and count zero, without a cluster.

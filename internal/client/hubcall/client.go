@@ -1,130 +1,115 @@
-// Package hubcall makes the requests of a pull or an import to a hub, and repeats them through passing failures.
+// Package hubcall is how Granary's own commands, such as pull and import, call a hub.
+//
+// It has a method for each route that they use, and checks the form of what the hub answers. It repeats a request
+// through transient failures, such as an election or a gateway's restart, so every request must be safe to send twice.
 package hubcall
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"sync/atomic"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/must"
 )
 
-// How long a request is repeated before its failure is final.
+// These are the usual values of patience, which is how long a request is repeated before its failure is final.
 const (
-	// Brief outlasts an election or a gateway's restart. It is for requests that risk no work.
+	// Brief outlasts an election or a gateway's restart. It is for requests whose failure wastes no work.
 	Brief = 30 * time.Second
-	// Long is for a pull that is under way.
+	// Long is for the requests of a pull or an import that is under way.
 	Long = 5 * time.Minute
+	// uploadPatience outlasts a hub that delays uploads while its staging is full.
+	uploadPatience = 30 * time.Minute
 )
 
-// stallLimit ends a try that receives nothing. A gateway may hold a request for a minute.
-const stallLimit = 75 * time.Second
+const (
+	// stallLimit ends a try that receives nothing for so long. A gateway may take a minute before it answers.
+	stallLimit = 75 * time.Second
+	// slowestUpload, in bytes a second, sets how much longer a try may take to send its body.
+	slowestUpload = 100e3
+	// maxAnswer bounds an answer that is read into memory.
+	maxAnswer = 256 << 20
+)
 
 var errStalled = errors.New("the hub has gone silent")
 
 // Client calls a hub about one repository. It is safe for concurrent use.
 type Client struct {
 	Endpoint string
-	Token    func() string // asked for each try, so that a token can be replaced while a pull runs
+	Token    func() string // is called for each try, so that a token can be replaced while a pull runs
 	Type     string        // "model" or "dataset"
 	Repo     string        // owner/name
 	HTTP     *http.Client
-	// TokenAdvice is added to a 401, for a hub whose token does not come from where its messages say.
+	// TokenAdvice, if set, is added to the error for a 401. The hub's own message tells the user to set HF_TOKEN,
+	// which misleads if this client takes its token from somewhere else.
 	TokenAdvice string
 
 	received atomic.Int64
 }
-
-// NewHTTP returns a pool of connections. It trusts the authorities in caFile, or the system's if
-// that is empty.
-func NewHTTP(caFile string) (*http.Client, error) {
-	config := &tls.Config{}
-	if caFile != "" {
-		pem, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, err
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no certificate", caFile)
-		}
-	}
-	return &http.Client{CheckRedirect: keepTokenHome, Transport: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext, TLSClientConfig: config,
-		MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
-	}}, nil
-}
-
-// keepTokenHome is stricter than Go, which also sends the token to other ports, to subdomains, and from HTTPS to HTTP.
-func keepTokenHome(next *http.Request, via []*http.Request) error {
-	if len(via) >= 10 {
-		return errors.New("stopped after 10 redirects")
-	}
-	if home := via[0].URL; next.URL.Host != home.Host || next.URL.Scheme != home.Scheme && next.URL.Scheme != "https" {
-		next.Header.Del("Authorization")
-	}
-	return nil
-}
-
-// Received is the number of body bytes that have arrived so far, those of failed tries included.
-func (c *Client) Received() int64 { return c.received.Load() }
 
 // About returns a client of the same hub for another repository.
 func (c *Client) About(repoType, repo string) *Client {
 	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP, TokenAdvice: c.TokenAdvice}
 }
 
-// Request is one that is safe to repeat.
-type Request struct {
-	Method, Path string
-	SignedURL    string // stands in for Path, and is sent no token
-	Header       http.Header
-	Body         []byte
-	Silence      time.Duration // how much longer than usual the hub may take to answer
-}
+// Received returns the number of body bytes that have arrived so far, including those of failed tries.
+func (c *Client) Received() int64 { return c.received.Load() }
 
-var sendsJSON = http.Header{"Content-Type": {"application/json"}}
+// PagePath returns the path of the repository's web page.
+func (c *Client) PagePath() string { return c.repo().PagePath() }
 
-// WithJSON returns a request with that body.
-func WithJSON(method, path string, body any) Request {
-	return Request{Method: method, Path: path, Header: sendsJSON, Body: must.Get(json.Marshal(body))}
-}
+func (c *Client) repo() hubapi.Repo { return hubapi.Repo{Type: c.Type, Name: c.Repo} }
 
-// Call is Send for a GET, or for a POST of JSON if there is a body.
+// Call gets a path, or posts JSON to it if body is not nil. It hands a successful answer to read, unless read is nil.
+// It repeats the request for as long as patience, also when it is read that fails.
 func (c *Client) Call(ctx context.Context, patience time.Duration, path string, body []byte, read func(*http.Response) error) error {
-	if body == nil {
-		return c.Send(ctx, patience, Request{Method: http.MethodGet, Path: path}, read)
+	r := request{method: http.MethodGet, path: path}
+	if body != nil {
+		r = request{method: http.MethodPost, path: path, contentType: "application/json", body: body}
 	}
-	return c.Send(ctx, patience, Request{Method: http.MethodPost, Path: path, Header: sendsJSON, Body: body}, read)
+	return c.send(ctx, patience, r, read)
 }
 
-// Send hands a successful answer to read, unless that is nil. It tries again for as long as patience, also if read fails.
-func (c *Client) Send(ctx context.Context, patience time.Duration, r Request, read func(*http.Response) error) (err error) {
-	start, longest := time.Now(), clock.Doubling(200*time.Millisecond, 4*time.Second)
-	for range clock.Tries(ctx, clock.Forever, func(failures int) time.Duration { return rand.N(longest(failures)) }) {
-		err = c.try(ctx, r, read)
+// request is a request to the hub that is safe to repeat.
+type request struct {
+	method, path string
+	signedURL    string // is used in place of path if it is set, and is sent no token
+	byteRange    string
+	contentType  string
+	body         []byte
+	extraSilence time.Duration // how much longer than stallLimit the hub may take to answer
+}
+
+type object = map[string]any
+
+func jsonRequest(method, path string, body any) request {
+	return request{method: method, path: path, contentType: "application/json", body: must.Get(json.Marshal(body))}
+}
+
+// send is Call for any request.
+func (c *Client) send(ctx context.Context, patience time.Duration, r request, read func(*http.Response) error) error {
+	start := time.Now()
+	longestPause := clock.Doubling(200*time.Millisecond, 4*time.Second)
+	pause := func(failures int) time.Duration { return rand.N(longestPause(failures)) }
+	for range clock.Tries(ctx, clock.Forever, pause) {
+		err := c.try(ctx, r, read)
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 			return fmt.Errorf("%w: to trust a private authority, set SSL_CERT_FILE", err)
 		}
-		if Status(err) == http.StatusUnauthorized && c.TokenAdvice != "" {
+		if hubapi.Status(err) == http.StatusUnauthorized && c.TokenAdvice != "" {
 			return fmt.Errorf("%w (%s)", err, c.TokenAdvice)
 		}
-		if err == nil || !Passing(err) {
+		if err == nil || !hubapi.Transient(err) {
 			return err
 		}
 		if took := time.Since(start); took > patience {
@@ -134,47 +119,51 @@ func (c *Client) Send(ctx context.Context, patience time.Duration, r Request, re
 	return context.Cause(ctx)
 }
 
-func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) error {
+// try sends the request once, and gives up if the hub goes silent.
+func (c *Client) try(ctx context.Context, r request, read func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	const slowestUpload = 100e3 // bytes a second
-	stall := time.AfterFunc(stallLimit+r.Silence+time.Duration(len(r.Body)/slowestUpload)*time.Second, func() { cancel(errStalled) })
+	sendingTime := time.Duration(len(r.body)/slowestUpload) * time.Second
+	stall := time.AfterFunc(stallLimit+r.extraSilence+sendingTime, func() { cancel(errStalled) })
 	defer stall.Stop()
-	req, err := http.NewRequestWithContext(ctx, r.Method, cmp.Or(r.SignedURL, c.Endpoint+r.Path), bytes.NewReader(r.Body))
-	if err != nil {
-		return err
+
+	req := hubapi.Request{Method: r.method, URL: r.signedURL, UserAgent: "granary-pull", Range: r.byteRange, ContentType: r.contentType, Body: r.body}
+	if r.signedURL == "" {
+		req.URL, req.Token = c.Endpoint+r.path, c.Token()
 	}
-	maps.Copy(req.Header, r.Header)
-	req.Header.Set("User-Agent", "granary-pull")
-	if token := c.Token(); token != "" && r.SignedURL == "" {
-		req.Header.Set("Authorization", "Bearer "+token)
+	req.Received = func(n int) {
+		c.received.Add(int64(n))
+		stall.Reset(stallLimit)
 	}
-	resp, err := c.HTTP.Do(req)
+	if read == nil {
+		read = func(*http.Response) error { return nil }
+	}
+	err := req.Send(ctx, c.HTTP, read)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return failed.Err
-	} else if err != nil {
+		return failed.Err // The callers' messages say what was being done, more plainly than a method and an address.
+	}
+	return err
+}
+
+// readUpTo returns a function that reads the first limit bytes of an answer.
+func readUpTo(limit int64, into *[]byte) func(*http.Response) error {
+	return func(resp *http.Response) (err error) {
+		*into, err = io.ReadAll(io.LimitReader(resp.Body, limit))
 		return err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode >= 300 {
-		return Refusal(resp)
-	} else if read == nil {
+}
+
+// readJSON returns a function that decodes an answer. If the answer arrives whole but is malformed, the error is
+// not transient, so the request is not repeated.
+func readJSON(into any) func(*http.Response) error {
+	return func(resp *http.Response) error {
+		body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+		if err != nil {
+			return err
+		}
+		if err := json.Unmarshal(body, into); err != nil {
+			return &hubapi.Error{Status: resp.StatusCode, Message: "the answer is not what a hub gives: " + err.Error()}
+		}
 		return nil
 	}
-	resp.Body = watchedBody{resp.Body, stall, &c.received}
-	return read(resp)
-}
-
-// watchedBody counts what is read, and puts off the stall timer.
-type watchedBody struct {
-	io.ReadCloser
-	stall    *time.Timer
-	received *atomic.Int64
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.received.Add(int64(n))
-	b.stall.Reset(stallLimit)
-	return n, err
 }

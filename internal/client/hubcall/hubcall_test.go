@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
@@ -22,25 +23,10 @@ func TestOnlyPassingFailuresAreRepeatedAndNotForEver(t *testing.T) {
 		c := &Client{Endpoint: hub.URL, Token: func() string { return "" }, HTTP: hub.Client()}
 		err := c.Call(t.Context(), time.Second, "/", nil, func(*http.Response) error { return io.EOF })
 		hub.Close()
-		if Status(err) != status || !strings.Contains(err.Error(), "the reason") || tries.Load() > 1 != repeated {
+		if hubapi.Status(err) != status || !strings.Contains(err.Error(), "the reason") || tries.Load() > 1 != repeated {
 			t.Errorf("status %d was tried %d times, and gave %v", status, tries.Load(), err)
 		}
 	}
-}
-
-func FuzzParseListing(f *testing.F) {
-	sum, oid := strings.Repeat("a", 64), strings.Repeat("b", 40)
-	f.Add(`[{"type":"directory","path":"d"},{"type":"file","path":"d/f","size":1,"oid":"` + oid + `","sha256":"` + sum + `"}]`)
-	f.Add(`[{"type":"file","path":"f","size":1,"oid":"` + oid + `","lfs":{"oid":"` + sum + `"},"xetHash":"` + sum + `"}]`)
-	f.Add(`[{"type":"file","oid":"` + oid[:18] + `/../` + oid[:18] + `","sha256":"` + sum + `"}]`)
-	f.Fuzz(func(t *testing.T, body string) {
-		files, _ := parseListing([]byte(body))
-		for _, e := range files {
-			if e.Size < 0 || e.ETag() == "" || strings.ContainsAny(e.SHA256+e.Oid, `./\`) {
-				t.Fatalf("%+v was accepted", e)
-			}
-		}
-	})
 }
 
 func TestARedirectTakesTheTokenOnlyToTheSameServer(t *testing.T) {
@@ -54,10 +40,10 @@ func TestARedirectTakesTheTokenOnlyToTheSameServer(t *testing.T) {
 	hub, other := httptest.NewServer(echo), httptest.NewServer(echo)
 	defer hub.Close()
 	defer other.Close()
-	c := &Client{Endpoint: hub.URL, Token: func() string { return "secret" }, HTTP: must.Get(NewHTTP(""))}
+	c := &Client{Endpoint: hub.URL, Token: func() string { return "secret" }, HTTP: must.Get(hubapi.NewHTTP(""))}
 	for to, want := range map[string]string{hub.URL: "Bearer secret", other.URL: ""} {
 		var got []byte
-		if err := c.Call(t.Context(), time.Second, "/?to="+to, nil, whole(&got)); err != nil || string(got) != want {
+		if err := c.Call(t.Context(), time.Second, "/?to="+to, nil, readUpTo(maxAnswer, &got)); err != nil || string(got) != want {
 			t.Errorf("the server got %q, want %q: %v", got, want, err)
 		}
 	}

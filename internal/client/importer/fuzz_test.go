@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"granary/internal/client/hubcall"
+	"granary/internal/format/gitobj"
 )
 
 // source is a hub that gives the same answers in turn, whatever it is asked.
@@ -36,20 +37,20 @@ func FuzzSource(f *testing.F) {
 	f.Fuzz(func(t *testing.T, answers, link string) {
 		j := &Job{Tags: true, From: &hubcall.Client{Endpoint: "http://source.test", Type: "model", Repo: "ann/model", Token: func() string { return "token" },
 			HTTP: &http.Client{Transport: &source{t, strings.Split(answers, "\n"), link}}}}
-		want, err := j.survey(t.Context())
+		want, err := j.selectCommits(t.Context())
 		if err != nil {
 			return
 		}
-		for _, refs := range []map[string]string{want.branches, want.tags} {
+		for _, refs := range []map[string]string{want.Branches, want.Tags} {
 			for name, commit := range refs {
-				if !hubcall.IsHex(commit, 40) || !slices.Contains(want.commits, commit) {
+				if !gitobj.IsOid(commit) || !slices.Contains(want.commits, commit) {
 					t.Fatalf("%q is to name %q, which is not among %q", name, commit, want.commits)
 				}
 			}
 		}
-		if last := want.commits[len(want.commits)-1]; last != want.branches["main"] {
+		if last := want.commits[len(want.commits)-1]; last != want.Branches["main"] {
 			t.Fatalf("the last commit is %s, in %+v", last, want)
 		}
-		_, _ = j.From.List(t.Context(), want.commits[0]) // the source checks where the links lead
+		_, _ = j.From.Files(t.Context(), want.commits[0]) // the source checks where the links lead
 	})
 }

@@ -1,8 +1,11 @@
 // Package importer copies repositories from another hub that speaks Hugging Face's API.
 //
-// It is a client of both hubs, so Granary never calls out. It keeps nothing on disk. Each revision of the source becomes
-// commits on a work branch. Once that lists the same files, it gets a tag that names the source's commit, which is how the hub
-// answers for that id, and how a later run knows what is done. Only then do the real tags and branches appear.
+// It runs on the user's machine as a client of both hubs, so Granary's servers never call another hub. It stores nothing on disk.
+//
+// Each chosen commit of the source is copied by one or more commits on a work branch. When that branch has the same
+// files as the source's commit, its head is tagged "imported/ID", where ID is the source's id for the commit. The tag
+// lets the hub resolve that id, and tells a later run that the commit is done. The source's own tags and branches are
+// set last, so that users never see a revision that is half copied.
 package importer
 
 import (
@@ -17,8 +20,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/catalog/repos"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
+	"granary/internal/format/refname"
 )
 
 const workBranch = "import-in-progress"
@@ -26,41 +30,41 @@ const workBranch = "import-in-progress"
 // Job copies one repository.
 type Job struct {
 	From, To  *hubcall.Client
-	Tags      bool
-	Revisions []string // besides main
-	// Transfers bounds the files and parts under way, over all the jobs that share it.
+	Tags      bool     // copy every tag of the source
+	Revisions []string // the revisions to copy besides main
+	// Transfers bounds how many files, or parts of files, are being copied at once by all the jobs that share it.
 	Transfers *semaphore.Weighted
 	Say       func(message string)
 
 	copied atomic.Int64
 }
 
-// Result says what a repository holds of its source after a Job.
+// Result says how much of its source a repository has after a Job.
 type Result struct {
 	Repo        string            `json:"repo"`
-	Commits     map[string]string `json:"commits"` // by the source's ids
+	Commits     map[string]string `json:"commits"` // maps the source's commit ids to those of the copies
 	Tags        int               `json:"tags"`
 	CopiedBytes int64             `json:"copied_bytes"` // in this run
 	Error       string            `json:"error,omitempty"`
 }
 
-// Run may be repeated, to resume or to bring what is new.
+// Run copies the repository. It may be repeated, to finish an import that was interrupted or to bring what is new.
 func (j *Job) Run(ctx context.Context) (out Result, err error) {
-	out = Result{Repo: strings.TrimPrefix(j.To.Page(""), "/"), Commits: map[string]string{}}
+	out = Result{Repo: strings.TrimPrefix(j.To.PagePath(), "/"), Commits: map[string]string{}}
 	defer func() { out.CopiedBytes = j.copied.Load() }()
-	want, err := j.survey(ctx)
+	want, err := j.selectCommits(ctx)
 	if err != nil {
-		return out, fmt.Errorf("reading %s%s: %w", j.From.Endpoint, j.From.Page(""), err)
+		return out, fmt.Errorf("reading %s%s: %w", j.From.Endpoint, j.From.PagePath(), err)
 	}
 	if err := j.create(ctx, want.private); err != nil {
 		return out, err
 	}
-	have, err := listRefs(ctx, j.To)
+	have, err := j.To.Refs(ctx)
 	if err != nil {
 		return out, err
 	}
 	for _, source := range want.commits {
-		if have.tags[repos.ImportedTag(source)] == "" {
+		if have.Tags[refname.ImportedTag(source)] == "" {
 			j.Say(fmt.Sprintf("Copying %s at %.7s", j.From.Repo, source))
 			err = j.copyCommit(ctx, source, have)
 		} else {
@@ -69,88 +73,81 @@ func (j *Job) Run(ctx context.Context) (out Result, err error) {
 		if err != nil {
 			return out, fmt.Errorf("commit %.7s: %w", source, err)
 		}
-		out.Commits[source] = have.tags[repos.ImportedTag(source)]
+		out.Commits[source] = have.Tags[refname.ImportedTag(source)]
 	}
+
+	// A ref that cannot be set does not stop the others.
 	var refused error
-	for _, name := range slices.Sorted(maps.Keys(want.tags)) {
-		if err := j.tag(ctx, name, out.Commits[want.tags[name]], have); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(want.Tags)) {
+		if err := j.tag(ctx, name, out.Commits[want.Tags[name]], have); err != nil {
 			refused = errors.Join(refused, err)
 		} else {
 			out.Tags++
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(want.branches)) {
-		refused = errors.Join(refused, j.moveBranch(ctx, name, out.Commits[want.branches[name]], have))
+	for _, name := range slices.Sorted(maps.Keys(want.Branches)) {
+		refused = errors.Join(refused, j.moveBranch(ctx, name, out.Commits[want.Branches[name]], have))
 	}
-	if have.branches[workBranch] != "" {
-		if err := change(ctx, j.To, http.MethodDelete, "/branch/"+workBranch, nil); hubcall.Status(err) == http.StatusForbidden {
-			j.Say(fmt.Sprintf("The work branch stays: %v", err)) // a pattern protects it
-		} else if hubcall.Status(err) != http.StatusNotFound {
-			refused = errors.Join(refused, err)
-		}
+	if have.Branches[workBranch] != "" {
+		refused = errors.Join(refused, j.deleteWorkBranch(ctx))
 	}
 	return out, refused
 }
 
-// create never makes a private source's files public.
+// create makes sure that the repository exists. If the source is private, it refuses to use a public one.
 func (j *Job) create(ctx context.Context, private bool) error {
-	owner, name, _ := strings.Cut(j.To.Repo, "/")
-	request := map[string]any{"type": j.To.Type, "organization": owner, "name": name}
-	if private {
-		request["private"] = true // otherwise the owner's default holds
-	}
-	err := j.To.Send(ctx, hubcall.Long, hubcall.WithJSON(http.MethodPost, "/api/repos/create", request), nil)
-	if hubcall.Status(err) != http.StatusConflict {
+	if err := j.To.CreateRepo(ctx, private); hubapi.Status(err) != http.StatusConflict {
 		return err
 	}
-	here, err := describe(ctx, j.To, "main")
+	here, err := j.To.Describe(ctx, "main")
 	if err == nil && private && !here.Private {
 		return errors.New("the source is private or gated, and this repository is public: make it private, or choose another with --to")
 	}
 	return err
 }
 
-// checkImported makes sure that a source's id, whose tag exists already, gives the source's files. Any writer can make such a tag.
+// checkImported fails if a commit that is tagged as imported has other files here than at the source.
+// The tag alone proves nothing, because anybody who can write to the repository can make one.
 func (j *Job) checkImported(ctx context.Context, source string) error {
-	wanted, err := j.From.List(ctx, source)
+	wanted, err := j.From.Files(ctx, source)
 	if err != nil {
 		return err
 	}
-	present, err := j.To.List(ctx, source)
-	if hubcall.Status(err) == http.StatusNotFound || err == nil && len(differences(present, wanted)) > 0 {
-		return fmt.Errorf("the tag %s has other files than the source: delete it, and import again", repos.ImportedTag(source))
+	present, err := j.To.Files(ctx, source)
+	if hubapi.Status(err) == http.StatusNotFound || err == nil && len(differences(present, wanted)) > 0 {
+		return fmt.Errorf("the tag %s has other files than the source: delete it, and import again", refname.ImportedTag(source))
 	}
 	return err
 }
 
-// summaryStart and the source's id make the summary of each commit of an import.
-func (j *Job) summaryStart() string { return "Import " + j.From.Repo + " at " }
+// summaryPrefix returns how the summary of each commit of an import begins. The id of the source's commit follows it.
+func (j *Job) summaryPrefix() string { return "Import " + j.From.Repo + " at " }
 
-// copyCommit makes the work branch list what a commit of the source does, and tags it.
-func (j *Job) copyCommit(ctx context.Context, source string, have refs) error {
-	if have.branches[workBranch] == "" {
-		if err := j.setBranch(ctx, workBranch, "", have.branches["main"]); err != nil {
+// copyCommit gives the work branch the same files as a commit of the source, lists them again to be sure, and tags the
+// result as imported. It records in have the refs that it changes.
+func (j *Job) copyCommit(ctx context.Context, source string, have hubcall.Refs) error {
+	if have.Branches[workBranch] == "" {
+		if err := j.setBranch(ctx, workBranch, "", have.Branches["main"]); err != nil {
 			return err
 		}
-		have.branches[workBranch] = have.branches["main"]
+		have.Branches[workBranch] = have.Branches["main"]
 	}
-	wanted, err := j.From.List(ctx, source)
+	wanted, err := j.From.Files(ctx, source)
 	if err != nil {
 		return err
 	}
-	for changed := false; ; changed = true {
-		present, err := j.To.List(ctx, have.branches[workBranch])
+	for committed := false; ; committed = true {
+		present, err := j.To.Files(ctx, have.Branches[workBranch])
 		if err != nil {
 			return err
 		}
 		changes := differences(present, wanted)
 		if len(changes) == 0 {
-			return j.tag(ctx, repos.ImportedTag(source), have.branches[workBranch], have)
-		} else if changed {
+			return j.tag(ctx, refname.ImportedTag(source), have.Branches[workBranch], have)
+		} else if committed {
 			return fmt.Errorf("%q is not what the source lists, although it was just committed", changes[0].Path)
 		}
-		summary := j.summaryStart() + source
-		if have.branches[workBranch], err = j.apply(ctx, source, have.branches[workBranch], summary, changes); err != nil {
+		if have.Branches[workBranch], err = j.commitAll(ctx, source, have.Branches[workBranch], changes); err != nil {
 			return err
 		}
 	}

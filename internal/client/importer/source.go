@@ -2,96 +2,64 @@ package importer
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"granary/internal/catalog/repos"
 	"granary/internal/client/hubcall"
+	"granary/internal/format/gitobj"
+	"granary/internal/format/refname"
 )
 
-// description is what a hub says of a revision.
-type description struct {
-	SHA          string
-	LastModified time.Time
-	Private      bool
-	Gated        any // false, or how access is granted
-}
-
-func describe(ctx context.Context, hub *hubcall.Client, revision string) (d description, _ error) {
-	if err := hub.Call(ctx, hubcall.Brief, hub.HubPath("/revision/"+url.PathEscape(revision)), nil, hubcall.Decode(&d)); err != nil {
-		return d, err
-	}
-	if !hubcall.IsHex(d.SHA, 40) {
-		return d, fmt.Errorf("it gives no commit id for %q", revision)
-	}
-	return d, nil
-}
-
-// selection is what to copy, by the source's commit ids.
+// selection is what to copy. All its commit ids are the source's.
 type selection struct {
-	refs
-	commits []string // the oldest first, and main's last
+	hubcall.Refs
+	commits []string // from the oldest to the newest, except that main's comes last
 	private bool
 }
 
-func (j *Job) survey(ctx context.Context) (selection, error) {
-	main, err := describe(ctx, j.From, "main")
-	out := selection{refs: refs{map[string]string{"main": main.SHA}, map[string]string{}}, private: main.Private || main.Gated != nil && main.Gated != false}
-	var all refs
-	if err == nil && (j.Tags || slices.ContainsFunc(j.Revisions, func(rev string) bool { return !hubcall.IsHex(rev, 40) })) {
-		all, err = listRefs(ctx, j.From)
-	}
+// selectCommits asks the source which commits, branches and tags the job's options stand for.
+func (j *Job) selectCommits(ctx context.Context) (selection, error) {
+	main, err := j.From.Describe(ctx, "main")
 	if err != nil {
-		return out, err
+		return selection{}, err
+	}
+	var all hubcall.Refs
+	if j.Tags || slices.ContainsFunc(j.Revisions, func(rev string) bool { return !gitobj.IsOid(rev) }) {
+		if all, err = j.From.Refs(ctx); err != nil {
+			return selection{}, err
+		}
 	}
 	revisions := slices.Clone(j.Revisions)
-	for name := range all.tags {
-		// A source that has itself imported the repository answers for the first source's ids too.
-		if first, imported := strings.CutPrefix(name, repos.ImportedTag("")); j.Tags && imported {
-			revisions = append(revisions, first)
-		} else if j.Tags {
-			revisions = append(revisions, name)
+	if j.Tags {
+		for name := range all.Tags {
+			// If the source has imported the repository itself, its tag "imported/ID" is not copied as a tag.
+			// The source resolves ID, so that is asked for as a revision.
+			revisions = append(revisions, strings.TrimPrefix(name, refname.ImportedTag("")))
 		}
 	}
-	made := map[string]time.Time{}
+
+	out := selection{private: main.Restricted()}
+	out.Branches, out.Tags = map[string]string{"main": main.SHA}, map[string]string{}
+	madeAt := map[string]time.Time{} // by commit
 	for _, rev := range revisions {
-		// A hub may list an annotated tag by the id of its annotation, so each is resolved.
-		d, err := describe(ctx, j.From, rev)
+		// The listing of refs may give the id of an annotated tag's annotation and not of its commit, so each is resolved.
+		d, err := j.From.Describe(ctx, rev)
 		if err != nil {
-			return out, err
+			return selection{}, err
 		}
-		tag, branch := strings.TrimPrefix(rev, repos.TagPrefix), strings.TrimPrefix(rev, repos.BranchPrefix)
-		made[d.SHA] = d.LastModified
-		if all.tags[tag] != "" {
-			out.tags[tag] = d.SHA
-		} else if all.branches[branch] != "" && branch != "main" && branch != workBranch {
-			out.branches[branch] = d.SHA
+		madeAt[d.SHA] = d.LastModified
+		tag, branch := strings.TrimPrefix(rev, refname.TagPrefix), strings.TrimPrefix(rev, refname.BranchPrefix)
+		if all.Tags[tag] != "" {
+			out.Tags[tag] = d.SHA
+		} else if all.Branches[branch] != "" && branch != "main" && branch != workBranch {
+			out.Branches[branch] = d.SHA
 		}
 	}
-	delete(made, main.SHA)
-	out.commits = slices.Sorted(maps.Keys(made))
-	slices.SortStableFunc(out.commits, func(a, b string) int { return made[a].Compare(made[b]) })
+	delete(madeAt, main.SHA)
+	out.commits = slices.Sorted(maps.Keys(madeAt))
+	slices.SortStableFunc(out.commits, func(a, b string) int { return madeAt[a].Compare(madeAt[b]) })
 	out.commits = append(out.commits, main.SHA)
 	return out, nil
-}
-
-// ReposOf lists the names of an owner's repositories of the client's type, without the owner's.
-func ReposOf(ctx context.Context, hub *hubcall.Client, owner string) (names []string, _ error) {
-	err := hub.Pages(ctx, "/api/"+hub.Type+"s", url.Values{"author": {owner}}, func(body []byte) error {
-		var page []struct{ ID string }
-		err := json.Unmarshal(body, &page)
-		for _, repo := range page {
-			if its, name, _ := strings.Cut(repo.ID, "/"); strings.EqualFold(its, owner) {
-				names = append(names, name)
-			}
-		}
-		return err
-	})
-	slices.Sort(names)
-	return slices.Compact(names), err
 }

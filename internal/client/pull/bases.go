@@ -6,7 +6,7 @@ import (
 	"os"
 	"slices"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/format/recipe"
@@ -36,14 +36,14 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 		case known:
 			set.Offer(b.Path, r)
 		case b.Size < folder.LeastBase:
-		case hubcall.IsHex(b.ETag, 64) && len(ask) < mostAsked:
+		case hubapi.IsHash(b.ETag) && len(ask) < mostAsked:
 			ask = append(ask, b)
 		default:
 			unknown = append(unknown, b)
 		}
 	}
 
-	outlines, err := j.askHub(ctx, recipe.Request{Held: true, Outline: true}, ask)
+	outlines, err := j.askHub(ctx, recipe.Request{Local: true, Outline: true}, ask)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 			unknown = append(unknown, ask[i])
 		}
 	}
-	recipes, err := j.askHub(ctx, recipe.Request{Held: true}, useful)
+	recipes, err := j.askHub(ctx, recipe.Request{Local: true}, useful)
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (j *job) askHub(ctx context.Context, req recipe.Request, files []folder.Bas
 	}
 	answers := make([][]recipe.Recipe, len(batches))
 	err := parallel.For(ctx, len(batches), batchesAtOnce, func(ctx context.Context, i int) (err error) {
-		if answers[i], err = j.Hub.Recipes(ctx, batches[i]); err != nil && req.Held && hubcall.Status(err) >= 500 {
+		if answers[i], err = j.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
 			// The hub may be unable to read an old version, and yet have the new one.
 			answers[i], err = make([]recipe.Recipe, len(batches[i].Files)), nil
 		}

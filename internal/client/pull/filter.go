@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/folder"
 )
 
@@ -25,8 +25,8 @@ func newFilter(include, exclude []string) folder.Filter {
 }
 
 // choose returns the entries that the filter takes.
-func choose(all []hubcall.Entry, filter folder.Filter) []hubcall.Entry {
-	return slices.DeleteFunc(slices.Clone(all), func(e hubcall.Entry) bool { return !filter.Takes(e.Path) })
+func choose(all []hubapi.File, filter folder.Filter) []hubapi.File {
+	return slices.DeleteFunc(slices.Clone(all), func(e hubapi.File) bool { return !filter.Takes(e.Path) })
 }
 
 // globToken is a wildcard, a set of characters, or one other character.

@@ -17,7 +17,7 @@ func (j *job) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) pa
 
 // readable returns those of the local files that the hub has, and lets this caller read.
 func (j *job) readable(ctx context.Context, bases []folder.Base) (known []folder.Base, _ error) {
-	outlines, err := j.askHub(ctx, recipe.Request{Held: true, Outline: true}, bases)
+	outlines, err := j.askHub(ctx, recipe.Request{Local: true, Outline: true}, bases)
 	if err != nil {
 		return nil, err
 	}

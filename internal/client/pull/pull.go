@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"sync/atomic"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
@@ -78,7 +79,7 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 	const tries = 3
 	for range tries {
 		out, err = p.attempt(ctx, before)
-		if !hubcall.StoredAnew(err) && !folder.Disturbed(err) {
+		if !hubcall.RecipeChanged(err) && !folder.Disturbed(err) {
 			break
 		}
 	}
@@ -91,7 +92,7 @@ func (p *Puller) Pull(ctx context.Context) (out Result, err error) {
 }
 
 func (p *Puller) commit(ctx context.Context) (string, error) {
-	commit, err := p.Hub.Commit(ctx, p.Revision)
+	commit, err := p.Hub.Resolve(ctx, p.Revision)
 	if err != nil {
 		return "", fmt.Errorf("cannot confirm revision %s of %s: %w", p.Revision, p.Hub.Repo, err)
 	}
@@ -156,7 +157,7 @@ func (p *Puller) attempt(ctx context.Context, before int64) (out Result, err err
 }
 
 func (j *job) run(ctx context.Context) (_ *folder.Published, err error) {
-	if j.rev.All, err = j.Hub.Files(ctx, j.rev.Commit); err != nil {
+	if j.rev.All, err = j.Hub.FilesWithSHA256(ctx, j.rev.Commit); err != nil {
 		return nil, err
 	}
 	j.rev.Chosen = choose(j.rev.All, j.rev.Filter)
@@ -203,8 +204,8 @@ func (j *job) makeFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := j.makeWhole(ctx, tiny, func(ctx context.Context, e hubcall.Entry) (io.ReadCloser, error) {
-		content, err := j.Hub.Tiny(ctx, j.rev.Commit, e)
+	if err := j.makeWhole(ctx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
+		content, err := j.Hub.ReadFile(ctx, j.rev.Commit, e)
 		return io.NopCloser(bytes.NewReader(content)), err
 	}); err != nil {
 		return err
@@ -212,14 +213,14 @@ func (j *job) makeFiles(ctx context.Context) error {
 	if err := j.fill(ctx, set, spare); err != nil {
 		return err
 	}
-	return j.makeWhole(ctx, twins, func(_ context.Context, e hubcall.Entry) (io.ReadCloser, error) { return first[e.SHA256].Open() })
+	return j.makeWhole(ctx, twins, func(_ context.Context, e hubapi.File) (io.ReadCloser, error) { return first[e.SHA256].Open() })
 }
 
 // makeWhole makes files that need no recipe.
-func (j *job) makeWhole(ctx context.Context, indexes []int, source func(context.Context, hubcall.Entry) (io.ReadCloser, error)) error {
+func (j *job) makeWhole(ctx context.Context, indexes []int, source func(context.Context, hubapi.File) (io.ReadCloser, error)) error {
 	const atOnce = 16
 	return parallel.For(ctx, len(indexes), atOnce, func(ctx context.Context, n int) error {
-		e := j.targets[indexes[n]].Entry
+		e := j.targets[indexes[n]].File
 		needed, err := j.files[indexes[n]].Whole(ctx, func() (io.ReadCloser, error) { return source(ctx, e) })
 		j.progress.Done.Add(e.Size)
 		if !needed {

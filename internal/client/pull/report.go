@@ -6,12 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
 
-	"granary/internal/client/hubcall"
 	"granary/internal/format/progress"
 )
 
@@ -146,6 +144,5 @@ func (r *reporter) run(ctx context.Context) {
 func (r *reporter) send(ctx context.Context, report progress.Report) (taken bool) {
 	ctx, cancel := context.WithTimeout(ctx, reportTime)
 	defer cancel()
-	hub := r.puller.Hub
-	return report.State != "" && hub.Send(ctx, reportTime, hubcall.WithJSON(http.MethodPost, hub.PullPath("/progress"), report), nil) == nil
+	return report.State != "" && r.puller.Hub.ReportProgress(ctx, report) == nil
 }

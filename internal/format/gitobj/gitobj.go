@@ -5,24 +5,37 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
+	"hash"
+	"strings"
 	"time"
 )
 
-// Oid is a git object id. Git's names are for clients only: pages and file
-// contents are stored under SHA-256, so a SHA-1 collision cannot swap them.
+// Oid is a git object id. The hub shows these ids to clients, but stores folders and file
+// contents under their SHA-256, so a SHA-1 collision cannot make it serve one in place of another.
 type Oid [20]byte
 
 func (o Oid) String() string { return hex.EncodeToString(o[:]) }
 
-func hash(kind string, body []byte) Oid {
+// IsOid reports whether text is a whole object id as String writes it: 40 hexadecimal digits in lower case.
+func IsOid(text string) bool { return len(text) == 40 && strings.Trim(text, "0123456789abcdef") == "" }
+
+func newHash(kind string, size int64) hash.Hash {
 	h := sha1.New()
-	fmt.Fprintf(h, "%s %d\x00", kind, len(body))
+	fmt.Fprintf(h, "%s %d\x00", kind, size)
+	return h
+}
+
+func oidOf(kind string, body []byte) Oid {
+	h := newHash(kind, int64(len(body)))
 	h.Write(body)
 	return Oid(h.Sum(nil))
 }
 
+// NewBlobHash returns a hash that gives the id of a regular file of this size, once its content has been written to it.
+func NewBlobHash(size int64) hash.Hash { return newHash("blob", size) }
+
 // BlobOid is the id of a regular file with this content.
-func BlobOid(content []byte) Oid { return hash("blob", content) }
+func BlobOid(content []byte) Oid { return oidOf("blob", content) }
 
 // Pointer is what git holds in place of a large file.
 func Pointer(sum [32]byte, size int64) []byte {
@@ -40,12 +53,12 @@ func AppendTreeEntry(tree, name []byte, id Oid) []byte {
 }
 
 // TreeOid is the id of a folder whose entries AppendTreeEntry has written in order.
-func TreeOid(tree []byte) Oid { return hash("tree", tree) }
+func TreeOid(tree []byte) Oid { return oidOf("tree", tree) }
 
-// CommitOid is the id of what Commit returns.
-func CommitOid(commit []byte) Oid { return hash("commit", commit) }
+// CommitOid is the id of a commit object, such as Commit returns.
+func CommitOid(commit []byte) Oid { return oidOf("commit", commit) }
 
-// Commit is a commit object with at most one parent. The author is a user's name.
+// Commit returns a commit object. A zero parent makes a first commit. The author is a user's name.
 func Commit(tree, parent Oid, author string, made time.Time, summary, description string) []byte {
 	b := fmt.Appendf(nil, "tree %s\n", tree)
 	if parent != (Oid{}) {

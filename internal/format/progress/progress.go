@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"granary/internal/format/gitobj"
 )
 
 const (
@@ -60,7 +62,7 @@ func (r Report) Check() error {
 	switch {
 	case max(len(r.Server), len(r.Name), len(r.Rack), len(r.Revision)) > MaxName || len(r.Error) > MaxError:
 		return fmt.Errorf("a report's names have at most %d bytes, and its error %d", MaxName, MaxError)
-	case len(r.Commit) != 40 || strings.Trim(r.Commit, "0123456789abcdef") != "":
+	case !gitobj.IsOid(r.Commit):
 		return errors.New("a report needs a commit id")
 	case !slices.Contains([]State{Pulling, Finished, Failed}, r.State):
 		return errors.New("a report's state is pulling, finished or failed")

@@ -56,15 +56,15 @@ func Cut(index uint32, table bundle.Table, used Runs) (parts []Part) {
 	return parts
 }
 
-// MarkLen is the length of a Mark.
-const MarkLen = 12
+// FingerprintLen is the length of a Fingerprint.
+const FingerprintLen = 12
 
-// Mark recognises a chunk in a file that has no recipe. It is the chunk's size, and then the start
+// Fingerprint recognises a chunk in a file that has no recipe. It is the chunk's size, and then the start
 // of the hash of a part that has only this chunk.
-type Mark [MarkLen]byte
+type Fingerprint [FingerprintLen]byte
 
-// MarkOf returns a chunk's mark.
-func MarkOf(chunk xet.Hash, size int) (m Mark) {
+// FingerprintOf returns a chunk's mark.
+func FingerprintOf(chunk xet.Hash, size int) (m Fingerprint) {
 	h := NewHasher()
 	h.Add(chunk, size)
 	sum := h.Sum()
@@ -74,4 +74,4 @@ func MarkOf(chunk xet.Hash, size int) (m Mark) {
 }
 
 // Size is the chunk's decoded length.
-func (m Mark) Size() int { return int(binary.LittleEndian.Uint32(m[:])) }
+func (m Fingerprint) Size() int { return int(binary.LittleEndian.Uint32(m[:])) }

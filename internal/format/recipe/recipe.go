@@ -28,16 +28,16 @@ const (
 // Request asks for recipes. The answer is one after another, in the same order.
 type Request struct {
 	Files []string // SHA-256s
-	// Held means that the caller holds the files. They may then be in any repository that it can
+	// Local means that the caller holds the files. They may then be in any repository that it can
 	// read, and one that is not gets an empty recipe.
-	Held bool
+	Local bool
 	// Outline asks for Bundles alone, which is enough to tell whether two files can share bytes.
 	Outline bool
 }
 
 // Query is the request as a URL's query.
 func (r Request) Query() string {
-	return fmt.Sprintf("held=%t&outline=%t&files=%s", r.Held, r.Outline, strings.Join(r.Files, ","))
+	return fmt.Sprintf("held=%t&outline=%t&files=%s", r.Local, r.Outline, strings.Join(r.Files, ","))
 }
 
 // BundleID is the first half of a bundle's hash.

@@ -112,13 +112,13 @@ func (c *call) marks() error {
 	if err != nil {
 		return err
 	}
-	if err := memory.Use(c.Request.Context(), int64(s.chunks.Len()*recipe.MarkLen)); err != nil {
+	if err := memory.Use(c.Request.Context(), int64(s.chunks.Len()*recipe.FingerprintLen)); err != nil {
 		return err
 	}
-	body := make([]byte, 0, s.chunks.Len()*recipe.MarkLen)
+	body := make([]byte, 0, s.chunks.Len()*recipe.FingerprintLen)
 	for _, run := range s.chunks {
 		for i := run.From; i < run.To; i++ {
-			mark := recipe.MarkOf(s.table.Hash(i), fileread.ChunkSize(s.table, i))
+			mark := recipe.FingerprintOf(s.table.Hash(i), fileread.ChunkSize(s.table, i))
 			body = append(body, mark[:]...)
 		}
 	}

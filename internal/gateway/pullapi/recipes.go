@@ -35,13 +35,13 @@ const (
 func (c *call) recipes() error {
 	query := c.Request.URL.Query()
 	req := recipe.Request{Files: strings.SplitN(query.Get("files"), ",", recipe.MaxAsked+1),
-		Held: api.Flag(query.Get("held")), Outline: api.Flag(query.Get("outline"))}
+		Local: api.Flag(query.Get("held")), Outline: api.Flag(query.Get("outline"))}
 	if len(req.Files) > recipe.MaxAsked {
 		return api.Invalid("a request can name at most %d files", recipe.MaxAsked)
 	}
 	c.dedup.NoteUse(c.caller.ID, c.repo.ID)
 	find := func(sum catalog.SHA256) (files.Located, error) { return c.file(c.repo.ID, sum) }
-	if req.Held {
+	if req.Local {
 		find = c.findAnywhere
 	}
 	bodies := make([][]byte, len(req.Files))

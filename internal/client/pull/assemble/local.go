@@ -83,7 +83,7 @@ func (s *Set) OfferUnknown(ctx context.Context, paths []string) error {
 		offset int64
 	}
 	var mu sync.Mutex
-	spots := map[recipe.Mark]spot{}
+	spots := map[recipe.Fingerprint]spot{}
 	if err := parallel.For(ctx, len(paths), filesAtOnce, func(ctx context.Context, i int) error {
 		f, err := os.Open(paths[i])
 		if err != nil {
@@ -94,7 +94,7 @@ func (s *Set) OfferUnknown(ctx context.Context, paths []string) error {
 		chunks.Buffer(make([]byte, 8*xet.MaxChunkLen), 0)
 		chunks.Split(xet.ScanChunks)
 		for offset := int64(0); ctx.Err() == nil && chunks.Scan(); offset += int64(len(chunks.Bytes())) {
-			mark := recipe.MarkOf(xet.ChunkHash(chunks.Bytes()), len(chunks.Bytes()))
+			mark := recipe.FingerprintOf(xet.ChunkHash(chunks.Bytes()), len(chunks.Bytes()))
 			mu.Lock()
 			spots[mark] = spot{i, offset}
 			mu.Unlock()
@@ -105,7 +105,7 @@ func (s *Set) OfferUnknown(ctx context.Context, paths []string) error {
 	}
 	return parallel.For(ctx, len(wanted), filesAtOnce, func(ctx context.Context, n int) error {
 		span := s.parts[wanted[n]].span
-		marks, err := s.hub.Marks(ctx, span)
+		marks, err := s.hub.Fingerprints(ctx, span)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, run := range span.Runs {

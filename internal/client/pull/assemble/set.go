@@ -33,7 +33,7 @@ const (
 // Hub is what a Set needs of a hubcall.Client.
 type Hub interface {
 	Frames(ctx context.Context, s hubcall.Span, read func(io.Reader) error) error
-	Marks(ctx context.Context, s hubcall.Span) ([]recipe.Mark, error)
+	Fingerprints(ctx context.Context, s hubcall.Span) ([]recipe.Fingerprint, error)
 }
 
 // Set is the parts of some files. It implements parts.Set. A part's wire form is its chunks,

@@ -11,7 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
 )
 
 // cacheWork is a pull's work folder within a repository's cache, so that deleting the one deletes
@@ -33,7 +34,7 @@ func InCache(dir, repoType, repo string) Folder {
 	return &cache{area: area{dir: filepath.Join(dir, repoType+"s--"+strings.ReplaceAll(repo, "/", "--")), work: cacheWork}}
 }
 
-func blob(e hubcall.Entry) string { return "blobs/" + e.ETag() }
+func blob(e hubapi.File) string { return "blobs/" + e.ETag() }
 
 func snapshotOf(commit string) string { return "snapshots/" + commit }
 
@@ -86,7 +87,7 @@ func (c *cache) checkSnapshot(rev Revision) error {
 func (c *cache) checkRefMove(rev Revision) error {
 	text, _ := c.root.ReadFile("refs/" + rev.Name)
 	old := string(text)
-	if !hubcall.IsHex(old, 40) || old == rev.Commit {
+	if !gitobj.IsOid(old) || old == rev.Commit {
 		return nil
 	}
 	willHave := map[string]bool{}
@@ -209,7 +210,7 @@ func (c *cache) confirm(rev Revision, targets []Target, ref string) (*Published,
 
 // link makes a snapshot appear all at once. If some of it is there already, it adds the rest link
 // by link.
-func (c *cache) link(ctx context.Context, commit string, entries []hubcall.Entry) error {
+func (c *cache) link(ctx context.Context, commit string, entries []hubapi.File) error {
 	snapshot, draft := snapshotOf(commit), c.scratch("snapshot")
 	if err := c.root.Mkdir(draft, 0o777); err != nil {
 		return err

@@ -22,7 +22,8 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
 	"granary/internal/must"
 	"granary/internal/parallel"
 )
@@ -50,9 +51,9 @@ type Folder interface {
 
 // Revision is what a pull is to put in place.
 type Revision struct {
-	Name, Commit string          // as asked for, and what that named
-	All, Chosen  []hubcall.Entry // the commit's files, and those of them that are wanted
-	Filter       Filter          // that chose them
+	Name, Commit string        // as asked for, and what that named
+	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
+	Filter       Filter        // that chose them
 }
 
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
@@ -66,7 +67,7 @@ func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Exclude
 
 // Target is one file to end up with.
 type Target struct {
-	hubcall.Entry
+	hubapi.File
 	Final, Staged string // paths of the file system
 	InPlace       bool   // Final may hold it already
 
@@ -124,10 +125,10 @@ func (a *area) KeepRecipe(etag string, recipe []byte) {
 
 // targets gives each entry a staged name, and removes whatever else an earlier pull staged. final
 // says where an entry goes. Entries that go to the same place get one target.
-func (a *area) targets(entries []hubcall.Entry, final func(hubcall.Entry) string) (targets []Target) {
+func (a *area) targets(entries []hubapi.File, final func(hubapi.File) string) (targets []Target) {
 	taken, copies := map[string]bool{}, map[string]int{}
 	for _, e := range entries {
-		if t := (Target{Entry: e, final: final(e), staged: a.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}); !taken[t.final] {
+		if t := (Target{File: e, final: final(e), staged: a.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}); !taken[t.final] {
 			t.Final, t.Staged = a.outside(t.final), a.outside(t.staged)
 			targets, taken[t.final], taken[t.staged] = append(targets, t), true, true
 			copies[e.SHA256]++
@@ -209,7 +210,7 @@ func (a *area) replace(ctx context.Context, name string, content []byte) error {
 }
 
 // treeJSON is the listing by which the stock client tells a whole snapshot from a part of one.
-func treeJSON(entries []hubcall.Entry) []byte {
+func treeJSON(entries []hubapi.File) []byte {
 	files := map[string]map[string]any{}
 	for _, e := range entries {
 		f := map[string]any{"size": e.Size, "blob_id": e.Oid}
@@ -224,4 +225,4 @@ func treeJSON(entries []hubcall.Entry) []byte {
 	return must.Get(json.Marshal(map[string]any{"format_version": 1, "files": files}))
 }
 
-func isETag(s string) bool { return hubcall.IsHex(s, 64) || hubcall.IsHex(s, 40) }
+func isETag(s string) bool { return hubapi.IsHash(s) || gitobj.IsOid(s) }

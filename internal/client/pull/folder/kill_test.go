@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
@@ -34,7 +34,7 @@ func contents(version int) map[string]string {
 func commitOf(commit string, files map[string]string) Revision {
 	rev := Revision{Commit: strings.Repeat(commit, 40)}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		rev.All = append(rev.All, hubcall.Entry{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
+		rev.All = append(rev.All, hubapi.File{Path: name, Size: int64(len(files[name])), Large: true, SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(files[name])))})
 	}
 	rev.Chosen = rev.All
 	return rev

@@ -12,7 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
 )
 
 // The stock client's own files in a local folder.
@@ -80,7 +81,7 @@ func parseNote(text string) (_ note, ok bool) {
 	if len(lines) != 3 {
 		return note{}, false
 	}
-	return note{lines[0], lines[1]}, hubcall.IsHex(lines[0], 40) && isETag(lines[1])
+	return note{lines[0], lines[1]}, gitobj.IsOid(lines[0]) && isETag(lines[1])
 }
 
 func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
@@ -99,7 +100,7 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 			return nil, err
 		}
 	}
-	targets := l.targets(rev.Chosen, func(e hubcall.Entry) string { return e.Path })
+	targets := l.targets(rev.Chosen, func(e hubapi.File) string { return e.Path })
 	for i, t := range targets {
 		targets[i].InPlace = l.known[t.final].etag == t.ETag()
 	}

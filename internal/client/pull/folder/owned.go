@@ -18,7 +18,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"io"
 	"maps"
 	"path"
@@ -26,7 +25,8 @@ import (
 	"strings"
 	"sync"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
 	"granary/internal/must"
 	"granary/internal/parallel"
 )
@@ -98,7 +98,7 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 }
 
 // identifyFile returns the zero value for a stranger, or if there is no file. want is the revision's file of that name, if any.
-func (l *local) identifyFile(name string, want hubcall.Entry, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
+func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
 	now, isFile := l.stampAt(name)
 	if !isFile {
 		return knownFile{}, nil
@@ -169,8 +169,7 @@ func (a *area) etagOf(name string, digits int) string {
 	}
 	sum := sha256.New()
 	if digits == 2*sha1.Size {
-		sum = sha1.New()
-		fmt.Fprintf(sum, "blob %d\x00", info.Size())
+		sum = gitobj.NewBlobHash(info.Size())
 	}
 	if _, err := io.Copy(sum, f); err != nil {
 		return ""

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
@@ -76,7 +76,7 @@ func stopAPullAndPullAnother(t *testing.T, stopsMidway bool) {
 	}
 	// A pull of some of the files must not forget the others.
 	some := commitOf("2", map[string]string{"old": "old", "moved": "moved"})
-	some.Chosen = slices.DeleteFunc(slices.Clone(some.Chosen), func(e hubcall.Entry) bool { return e.Path == "moved" })
+	some.Chosen = slices.DeleteFunc(slices.Clone(some.Chosen), func(e hubapi.File) bool { return e.Path == "moved" })
 	must.Do(publishRevision(t, dir, some, ""))
 	// Copying a folder makes its files newer than their notes.
 	must.Do(os.Chtimes(filepath.Join(dir, "old"), time.Time{}, time.Now().Add(time.Hour)))

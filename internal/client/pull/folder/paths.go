@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 )
 
 // CheckPath refuses a path that could leave its folder, on any system, or reach into git's files.
@@ -28,7 +28,7 @@ func CheckPath(name string) error {
 // fold is the same for names that some file system takes for one.
 func fold(name string) string { return norm.NFD.String(cases.Fold().String(norm.NFD.String(name))) }
 
-func pathsOf(entries []hubcall.Entry) []string {
+func pathsOf(entries []hubapi.File) []string {
 	names := make([]string, len(entries))
 	for i, e := range entries {
 		names[i] = e.Path
@@ -36,8 +36,8 @@ func pathsOf(entries []hubcall.Entry) []string {
 	return names
 }
 
-func byPath(entries []hubcall.Entry) map[string]hubcall.Entry {
-	found := make(map[string]hubcall.Entry, len(entries))
+func byPath(entries []hubapi.File) map[string]hubapi.File {
+	found := make(map[string]hubapi.File, len(entries))
 	for _, e := range entries {
 		found[e.Path] = e
 	}

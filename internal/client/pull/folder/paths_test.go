@@ -6,13 +6,13 @@ import (
 	"strings"
 	"testing"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
 func revisionOf(names ...string) (rev Revision) {
 	for _, name := range names {
-		rev.All = append(rev.All, hubcall.Entry{Path: name})
+		rev.All = append(rev.All, hubapi.File{Path: name})
 	}
 	rev.Chosen = rev.All
 	return rev

@@ -13,9 +13,9 @@ import (
 	"os"
 	"path"
 
-	"golang.org/x/sys/unix"
+	"granary/internal/format/gitobj"
 
-	"granary/internal/client/hubcall"
+	"golang.org/x/sys/unix"
 )
 
 // No branch or tag can have these names, since git allows none that begins with a dot.
@@ -35,7 +35,7 @@ func (c *cache) pinSnapshots() error {
 	snapshots, err := fs.ReadDir(c.root.FS(), "snapshots")
 	keep := map[string]bool{}
 	for _, s := range snapshots {
-		if hubcall.IsHex(s.Name(), 40) {
+		if gitobj.IsOid(s.Name()) {
 			keep[path.Join(pullPinsDir, s.Name())] = true
 			err = cmp.Or(err, c.pinForPull(s.Name()))
 		}

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 )
 
 // stamp changes whenever a file is written.
@@ -44,7 +44,7 @@ type publishedFile struct {
 }
 
 // observe looks at each file as a loader would, through any links.
-func observe(dir string, entries []hubcall.Entry) (*Published, error) {
+func observe(dir string, entries []hubapi.File) (*Published, error) {
 	p := &Published{Dir: dir}
 	for _, e := range entries {
 		name := filepath.Join(dir, e.Path)

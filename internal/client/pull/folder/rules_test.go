@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/must"
 )
 
@@ -49,7 +49,7 @@ func filtered(rev Revision, patterns ...string) Revision {
 	rev.Filter = Filter{Name: fmt.Sprint(patterns), Excludes: func(name string) bool {
 		return !slices.ContainsFunc(patterns, func(pattern string) bool { return must.Get(path.Match(pattern, name)) })
 	}}
-	rev.Chosen = slices.DeleteFunc(slices.Clone(rev.All), func(e hubcall.Entry) bool { return !rev.Filter.Takes(e.Path) })
+	rev.Chosen = slices.DeleteFunc(slices.Clone(rev.All), func(e hubapi.File) bool { return !rev.Filter.Takes(e.Path) })
 	return rev
 }
 
@@ -284,7 +284,7 @@ func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	must.Get(f.CheckRoom(rev, targets, 0))
-	f.RanOut(rev, append(targets, Target{Entry: hubcall.Entry{Size: 1 << 60}})) // a file that turned out to be damaged
+	f.RanOut(rev, append(targets, Target{File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
 	if _, err := f.CheckRoom(rev, targets, 0); err == nil {
 		t.Error("the same commit may be fetched again")
 	}

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"strings"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
@@ -198,7 +198,7 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	}
 	var bases []folder.Base
 	for _, b := range f.Bases() {
-		if len(bases) < mostFiles && hubcall.IsHex(b.ETag, 64) && b.Size >= folder.LeastBase && len(localTensors(b)) > 0 {
+		if len(bases) < mostFiles && hubapi.IsHash(b.ETag) && b.Size >= folder.LeastBase && len(localTensors(b)) > 0 {
 			bases = append(bases, b)
 		}
 	}

@@ -2,26 +2,20 @@ package swarm
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/ed25519"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"time"
 
-	"crypto/ed25519"
-
 	"granary/internal/client/hubcall"
 	"granary/internal/format/peering"
-	"granary/internal/must"
 )
 
+// These bound the time of an ordinary announce, and of the last one, which delays the exit.
 const (
-	// announcePatience outlasts a gateway's death. A server that hears nothing goes to the hub.
-	announcePatience = 2 * time.Second
-	announceTime     = 10 * time.Second
-	leaveTime        = 500 * time.Millisecond
-	maxAnswer        = 64 << 10
+	announceTime = 10 * time.Second
+	leaveTime    = 500 * time.Millisecond
 )
 
 // announcer returns the client to announce with, and the port to announce. The hub hands on the
@@ -67,15 +61,7 @@ func (s *session) announce(ctx context.Context, report peering.Report) (peering.
 	} else {
 		a.Files = s.set.Files()
 	}
-	var answer peering.Answer
-	err := n.hub.Call(ctx, announcePatience, n.hub.PullPath("/announce"), must.Get(json.Marshal(a)), func(resp *http.Response) error {
-		body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
-		answer = (peering.Answer{})
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(body, &answer)
-	})
+	answer, err := n.hub.Announce(ctx, a)
 	if err != nil || a.Ticket != "" {
 		return answer.Orders, err
 	}

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/swarm/plan"
 	"granary/internal/format/peering"
@@ -179,14 +179,14 @@ func (s *session) announced(now time.Time, orders peering.Orders, err error) {
 		if hidden := s.grant.Load().Hidden; hidden != "" {
 			s.say("Other servers cannot fetch from this one, because " + hidden + ".")
 		}
-	case hubcall.Passing(err):
+	case hubapi.Transient(err):
 		s.plan.Unanswered(now)
 	default:
 		// Access may have ended, or a file may have been purged, so nothing more is served either.
 		s.needy = false
 		s.grant.Store(nil)
 		s.plan.Refused(now)
-		if hubcall.Status(err) != http.StatusUnauthorized {
+		if hubapi.Status(err) != http.StatusUnauthorized {
 			s.say("Going on without peers: " + err.Error())
 		}
 	}

@@ -22,6 +22,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/peering"
@@ -248,7 +249,7 @@ func TestARedirectedAnnouncementTakesNoTokenElsewhere(t *testing.T) {
 	defer other.Close()
 	moved := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusTemporaryRedirect))
 	defer moved.Close()
-	hub := &hubcall.Client{Endpoint: moved.URL, Token: func() string { return "secret" }, HTTP: must.Get(hubcall.NewHTTP(""))}
+	hub := &hubcall.Client{Endpoint: moved.URL, Token: func() string { return "secret" }, HTTP: must.Get(hubapi.NewHTTP(""))}
 	bound, _ := announcer(hub, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must.Do(bound.Call(t.Context(), time.Second, "/announce", []byte("{}"), nil))
 }

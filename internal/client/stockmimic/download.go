@@ -1,28 +1,28 @@
-package hubclient
+package stockmimic
 
 import (
 	"bytes"
 	"context"
-	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"hash"
 	"io"
 	"net/http"
-	"net/url"
-	"strings"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
 )
 
 // Snapshot is one commit of a repository, open for downloads.
 type Snapshot struct {
 	Commit string
-	Files  []Entry
+	Files  []hubapi.Entry
 
 	*session
 }
 
-// Snapshot resolves rev and lists its files, as a folder download begins.
+// Snapshot resolves rev and lists its files, which is how the stock client begins to download a folder.
 func (c *Client) Snapshot(ctx context.Context, repo, rev string) (*Snapshot, error) {
 	commit, err := c.Revision(ctx, repo, rev)
 	if err != nil {
@@ -38,8 +38,8 @@ func (c *Client) SnapshotAt(ctx context.Context, repo, commit string) (*Snapshot
 }
 
 // Download writes a file to w and checks it against its entry: a large file by
-// SHA-256, an inline one by git's blob id. It returns the Trace that Skim must give.
-func (s *Snapshot) Download(ctx context.Context, e Entry, w io.Writer) (Trace, error) {
+// SHA-256, an inline one by git's blob id. It returns a Trace, which a correct Skim of the file matches.
+func (s *Snapshot) Download(ctx context.Context, e hubapi.Entry, w io.Writer) (Trace, error) {
 	if e.XetHash == "" {
 		return Trace{}, s.DownloadPlain(ctx, e, w)
 	}
@@ -54,7 +54,7 @@ func (s *Snapshot) Download(ctx context.Context, e Entry, w io.Writer) (Trace, e
 // Skim makes the same requests as Download but neither decodes nor keeps the
 // bytes, so that one machine can be thousands of pullers. The caller checks them
 // by comparing the Trace with that of one Download.
-func (s *Snapshot) Skim(ctx context.Context, e Entry) (Trace, error) {
+func (s *Snapshot) Skim(ctx context.Context, e hubapi.Entry) (Trace, error) {
 	if e.XetHash == "" {
 		return Trace{}, s.downloadPlain(ctx, e, io.Discard, python)
 	}
@@ -62,13 +62,13 @@ func (s *Snapshot) Skim(ctx context.Context, e Entry) (Trace, error) {
 }
 
 // DownloadPlain is Download without Xet: one GET, tried once.
-func (s *Snapshot) DownloadPlain(ctx context.Context, e Entry, w io.Writer) error {
+func (s *Snapshot) DownloadPlain(ctx context.Context, e hubapi.Entry, w io.Writer) error {
 	return s.downloadPlain(ctx, e, w, nil)
 }
 
-// downloadPlain writes the file to w from its start in each try.
-func (s *Snapshot) downloadPlain(ctx context.Context, e Entry, w io.Writer, retry policy) error {
-	return s.client.Do(ctx, s.client.resolve(s.repo, s.Commit, e.Path).with(retry), func(resp *http.Response) error {
+// downloadPlain does not resume. Each try writes the whole file to w, after whatever an earlier try wrote.
+func (s *Snapshot) downloadPlain(ctx context.Context, e hubapi.Entry, w io.Writer, retry policy) error {
+	return s.client.Do(ctx, s.client.fileRequest(s.repo, s.Commit, e.Path).with(retry), func(resp *http.Response) error {
 		sum := newCheck(e)
 		if _, err := io.Copy(io.MultiWriter(sum, w), resp.Body); err != nil {
 			return err
@@ -80,9 +80,9 @@ func (s *Snapshot) downloadPlain(ctx context.Context, e Entry, w io.Writer, retr
 // Read returns n bytes from offset off of a file, or all of it if n is 0, by one
 // plain GET. It also returns the commit that rev named. The caller checks the bytes.
 func (c *Client) Read(ctx context.Context, repo, rev, path string, off, n int64) (data []byte, commit string, err error) {
-	r := c.resolve(repo, rev, path)
+	r := c.fileRequest(repo, rev, path)
 	if n > 0 {
-		r.Range = byteRange(off, off+n)
+		r.Range = hubapi.ByteRange(off, off+n)
 	}
 	var body bytes.Buffer
 	err = c.Do(ctx, r, func(resp *http.Response) error {
@@ -93,34 +93,25 @@ func (c *Client) Read(ctx context.Context, repo, rev, path string, off, n int64)
 	return body.Bytes(), commit, err
 }
 
-func (c *Client) resolve(repo, rev, path string) Request {
-	escaped := strings.ReplaceAll(url.PathEscape(path), "%2F", "/")
-	return c.API(StepResolve, http.MethodGet, "/"+repo+"/resolve/"+url.PathEscape(rev)+"/"+escaped, nil)
+func (c *Client) fileRequest(repo, rev, path string) Request {
+	return c.API(StepResolve, http.MethodGet, model(repo).FilePath(rev, path), nil)
 }
 
-func byteRange(start, end int64) string { return fmt.Sprintf("bytes=%d-%d", start, end-1) }
-
-// check hashes a file as its entry does.
+// check computes the kind of hash that a file's entry lists, to compare the two.
 type check struct {
 	hash.Hash
 	path, want string
 }
 
-func newCheck(e Entry) check {
+func newCheck(e hubapi.Entry) check {
 	if e.LFS.OID != "" {
 		return check{sha256.New(), e.Path, e.LFS.OID}
 	}
-	h := sha1.New()
-	fmt.Fprintf(h, "blob %d\x00", e.Size)
-	return check{h, e.Path, e.OID}
+	return check{gitobj.NewBlobHash(e.Size), e.Path, e.OID}
 }
 
-// BlobID is the id under which a file that is kept inline is listed.
-func BlobID(content []byte) string {
-	c := newCheck(Entry{Size: int64(len(content))})
-	c.Write(content)
-	return hex.EncodeToString(c.Sum(nil))
-}
+// BlobID returns the id under which the hub lists a small file with this content.
+func BlobID(content []byte) string { return gitobj.BlobOid(content).String() }
 
 func (c check) verify() error {
 	if got := hex.EncodeToString(c.Sum(nil)); got != c.want {

@@ -1,11 +1,11 @@
-// Package hubclient speaks the Hub and Xet protocols as the stock Hugging Face
-// client does, with the same requests and retries, at a small cost for each
-// byte and each caller. Unlike the stock client it checks every download.
-// Benchmarks and fault tests use it; the hub does not.
-package hubclient
+// Package stockmimic imitates the stock Hugging Face client, for tests and benchmarks. It makes the same requests, and
+// repeats them as often and after the same pauses, but is cheap enough for one machine to run thousands.
+//
+// It returns the hub's answers as they came, and can report every try, so that a test can judge what the hub did.
+// Unlike the stock client it checks the bytes of every download. Granary's own commands use package hubcall instead.
+package stockmimic
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -14,14 +14,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"time"
 
-	"granary/internal/client/hubcall"
+	"granary/internal/client/hubapi"
+	"granary/internal/client/xetupload"
 	"granary/internal/clock"
 )
 
-// ErrWrongBytes marks a download that completed with other bytes than the hub listed.
+// ErrWrongBytes is wrapped by the error of a download that gave other bytes than the hub listed.
 var ErrWrongBytes = errors.New("wrong bytes")
 
 // Step names a kind of request.
@@ -56,33 +56,27 @@ type Try struct {
 type Client struct {
 	Endpoint, Token string
 	// Cache remembers where chunks are stored. Without one, every upload starts from nothing.
-	Cache *Cache
+	Cache *xetupload.Cache
 	// Observe, if set, is told of every try.
 	Observe func(Try)
-	// MaxPause, if set, shortens the stock client's pauses between tries.
+	// MaxPause, if set, is the longest pause between two tries.
 	MaxPause time.Duration
-	// Transport replaces the one that all clients share.
+	// Transport, if set, is used in place of the one that all clients share.
 	Transport http.RoundTripper
 }
 
-// NewTransport returns a pool of connections that waits as long as the stock client does.
+// NewTransport returns a new pool of connections, for a Client that is not to share those of the others.
 func NewTransport() *http.Transport {
 	return &http.Transport{MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, DisableCompression: true}
 }
 
 var sharedTransport http.RoundTripper = NewTransport()
 
-// Error is a refusal by the hub.
-type Error = hubcall.Error
+// Retryable reports whether the stock client would try again after err.
+func Retryable(err error) bool { return hubapi.Transient(err) && !errors.Is(err, ErrWrongBytes) }
 
-// Status is the status of the Error inside err, or 0 if the hub gave none.
-func Status(err error) int { return hubcall.Status(err) }
-
-// Retryable reports whether the stock client takes err for a passing failure.
-func Retryable(err error) bool { return hubcall.Passing(err) && !errors.Is(err, ErrWrongBytes) }
-
-// policy gives the pause after a number of failed tries. The stock client's Python and Rust parts each have their
-// own, and it makes some requests only once.
+// policy gives the pause after a number of failed tries, the last of which failed with err. The stock client is written
+// partly in Python and partly in Rust, and each part has its own policy.
 type policy func(failures int, err error) time.Duration
 
 const maxTries = 6
@@ -92,7 +86,7 @@ func rust(failures int, _ error) time.Duration {
 }
 
 func python(failures int, err error) time.Duration {
-	if e, ok := errors.AsType[*Error](err); ok && e.RetryAfter > 0 {
+	if e, ok := errors.AsType[*hubapi.Error](err); ok && e.RetryAfter > 0 {
 		return e.RetryAfter
 	}
 	return min(time.Second<<(failures-1), 8*time.Second)
@@ -111,8 +105,8 @@ type Request struct {
 	prepare func(*Request) error // runs before each try; its failure is final
 }
 
-// Do sends r and hands a reply with a status under 300 to read, which may be nil.
-// An error from read counts as a broken connection unless it says otherwise.
+// Do sends r, and hands an answer whose status is under 300 to read, which may be nil. An error from read is retried
+// like a broken connection, unless it wraps ErrWrongBytes or a *hubapi.Error with a final status.
 func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) error) error {
 	var err error
 	pause := func(failures int) time.Duration { return min(r.retry(failures, err), cmp.Or(c.MaxPause, time.Hour)) }
@@ -126,7 +120,8 @@ func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) er
 			return nil
 		}
 		err = fmt.Errorf("%s: %w", r.Step, err)
-		miss := r.Step == StepDedup && Status(err) == http.StatusTooManyRequests
+		// The stock client takes a 429 for a chunk to mean that the hub does not have it.
+		miss := r.Step == StepDedup && hubapi.Status(err) == http.StatusTooManyRequests
 		if r.retry == nil || try+1 == maxTries || !Retryable(err) || miss {
 			return err
 		}
@@ -134,58 +129,28 @@ func (c *Client) Do(ctx context.Context, r Request, read func(*http.Response) er
 	return errors.Join(err, ctx.Err())
 }
 
-func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) (err error) {
-	var body countingBody
-	if c.Observe != nil {
-		defer func(start time.Time) { c.Observe(Try{r.Step, time.Since(start), int64(len(r.Body)), body.n, err}) }(time.Now())
-	}
-	req, err := http.NewRequestWithContext(ctx, r.Method, r.URL, bytes.NewReader(r.Body))
-	if err != nil {
-		return err
-	}
-	if r.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+r.Token)
-	}
-	if r.Range != "" {
-		req.Header.Set("Range", r.Range)
-	}
-	if r.ContentType != "" {
-		req.Header.Set("Content-Type", r.ContentType)
-	}
-	resp, err := (&http.Client{Transport: cmp.Or(c.Transport, sharedTransport)}).Do(req)
-	if failed, ok := errors.AsType[*url.Error](err); ok {
-		failed.URL = req.URL.Host // the rest may be signed, and errors are logged
-	}
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	body.ReadCloser = resp.Body
-	resp.Body = &body
-	if resp.StatusCode >= 300 {
-		return hubcall.Refusal(resp)
-	}
-	if read != nil {
-		if err := read(resp); err != nil {
-			return err
+func (c *Client) try(ctx context.Context, r Request, read func(*http.Response) error) error {
+	start := time.Now()
+	var received int64
+	req := hubapi.Request{Method: r.Method, URL: r.URL, Token: r.Token, Range: r.Range, ContentType: r.ContentType, Body: r.Body}
+	req.Received = func(n int) { received += int64(n) }
+	err := req.Send(ctx, &http.Client{Transport: cmp.Or(c.Transport, sharedTransport)}, func(resp *http.Response) error {
+		if read != nil {
+			if err := read(resp); err != nil {
+				return err
+			}
 		}
+		_, _ = io.Copy(io.Discard, resp.Body) // A connection is reused only if its answer has been read to the end.
+		return nil
+	})
+	if c.Observe != nil {
+		c.Observe(Try{Step: r.Step, Took: time.Since(start), Sent: int64(len(r.Body)), Received: received, Err: err})
 	}
-	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is kept
-	return nil
+	return err
 }
 
-type countingBody struct {
-	io.ReadCloser
-	n int64
-}
-
-func (b *countingBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.n += int64(n)
-	return n, err
-}
-
-// JSON reads a reply into out. A held reply that ends with only spaces is an error, and so is retried.
+// JSON returns a function that decodes an answer into out. A hub that delays an answer sends spaces meanwhile.
+// If nothing follows them, decoding fails, and so the request is retried.
 func JSON(out any) func(*http.Response) error {
 	return func(resp *http.Response) error { return json.NewDecoder(resp.Body).Decode(out) }
 }

@@ -1,4 +1,4 @@
-package hubclient
+package stockmimic
 
 import (
 	"context"
@@ -7,26 +7,29 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
-	"sync"
+	"slices"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/format/xet"
+	"granary/internal/pool"
 )
 
 const fetchesAtOnce = 4
 
-// windows are the lengths for which the stock client asks reconstructions. The last repeats.
+// The stock client downloads a file one window after another, and asks the hub for a Plan for each.
+// These are the lengths of the windows. The last is used for all the rest.
 var windows = []int64{256e6, 512e6, 256e6, 8e9}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Trace is a digest of what decides a download's bytes: its terms, and the
-// CRC-32C of every range that it fetched.
+// Trace is a digest of a download's plans and of the CRC-32C of every range that it fetched. Two downloads with the
+// same Trace would decode to the same bytes.
 type Trace [32]byte
 
-// Span is a range of chunks, End excluded, or of bytes, End included.
+// Span is a range in a Plan. A range of chunks excludes End, but a range of bytes includes it.
 type Span struct{ Start, End int64 }
 
-// Plan is a reconstruction.
+// Plan is what Xet calls a reconstruction: the runs of chunks that make up a window of a file, and the URLs that serve them.
 type Plan struct {
 	Skip  int64 `json:"offset_into_first_range"`
 	Terms []struct {
@@ -52,11 +55,13 @@ type fetch struct {
 	err  error
 }
 
-// find returns the range that holds the chunks.
+// find returns a fetch for the range of the bundle that contains the chunks.
 func (p *Plan) find(bundle string, chunks Span) (*fetch, error) {
 	for _, source := range p.Xorbs[bundle] {
 		for _, r := range source.Ranges {
-			if r.Chunks.Start <= chunks.Start && chunks.End <= r.Chunks.End && r.Bytes.Start <= r.Bytes.End && r.Bytes.End-r.Bytes.Start < 2*xet.MaxBundleLen {
+			contains := r.Chunks.Start <= chunks.Start && chunks.End <= r.Chunks.End
+			plausible := r.Bytes.Start <= r.Bytes.End && r.Bytes.End-r.Bytes.Start < 2*xet.MaxBundleLen
+			if contains && plausible {
 				return &fetch{bundle: bundle, url: source.URL, chunks: r.Chunks, bytes: r.Bytes}, nil
 			}
 		}
@@ -64,15 +69,39 @@ func (p *Plan) find(bundle string, chunks Span) (*fetch, error) {
 	return nil, fmt.Errorf("%w: the reconstruction has no URL for chunks %v of %s", ErrWrongBytes, chunks, bundle)
 }
 
-// window is one reconstruction of a file, and what is fetched for it.
+// fetches returns the ranges to fetch, each once and in the order of first use, and the range that each term needs.
+func (p *Plan) fetches() (order, byTerm []*fetch, _ error) {
+	type rangeID struct {
+		bundle string
+		first  int64
+	}
+	byID := map[rangeID]*fetch{}
+	for _, t := range p.Terms {
+		f, err := p.find(t.Hash, t.Range)
+		if err != nil {
+			return nil, nil, err
+		}
+		id := rangeID{t.Hash, f.chunks.Start}
+		if byID[id] == nil {
+			f.done = make(chan struct{})
+			byID[id] = f
+			order = append(order, f)
+		}
+		byID[id].uses++
+		byTerm = append(byTerm, byID[id])
+	}
+	return order, byTerm, nil
+}
+
+// window is the bytes [start, end) of a file, which are downloaded by one Plan.
 type window struct {
 	*session
-	file       string
+	file       string // its Xet hash
 	start, end int64
 }
 
-// reconstruct writes a file to w, or only reads past its bytes if w is nil.
-func (s *Snapshot) reconstruct(ctx context.Context, e Entry, w io.Writer) (Trace, error) {
+// reconstruct downloads a file by Xet and writes it to w. If w is nil, it fetches the ranges but does not decode them.
+func (s *Snapshot) reconstruct(ctx context.Context, e hubapi.Entry, w io.Writer) (Trace, error) {
 	trace := sha256.New()
 	for i, at := 0, int64(0); at < e.Size; i++ {
 		end := min(at+windows[min(i, len(windows)-1)], e.Size)
@@ -85,13 +114,13 @@ func (s *Snapshot) reconstruct(ctx context.Context, e Entry, w io.Writer) (Trace
 }
 
 // Plan asks for a large file's first reconstruction, and fetches nothing.
-func (s *Snapshot) Plan(ctx context.Context, e Entry) (Plan, error) {
+func (s *Snapshot) Plan(ctx context.Context, e hubapi.Entry) (Plan, error) {
 	return window{s.session, e.XetHash, 0, min(windows[0], e.Size)}.plan(ctx)
 }
 
 func (win window) plan(ctx context.Context) (p Plan, err error) {
 	err = win.do(ctx, Request{Step: StepReconstruction, Method: http.MethodGet, URL: "/v2/reconstructions/" + win.file,
-		Range: byteRange(win.start, win.end)}, JSON(&p))
+		Range: hubapi.ByteRange(win.start, win.end)}, JSON(&p))
 	return p, err
 }
 
@@ -100,32 +129,16 @@ func (win window) download(ctx context.Context, w, trace io.Writer) error {
 	if err != nil {
 		return err
 	}
-	type rangeID struct {
-		bundle string
-		first  int64
+	order, byTerm, err := plan.fetches()
+	if err != nil {
+		return err
 	}
-	byID, byTerm := map[rangeID]*fetch{}, make([]*fetch, len(plan.Terms))
-	var order []*fetch
-	for i, t := range plan.Terms {
-		f, err := plan.find(t.Hash, t.Range)
-		if err != nil {
-			return err
-		}
-		id := rangeID{t.Hash, f.chunks.Start}
-		if byID[id] == nil {
-			f.done = make(chan struct{})
-			byID[id], order = f, append(order, f)
-		}
-		byTerm[i] = byID[id]
-		byTerm[i].uses++
-	}
-
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	out := &clip{w, plan.Skip, win.end - win.start}
 	var decoder xet.Decoder
 	fmt.Fprintln(trace, plan.Skip)
-	started, reached := 0, 0
+	started, reached := 0, 0 // how many of the fetches have been started, and how many have been needed by a term
 	for i, t := range plan.Terms {
 		f := byTerm[i]
 		if reached < len(order) && order[reached] == f {
@@ -147,32 +160,35 @@ func (win window) download(ctx context.Context, w, trace io.Writer) error {
 		}
 		f.uses--
 		if f.uses == 0 {
-			buffers.Put(new(f.data))
+			rangeBuffers.Put(new(f.data))
 			f.data = nil
 		}
 	}
 	return nil
 }
 
-var skimBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+var (
+	rangeBuffers pool.Of[[]byte]
+	skimBuffers  pool.Of[[128 << 10]byte]
+)
 
 func (win window) fetch(ctx context.Context, f *fetch, keep bool) {
 	defer close(f.done)
 	n := f.bytes.End + 1 - f.bytes.Start
 	read := func(resp *http.Response) error {
-		// The same chunks have another length if their bundle was stored anew during the download.
+		// If the hub has stored the bundle again since it gave the plan, the same chunks may have another compressed length.
 		if resp.ContentLength > 0 && resp.ContentLength < 2*xet.MaxBundleLen {
 			n = resp.ContentLength
 		}
 		if keep {
 			if int64(len(f.data)) != n {
-				f.data = buffer(int(n))[:n]
+				f.data = slices.Grow((*rangeBuffers.Get())[:0], int(n))[:n]
 			}
 			_, err := io.ReadFull(resp.Body, f.data)
 			f.crc = crc32.Checksum(f.data, castagnoli)
 			return err
 		}
-		buf, sum := skimBuffers.Get().(*[128 << 10]byte), crc32.New(castagnoli)
+		buf, sum := skimBuffers.Get(), crc32.New(castagnoli)
 		defer skimBuffers.Put(buf)
 		got, err := io.CopyBuffer(sum, resp.Body, buf[:])
 		f.crc = sum.Sum32()
@@ -184,9 +200,9 @@ func (win window) fetch(ctx context.Context, f *fetch, keep bool) {
 	// Only a 403 makes the stock client ask for new URLs.
 	url := f.url
 	for range maxTries {
-		r := Request{Step: StepFetch, Method: http.MethodGet, URL: url, Range: byteRange(f.bytes.Start, f.bytes.End+1), retry: rust}
+		r := Request{Step: StepFetch, Method: http.MethodGet, URL: url, Range: hubapi.ByteRange(f.bytes.Start, f.bytes.End+1), retry: rust}
 		f.err = win.client.Do(ctx, r, read)
-		if Status(f.err) != http.StatusForbidden {
+		if hubapi.Status(f.err) != http.StatusForbidden {
 			return
 		}
 		plan, err := win.plan(ctx)
@@ -228,7 +244,7 @@ func (f *fetch) decode(decoder *xet.Decoder, chunks Span, length int64, w io.Wri
 	return nil
 }
 
-// clip drops the first skip bytes, and whatever follows the next left.
+// clip is a writer that drops the first skip bytes, writes the next left bytes to w, and drops the rest.
 type clip struct {
 	w          io.Writer
 	skip, left int64

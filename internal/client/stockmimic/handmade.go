@@ -1,15 +1,15 @@
-package hubclient
+package stockmimic
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"net/http"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/format/xet"
 )
 
-// Bundle is chunks that the caller has cut itself, for uploads that no chunker would make.
+// Bundle is a list of chunks that the caller has cut itself. With it, a test can lay out files in ways that no real client would.
 type Bundle [][]byte
 
 // Hash is the bundle's hash.
@@ -21,7 +21,7 @@ func (b Bundle) Hash() xet.Hash {
 	return tree.BundleHash()
 }
 
-// File returns the file that is made of the listed chunks, with a term for each, and its content.
+// File returns the description and the content of the file that is made of the chunks with these indexes. Each chunk gets its own term.
 func (b Bundle) File(listed ...int) (file xet.File, data []byte) {
 	var tree xet.Tree
 	bundle := b.Hash()
@@ -43,21 +43,19 @@ func (c *Client) SendBundle(ctx context.Context, repo string, b Bundle, scheme x
 	for _, chunk := range b {
 		body = encoder.Append(body, chunk, scheme)
 	}
-	s := &session{client: c, repo: repo, scope: "write", rev: "main"}
-	return s.do(ctx, Request{Step: StepBundle, Method: http.MethodPost, URL: "/v1/xorbs/default/" + b.Hash().String(), Body: body}, JSON(&struct{}{}))
+	return c.writeSession(repo).SendBundle(ctx, b.Hash(), body)
 }
 
 // CommitFile sends a manifest of one file, and commits that under the path.
 func (c *Client) CommitFile(ctx context.Context, repo, path string, file xet.File) error {
-	s := &session{client: c, repo: repo, scope: "write", rev: "main"}
-	err := s.do(ctx, Request{Step: StepManifest, Method: http.MethodPost, URL: "/v2/shards", Body: xet.AppendManifest(nil, []xet.File{file}, nil)}, ManifestResult)
+	err := c.writeSession(repo).SendManifest(ctx, xet.AppendManifest(nil, []xet.File{file}, nil))
 	if err != nil {
 		return err
 	}
-	added := Added{Path: path, SHA256: hex.EncodeToString(file.SHA256[:])}
+	added := hubapi.Added{Path: path, SHA256: hex.EncodeToString(file.SHA256[:])}
 	for _, t := range file.Terms {
 		added.Size += int64(t.Size)
 	}
-	_, err = c.Commit(ctx, repo, Commit{Summary: "Push", Add: []Added{added}})
+	_, err = c.Commit(ctx, repo, Commit{Summary: "Push", Add: []hubapi.Added{added}})
 	return err
 }

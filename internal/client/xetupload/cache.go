@@ -1,4 +1,4 @@
-package hubclient
+package xetupload
 
 import (
 	"slices"
@@ -7,21 +7,22 @@ import (
 	"granary/internal/format/xet"
 )
 
-// A cache that passes either limit starts again from nothing.
+// A Cache that has grown beyond either limit is emptied when the next upload begins.
 const (
 	maxCachedChunks = 8 << 20 // about 500 GB of files
 	maxCachedKeys   = 256
 )
 
-// Cache is a client's memory of where chunks are stored, from its own uploads
-// and from dedup answers. Like the stock client's, it holds for one casUrl and
-// never learns that a bundle was deleted. Its zero value is empty.
+// Cache remembers which bundles have which chunks, from one upload to the next. It learns that from the uploads
+// themselves, and from the hub's answers about chunks. Like the stock client's cache, it is valid for one address of the
+// Xet API, and never learns that a bundle has been deleted. Its zero value is empty, and a nil Cache remembers nothing.
 type Cache struct {
 	mu     sync.Mutex
 	casURL string
 	index  *index
 }
 
+// open returns the index for an upload to the Xet API at casURL.
 func (c *Cache) open(casURL string) *index {
 	if c == nil {
 		return &index{}
@@ -34,20 +35,22 @@ func (c *Cache) open(casURL string) *index {
 	return c.index
 }
 
-// place is a chunk's position in a bundle. The hash behind the pointer is zero
-// while the bundle is being filled.
+// place is a chunk's position in a bundle. A bundle's hash is known only once it is full,
+// so until then the pointer stands for the bundle, and the hash behind it is zero.
 type place struct {
 	bundle *xet.Hash
 	chunk  uint32
 }
 
+// index finds the place of a chunk by its hash. It is safe for concurrent use.
 type index struct {
 	mu     sync.RWMutex
 	sets   []chunkSet
 	chunks int
 }
 
-// chunkSet holds the chunks that were listed under one key. The zero key means plain hashes.
+// chunkSet has the chunks that were listed under one key. The hub's answers give each chunk's hash only after hashing it
+// again with a key, so that a client can recognise only chunks that it has. The zero key stands for plain hashes.
 type chunkSet struct {
 	key    xet.Hash
 	keyed  *xet.Keyed

@@ -1,0 +1,71 @@
+package hubcall
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"granary/internal/client/hubapi"
+)
+
+// FromEnvironment returns a client for a repository, and the folder of the stock client's cache. It finds the hub's
+// address, the token and the cache in the same variables and files as the stock client does.
+func FromEnvironment(repoType, repo string) (hub *Client, cacheDir string, _ error) {
+	endpoint := strings.TrimRight(os.Getenv("HF_ENDPOINT"), "/")
+	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, "", errors.New("set HF_ENDPOINT to the hub's address, such as https://hub.example.com")
+	}
+	connections, err := hubapi.NewHTTP(os.Getenv("SSL_CERT_FILE"))
+	if err != nil {
+		return nil, "", fmt.Errorf("SSL_CERT_FILE: %w", err)
+	}
+	userCache := pathFrom("~/.cache", "XDG_CACHE_HOME")
+	home := pathFrom(filepath.Join(userCache, "huggingface"), "HF_HOME")
+	tokenPath := pathFrom(filepath.Join(home, "token"), "HF_TOKEN_PATH")
+	cacheDir = pathFrom(filepath.Join(home, "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
+	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: tokenSource(tokenPath)}, cacheDir, nil
+}
+
+// pathFrom returns the path in the first of the variables that is set, or else fallback. Within that path it expands
+// a leading ~, and each $NAME that is set.
+func pathFrom(fallback string, variables ...string) (path string) {
+	for _, name := range variables {
+		path = cmp.Or(path, os.Getenv(name))
+	}
+	path = cmp.Or(path, fallback)
+	if path == "~" || strings.HasPrefix(path, "~/") {
+		home, _ := os.UserHomeDir()
+		if me, err := user.Current(); home == "" && err == nil {
+			home = me.HomeDir
+		}
+		path = home + path[1:]
+	}
+	return os.Expand(path, func(name string) string { return cmp.Or(os.Getenv(name), "$"+name) })
+}
+
+// tokenSource returns a function that gives the token in the environment, or else the one in the file at path. That
+// reads the file again after a second, since a login or a mounted secret may replace it.
+func tokenSource(path string) func() string {
+	if given := strings.TrimSpace(cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))); given != "" {
+		return func() string { return given }
+	}
+	var mu sync.Mutex
+	var saved string
+	var read time.Time
+	return func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(read) > time.Second {
+			text, _ := os.ReadFile(path) // If there is no token and the hub needs one, it will say so.
+			saved, read = strings.TrimSpace(string(text)), time.Now()
+		}
+		return saved
+	}
+}

@@ -1,0 +1,105 @@
+package hubcall
+
+// This file has the routes that Granary adds to the Hub API for `granary pull`.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/format/patch"
+	"granary/internal/format/peering"
+	"granary/internal/format/progress"
+	"granary/internal/format/recipe"
+)
+
+// PullPath returns the path of one of the repository's routes for pulls, such as "/announce".
+func (c *Client) PullPath(route string) string { return "/api/pull/" + c.Type + "/" + c.Repo + route }
+
+// FilesWithSHA256 is like Files, but the small files have a SHA256 too.
+func (c *Client) FilesWithSHA256(ctx context.Context, commit string) ([]hubapi.File, error) {
+	files, err := c.listTree(ctx, commit, url.Values{"recursive": {"true"}, "sha256": {"true"}})
+	if err == nil && slices.ContainsFunc(files, func(f hubapi.File) bool { return f.SHA256 == "" }) {
+		err = errors.New("the hub lists no SHA-256 for small files: it is not Granary, or is too old for `granary pull`")
+	}
+	return files, err
+}
+
+// Recipes returns one recipe for each file that the request names.
+func (c *Client) Recipes(ctx context.Context, req recipe.Request) ([]recipe.Recipe, error) {
+	patience := Long
+	if req.Local {
+		patience = Brief // Without the recipes of its local files, a pull only fetches more.
+	}
+	var body []byte
+	err := c.Call(ctx, patience, c.PullPath("/recipes?"+req.Query()), nil, readUpTo(maxAnswer, &body))
+	recipes := make([]recipe.Recipe, len(req.Files))
+	for i := 0; i < len(recipes) && err == nil; i++ {
+		recipes[i], body, err = recipe.Parse(body)
+	}
+	return recipes, err
+}
+
+// RecipeChanged reports whether err means that the hub has stored a file in other bundles since its recipe was fetched.
+func RecipeChanged(err error) bool { return hubapi.Status(err) == http.StatusConflict }
+
+// Span names some ranges of a bundle, together with a file that uses them and so gives the right to read them.
+type Span struct {
+	File   string // its SHA-256
+	Bundle recipe.BundleID
+	Runs   recipe.Runs
+}
+
+func (c *Client) spanPath(route string, s Span) string {
+	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs))
+}
+
+// Frames calls read with the span's chunks as they are stored, which is as Xet frames. If read fails, it is called again for the next try.
+func (c *Client) Frames(ctx context.Context, s Span, read func(io.Reader) error) error {
+	return c.Call(ctx, Long, c.spanPath("frames", s), nil, func(resp *http.Response) error { return read(resp.Body) })
+}
+
+// Fingerprints returns the fingerprint of each of the span's chunks, in order.
+func (c *Client) Fingerprints(ctx context.Context, s Span) (prints []recipe.Fingerprint, _ error) {
+	var body []byte
+	err := c.Call(ctx, Long, c.spanPath("marks", s), nil, readUpTo(maxAnswer, &body))
+	for ; len(body) >= recipe.FingerprintLen; body = body[recipe.FingerprintLen:] {
+		prints = append(prints, recipe.Fingerprint(body))
+	}
+	return prints, err
+}
+
+// Patch returns a patch for the file with this SHA-256. It gives up soon, since a pull can fetch the plain bytes instead.
+func (c *Client) Patch(ctx context.Context, file string, req patch.Request) (wire []byte, _ error) {
+	limit := int64(patch.MaxWireLen(req.Len()))
+	err := c.Call(ctx, Brief, c.PullPath("/patch/"+file+"?"+req.Query()), nil, readUpTo(limit, &wire))
+	return wire, err
+}
+
+// Announce tells the hub's tracker how this server is doing, and returns whom it should fetch from.
+func (c *Client) Announce(ctx context.Context, a peering.Announce) (answer peering.Answer, _ error) {
+	// This is long enough to reach another gateway if one has died. A server that gets no answer fetches from the hub.
+	const patience = 2 * time.Second
+	const maxLen = 64 << 10
+	err := c.send(ctx, patience, jsonRequest(http.MethodPost, c.PullPath("/announce"), a), func(resp *http.Response) error {
+		answer = peering.Answer{} // An earlier try may have filled some of it.
+		body, err := io.ReadAll(io.LimitReader(resp.Body, maxLen))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, &answer)
+	})
+	return answer, err
+}
+
+// ReportProgress tells the hub how far this server's pull has come. The caller bounds the time that it may take, through ctx.
+func (c *Client) ReportProgress(ctx context.Context, report progress.Report) error {
+	return c.send(ctx, Brief, jsonRequest(http.MethodPost, c.PullPath("/progress"), report), nil)
+}

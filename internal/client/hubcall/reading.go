@@ -1,0 +1,184 @@
+package hubcall
+
+// This file has the routes of the Hub API that read a repository. They work on any hub that speaks Hugging Face's API.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"granary/internal/client/hubapi"
+	"granary/internal/format/gitobj"
+)
+
+// Resolve returns the id of the commit that a revision names now.
+func (c *Client) Resolve(ctx context.Context, revision string) (string, error) {
+	var body []byte
+	if err := c.Call(ctx, Brief, c.repo().RevisionPath("revision", revision)+"?expand=sha", nil, readUpTo(maxAnswer, &body)); err != nil {
+		return "", err
+	}
+	var info struct{ SHA string }
+	if json.Unmarshal(body, &info) != nil || !gitobj.IsOid(info.SHA) {
+		return "", fmt.Errorf("%s did not answer with a commit id", c.Endpoint)
+	}
+	return info.SHA, nil
+}
+
+// Description is what a hub says about a revision and its repository.
+type Description struct {
+	SHA          string // the commit's id
+	LastModified time.Time
+	Private      bool
+	Gated        any // false, or a string that says how access is granted
+}
+
+// Restricted reports whether the repository is private or gated, so that not everybody may read it.
+func (d Description) Restricted() bool { return d.Private || d.Gated != nil && d.Gated != false }
+
+// Describe resolves a revision as Resolve does, and returns more of what the hub knows about it.
+func (c *Client) Describe(ctx context.Context, revision string) (d Description, _ error) {
+	if err := c.Call(ctx, Brief, c.repo().RevisionPath("revision", revision), nil, readJSON(&d)); err != nil {
+		return d, err
+	}
+	if !gitobj.IsOid(d.SHA) {
+		return d, fmt.Errorf("it gives no commit id for %q", revision)
+	}
+	return d, nil
+}
+
+// Refs maps the names of a repository's branches and tags to the ids of their commits.
+type Refs struct{ Branches, Tags map[string]string }
+
+// Refs lists the repository's branches and tags.
+func (c *Client) Refs(ctx context.Context) (Refs, error) {
+	var listed struct {
+		Branches, Tags []struct{ Name, TargetCommit string }
+	}
+	err := c.Call(ctx, Long, c.repo().APIPath("/refs"), nil, readJSON(&listed))
+	refs := Refs{Branches: map[string]string{}, Tags: map[string]string{}}
+	for _, b := range listed.Branches {
+		refs.Branches[b.Name] = b.TargetCommit
+	}
+	for _, t := range listed.Tags {
+		refs.Tags[t.Name] = t.TargetCommit
+	}
+	return refs, err
+}
+
+// Summaries returns the summaries of a commit and of its nearest ancestors, newest first, and at most limit of them.
+func (c *Client) Summaries(ctx context.Context, commit string, limit int) (summaries []string, _ error) {
+	var page []struct{ Title string }
+	err := c.Call(ctx, Long, fmt.Sprint(c.repo().RevisionPath("commits", commit), "?limit=", limit), nil, readJSON(&page))
+	for _, listed := range page {
+		summaries = append(summaries, listed.Title)
+	}
+	return summaries, err
+}
+
+// InHistory returns those of the candidates that are the commit or one of its ancestors.
+func (c *Client) InHistory(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error) {
+	found := map[string]bool{}
+	for len(found) < len(candidates) {
+		var page []struct{ ID string }
+		if err := c.Call(ctx, Long, c.repo().RevisionPath("commits", commit), nil, readJSON(&page)); err != nil {
+			return nil, err
+		}
+		for _, ancestor := range page {
+			if candidates[ancestor.ID] {
+				found[ancestor.ID] = true
+			}
+		}
+		// Each page is asked for from the oldest commit of the page before, so a page with one commit is the end of the history.
+		if len(page) < 2 || !gitobj.IsOid(page[len(page)-1].ID) {
+			break
+		}
+		commit = page[len(page)-1].ID
+	}
+	return found, nil
+}
+
+// Files lists a commit's files. Only the large ones have a SHA256.
+func (c *Client) Files(ctx context.Context, commit string) ([]hubapi.File, error) {
+	return c.listTree(ctx, commit, url.Values{"recursive": {"true"}})
+}
+
+func (c *Client) listTree(ctx context.Context, commit string, query url.Values) (files []hubapi.File, _ error) {
+	err := c.eachPage(ctx, c.repo().RevisionPath("tree", commit), query, func(body []byte) error {
+		page, err := hubapi.ParseFiles(body)
+		files = append(files, page...)
+		return err
+	})
+	return files, err
+}
+
+// ReposOf returns the sorted names of an owner's repositories of the client's type. The names leave out the owner.
+func (c *Client) ReposOf(ctx context.Context, owner string) (names []string, _ error) {
+	err := c.eachPage(ctx, "/api/"+c.Type+"s", url.Values{"author": {owner}}, func(body []byte) error {
+		var page []struct{ ID string }
+		err := json.Unmarshal(body, &page)
+		for _, repo := range page {
+			if itsOwner, name, _ := strings.Cut(repo.ID, "/"); strings.EqualFold(itsOwner, owner) {
+				names = append(names, name)
+			}
+		}
+		return err
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// eachPage hands each page of a listing to take.
+func (c *Client) eachPage(ctx context.Context, path string, query url.Values, take func(body []byte) error) error {
+	for {
+		var body []byte
+		var link string
+		var more bool
+		err := c.Call(ctx, Long, path+"?"+query.Encode(), nil, func(resp *http.Response) error {
+			link, more = hubapi.NextPage(resp)
+			return readUpTo(maxAnswer, &body)(resp)
+		})
+		if err != nil {
+			return err
+		}
+		if err := take(body); err != nil || !more {
+			return err
+		}
+		// Only the cursor is taken from the link, so that the token is never sent to another server that the link names.
+		next, err := url.Parse(link)
+		if err != nil || link == "" || next.Query().Get("cursor") == query.Get("cursor") {
+			return errors.New("the hub's listing has a bad link to its next page")
+		}
+		query.Set("cursor", next.Query().Get("cursor"))
+	}
+}
+
+// ReadFile downloads a small file of a commit in one request. The caller checks the bytes, of which there may be one too many.
+func (c *Client) ReadFile(ctx context.Context, commit string, f hubapi.File) (content []byte, _ error) {
+	err := c.Call(ctx, Long, c.repo().FilePath(commit, f.Path), nil, readUpTo(f.Size+1, &content))
+	return content, err
+}
+
+// ReadRange downloads the bytes [from, to) of a file of a commit in one request. The caller checks them.
+func (c *Client) ReadRange(ctx context.Context, commit string, f hubapi.File, from, to int64) ([]byte, error) {
+	get := request{method: http.MethodGet, path: c.repo().FilePath(commit, f.Path)}
+	wantStatus := http.StatusOK
+	if to-from < f.Size {
+		get.byteRange, wantStatus = hubapi.ByteRange(from, to), http.StatusPartialContent
+	}
+	data := make([]byte, to-from)
+	err := c.send(ctx, Long, get, func(resp *http.Response) error {
+		if resp.StatusCode != wantStatus {
+			return &hubapi.Error{Status: resp.StatusCode, Message: "the source does not serve ranges of files"}
+		}
+		_, err := io.ReadFull(resp.Body, data)
+		return err
+	})
+	return data, err
+}
