@@ -1,7 +1,6 @@
 package pull
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -13,37 +12,42 @@ import (
 	"granary/internal/parallel"
 )
 
-// mostAsked bounds the local files that the hub is asked about.
-const mostAsked = 4096
+// maxLocalFilesAsked bounds how many local files a pull asks the hub about.
+const maxLocalFilesAsked = 4096
 
-// offerBases tells the set of the local files that it may copy from. A file's recipe comes from the
-// pull that wrote it, or else from the hub. A file that has neither is cut into chunks here, if it is
-// probably an earlier version.
-func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
+// offerBases tells the set which local files it can copy bytes from. That needs each file's recipe, which an earlier
+// pull may have saved, and which the hub is otherwise asked for. If the hub does not know a file that is probably an
+// earlier version, the file is cut into chunks here.
+func (a *attempt) offerBases(ctx context.Context, set *assemble.Set) error {
 	if len(set.Wanted()) == 0 {
 		return nil
 	}
 	var ask, unknown []folder.Base
-	for _, b := range j.bases() {
-		r, known := j.recipes[b.ETag]
+	for _, b := range a.bases() {
+		r, known := a.recipes[b.ETag]
 		if !known {
-			// A kept recipe may be out of date: if the hub has lost the file since, later uploads put the
-			// same chunks in other bundles. So ask again about a near file that seems to share nothing.
-			r, known = keptRecipe(b)
-			known = known && (set.Needs(r) || !b.Near || len(r.Bundles) == 0 || len(ask) == mostAsked)
+			// A saved recipe may be out of date. If the hub has since deleted the file, later uploads have put the same
+			// chunks into other bundles. So the hub is asked again about a file of this repository that seems to share
+			// nothing with the new ones.
+			r, known = savedRecipe(b)
+			if b.Near && len(r.Bundles) > 0 && !set.Needs(r) && len(ask) < maxLocalFilesAsked {
+				known = false
+			}
 		}
 		switch {
 		case known:
 			set.Offer(b.Path, r)
-		case b.Size < folder.LeastBase:
-		case hubapi.IsHash(b.ETag) && len(ask) < mostAsked:
+		case b.Size < folder.MinBaseSize:
+		case hubapi.IsHash(b.ETag) && len(ask) < maxLocalFilesAsked:
 			ask = append(ask, b)
 		default:
 			unknown = append(unknown, b)
 		}
 	}
 
-	outlines, err := j.askHub(ctx, recipe.Request{Local: true, Outline: true}, ask)
+	// Outlines are cheap, and show which files are worth a whole recipe. An empty one means that the hub does not know
+	// the file.
+	outlines, err := a.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, ask)
 	if err != nil {
 		return err
 	}
@@ -55,31 +59,32 @@ func (j *job) offerBases(ctx context.Context, set *assemble.Set) error {
 			unknown = append(unknown, ask[i])
 		}
 	}
-	recipes, err := j.askHub(ctx, recipe.Request{Local: true}, useful)
+	recipes, err := a.fetchRecipes(ctx, recipe.Request{Local: true}, useful)
 	if err != nil {
 		return err
 	}
 	for i, r := range recipes {
 		set.Offer(useful[i].Path, r)
 		if useful[i].Near {
-			j.folder.KeepRecipe(useful[i].ETag, r.Marshal())
+			a.folder.SaveRecipe(useful[i].ETag, r.Marshal())
 		}
 	}
-	j.chunked = worthChunking(unknown, set.Lacking())
-	paths := make([]string, len(j.chunked))
-	for i, b := range j.chunked {
+	a.chunked = worthChunking(unknown, set.Lacking())
+	paths := make([]string, len(a.chunked))
+	for i, b := range a.chunked {
 		paths[i] = b.Path
 	}
 	return set.OfferUnknown(ctx, paths)
 }
 
-// bases lists the local files, the likeliest first, and each content once.
-func (j *job) bases() []folder.Base {
-	bases := j.folder.Bases(j.rev)
-	if j.LocalDir != "" {
-		bases = append(bases, folder.CacheBases(j.CacheDir, "")...)
+// bases lists the local files that may share bytes with the revision, likeliest first. Of files with the same content
+// it lists one.
+func (a *attempt) bases() []folder.Base {
+	bases := a.folder.Bases(a.rev)
+	if a.LocalDir != "" {
+		bases = append(bases, folder.CacheBases(a.CacheDir, "")...)
 	}
-	slices.SortFunc(bases, likelier)
+	slices.SortFunc(bases, likeliestFirst)
 	seen := map[string]bool{}
 	return slices.DeleteFunc(bases, func(b folder.Base) bool {
 		again := seen[b.ETag]
@@ -88,13 +93,20 @@ func (j *job) bases() []folder.Base {
 	})
 }
 
-func likelier(a, b folder.Base) int {
-	far := map[bool]int{false: 1}
-	return cmp.Or(far[a.Near]-far[b.Near], b.Modified.Compare(a.Modified))
+// likeliestFirst orders local files by how likely they are to share bytes with the revision: those of the same
+// repository first, and then the newest first.
+func likeliestFirst(a, b folder.Base) int {
+	switch {
+	case a.Near && !b.Near:
+		return -1
+	case b.Near && !a.Near:
+		return 1
+	}
+	return b.Modified.Compare(a.Modified)
 }
 
-func keptRecipe(b folder.Base) (recipe.Recipe, bool) {
-	if b.Size < folder.LeastBase {
+func savedRecipe(b folder.Base) (recipe.Recipe, bool) {
+	if b.Size < folder.MinBaseSize {
 		return recipe.Recipe{}, false
 	}
 	text, _ := os.ReadFile(b.Recipe)
@@ -102,51 +114,57 @@ func keptRecipe(b folder.Base) (recipe.Recipe, bool) {
 	return r, err == nil
 }
 
-// worthChunking returns the newest near files, up to a few times the bytes that are lacking.
+// worthChunking chooses the files to cut into chunks: the newest of this repository, up to four times the bytes that
+// the pull lacks.
 func worthChunking(bases []folder.Base, lacking int64) (chosen []folder.Base) {
-	slices.SortFunc(bases, likelier)
+	slices.SortFunc(bases, likeliestFirst)
 	room := 4 * lacking
 	for _, b := range bases {
 		if b.Near && b.Size <= room {
-			chosen, room = append(chosen, b), room-b.Size
+			chosen = append(chosen, b)
+			room -= b.Size
 		}
 	}
 	return chosen
 }
 
-// keepRecipes stores what the next pull will want to know of the files here.
-func (j *job) keepRecipes() {
-	for _, t := range j.targets {
-		if r, ok := j.recipes[t.ETag()]; ok && t.Size >= folder.LeastBase {
-			j.folder.KeepRecipe(t.ETag(), r.Marshal())
+// saveRecipes stores the recipes of the pulled files, so that the next pull can copy from them without asking the hub.
+func (a *attempt) saveRecipes() {
+	for _, t := range a.targets {
+		if r, ok := a.recipes[t.ETag()]; ok && t.Size >= folder.MinBaseSize {
+			a.folder.SaveRecipe(t.ETag(), r.Marshal())
 		}
 	}
-	// Once a whole revision is pulled, it has every useful chunk of the local files that were cut.
-	// An empty recipe keeps the next pull from cutting them again.
-	for _, b := range j.chunked {
-		if b.ETag != "" && len(j.rev.Chosen) == len(j.rev.All) {
-			j.folder.KeepRecipe(b.ETag, recipe.Recipe{}.Marshal())
+	// After a whole revision has been pulled, its files have every useful chunk of the local files that were cut into
+	// chunks. An empty recipe keeps the next pull from cutting those again.
+	for _, b := range a.chunked {
+		if b.ETag != "" && len(a.rev.Chosen) == len(a.rev.All) {
+			a.folder.SaveRecipe(b.ETag, recipe.Recipe{}.Marshal())
 		}
 	}
 }
 
-// askHub returns a recipe for each file. It asks in batches that are small enough for the hub to
-// answer soon, even if it must first load their chunk tables.
-func (j *job) askHub(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
+// fetchRecipes returns a recipe for each file. It asks in batches that are small enough for the hub to answer soon,
+// even if it must first load the files' chunk tables.
+func (a *attempt) fetchRecipes(ctx context.Context, req recipe.Request, files []folder.Base) ([]recipe.Recipe, error) {
 	const batchLen, batchesAtOnce = 32 << 30, 4
 	var batches []recipe.Request
 	var room int64
 	for _, f := range files {
-		if n := len(batches); n == 0 || len(batches[n-1].Files) == recipe.MaxAsked || room < f.Size && !req.Outline {
-			batches, room = append(batches, req), batchLen
+		tooLarge := room < f.Size && !req.Outline // An outline needs no chunk tables.
+		if n := len(batches); n == 0 || len(batches[n-1].Files) == recipe.MaxAsked || tooLarge {
+			batches = append(batches, req)
+			room = batchLen
 		}
 		last := &batches[len(batches)-1]
-		last.Files, room = append(last.Files, f.ETag), room-f.Size
+		last.Files = append(last.Files, f.ETag)
+		room -= f.Size
 	}
 	answers := make([][]recipe.Recipe, len(batches))
 	err := parallel.For(ctx, len(batches), batchesAtOnce, func(ctx context.Context, i int) (err error) {
-		if answers[i], err = j.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
-			// The hub may be unable to read an old version, and yet have the new one.
+		if answers[i], err = a.Hub.Recipes(ctx, batches[i]); err != nil && req.Local && hubapi.Status(err) >= 500 {
+			// The hub may be unable to read an old version although it can serve the new one, so the pull goes on
+			// without these.
 			answers[i], err = make([]recipe.Recipe, len(batches[i].Files)), nil
 		}
 		return err

@@ -11,7 +11,8 @@ import (
 	"granary/internal/client/pull/folder"
 )
 
-// newFilter takes the paths that match one of include, if that has any, and none of exclude.
+// newFilter returns a filter that takes a path if it matches no pattern of exclude, and matches one of include or
+// include is empty.
 func newFilter(include, exclude []string) folder.Filter {
 	if len(include)+len(exclude) == 0 {
 		return folder.Filter{}
@@ -29,11 +30,11 @@ func choose(all []hubapi.File, filter folder.Filter) []hubapi.File {
 	return slices.DeleteFunc(slices.Clone(all), func(e hubapi.File) bool { return !filter.Takes(e.Path) })
 }
 
-// globToken is a wildcard, a set of characters, or one other character.
+// globToken matches the next token of a glob: a set of characters in brackets, or any one character.
 var globToken = regexp.MustCompile(`(?s)\[!\][^\]]*\]|\[![^\]]+\]|\[[^!][^\]]*\]|.`)
 
-// matcher follows the stock client, and so Python's fnmatch: * also matches a slash, and a pattern
-// that ends in a slash is a whole folder.
+// matcher returns a function that reports whether a path matches any of the globs. It follows the stock client, which
+// uses Python's fnmatch: * also matches a slash, and a pattern that ends in a slash matches all of a folder.
 func matcher(globs []string) func(path string) bool {
 	var patterns []*regexp.Regexp
 	for _, glob := range globs {
@@ -58,18 +59,20 @@ func translate(token string) string {
 	case token == "?":
 		return "."
 	case strings.HasPrefix(token, "[!"):
-		return "[^" + members(token[2:len(token)-1]) + "]"
+		return "[^" + translateSet(token[2:len(token)-1]) + "]"
 	case len(token) > 2 && token[0] == '[':
-		return "[" + members(token[1:len(token)-1]) + "]"
+		return "[" + translateSet(token[1:len(token)-1]) + "]"
 	}
 	return regexp.QuoteMeta(token)
 }
 
-var member = regexp.MustCompile(`(?s).-.|.`)
+var setMember = regexp.MustCompile(`(?s).-.|.`)
 
-// members translates the inside of a set. A range such as z-a is empty, and a set must not be, so each has a backslash, which no path has.
-func members(set string) string {
-	return `\\` + member.ReplaceAllStringFunc(set, func(m string) string {
+// translateSet translates what is between the brackets of a set. A range such as z-a matches nothing, which could leave
+// the set empty, and regexp refuses an empty set. So each set also gets a backslash, which matcher has removed from
+// every path.
+func translateSet(set string) string {
+	return `\\` + setMember.ReplaceAllStringFunc(set, func(m string) string {
 		ends := []rune(m)
 		if from, to := ends[0], ends[len(ends)-1]; from <= to {
 			return fmt.Sprintf(`\x{%x}-\x{%x}`, from, to)

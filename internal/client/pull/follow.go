@@ -9,25 +9,27 @@ import (
 	"granary/internal/clock"
 )
 
-// lookEvery is the mean time between two looks at the revision. 2,500 servers make 1,250 requests a
-// second, which gateways answer from their caches.
-const lookEvery = 2 * time.Second
+// pollEvery is the mean time between two checks of which commit the revision names. At that rate 2,500 servers make
+// 1,250 requests a second, which gateways answer from their caches.
+const pollEvery = 2 * time.Second
 
-// Follow comes after a Pull of commit. It pulls again whenever the revision has moved, or its files here
-// have been deleted or changed, until ctx ends or pulled fails.
-// A pull that fails leaves the last one in place, and is tried again.
+// Follow keeps the files up to date after a successful Pull, which gave commit. It pulls again whenever the revision
+// moves, or a pulled file is deleted or changed, and then calls pulled. It returns when ctx ends or pulled fails. A
+// pull that fails leaves the earlier files in place, and is tried again later.
 func (p *Puller) Follow(ctx context.Context, commit string, pulled func(Result) error) error {
-	var said, failed string // the last complaint, and the commit that could not be pulled
+	var lastComplaint, failedCommit string
 	complain := func(err error) {
-		if ctx.Err() == nil && err.Error() != said {
-			said = err.Error()
-			p.Say("The last pull was of commit " + commit + ". Will try again: " + said)
+		if ctx.Err() == nil && err.Error() != lastComplaint {
+			lastComplaint = err.Error()
+			p.Say("The last pull was of commit " + commit + ". Will try again: " + lastComplaint)
 		}
 	}
 	// A failed pull may have fetched a lot, so it is repeated more and more slowly.
-	pause, failures, again := clock.Doubling(lookEvery, 5*time.Minute), 0, time.Time{}
-	for clock.Sleep(ctx, lookEvery/2+rand.N(lookEvery)) == nil {
-		now, err := p.commit(ctx)
+	pause := clock.Doubling(pollEvery, 5*time.Minute)
+	var failures int
+	var retryAt time.Time
+	for clock.Sleep(ctx, pollEvery/2+rand.N(pollEvery)) == nil {
+		latest, err := p.commit(ctx)
 		damage := p.published.Check()
 		if err != nil {
 			if damage != nil {
@@ -37,27 +39,28 @@ func (p *Puller) Follow(ctx context.Context, commit string, pulled func(Result) 
 			complain(err)
 			continue
 		}
-		if now == commit && damage == nil {
-			if failed != "" { // the revision has moved back
+		if latest == commit && damage == nil {
+			if failedCommit != "" { // The revision has moved back to the commit that is here, so the failure no longer matters.
 				p.reporter.finishedAlready(commit)
 			}
-			said, failed = "", ""
+			lastComplaint, failedCommit = "", ""
 			continue
 		}
-		if now == failed && time.Now().Before(again) {
+		if latest == failedCommit && time.Now().Before(retryAt) {
 			continue
 		}
-		if now == commit {
+		if latest == commit {
 			p.Say("Pulling again: " + damage.Error())
 		}
 		result, err := p.Pull(ctx)
 		if err != nil {
 			complain(err)
 			failures++
-			failed, again = now, time.Now().Add(pause(failures))
+			failedCommit, retryAt = latest, time.Now().Add(pause(failures))
 			continue
 		}
-		commit, said, failed, failures = result.Commit, "", "", 0
+		commit = result.Commit
+		lastComplaint, failedCommit, failures = "", "", 0
 		if err := pulled(result); err != nil {
 			return err
 		}

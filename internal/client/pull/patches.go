@@ -10,14 +10,14 @@ import (
 	"granary/internal/format/recipe"
 )
 
-// withPatches makes a fetcher try patches first.
-func (j *job) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) parts.Fetcher {
-	return &patching.Fetcher{Hub: j.Hub, Plain: set, Next: next, Shared: j.Fetcher != nil, Spare: spare, Bases: j.bases, Readable: j.readable, Say: j.Say}
+// withPatches returns a fetcher that first fetches patches through next, and then whatever is still missing.
+func (a *attempt) withPatches(set *assemble.Set, next parts.Fetcher, spare int64) parts.Fetcher {
+	return &patching.Fetcher{Hub: a.Hub, Plain: set, Next: next, Shared: a.Fetcher != nil, Spare: spare, Bases: a.bases, Readable: a.readable, Say: a.Say}
 }
 
 // readable returns those of the local files that the hub has, and lets this caller read.
-func (j *job) readable(ctx context.Context, bases []folder.Base) (known []folder.Base, _ error) {
-	outlines, err := j.askHub(ctx, recipe.Request{Local: true, Outline: true}, bases)
+func (a *attempt) readable(ctx context.Context, bases []folder.Base) (known []folder.Base, _ error) {
+	outlines, err := a.fetchRecipes(ctx, recipe.Request{Local: true, Outline: true}, bases)
 	if err != nil {
 		return nil, err
 	}

@@ -19,21 +19,22 @@ const reportTime = 2 * time.Second
 // Server is how a machine appears in the operator's status.
 type Server struct {
 	Name, Rack string
-	Follows    bool
-	FromPeers  func() int64 // counts the bytes received from peers, if there are any
+	Follows    bool         // it will pull again whenever the revision moves
+	FromPeers  func() int64 // returns the bytes received from peers so far; nil without peers
 }
 
-// reporter tells the hub how a Puller is doing. No pull waits for it, or fails because of it.
+// reporter tells the hub how a Puller is doing. It runs in the background, so no pull waits for it or fails because of
+// it.
 type reporter struct {
 	puller    *Puller
 	fromPeers func() int64
 	changed   chan struct{}
 
-	mu        sync.Mutex
-	report    progress.Report // has no State before a commit is known
-	began     time.Time
-	files     *Progress
-	hub, peer int64 // the counters when the pull began
+	mu                     sync.Mutex
+	report                 progress.Report // its State is empty until the first pull has a commit
+	began                  time.Time
+	files                  *Progress
+	hubBefore, peersBefore int64 // the bytes that had been received when the pull began
 }
 
 // Report makes p tell the hub of its pulls, until stop is called.
@@ -70,11 +71,13 @@ func (r *reporter) update(change func()) {
 	}
 }
 
-// begin is called for each attempt, once it knows its commit.
+// begin reports that an attempt to pull the commit has started.
 func (r *reporter) begin(commit string, files *Progress, hubBefore int64) {
 	r.update(func() {
-		r.began, r.files, r.hub, r.peer = time.Now(), files, hubBefore, r.fromPeers()
-		r.report.Commit, r.report.Try, r.report.Millis, r.report.State, r.report.Error = commit, rand.Uint64(), 0, progress.Pulling, ""
+		r.began, r.files = time.Now(), files
+		r.hubBefore, r.peersBefore = hubBefore, r.fromPeers()
+		r.report.Commit, r.report.Try, r.report.Millis = commit, rand.Uint64(), 0
+		r.report.State, r.report.Error = progress.Pulling, ""
 	})
 }
 
@@ -87,7 +90,8 @@ func (r *reporter) end(bytes Bytes, err error) {
 	})
 }
 
-// damaged takes back a "finished" whose files cannot be mended at once.
+// damaged changes a report of "finished" to "failed". It is for files that were deleted or changed after the pull,
+// while the hub cannot be asked for them again.
 func (r *reporter) damaged(damage error) {
 	if r != nil && r.current().State == progress.Finished {
 		r.update(func() {
@@ -96,13 +100,14 @@ func (r *reporter) damaged(damage error) {
 	}
 }
 
-// finishedAlready takes the place of a pull that has nothing to do.
+// finishedAlready reports a finished pull of a commit that is here already.
 func (r *reporter) finishedAlready(commit string) {
 	r.begin(commit, &Progress{}, 0)
 	r.end(Bytes{}, nil)
 }
 
-// current returns a report that is later than every one before it.
+// current returns the report as of now. Its Millis is greater than that of every earlier report of the pull, because
+// the hub orders them by it.
 func (r *reporter) current() progress.Report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -112,13 +117,13 @@ func (r *reporter) current() progress.Report {
 	r.report.Millis = max(r.report.Millis+1, time.Since(r.began).Milliseconds())
 	r.report.Done, r.report.Total = r.files.Done.Load(), r.files.Total.Load()
 	if r.report.State == progress.Pulling {
-		r.report.Hub, r.report.Peers = r.puller.Hub.Received()-r.hub, r.fromPeers()-r.peer
+		r.report.Hub, r.report.Peers = r.puller.Hub.Received()-r.hubBefore, r.fromPeers()-r.peersBefore
 	}
 	return r.report
 }
 
 func (r *reporter) run(ctx context.Context) {
-	var told progress.Report // the last that the hub took
+	var told progress.Report // the last report that the hub accepted
 	for pause := progress.IdleEvery; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
@@ -134,7 +139,8 @@ func (r *reporter) run(ctx context.Context) {
 			}
 		}
 	}
-	// A follower's last report says that it has stopped, so that the status can say why it lacks the next release.
+	// On exit, one more report is sent if the hub has not heard how the pull ended. A follower always sends one to say
+	// that it has stopped, so that the operator's status can explain why it lacks the next release.
 	if last := r.current(); last.Follows || last.State != told.State || last.Try != told.Try {
 		last.Stopped = last.Follows
 		r.send(context.Background(), last)

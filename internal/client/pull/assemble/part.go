@@ -1,13 +1,9 @@
 package assemble
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"math"
 	"os"
 	"slices"
 	"sync"
@@ -21,25 +17,26 @@ import (
 	"granary/internal/pool"
 )
 
-// part is one part of a file. Its data is its runs of the bundle, laid end to end.
+// part is one part of a file. Its data is the runs of a bundle that span lists, joined in order. The file may use a run
+// at more than one place.
 type part struct {
 	recipe.Part
 	file   *file
 	span   hubcall.Span
 	places []recipe.Place // in the file's order
 
-	have atomic.Bool          // it is in the file, though perhaps not checked
-	slot atomic.Pointer[slot] // where its wire form was last kept
+	present atomic.Bool          // the part has been written to the file, though perhaps not checked
+	slot    atomic.Pointer[slot] // where recent last saved its wire form
 
-	mu      sync.Mutex    // held while the part is written
-	arrived chan struct{} // closed when have is set
-	copies  []copying     // what local files offer of it
-	lacks   recipe.Runs   // what they do not
+	mu      sync.Mutex    // locked while the part is written
+	arrived chan struct{} // closed when present is set
+	copies  []localCopy   // what can be copied from local files
+	lacks   recipe.Runs   // what must be fetched
 	sizes   []int32       // of its chunks, once it has been checked
 	local   int           // how many of its bytes came from local files
 }
 
-// buffer returns room for the part's data, and the way to give it back.
+// buffer returns memory for the part's data, and a function that releases it.
 func (p *part) buffer() (data []byte, done func()) {
 	b, done := pool.Bytes(recipe.MaxPartLen)
 	return b[:p.span.Runs.Len()], done
@@ -50,7 +47,8 @@ func (p *part) within(data []byte, r recipe.Run) []byte {
 	return data[p.span.Runs.Index(r.From):][:r.Len()]
 }
 
-// fileBytes is how many of the file's bytes the part gives.
+// fileBytes returns how many bytes of the file come from the part. That is more than its data if the file repeats some
+// of it.
 func (p *part) fileBytes() (n int) {
 	for _, place := range p.places {
 		n += place.Len()
@@ -58,21 +56,21 @@ func (p *part) fileBytes() (n int) {
 	return n
 }
 
-// arrive records that the part is in the file. The caller holds mu.
-func (p *part) arrive(sizes []int32, local int) {
+// setPresent records that the part has been written to the file. The caller has locked mu.
+func (p *part) setPresent(sizes []int32, local int) {
 	p.sizes, p.local = sizes, local
-	if !p.have.Swap(true) {
+	if !p.present.Swap(true) {
 		p.file.set.done.Add(int64(p.fileBytes()))
 		close(p.arrived)
 	}
 }
 
-// lose undoes arrive, and gives up on what local files offered.
-func (p *part) lose() {
+// setMissing undoes setPresent. All of the part will then be fetched, since its local sources may be what was wrong.
+func (p *part) setMissing() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.copies, p.lacks, p.sizes, p.local = nil, p.span.Runs, nil, 0
-	if p.have.Swap(false) {
+	if p.present.Swap(false) {
 		p.file.set.done.Add(-int64(p.fileBytes()))
 		p.arrived = make(chan struct{})
 	}
@@ -103,7 +101,8 @@ func (p *part) check(data []byte, sizes []int32) error {
 	return nil
 }
 
-// chunkSizes finds the chunks in data as the uploader did. A chunk also ends wherever a place does.
+// chunkSizes cuts data into chunks as the uploader did, and returns their sizes. Places consist of whole chunks, so it
+// also cuts at the ends of each place.
 func (p *part) chunkSizes(data []byte) (sizes []int32) {
 	var ends []int
 	for _, place := range p.places {
@@ -114,7 +113,8 @@ func (p *part) chunkSizes(data []byte) (sizes []int32) {
 	for _, end := range ends {
 		for at < end {
 			n := xet.Cut(data[at:end])
-			sizes, at = append(sizes, int32(n)), at+n
+			sizes = append(sizes, int32(n))
+			at += n
 		}
 	}
 	return sizes
@@ -135,20 +135,21 @@ func (p *part) load(data []byte) error {
 	return nil
 }
 
-// pack appends the part's wire form, from its file.
+// pack reads the part from its file, and appends its wire form to wire.
 func (p *part) pack(wire []byte) ([]byte, error) {
 	data, done := p.buffer()
 	defer done()
 	p.mu.Lock()
-	have, sizes := p.have.Load(), p.sizes
+	present, sizes := p.present.Load(), p.sizes
 	p.mu.Unlock()
-	if !have {
+	if !present {
 		return nil, errors.New("this server does not have the part")
 	}
 	if err := p.load(data); err != nil {
 		return nil, err
 	}
-	// A part that was checked stays right for as long as the file is this pull's own.
+	// A part that was checked earlier is trusted only while it is in a staged file that is still being filled. Other
+	// programs can write to a file that is in place, or is about to be published.
 	if sizes == nil || p.file.set.filled.Load() || p.file.InPlace.Load() {
 		if sizes == nil {
 			sizes = p.chunkSizes(data)
@@ -167,12 +168,12 @@ func (p *part) pack(wire []byte) ([]byte, error) {
 func (p *part) store(data []byte, sizes []int32, local int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.have.Load() {
+	if p.present.Load() {
 		return nil
 	}
 	err := p.write(data)
 	if err == nil {
-		p.arrive(sizes, local)
+		p.setPresent(sizes, local)
 	}
 	return err
 }
@@ -190,8 +191,8 @@ func (p *part) write(data []byte) error {
 	return cmp.Or(err, f.Close())
 }
 
-// examine reports whether the staged file holds the part, and if so records that.
-func (p *part) examine() (bool, error) {
+// checkStaged reports whether the staged file has the right bytes for the part, and if so records it as present.
+func (p *part) checkStaged() (bool, error) {
 	data, done := p.buffer()
 	defer done()
 	p.mu.Lock()
@@ -206,84 +207,12 @@ func (p *part) examine() (bool, error) {
 	if p.check(data, sizes) != nil {
 		return false, nil
 	}
-	if p.fileBytes() > len(data) { // of bytes that the file repeats, only one copy has been checked
+	// If the file has some of the data at several places, only the one that was read last has been checked.
+	if p.fileBytes() > len(data) {
 		if err := p.write(data); err != nil {
 			return false, err
 		}
 	}
-	p.arrive(sizes, local)
+	p.setPresent(sizes, local)
 	return true, nil
 }
-
-// decode reads frames into the given runs of data, and returns their sizes. The frames must fill
-// the runs exactly.
-func (p *part) decode(data []byte, runs recipe.Runs, frames io.Reader) (sizes []int32, _ error) {
-	src, decoder, frame := bufio.NewReaderSize(frames, 16), xet.Decoders.Get(), frameBuffers.Get()
-	defer xet.Decoders.Put(decoder)
-	defer frameBuffers.Put(frame)
-	for _, run := range runs {
-		for room := p.within(data, run); len(room) > 0; {
-			header, err := src.Peek(xet.FrameHeaderLen)
-			if err != nil {
-				return nil, err
-			}
-			h, err := xet.ParseFrameHeader(header)
-			if err != nil || h.Size > len(room) || len(sizes) == int(p.Chunks) {
-				return nil, parts.ErrWrong
-			}
-			if _, err := io.ReadFull(src, frame[:h.Len]); err != nil {
-				return nil, err
-			}
-			if _, err := decoder.Append(room[:0:h.Size], frame[:h.Len]); err != nil {
-				return nil, parts.ErrWrong
-			}
-			sizes, room = append(sizes, int32(h.Size)), room[h.Size:]
-		}
-	}
-	if _, err := src.ReadByte(); !errors.Is(err, io.EOF) {
-		return nil, cmp.Or(err, parts.ErrWrong)
-	}
-	return sizes, nil
-}
-
-var frameBuffers pool.Of[[xet.MaxFrameLen]byte]
-
-// fromHub fetches what local files do not offer of the part. If their bytes turn out to be wrong,
-// it fetches all of it.
-func (p *part) fromHub(ctx context.Context, hub Hub) (received int64, err error) {
-	data, done := p.buffer()
-	defer done()
-	p.mu.Lock()
-	copies, some := p.copies, p.span
-	some.Runs = p.lacks
-	p.mu.Unlock()
-
-	var sizes []int32
-	fetch := func(span hubcall.Span, then func() error) error {
-		return hub.Frames(ctx, span, func(body io.Reader) (err error) {
-			counted := &io.LimitedReader{R: body, N: math.MaxInt64}
-			sizes, err = p.decode(data, span.Runs, counted)
-			received += math.MaxInt64 - counted.N
-			if err != nil {
-				return err
-			}
-			return then()
-		})
-	}
-	if len(copies) > 0 && len(some.Runs) > 0 && len(some.Runs) <= recipe.MaxRuns {
-		if local, err := p.gather(data, copies); err == nil {
-			if err := fetch(some, func() error { return nil }); err != nil {
-				return received, p.failed(err)
-			}
-			if sizes = p.chunkSizes(data); p.check(data, sizes) == nil {
-				return received, p.store(data, sizes, local)
-			}
-		}
-	}
-	if err := fetch(p.span, func() error { return p.check(data, sizes) }); err != nil {
-		return received, p.failed(err)
-	}
-	return received, p.store(data, sizes, 0)
-}
-
-func (p *part) failed(err error) error { return fmt.Errorf("%q: %w", p.file.Name, err) }

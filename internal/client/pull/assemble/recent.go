@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 )
 
-// recentParts is about how far apart the servers of a swarm are. So many parts take 180 MB as bf16.
+// recentParts is about how many parts one server of a swarm is ahead of another. For bf16 weights, that many take 180
+// MB.
 const recentParts = 64
 
-// recent keeps the wire forms of the parts that came or were packed last. Most parts are passed on
-// soon after they arrive, and then need not be read, checked and packed again.
+// recent is a ring of the wire forms of the parts that were last received or sent. Peers ask for most parts soon after
+// they arrive here, and those then need not be read, checked and packed again.
 type recent struct {
 	slots [recentParts]slot
 	turn  atomic.Uint64
@@ -21,7 +22,7 @@ type slot struct {
 	wire []byte
 }
 
-// keep copies a wire form that has been checked.
+// keep saves a copy of a wire form that has been checked, in place of the oldest.
 func (r *recent) keep(p *part, wire []byte) {
 	s := &r.slots[r.turn.Add(1)%recentParts]
 	s.mu.Lock()
@@ -30,9 +31,9 @@ func (r *recent) keep(p *part, wire []byte) {
 	p.slot.Store(s)
 }
 
-// appendKept appends the part's wire form, if that is still kept. It is a copy, so that a slow
-// caller holds nothing up.
-func (p *part) appendKept(wire []byte) (_ []byte, ok bool) {
+// appendRecent appends the part's wire form, if the ring still has it. It copies the bytes so that a slow peer does not
+// keep the slot locked.
+func (p *part) appendRecent(wire []byte) (_ []byte, ok bool) {
 	s := p.slot.Load()
 	if s == nil {
 		return wire, false

@@ -36,25 +36,26 @@ type Hub interface {
 	Fingerprints(ctx context.Context, s hubcall.Span) ([]recipe.Fingerprint, error)
 }
 
-// Set is the parts of some files. It implements parts.Set. A part's wire form is its chunks,
-// packed as peering describes.
+// Set is the parts of the files that are being put together. It implements parts.Set. A part's wire form is its chunks,
+// as peering.Pack encodes them.
 type Set struct {
 	hub    Hub
 	id     [32]byte
 	files  []*file
 	parts  []*part
-	order  []int                        // of parts, as hashing will need them
-	offers map[recipe.BundleID][]extent // has a key for each bundle of a missing part
-	done   *atomic.Int64
-	filled atomic.Bool
+	order  []int                        // the indexes of the parts, in the order in which hashing will need them
+	offers map[recipe.BundleID][]extent // what local files have of each bundle that a missing part is in
+	done   *atomic.Int64                // counts the files' bytes that are present
+	filled atomic.Bool                  // Fill has ended
 	recent recent
 }
 
-// New returns the set of the files, each of which has a recipe and its own SHA-256. It adds to done
-// the files' bytes that it has.
+// New returns the set of the files' parts. Each file must have a recipe, and no two may have the same SHA-256. The set
+// keeps done up to date by adding the bytes that are present in the files.
 func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, done *atomic.Int64) (*Set, error) {
-	s, id := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}, sha256.New()
-	var groups []int // of files that are hashed side by side, for each part
+	s := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}
+	id := sha256.New()
+	var groups []int // for each part, the group of files that its file is hashed together with
 	for i, target := range files {
 		f, err := newFile(s, target, recipes[i])
 		if err != nil {
@@ -64,7 +65,9 @@ func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, d
 		id.Write([]byte(f.SHA256))
 		for _, p := range f.parts {
 			id.Write(p.Hash[:])
-			s.order, s.parts, groups = append(s.order, len(s.parts)), append(s.parts, p), append(groups, i/filesAtOnce)
+			s.order = append(s.order, len(s.parts))
+			s.parts = append(s.parts, p)
+			groups = append(groups, i/filesAtOnce)
 		}
 	}
 	s.id = [32]byte(id.Sum(nil))
@@ -73,7 +76,7 @@ func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, d
 	})
 	err := parallel.For(ctx, len(s.files), filesAtOnce, func(ctx context.Context, i int) error { return s.files[i].begin(ctx) })
 	for _, p := range s.parts {
-		if !p.have.Load() {
+		if !p.present.Load() {
 			s.offers[p.span.Bundle] = nil
 		}
 	}
@@ -84,11 +87,13 @@ func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, d
 func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Received, _ error) {
 	s.planCopies()
 	s.offers = nil
-	// After the second round every part has been checked, so only the disk or the hub can be wrong.
+	// The first round trusts local bytes, and the second fetches the parts that turned out to be wrong. By then every
+	// part has been checked, so if a third round fails too, the disk or the hub is at fault.
 	const rounds = 3
 	for round, files := 1, s.files; ; round++ {
 		received, wrong, err := s.round(ctx, fetcher, files)
-		total.Hub, total.Peers = total.Hub+received.Hub, total.Peers+received.Peers
+		total.Hub += received.Hub
+		total.Peers += received.Peers
 		if err != nil || len(wrong) == 0 {
 			s.filled.Store(true)
 			return total, err
@@ -97,13 +102,13 @@ func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Rece
 		if round == rounds {
 			return total, wrong[0].wrong()
 		}
-		if err := parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error { return files[i].mend(ctx) }); err != nil {
+		if err := parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error { return files[i].repair(ctx) }); err != nil {
 			return total, err
 		}
 	}
 }
 
-// round gets every missing part, and returns those of the files whose SHA-256 is wrong.
+// round fetches or copies every missing part while it hashes the files, and returns the files whose SHA-256 is wrong.
 func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (received parts.Received, wrong []*file, _ error) {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
@@ -114,8 +119,8 @@ func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (
 	})
 	g.Go(func() error {
 		return parallel.For(ctx, len(s.order), copiesAtOnce, func(_ context.Context, n int) error {
-			if p := s.parts[s.order[n]]; !p.have.Load() {
-				return p.copyIn()
+			if p := s.parts[s.order[n]]; !p.present.Load() {
+				return p.copyLocal()
 			}
 			return nil
 		})
@@ -123,7 +128,7 @@ func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (
 	var mu sync.Mutex
 	g.Go(func() error {
 		return parallel.For(ctx, len(files), filesAtOnce, func(ctx context.Context, i int) error {
-			ok, err := files[i].follow(ctx)
+			ok, err := files[i].verifyAsPartsArrive(ctx)
 			mu.Lock()
 			if !ok {
 				wrong = append(wrong, files[i])
@@ -136,7 +141,7 @@ func (s *Set) round(ctx context.Context, fetcher parts.Fetcher, files []*file) (
 	return received, wrong, err
 }
 
-// Local is how many of the files' bytes were on the disk already.
+// Local returns how many of the files' bytes came from this machine's disk.
 func (s *Set) Local() (n int64) {
 	for _, p := range s.parts {
 		p.mu.Lock()
@@ -148,7 +153,7 @@ func (s *Set) Local() (n int64) {
 
 func (s *Set) ID() [32]byte   { return s.id }
 func (s *Set) Len() int       { return len(s.parts) }
-func (s *Set) Has(i int) bool { return s.parts[i].have.Load() }
+func (s *Set) Has(i int) bool { return s.parts[i].present.Load() }
 
 func (s *Set) Files() (sums []string) {
 	for _, f := range s.files[:min(len(s.files), peering.MaxFiles)] {
@@ -163,9 +168,9 @@ func (s *Set) Size(i int) int {
 
 func (s *Set) Wanted() (wanted []int) {
 	for _, i := range s.order {
-		if p := s.parts[i]; !p.have.Load() {
+		if p := s.parts[i]; !p.present.Load() {
 			p.mu.Lock()
-			if len(p.lacks) > 0 && !p.have.Load() {
+			if len(p.lacks) > 0 && !p.present.Load() {
 				wanted = append(wanted, i)
 			}
 			p.mu.Unlock()
@@ -178,7 +183,7 @@ func (s *Set) Read(i int, w io.Writer) error {
 	p := s.parts[i]
 	room, release := pool.Bytes(int64(s.Size(i)))
 	defer release()
-	wire, kept := p.appendKept(room[:0])
+	wire, kept := p.appendRecent(room[:0])
 	if !kept {
 		var err error
 		if wire, err = p.pack(wire); err != nil {

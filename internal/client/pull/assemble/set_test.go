@@ -105,13 +105,13 @@ func TestAnyFileFromAnyBaseAndThenToAPeer(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			want, r := hub.file(hub.someRuns(rng)...)
-			held, heldRecipe := hub.file(hub.someRuns(rng)...)
+			size, heldRecipe := hub.file(hub.someRuns(rng)...)
 			altered := seed%2 == 1
 			for i := 0; altered && i < 3; i++ {
-				held[rng.IntN(len(held))]++
+				size[rng.IntN(len(size))]++
 			}
 			base := filepath.Join(t.TempDir(), "base")
-			must.Do(os.WriteFile(base, held, 0o600))
+			must.Do(os.WriteFile(base, size, 0o600))
 
 			hub.sent.Store(0)
 			s, f := setFor(t, hub, want, r)

@@ -8,10 +8,11 @@ import (
 	"granary/internal/clock"
 )
 
-// keepAltered gives a second name to each file that somebody has written since it was downloaded, before the pull
-// replaces it. Nothing tells damage from the user's work, and a pull must repair the one without destroying the other.
-// A link takes no room, and leaves the file where it is if the pull goes no further.
-func (l *local) keepAltered(ctx context.Context) error {
+// setAlteredAside preserves each file that somebody has written to since it was downloaded, before the pull replaces
+// it. The change may be damage, which the pull must repair, or the user's work, which it must not destroy, and it
+// cannot tell which. So it gives the file a hard link in the work folder. That takes no room, and leaves the file where
+// it is if the pull goes no further.
+func (l *local) setAlteredAside(ctx context.Context) error {
 	dir := path.Join(l.work, "altered", clock.Now().UTC().Format("2006-01-02T15-04-05.000"))
 	var links []string
 	for name, known := range l.known {
@@ -24,9 +25,10 @@ func (l *local) keepAltered(ctx context.Context) error {
 			err = l.root.Link(name, link)
 		}
 		if err != nil {
-			return fmt.Errorf("move or delete %q: it has been changed here, and cannot be set aside: %w", l.outside(name), err)
+			return fmt.Errorf("move or delete %q: it has been changed here, and cannot be set aside: %w", l.fullPath(name), err)
 		}
-		links, l.setAside = append(links, link), l.outside(dir)
+		links = append(links, link)
+		l.setAside = l.fullPath(dir)
 	}
 	return l.syncAbove(ctx, links...)
 }

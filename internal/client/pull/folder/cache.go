@@ -15,23 +15,23 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// cacheWork is a pull's work folder within a repository's cache, so that deleting the one deletes
-// the other.
+// cacheWork is the name of the work folder. It lies inside the repository's folder, so that it is deleted with the
+// repository.
 const cacheWork = ".granary"
 
-// cache is one repository's folder in the stock client's cache. Files are blobs/ETAG, a revision is
-// links to them under snapshots/COMMIT, and refs/NAME holds a commit's id.
+// cache is one repository's folder in the stock client's cache. Contents are stored as blobs/ETAG, a revision is a tree
+// of links to them under snapshots/COMMIT, and the file refs/NAME has a commit's id.
 //
-// It takes none of the stock client's locks. Both programs add a blob by renaming a whole file, and
-// it does not matter whose comes last.
+// It takes none of the stock client's locks. Both programs add a blob by renaming a whole file, and it does not matter
+// whose comes last.
 type cache struct {
-	area
+	workspace
 	pinning bool // this pull has pinned the snapshots
 }
 
 // InCache returns a repository's folder in the cache at dir.
 func InCache(dir, repoType, repo string) Folder {
-	return &cache{area: area{dir: filepath.Join(dir, repoType+"s--"+strings.ReplaceAll(repo, "/", "--")), work: cacheWork}}
+	return &cache{workspace: workspace{dir: filepath.Join(dir, repoType+"s--"+strings.ReplaceAll(repo, "/", "--")), work: cacheWork}}
 }
 
 func blob(e hubapi.File) string { return "blobs/" + e.ETag() }
@@ -39,10 +39,10 @@ func blob(e hubapi.File) string { return "blobs/" + e.ETag() }
 func snapshotOf(commit string) string { return "snapshots/" + commit }
 
 func (c *cache) Lock(ctx context.Context, waiting func()) error {
-	if err := c.area.Lock(ctx, waiting); err != nil || c.readOnly != nil {
+	if err := c.workspace.Lock(ctx, waiting); err != nil || c.readOnly != nil {
 		return err
 	}
-	return c.root.MkdirAll("snapshots", 0o777) // the stock client calls a repository without it corrupt
+	return c.root.MkdirAll("snapshots", 0o777) // Without this folder, the stock client reports the repository as corrupt.
 }
 
 func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
@@ -61,29 +61,31 @@ func (c *cache) Plan(_ context.Context, rev Revision) ([]Target, error) {
 		info, err := os.Stat(t.Final)
 		targets[i].InPlace = err == nil && info.Mode().IsRegular()
 	}
-	return targets, c.mayStage(targets)
+	return targets, c.checkCanStage(targets)
 }
 
-// checkSnapshot refuses a snapshot in which somebody has put files that the pull would destroy, or that
-// a loader would prefer. A blob needs no such care, since its name says what it must hold.
+// checkSnapshot fails if somebody has put files into the commit's snapshot that the pull would replace, or that a
+// loader would open in place of the revision's. Blobs are not checked here: a blob's name says what its content must
+// be, so a wrong one is always safe to replace.
 func (c *cache) checkSnapshot(rev Revision) error {
 	snapshot := snapshotOf(rev.Commit)
-	var strangers []string
+	var unknownFiles []string
 	for _, e := range rev.Chosen {
 		name := path.Join(snapshot, e.Path)
 		if info, err := c.root.Lstat(name); err == nil && info.Mode().IsRegular() && c.etagOf(name, len(e.ETag())) != e.ETag() {
-			strangers = append(strangers, c.outside(name))
+			unknownFiles = append(unknownFiles, c.fullPath(name))
 		}
 	}
 	listed := byPath(rev.All)
-	rivals := rivalsIn(c.outside(snapshot), rev, func(name string) bool {
+	rivals := rivalsIn(c.fullPath(snapshot), rev, func(name string) bool {
 		_, ok := listed[name]
 		return ok
 	})
-	return refuse(strangers, rivals)
+	return refuse(unknownFiles, rivals)
 }
 
-// checkRefMove refuses to leave the other programs that load a ref without files that they have now.
+// checkRefMove fails if a filtered pull would move a ref from a snapshot that has some file to one that lacks it. Other
+// programs may load that ref, and would break.
 func (c *cache) checkRefMove(rev Revision) error {
 	text, _ := c.root.ReadFile("refs/" + rev.Name)
 	old := string(text)
@@ -94,7 +96,7 @@ func (c *cache) checkRefMove(rev Revision) error {
 	for _, name := range append(c.filesOf(rev.Commit), pathsOf(rev.Chosen)...) {
 		willHave[name] = true
 	}
-	leftOut, brought := map[string]bool{}, map[string]bool{} // families
+	leftOut, brought := map[string]bool{}, map[string]bool{} // the families of files that the new snapshot will lack, and will have
 	for _, e := range rev.All {
 		if !willHave[e.Path] {
 			leftOut[familyOf(e.Path)] = true
@@ -106,11 +108,12 @@ func (c *cache) checkRefMove(rev Revision) error {
 		return nil
 	}
 	for _, name := range c.filesOf(old) {
-		// A file that the filter takes may be gone from the revision. That is a loss only if its successors are left out.
+		// A file that the filter takes may simply have been deleted from the repository. That counts as a loss only if
+		// other files of its family have replaced it, and the filter leaves them all out.
 		family := familyOf(name)
 		if !willHave[name] && (!rev.Filter.Takes(name) || leftOut[family] && !brought[family]) {
 			return fmt.Errorf("the cache's %s has %q, and would lose it through --include or --exclude: "+
-				"widen them, pull by the commit's id, or delete %q if nothing else loads it", rev.Name, name, c.outside("refs/"+rev.Name))
+				"widen them, pull by the commit's id, or delete %q if nothing else loads it", rev.Name, name, c.fullPath("refs/"+rev.Name))
 		}
 	}
 	return nil
@@ -118,7 +121,7 @@ func (c *cache) checkRefMove(rev Revision) error {
 
 // filesOf lists the files that can be opened in a commit's snapshot.
 func (c *cache) filesOf(commit string) (names []string) {
-	snapshot := os.DirFS(c.outside(snapshotOf(commit)))
+	snapshot := os.DirFS(c.fullPath(snapshotOf(commit)))
 	_ = fs.WalkDir(snapshot, ".", func(name string, _ fs.DirEntry, _ error) error {
 		if info, err := fs.Stat(snapshot, name); err == nil && !info.IsDir() {
 			names = append(names, name)
@@ -130,16 +133,17 @@ func (c *cache) filesOf(commit string) (names []string) {
 
 func (c *cache) Bases(Revision) []Base { return CacheBases(filepath.Dir(c.dir), c.dir) }
 
-// CacheBases lists the blobs of every repository in the cache at dir. Those of the folder near are Near.
+// CacheBases lists the blobs of every repository in the cache at dir. It sets Near for those of the repository whose
+// folder is near.
 func CacheBases(dir, near string) (bases []Base) {
 	repos, _ := os.ReadDir(dir)
 	for _, repo := range repos {
-		a := area{dir: filepath.Join(dir, repo.Name()), work: cacheWork}
-		blobs, _ := os.ReadDir(a.outside("blobs"))
+		a := workspace{dir: filepath.Join(dir, repo.Name()), work: cacheWork}
+		blobs, _ := os.ReadDir(a.fullPath("blobs"))
 		for _, b := range blobs {
-			name := a.outside("blobs/" + b.Name())
+			name := a.fullPath("blobs/" + b.Name())
 			if info, err := os.Stat(name); err == nil && isETag(b.Name()) && info.Mode().IsRegular() {
-				bases = append(bases, Base{name, b.Name(), a.outside(a.recipe(b.Name())), info.Size(), info.ModTime(), a.dir == near})
+				bases = append(bases, Base{name, b.Name(), a.fullPath(a.recipe(b.Name())), info.Size(), info.ModTime(), a.dir == near})
 			}
 		}
 	}
@@ -152,7 +156,7 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 		ref = pinOf(rev.Commit)
 	}
 	if c.readOnly != nil {
-		return c.confirm(rev, targets, ref)
+		return c.publishReadOnly(rev, targets, ref)
 	}
 	if err := c.replace(ctx, "trees/"+rev.Commit+".json", treeJSON(rev.All)); err != nil {
 		return nil, err
@@ -165,51 +169,51 @@ func (c *cache) Publish(ctx context.Context, rev Revision, targets []Target) (*P
 	}
 	c.forgetRecipes()
 	// `hf cache rm` takes no lock, and may have deleted a blob since it was checked.
-	published, err := observe(c.outside(snapshotOf(rev.Commit)), rev.Chosen)
+	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), rev.Chosen)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.replace(ctx, ref, []byte(rev.Commit)); err != nil {
 		return nil, err
 	}
-	published.ref, published.commit = c.outside(ref), rev.Commit
+	published.ref, published.commit = c.fullPath(ref), rev.Commit
 	if err := published.check(len(published.files)); err != nil {
 		return nil, err
 	}
-	published.pin = c.holdPin(rev)
+	published.pin = c.lockPin(rev)
 	c.dropIdlePins()
 	return published, nil
 }
 
-// confirm is Publish for a read-only cache, which must have the revision already.
-func (c *cache) confirm(rev Revision, targets []Target, ref string) (*Published, error) {
-	if err := c.mayStage(targets); err != nil {
+// publishReadOnly is Publish for a read-only cache. It succeeds only if the cache has the revision already.
+func (c *cache) publishReadOnly(rev Revision, targets []Target, ref string) (*Published, error) {
+	if err := c.checkCanStage(targets); err != nil {
 		return nil, err
 	}
 	for _, e := range rev.Chosen {
 		name := path.Join(snapshotOf(rev.Commit), e.Path)
-		linked, err := os.Stat(c.outside(name))
-		checked, _ := os.Stat(c.outside(blob(e)))
+		linked, err := os.Stat(c.fullPath(name))
+		checked, _ := os.Stat(c.fullPath(blob(e)))
 		if err != nil || !os.SameFile(linked, checked) {
-			return nil, c.mayChange(name)
+			return nil, c.checkWritable(name)
 		}
 	}
-	published, err := observe(c.outside(snapshotOf(rev.Commit)), rev.Chosen)
+	published, err := newPublished(c.fullPath(snapshotOf(rev.Commit)), rev.Chosen)
 	if err != nil {
 		return nil, err
 	}
 	if rev.Name != rev.Commit {
-		published.ref, published.commit = c.outside(ref), rev.Commit
+		published.ref, published.commit = c.fullPath(ref), rev.Commit
 	}
 	if published.Check() != nil {
-		return nil, c.mayChange(ref)
+		return nil, c.checkWritable(ref)
 	}
-	published.pin = c.holdPin(rev)
+	published.pin = c.lockPin(rev)
 	return published, nil
 }
 
-// link makes a snapshot appear all at once. If some of it is there already, it adds the rest link
-// by link.
+// link creates the commit's snapshot. A new snapshot appears all at once, by one rename. If the snapshot exists, the
+// links are moved into it one by one.
 func (c *cache) link(ctx context.Context, commit string, entries []hubapi.File) error {
 	snapshot, draft := snapshotOf(commit), c.scratch("snapshot")
 	if err := c.root.Mkdir(draft, 0o777); err != nil {
@@ -222,9 +226,10 @@ func (c *cache) link(ctx context.Context, commit string, entries []hubapi.File) 
 		if err := cmp.Or(c.root.MkdirAll(path.Dir(name), 0o777), c.root.Symlink(to, name)); err != nil {
 			return err
 		}
-		drafted, final = append(drafted, name), append(final, path.Join(snapshot, e.Path))
+		drafted = append(drafted, name)
+		final = append(final, path.Join(snapshot, e.Path))
 	}
-	// The pin comes first, because `hf cache prune` reads the refs before it lists the snapshots.
+	// The snapshot is pinned before it appears, because `hf cache prune` reads the refs before it lists the snapshots.
 	if err := cmp.Or(c.pinForPull(commit), c.syncAbove(ctx, drafted...)); err != nil {
 		return err
 	}
@@ -242,7 +247,7 @@ func (c *cache) link(ctx context.Context, commit string, entries []hubapi.File) 
 // forgetRecipes removes the recipes of blobs that have been deleted.
 func (c *cache) forgetRecipes() {
 	keep := map[string]bool{}
-	blobs, _ := os.ReadDir(c.outside("blobs"))
+	blobs, _ := os.ReadDir(c.fullPath("blobs"))
 	for _, b := range blobs {
 		keep[c.recipe(b.Name())] = true
 	}

@@ -1,34 +1,23 @@
-// Package folder knows the two places where the stock client keeps a revision: its cache, and a
-// local folder.
+// Package folder puts a revision's files where the stock client would: into its cache, or into a local folder.
 //
-// Files are put together in a work folder, where the stock client does not look. Publish then
-// renames them into place, after they have been checked and synced. The name that says which
-// revision is there moves last. Paths come from the hub and are not trusted, so every change goes
-// through an os.Root.
+// Files are put together in a work folder, where the stock client does not look. Once they have been checked and
+// synced, Publish renames them into place. Its last step changes the one ref or link that decides which revision a
+// reader sees. Paths come from the hub and are not trusted, so every change goes through an os.Root.
+//
+// A loader, in this package's comments, is any program that opens the files, such as transformers.
 package folder
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"maps"
-	"os"
-	"path"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 	"granary/internal/must"
-	"granary/internal/parallel"
 )
 
-// Folder is where one repository's files go. Lock comes first, and Close last.
+// Folder is where one repository's files go. A pull calls Lock first, and Close last.
 type Folder interface {
 	// Lock waits until no other pull is using the folder, and calls waiting if there is one.
 	Lock(ctx context.Context, waiting func()) error
@@ -37,179 +26,60 @@ type Folder interface {
 	Plan(ctx context.Context, rev Revision) ([]Target, error)
 	// Bases lists the files here that may share bytes with the revision.
 	Bases(rev Revision) []Base
-	// CheckRoom fails if the disk cannot take the targets, and otherwise says how much it has to spare.
-	// copied is how many of their bytes will come from files that are on this machine.
+	// CheckRoom fails if the disk is too full for the targets, and otherwise returns how many bytes will be left free.
+	// copied is how many of the targets' bytes will be copied from files on this machine.
 	CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error)
-	// RanOut frees the space that staged files take, after the disk has filled in spite of CheckRoom.
-	RanOut(rev Revision, targets []Target)
+	// RecordFullDisk is called if the disk fills although CheckRoom succeeded. It deletes the staged files, and makes
+	// CheckRoom stricter for this commit.
+	RecordFullDisk(rev Revision, targets []Target)
 	// Publish makes the revision visible. Each target is staged and synced, or else is in place already.
 	Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error)
-	// KeepRecipe stores a file's recipe, for when the file is a base.
-	KeepRecipe(etag string, recipe []byte)
+	// SaveRecipe stores a file's recipe, so that a later pull can copy from the file.
+	SaveRecipe(etag string, recipe []byte)
 	Close()
 }
 
 // Revision is what a pull is to put in place.
 type Revision struct {
-	Name, Commit string        // as asked for, and what that named
+	Name, Commit string        // the revision that the user asked for, and the commit that it names
 	All, Chosen  []hubapi.File // the commit's files, and those of them that are wanted
-	Filter       Filter        // that chose them
+	Filter       Filter        // what chose them
 }
 
 // Filter says which paths a pull manages, whether or not its revision has them. The zero value takes all.
 type Filter struct {
-	Name     string // is the same for the same patterns, and empty for none
+	Name     string // a digest of the patterns, or empty if there are none
 	Excludes func(path string) bool
 }
 
 // Takes reports whether the pull manages a path.
 func (f Filter) Takes(path string) bool { return f.Excludes == nil || !f.Excludes(path) }
 
-// Target is one file to end up with.
+// Target is a file that the pull must produce.
 type Target struct {
 	hubapi.File
-	Final, Staged string // paths of the file system
-	InPlace       bool   // Final may hold it already
+	Final, Staged string // the full paths where it belongs, and where it is put together
+	InPlace       bool   // the file at Final may be right already
 
-	final, staged string // the same within the root
+	final, staged string // the same paths, relative to the folder's root
 }
 
-// Base is a file that is on the disk already. Nothing that is said of it can be trusted.
+// Base is a file that is on the disk already, and that a pull may copy bytes from. It may have been changed since it
+// was downloaded, so its ETag and recipe are only hints.
 type Base struct {
 	Path     string
 	ETag     string // empty if unknown
-	Recipe   string // the path where its recipe would be kept
+	Recipe   string // the path of its saved recipe, which may not exist
 	Size     int64
 	Modified time.Time
-	Near     bool // it is probably a version of the same repository
+	Near     bool // it probably belongs to the repository that is being pulled
 }
 
-// LeastBase is the size below which a file is not worth asking the hub about.
-const LeastBase = 256 << 10
+// MinBaseSize is the size below which a local file is not worth asking the hub about.
+const MinBaseSize = 256 << 10
 
-// area is what both kinds of folder share.
-type area struct {
-	dir  string // of the root
-	work string // within it
-	root *os.Root
-	lock *os.File
-	// readOnly is why nothing can be written here, if that is so. A pull can then only check what is there.
-	readOnly error
-}
-
-func (a *area) outside(name string) string  { return filepath.Join(a.dir, name) }
-func (a *area) incoming(name string) string { return path.Join(a.work, "incoming", name) }
-func (a *area) scratch(name string) string  { return path.Join(a.work, "scratch", name) }
-func (a *area) recipe(etag string) string   { return path.Join(a.work, "recipes", etag) }
-
-// discard frees the space that staged files take, and forgets that they did not fit.
-func (a *area) discard() {
-	a.prune(a.incoming(""), nil)
-	_ = a.root.Remove(a.ranOutNote())
-}
-
-// prune removes what dir holds, except the names in keep. What it cannot remove only takes space.
-func (a *area) prune(dir string, keep map[string]bool) {
-	entries, _ := fs.ReadDir(a.root.FS(), dir)
-	for _, e := range entries {
-		if name := path.Join(dir, e.Name()); !keep[name] {
-			_ = a.root.RemoveAll(name)
-		}
-	}
-}
-
-// KeepRecipe ignores a failure and syncs nothing, because a missing recipe is asked for again.
-func (a *area) KeepRecipe(etag string, recipe []byte) {
-	_ = a.root.WriteFile(a.recipe(etag), recipe, 0o666)
-}
-
-// targets gives each entry a staged name, and removes whatever else an earlier pull staged. final
-// says where an entry goes. Entries that go to the same place get one target.
-func (a *area) targets(entries []hubapi.File, final func(hubapi.File) string) (targets []Target) {
-	taken, copies := map[string]bool{}, map[string]int{}
-	for _, e := range entries {
-		if t := (Target{File: e, final: final(e), staged: a.incoming(fmt.Sprintf("%s.%d", e.SHA256, copies[e.SHA256]))}); !taken[t.final] {
-			t.Final, t.Staged = a.outside(t.final), a.outside(t.staged)
-			targets, taken[t.final], taken[t.staged] = append(targets, t), true, true
-			copies[e.SHA256]++
-		}
-	}
-	a.prune(a.incoming(""), taken)
-	return targets
-}
-
-// moveIn renames the targets that are not in place, and makes that durable.
-func (a *area) moveIn(ctx context.Context, targets []Target) error {
-	var moved []string
-	for _, t := range targets {
-		if !t.InPlace {
-			if err := a.rename(t.staged, t.final); err != nil {
-				return err
-			}
-		}
-		moved = append(moved, t.final) // a pull that was killed may have moved it, and not synced
-	}
-	a.discard()
-	return a.syncAbove(ctx, moved...)
-}
-
-func (a *area) rename(from, to string) error {
-	if err := a.root.MkdirAll(path.Dir(to), 0o777); err != nil {
-		return err
-	}
-	return a.root.Rename(from, to)
-}
-
-// syncAbove syncs every folder that leads to one of the names.
-func (a *area) syncAbove(ctx context.Context, names ...string) error {
-	dirs := append(foldersOf(names), ".")
-	return parallel.For(context.WithoutCancel(ctx), len(dirs), 16, func(_ context.Context, i int) error {
-		dir, err := a.root.Open(dirs[i])
-		if errors.Is(err, fs.ErrNotExist) { // it went with its last file
-			return nil
-		} else if err != nil {
-			return err
-		}
-		return cmp.Or(dir.Sync(), dir.Close())
-	})
-}
-
-// foldersOf returns the folders that lead to the names, each once, and parents first.
-func foldersOf(names []string) []string {
-	dirs := map[string]bool{}
-	for _, name := range names {
-		for dir := path.Dir(name); dir != "." && !dirs[dir]; dir = path.Dir(dir) {
-			dirs[dir] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(dirs))
-}
-
-// prepare writes a small file in the scratch folder and syncs it. It returns the file's name.
-func (a *area) prepare(name string, content []byte) (string, error) {
-	f, err := a.root.Create(a.scratch(name))
-	if err != nil {
-		return "", err
-	}
-	_, err = f.Write(content)
-	return a.scratch(name), cmp.Or(err, f.Sync(), f.Close())
-}
-
-// replace writes a small file so that a power cut leaves either the old one or the new.
-func (a *area) replace(ctx context.Context, name string, content []byte) error {
-	if old, err := a.root.ReadFile(name); err != nil || !bytes.Equal(old, content) {
-		ready, err := a.prepare("replacement", content)
-		if err != nil {
-			return err
-		}
-		if err := a.rename(ready, name); err != nil {
-			return err
-		}
-	}
-	return a.syncAbove(ctx, name) // a pull that was killed may have written it, and not synced
-}
-
-// treeJSON is the listing by which the stock client tells a whole snapshot from a part of one.
+// treeJSON returns the list of a commit's files in the stock client's format. That client uses it to tell whether a
+// snapshot is complete.
 func treeJSON(entries []hubapi.File) []byte {
 	files := map[string]map[string]any{}
 	for _, e := range entries {

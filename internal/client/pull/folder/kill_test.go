@@ -130,7 +130,7 @@ func TestAnUndoneSwitchKeepsTheUsersLinkAndLaterEdits(t *testing.T) {
 	must.Do(l.Lock(t.Context(), nil))
 	must.Do(l.linkSides(t.Context(), nil, names))
 	must.Do(l.root.Remove("in/link"))
-	must.Do(l.root.Symlink(l.detour("in/link"), "in/link"))
+	must.Do(l.root.Symlink(l.linkTarget("in/link"), "in/link"))
 	l.Close()
 	must.Do(os.Remove(filepath.Join(dir, "edited")))
 	must.Do(os.WriteFile(filepath.Join(dir, "edited"), []byte("mine"), 0o600))

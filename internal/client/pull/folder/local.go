@@ -13,10 +13,9 @@ import (
 	"time"
 
 	"granary/internal/client/hubapi"
-	"granary/internal/format/gitobj"
 )
 
-// The stock client's own files in a local folder.
+// The stock client keeps its own records of a local folder here. It writes one note for each file that it downloads.
 const (
 	bookkeeping = ".cache/huggingface"
 	notesDir    = bookkeeping + "/download"
@@ -27,61 +26,31 @@ const (
 //
 // A file is only ever replaced by a rename, so a program that has the old one open keeps reading it.
 type local struct {
-	area
+	workspace
 	repo      string
 	inHistory History
 	notes     map[string]note      // by the file's path
-	placed    []placed             // see listPath
-	known     map[string]knownFile // by path
-	stale     map[string]bool      // the older files whose paths the revision lacks
-	inTheWay  []string             // folders where files will be, which hold only stale files
+	placed    []placed             // the list at listPath
+	known     map[string]knownFile // the files that the pull may replace or remove, by path
+	stale     map[string]bool      // those of the known files that the revision no longer has
+	inTheWay  []string             // folders that stand where the revision has a file, and have only stale files in them
 	setAside  string               // see Published.SetAside
 }
 
 // History returns those of the candidates that are the commit or one of its ancestors.
 type History func(ctx context.Context, commit string, candidates map[string]bool) (map[string]bool, error)
 
-// note is what a download recorded about a file. It is only a hint, since the file may have changed.
-type note struct{ commit, etag string }
-
 // Local returns the local folder dir, for a pull of repo.
 func Local(dir, repo string, inHistory History) Folder {
-	return &local{area: area{dir: dir, work: bookkeeping + "/granary"}, repo: repo, inHistory: inHistory}
+	return &local{workspace: workspace{dir: dir, work: bookkeeping + "/granary"}, repo: repo, inHistory: inHistory}
 }
 
 // Lock also finishes or undoes a switch that was interrupted.
 func (l *local) Lock(ctx context.Context, waiting func()) error {
-	if err := l.area.Lock(ctx, waiting); err != nil || l.readOnly != nil {
+	if err := l.workspace.Lock(ctx, waiting); err != nil || l.readOnly != nil {
 		return err
 	}
-	return l.settle(ctx)
-}
-
-func notePath(name string) string { return path.Join(notesDir, name+noteSuffix) }
-
-// readNotes finds the files that a download put here.
-func (l *local) readNotes() {
-	l.notes = map[string]note{}
-	_ = fs.WalkDir(l.root.FS(), notesDir, func(at string, d fs.DirEntry, err error) error {
-		name, isNote := strings.CutSuffix(strings.TrimPrefix(at, notesDir+"/"), noteSuffix)
-		if err != nil || !isNote || !d.Type().IsRegular() {
-			return nil
-		}
-		text, _ := l.root.ReadFile(at)
-		n, ok := parseNote(string(text))
-		if info, err := l.root.Lstat(name); ok && err == nil && info.Mode().IsRegular() {
-			l.notes[name] = n
-		}
-		return nil
-	})
-}
-
-func parseNote(text string) (_ note, ok bool) {
-	lines := strings.Fields(text)
-	if len(lines) != 3 {
-		return note{}, false
-	}
-	return note{lines[0], lines[1]}, gitobj.IsOid(lines[0]) && isETag(lines[1])
+	return l.finishSwitch(ctx)
 }
 
 func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
@@ -92,11 +61,11 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	if err := l.identify(ctx, rev); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(l.checkWay(pathsOf(rev.Chosen)), l.checkStrangers(rev)); err != nil {
+	if err := cmp.Or(l.checkObstacles(pathsOf(rev.Chosen)), l.checkUnknownFiles(rev)); err != nil {
 		return nil, err
 	}
 	for name := range l.stale {
-		if err := l.mayChange(name); err != nil {
+		if err := l.checkWritable(name); err != nil {
 			return nil, err
 		}
 	}
@@ -104,12 +73,13 @@ func (l *local) Plan(ctx context.Context, rev Revision) ([]Target, error) {
 	for i, t := range targets {
 		targets[i].InPlace = l.known[t.final].etag == t.ETag()
 	}
-	return targets, l.mayStage(targets)
+	return targets, l.checkCanStage(targets)
 }
 
-// checkWay refuses files that could not be renamed into place, before any is.
-func (l *local) checkWay(names []string) error {
-	gone := map[string]bool{} // stale files where folders will be
+// checkObstacles fails if a file stands where the revision needs a folder, or the other way round, unless it is stale
+// and so can be removed. It finds this out before anything is changed, and fills l.inTheWay.
+func (l *local) checkObstacles(names []string) error {
+	gone := map[string]bool{} // the folders whose place is now taken by a stale file, and those below them
 	for _, dir := range foldersOf(names) {
 		info, err := l.root.Lstat(dir)
 		gone[dir] = gone[path.Dir(dir)] || l.stale[dir]
@@ -117,7 +87,7 @@ func (l *local) checkWay(names []string) error {
 			continue
 		}
 		if err != nil || !info.IsDir() {
-			return cmp.Or(err, fmt.Errorf("%q is in the way: the revision needs a folder there, and no file or link", l.outside(dir)))
+			return cmp.Or(err, fmt.Errorf("%q is in the way: the revision needs a folder there, and no file or link", l.fullPath(dir)))
 		}
 	}
 	for _, name := range names {
@@ -129,7 +99,7 @@ func (l *local) checkWay(names []string) error {
 				if err == nil && d.IsDir() {
 					l.inTheWay = append(l.inTheWay, at)
 				} else if err == nil && !l.stale[at] {
-					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.outside(at))
+					err = fmt.Errorf("%q is in the way: the revision has a file in place of its folder", l.fullPath(at))
 				}
 				return err
 			}); err != nil {
@@ -157,38 +127,39 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 	}
 	for name, n := range names {
 		if info, err := l.root.Lstat(name); err == nil && info.Mode().IsRegular() {
-			bases = append(bases, Base{l.outside(name), n.etag, l.outside(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
+			bases = append(bases, Base{l.fullPath(name), n.etag, l.fullPath(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
 		}
 	}
 	return bases
 }
 
 func (l *local) Publish(ctx context.Context, rev Revision, targets []Target) (*Published, error) {
-	err := l.mayStage(targets)
+	err := l.checkCanStage(targets)
 	if l.readOnly == nil {
 		err = l.replaceFiles(ctx, rev, targets)
 	}
 	if err != nil {
 		return nil, err
 	}
-	published, err := observe(l.dir, rev.Chosen)
+	published, err := newPublished(l.dir, rev.Chosen)
 	if err == nil {
 		published.SetAside = l.setAside
 	}
 	return published, err
 }
 
-// replaceFiles first writes everything that takes space, so that a full disk cannot stop it half way.
-// A file has no note while it is replaced, so the stock client never takes it for another version.
+// replaceFiles changes the folder to the revision. It first writes everything that takes space, so that a full disk
+// cannot stop it half way. It removes a file's note before it replaces the file, so the stock client never takes one
+// version for another.
 func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target) error {
 	if err := l.prepareRecords(ctx, rev, targets); err != nil {
 		return err
 	}
 	// The fetch may have taken hours, so what was found before it is checked again at the last moment.
-	if err := cmp.Or(l.checkUnchanged(), l.checkStrangers(rev)); err != nil {
+	if err := cmp.Or(l.checkUnchanged(), l.checkUnknownFiles(rev)); err != nil {
 		return err
 	}
-	if err := l.keepAltered(ctx); err != nil {
+	if err := l.setAlteredAside(ctx); err != nil {
 		return err
 	}
 	for _, t := range targets {
@@ -198,7 +169,7 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 			}
 		}
 	}
-	gone, err := l.clearWay(targets)
+	gone, err := l.removeObstacles(targets)
 	if err == nil {
 		err = l.switchTo(ctx, targets, gone)
 	}
@@ -211,7 +182,8 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 	}
 	keep := map[string]bool{}
 	for i, t := range targets {
-		// Without its note a file is only hashed again. A name can be too long to have one.
+		// A failure is ignored, since the path may be too long for a note. Without its note, the file is only hashed
+		// again.
 		_ = l.rename(l.scratch(strconv.Itoa(i)), notePath(t.final))
 		l.notes[t.final] = note{rev.Commit, t.ETag()}
 	}
@@ -222,6 +194,8 @@ func (l *local) replaceFiles(ctx context.Context, rev Revision, targets []Target
 	return nil
 }
 
+// prepareRecords writes the list of placed files and the stock client's other records. It leaves each target's note in
+// the scratch folder, under the target's index.
 func (l *local) prepareRecords(ctx context.Context, rev Revision, targets []Target) error {
 	now := float64(time.Now().UnixMicro()) / 1e6
 	for i, t := range targets {

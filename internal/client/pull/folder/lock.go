@@ -16,37 +16,38 @@ import (
 	"granary/internal/clock"
 )
 
-func (a *area) Lock(ctx context.Context, waiting func()) (err error) {
-	if err := os.MkdirAll(a.dir, 0o777); err != nil {
+func (w *workspace) Lock(ctx context.Context, waiting func()) (err error) {
+	if err := os.MkdirAll(w.dir, 0o777); err != nil {
 		return err
 	}
-	if a.root, err = os.OpenRoot(a.dir); err != nil {
+	if w.root, err = os.OpenRoot(w.dir); err != nil {
 		return err
 	}
-	name, kind := path.Join(a.work, "lock"), unix.LOCK_EX
-	err = cmp.Or(a.root.MkdirAll(a.incoming(""), 0o777), a.root.MkdirAll(a.recipe(""), 0o777))
+	name, kind := path.Join(w.work, "lock"), unix.LOCK_EX
+	err = cmp.Or(w.root.MkdirAll(w.incoming(""), 0o777), w.root.MkdirAll(w.recipe(""), 0o777))
 	if err == nil {
-		a.lock, err = a.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o666)
+		w.lock, err = w.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o666)
 	}
-	if err := a.unlessReadOnly(err); err != nil {
+	if err := w.unlessReadOnly(err); err != nil {
 		return err
 	}
-	if a.readOnly != nil {
-		// Another user or mount may be able to write here. If there is no lock, no pull has done so yet.
+	if w.readOnly != nil {
+		// Another user or mount may be able to write here, so this pull still waits for theirs. If the lock file does
+		// not exist, no pull has written here yet.
 		kind = unix.LOCK_SH
-		if a.lock, err = a.root.Open(name); err != nil {
+		if w.lock, err = w.root.Open(name); err != nil {
 			return nil
 		}
 	}
-	if err := a.awaitLock(ctx, kind, waiting); err != nil || a.readOnly != nil {
+	if err := w.awaitLock(ctx, kind, waiting); err != nil || w.readOnly != nil {
 		return err
 	}
-	return a.unlessReadOnly(a.emptyScratch())
+	return w.unlessReadOnly(w.emptyScratch())
 }
 
-func (a *area) awaitLock(ctx context.Context, kind int, waiting func()) error {
+func (w *workspace) awaitLock(ctx context.Context, kind int, waiting func()) error {
 	for try := range clock.Tries(ctx, clock.Forever, clock.Steady(100*time.Millisecond)) {
-		if err := tryLock(a.lock, kind); !errors.Is(err, unix.EWOULDBLOCK) {
+		if err := tryLock(w.lock, kind); !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
 		if try == 0 {
@@ -60,38 +61,39 @@ func tryLock(f *os.File, kind int) error {
 	return os.NewSyscallError("flock", unix.Flock(int(f.Fd()), kind|unix.LOCK_NB))
 }
 
-// unlessReadOnly takes a refusal to write as a fact about the folder, and returns any other error.
-func (a *area) unlessReadOnly(err error) error {
+// unlessReadOnly returns err, unless it says that writing is not allowed. In that case it records that the folder is
+// read-only, and returns nil.
+func (w *workspace) unlessReadOnly(err error) error {
 	if errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission) {
-		a.readOnly = err
+		w.readOnly = err
 		return nil
 	}
 	return err
 }
 
-// mayChange fails if the folder is read-only. name is what would have to change.
-func (a *area) mayChange(name string) error {
-	if a.readOnly == nil {
+// checkWritable fails if the folder is read-only. name is the file that would have to change, for the message.
+func (w *workspace) checkWritable(name string) error {
+	if w.readOnly == nil {
 		return nil
 	}
-	return fmt.Errorf("%q is not as the revision needs it, and the folder cannot be written: %w", a.outside(name), a.readOnly)
+	return fmt.Errorf("%q is not as the revision needs it, and the folder cannot be written: %w", w.fullPath(name), w.readOnly)
 }
 
-// mayStage fails if the folder is read-only and a target is not in place.
-func (a *area) mayStage(targets []Target) error {
+// checkCanStage fails if the folder is read-only and a target is not in place.
+func (w *workspace) checkCanStage(targets []Target) error {
 	if i := slices.IndexFunc(targets, func(t Target) bool { return !t.InPlace }); i >= 0 {
-		return a.mayChange(targets[i].final)
+		return w.checkWritable(targets[i].final)
 	}
 	return nil
 }
 
-func (a *area) emptyScratch() error {
-	return cmp.Or(a.root.RemoveAll(a.scratch("")), a.root.MkdirAll(a.scratch(""), 0o777))
+func (w *workspace) emptyScratch() error {
+	return cmp.Or(w.root.RemoveAll(w.scratch("")), w.root.MkdirAll(w.scratch(""), 0o777))
 }
 
-func (a *area) Close() {
-	a.lock.Close()
-	if a.root != nil {
-		a.root.Close()
+func (w *workspace) Close() {
+	w.lock.Close()
+	if w.root != nil {
+		w.root.Close()
 	}
 }

@@ -1,15 +1,17 @@
 package folder
 
-// A pull removes or replaces a file in a local folder only if its filter takes the path, and it knows the bytes to be
-// an earlier version of the repository's. It knows that in two ways:
+// This file decides which files in a local folder a pull may remove or replace. It may do so only if its filter takes
+// the path, and it knows that the file is an earlier version from the same repository. It can know that in two ways:
 //
-//   - An earlier pull of the repository put the file there. That pull had the same filter or none, so it filled the
-//     folder for the same purpose, whereas one with another filter may have added an adapter from another branch.
-//   - A download's note says that the file came from a commit in the revision's history.
+//   - An earlier pull of the repository put the file there, and had the same filter or none. A pull with another filter
+//     may have had another purpose, such as adding an adapter from another branch.
+//   - The stock client's note says that the file came from a commit in the revision's history.
 //
-// Either way the file must not have been written since, for new weights saved over the old have the same name and size.
-// If it has been, and the revision has that path, the pull repairs the path and keeps the bytes: see altered.go.
-// Every other file is a stranger. If one is in the way, the pull fails and names it.
+// In both cases the file must not have been written to since, because new weights that are saved over old ones have the
+// same name and size. If it has been, it is called altered. If the revision has its path, the pull replaces it but
+// preserves its bytes: see altered.go.
+//
+// Every other file is unknown. If one is in the way, the pull fails and names it.
 
 import (
 	"cmp"
@@ -31,7 +33,8 @@ import (
 	"granary/internal/parallel"
 )
 
-// placed says that a pull put, or was about to put, a file at a path. Older lists have only Path and ETag.
+// placed records that a pull put a file at a path, or was about to. Lists that earlier releases wrote have only Path
+// and ETag.
 type placed struct {
 	Path, ETag string
 	Filter     string `json:",omitempty"`
@@ -40,14 +43,14 @@ type placed struct {
 
 // knownFile is a file that is the revision's own version or an earlier one, or was until somebody wrote to it.
 type knownFile struct {
-	etag  string // empty if it has been written
+	etag  string // empty if the file is altered
 	stamp stamp
 }
 
 func (k knownFile) isAltered() bool { return k.etag == "" }
 
-// listPath names the list of files that pulls have put here. Unlike the notes it is synced, and is written before any
-// file is replaced, so it is right after a kill or a power cut.
+// listPath returns the path of the list of files that pulls of this repository have placed here. Unlike the notes, the
+// list is written and synced before any file is replaced, so it is still right after a kill or a power cut.
 func (l *local) listPath() string {
 	return path.Join(l.work, "placing--"+strings.ReplaceAll(l.repo, "/", "--"))
 }
@@ -55,9 +58,10 @@ func (l *local) listPath() string {
 // identify fills l.placed, l.known and l.stale.
 func (l *local) identify(ctx context.Context, rev Revision) error {
 	text, _ := l.root.ReadFile(l.listPath())
-	_ = json.Unmarshal(text, &l.placed) // without the list, more files are strangers
+	_ = json.Unmarshal(text, &l.placed) // Without the list, more files are unknown, which is safe.
 
-	// Names are folded, since a file system that ignores case shows a file that was renamed so under both names.
+	// Records are looked up by folded name. If a file was renamed only in case, a file system that ignores case shows
+	// it under both names.
 	records := map[string][]placed{}
 	names := append(pathsOf(rev.All), slices.Collect(maps.Keys(l.notes))...)
 	for _, p := range l.placed {
@@ -97,13 +101,15 @@ func (l *local) identify(ctx context.Context, rev Revision) error {
 	return err
 }
 
-// identifyFile returns the zero value for a stranger, or if there is no file. want is the revision's file of that name, if any.
+// identifyFile returns the zero value if there is no such file, or it is unknown. want is the revision's file of that
+// name, if it has one.
 func (l *local) identifyFile(name string, want hubapi.File, filter Filter, records []placed, ancestors func() (map[string]bool, error)) (knownFile, error) {
 	now, isFile := l.stampAt(name)
 	if !isFile {
 		return knownFile{}, nil
 	}
-	// A file that has not been written since a pull placed it needs no hashing, which would double the work of an update.
+	// If a file has not been written to since a pull placed it, its recorded ETag is used. Hashing it would double the
+	// work of an update.
 	etags := map[int]string{} // by their length, which tells the kind of hash
 	for _, p := range records {
 		if p.Stamp == now && (p.Path == name || etags[len(p.ETag)] == "") {
@@ -147,7 +153,8 @@ func (l *local) identifyFile(name string, want hubapi.File, filter Filter, recor
 	return knownFile{stamp: now}, nil
 }
 
-// stampAt returns the stamp of a regular file. A link is not one, and replacing it destroys no bytes.
+// stampAt returns the stamp of a regular file. It reports a symbolic link as no file, since replacing a link destroys
+// no bytes.
 func (l *local) stampAt(name string) (_ stamp, isFile bool) {
 	info, err := l.root.Lstat(name)
 	if err != nil || !info.Mode().IsRegular() {
@@ -157,8 +164,8 @@ func (l *local) stampAt(name string) (_ stamp, isFile bool) {
 }
 
 // etagOf returns a file's SHA-256 or git's id for it, whichever has that many digits, or nothing if it cannot be read.
-func (a *area) etagOf(name string, digits int) string {
-	f, err := a.root.Open(name)
+func (w *workspace) etagOf(name string, digits int) string {
+	f, err := w.root.Open(name)
 	if err != nil {
 		return ""
 	}
@@ -177,29 +184,31 @@ func (a *area) etagOf(name string, digits int) string {
 	return hex.EncodeToString(sum.Sum(nil))
 }
 
-// checkStrangers refuses a folder in which the pull would replace a stranger, or a loader might prefer one.
-func (l *local) checkStrangers(rev Revision) error {
+// checkUnknownFiles fails if the pull would replace an unknown file, or would leave one that is a rival of the
+// revision's files.
+func (l *local) checkUnknownFiles(rev Revision) error {
 	isKnown := func(name string) bool { return l.known[name] != (knownFile{}) }
-	var strangers []string
+	var unknownFiles []string
 	for _, e := range rev.Chosen {
 		if _, isFile := l.stampAt(e.Path); isFile && !isKnown(e.Path) {
-			strangers = append(strangers, l.outside(e.Path))
+			unknownFiles = append(unknownFiles, l.fullPath(e.Path))
 		}
 	}
-	return refuse(strangers, rivalsIn(l.dir, rev, isKnown))
+	return refuse(unknownFiles, rivalsIn(l.dir, rev, isKnown))
 }
 
 // checkUnchanged fails if a known file has been written or removed since it was identified.
 func (l *local) checkUnchanged() error {
 	for name, was := range l.known {
 		if now, _ := l.stampAt(name); now != was.stamp {
-			return disturbed(l.outside(name))
+			return disturbed(l.fullPath(name))
 		}
 	}
 	return nil
 }
 
-// record adds to the list both versions of each file that the pull manages, unless it has them all already.
+// record updates the list at listPath, so that it has both the present and the new version of each file that the pull
+// manages. Whichever of the two a crash leaves, the next pull will know it.
 func (l *local) record(ctx context.Context, rev Revision, targets []Target) error {
 	next := map[placed]bool{}
 	for name, k := range l.known {

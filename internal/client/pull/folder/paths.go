@@ -25,7 +25,8 @@ func CheckPath(name string) error {
 	return nil
 }
 
-// fold is the same for names that some file system takes for one.
+// fold returns the same string for any two names that a file system may treat as one, because they differ only in case
+// or in Unicode normalisation.
 func fold(name string) string { return norm.NFD.String(cases.Fold().String(norm.NFD.String(name))) }
 
 func pathsOf(entries []hubapi.File) []string {
@@ -46,7 +47,7 @@ func byPath(entries []hubapi.File) map[string]hubapi.File {
 
 // checkPaths refuses a revision with an unsafe path, or with two that this file system cannot hold
 // side by side.
-func (a *area) checkPaths(rev Revision) error {
+func (w *workspace) checkPaths(rev Revision) error {
 	for _, e := range rev.All {
 		if err := CheckPath(e.Path); err != nil {
 			return fmt.Errorf("the hub's listing is refused: %w", err)
@@ -58,8 +59,8 @@ func (a *area) checkPaths(rev Revision) error {
 		alike[fold(name)] = append(alike[fold(name)], name)
 	}
 	for _, group := range alike {
-		if len(group) > 1 && a.readOnly == nil {
-			if err := a.tryTogether(group); err != nil {
+		if len(group) > 1 && w.readOnly == nil {
+			if err := w.checkDistinct(group); err != nil {
 				return err
 			}
 		}
@@ -67,12 +68,13 @@ func (a *area) checkPaths(rev Revision) error {
 	return nil
 }
 
-// tryTogether asks the file system whether it keeps the names apart.
-func (a *area) tryTogether(names []string) error {
+// checkDistinct fails if this file system treats two of the names as one. It finds out by creating them in the scratch
+// folder.
+func (w *workspace) checkDistinct(names []string) error {
 	for _, name := range names {
-		err := a.root.MkdirAll(a.scratch(path.Dir(name)), 0o777)
+		err := w.root.MkdirAll(w.scratch(path.Dir(name)), 0o777)
 		if err == nil {
-			err = a.root.Mkdir(a.scratch(name), 0o777)
+			err = w.root.Mkdir(w.scratch(name), 0o777)
 		}
 		if errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("the revision has the paths %.200q, which this file system cannot keep apart", names)
@@ -80,5 +82,5 @@ func (a *area) tryTogether(names []string) error {
 			return err
 		}
 	}
-	return a.emptyScratch()
+	return w.emptyScratch()
 }

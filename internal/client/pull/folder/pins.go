@@ -1,11 +1,12 @@
 package folder
 
 // `hf cache prune` deletes each snapshot that no ref names, with the blobs that only such snapshots use, and the whole
-// repository if that leaves none. It takes no lock. So a pull protects what it needs by pins, which are refs of its own:
+// repository if no snapshot is left. It takes no lock. So a pull protects what it needs with pins, which are refs of
+// its own:
 //
-//   - While it runs, every snapshot has one, since it may be building on any of their blobs.
-//   - A pull by a commit's id leaves one, in place of the ref that a name would have. That lasts for as long as
-//     the process does, and after that until the next pull of another revision has succeeded.
+//   - While a pull runs, it pins every snapshot, since it may be copying from any of their blobs.
+//   - A pull that names a commit by its id writes no ordinary ref, so it leaves a pin for that commit. The pin stays
+//     while the process lives, and after that until a pull of another revision succeeds.
 
 import (
 	"cmp"
@@ -26,7 +27,8 @@ const (
 
 func pinOf(commit string) string { return path.Join(pinsDir, commit) }
 
-// pinSnapshots pins every snapshot until Close, and drops the other pins of a pull that was killed.
+// pinSnapshots pins every snapshot until Close. It also removes any pins that a killed pull left for snapshots that are
+// gone.
 func (c *cache) pinSnapshots() error {
 	if c.readOnly != nil {
 		return nil
@@ -52,18 +54,18 @@ func (c *cache) pinForPull(commit string) error {
 	return c.rename(c.scratch("pin"), path.Join(pullPinsDir, commit))
 }
 
-// Close drops this pull's pins. One that stays only keeps a snapshot until the next pull.
+// Close removes the pins that pinSnapshots made. If that fails, they only protect their snapshots until the next pull.
 func (c *cache) Close() {
 	if c.pinning {
 		_ = c.root.RemoveAll(pullPinsDir)
 		_ = c.root.Remove(pinsDir) // it goes only if it is empty
 	}
-	c.area.Close()
+	c.workspace.Close()
 }
 
-// holdPin keeps other pulls from dropping the pin of a pull by id, until the file is closed.
+// lockPin locks the pin of a pull by commit id, so that other pulls do not remove it until the returned file is closed.
 // It returns nil if there is no such pin.
-func (c *cache) holdPin(rev Revision) *os.File {
+func (c *cache) lockPin(rev Revision) *os.File {
 	pin, err := c.root.Open(pinOf(rev.Commit))
 	if err != nil {
 		return nil
@@ -75,7 +77,7 @@ func (c *cache) holdPin(rev Revision) *os.File {
 	return pin
 }
 
-// dropIdlePins removes the pins of earlier pulls by id that no process holds.
+// dropIdlePins removes the pins that earlier pulls by commit id have left, unless a process still has them locked.
 func (c *cache) dropIdlePins() {
 	pins, _ := fs.ReadDir(c.root.FS(), pinsDir)
 	for _, entry := range pins {

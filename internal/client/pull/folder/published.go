@@ -27,13 +27,13 @@ func Disturbed(err error) bool {
 
 // Published is a revision as a pull left it.
 type Published struct {
-	Dir string // that has the files
+	Dir string // the folder that has the files
 	// SetAside is the folder that now has the altered files which the pull replaced, if there were any.
 	SetAside string
 
 	files       []publishedFile
-	ref, commit string   // the path of the cache's ref, if there is one, and what it holds
-	pin         *os.File // see holdPin
+	ref, commit string   // the path of the cache's ref, if there is one, and the commit that it must name
+	pin         *os.File // see lockPin
 	next        int      // the file to check next
 	damage      error
 }
@@ -43,8 +43,9 @@ type publishedFile struct {
 	stamp stamp
 }
 
-// observe looks at each file as a loader would, through any links.
-func observe(dir string, entries []hubapi.File) (*Published, error) {
+// newPublished records the stamp of each file, following links as a loader would. It fails if one is missing or has the
+// wrong size.
+func newPublished(dir string, entries []hubapi.File) (*Published, error) {
 	p := &Published{Dir: dir}
 	for _, e := range entries {
 		name := filepath.Join(dir, e.Path)
@@ -57,8 +58,8 @@ func observe(dir string, entries []hubapi.File) (*Published, error) {
 	return p, nil
 }
 
-// Check fails for good once a file or the ref has been deleted or written. It reads no file's bytes, and takes the
-// files of a very large revision in turns, so it is cheap enough to call every second.
+// Check fails if a file or the ref has been deleted or written to, and from then on always fails. It is cheap enough to
+// call every second: it reads no file's content, and each call looks at only the next few thousand files.
 func (p *Published) Check() error {
 	const mostFiles = 2000
 	if p.damage == nil {

@@ -1,9 +1,11 @@
 package folder
 
-// Loaders find weights by their names, and not by a listing of the revision. Given model.safetensors beside
-// model.safetensors.index.json and its shards, transformers opens the single file, and other loaders read every shard
-// that matches a pattern. So names that stand for the same thing form a family, and a file in one of the revision's
-// families that is not the revision's own is a rival. A pull does not succeed while it would leave one.
+// Loaders find weights by their file names, without consulting a list of the revision's files. If model.safetensors
+// lies beside model.safetensors.index.json and its shards, transformers opens the single file, and other loaders read
+// every shard that matches a pattern. A leftover file can thus make a loader open the wrong model.
+//
+// File names that a loader takes for the same thing are called a family. A file that is in one of the revision's
+// families, but is not the revision's own, is called a rival. A pull fails if it would leave a rival in the folder.
 
 import (
 	"errors"
@@ -24,27 +26,30 @@ var (
 	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*model.*)\.bin(?:\.index(\.\w+)?\.json)?$`)
 )
 
-// weightsMark ends the family of weights. No path has it.
-const weightsMark = "\x00"
+// weightsSuffix ends the name of each family of weights. No path can contain it, so such a name is never that of
+// another family.
+const weightsSuffix = "\x00"
 
-// familyOf is the same for a file and its shards, and for weights in either format and their index.
+// familyOf returns the name of a file's family. A file and its shards are one family, and so are weights in either
+// format and their index.
 func familyOf(name string) string {
 	dir, base := path.Split(name)
 	base = shardNumber.ReplaceAllString(base, "")
 	for _, pattern := range []*regexp.Regexp{safetensorsName, pickleName} {
 		if match := pattern.FindStringSubmatch(base); match != nil {
-			return dir + match[1] + match[2] + weightsMark
+			return dir + match[1] + match[2] + weightsSuffix
 		}
 	}
 	return dir + base
 }
 
-func isWeights(family string) bool { return strings.HasSuffix(family, weightsMark) }
+func isWeights(family string) bool { return strings.HasSuffix(family, weightsSuffix) }
 
 func isIndex(name string) bool { return path.Ext(name) == ".json" && isWeights(familyOf(name)) }
 
-// guardedFamilies returns those of the chosen files, and those of all the revision's weights. Old weights under a
-// new config.json are the wrong model, even if the filter left them out.
+// guardedFamilies returns the families in which there must be no rival: those of the chosen files, and those of all the
+// revision's weights. Weights count even if the filter leaves them out, because old weights beside a new config.json
+// are the wrong model.
 func guardedFamilies(rev Revision) map[string]bool {
 	guarded, listed := map[string]bool{}, byPath(rev.All)
 	for _, e := range rev.All {
@@ -60,7 +65,8 @@ func guardedFamilies(rev Revision) map[string]bool {
 	return guarded
 }
 
-// rivalsIn returns the full paths of the rivals under top. It passes over the chosen files and the harmless ones.
+// rivalsIn returns the full paths of the rivals under the folder top. Chosen files are not rivals, nor are those for
+// which harmless is true.
 func rivalsIn(top string, rev Revision, harmless func(name string) bool) (rivals []string) {
 	guarded, chosen, dirs := guardedFamilies(rev), byPath(rev.Chosen), map[string]bool{}
 	for family := range guarded {
@@ -78,14 +84,15 @@ func rivalsIn(top string, rev Revision, harmless func(name string) bool) (rivals
 	return rivals
 }
 
-// refuse returns the error for the strangers that a pull would replace and the rivals that it would leave, if there are any.
-func refuse(strangers, rivals []string) error {
+// refuse returns an error that names the unknown files which a pull would replace and the rivals which it would leave,
+// or nil if there are none.
+func refuse(unknownFiles, rivals []string) error {
 	var reasons []string
-	if len(strangers) > 0 {
-		reasons = append(reasons, "move or delete "+some(strangers)+": the revision has other bytes there, and these are not known to be an earlier version")
+	if len(unknownFiles) > 0 {
+		reasons = append(reasons, "move or delete "+quoteSome(unknownFiles)+": the revision has other bytes there, and these are not known to be an earlier version")
 	}
 	if len(rivals) > 0 {
-		reasons = append(reasons, "move or delete "+some(rivals)+": a loader could open that in place of the revision's files, and it is not this pull's to remove")
+		reasons = append(reasons, "move or delete "+quoteSome(rivals)+": a loader could open that in place of the revision's files, and it is not this pull's to remove")
 	}
 	if len(reasons) == 0 {
 		return nil
@@ -93,7 +100,7 @@ func refuse(strangers, rivals []string) error {
 	return errors.New(strings.Join(reasons, "; also ") + ". Nothing has been changed")
 }
 
-func some(names []string) string {
+func quoteSome(names []string) string {
 	const most = 10
 	text := strings.Trim(fmt.Sprintf("%q", names[:min(len(names), most)]), "[]")
 	if len(names) > most {

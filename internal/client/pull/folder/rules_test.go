@@ -284,7 +284,7 @@ func TestAPullThatRanOutMustFindAllTheRoomThatItNeeded(t *testing.T) {
 	must.Do(f.Lock(t.Context(), nil))
 	targets := must.Get(f.Plan(t.Context(), rev))
 	must.Get(f.CheckRoom(rev, targets, 0))
-	f.RanOut(rev, append(targets, Target{File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
+	f.RecordFullDisk(rev, append(targets, Target{File: hubapi.File{Size: 1 << 60}})) // a file that turned out to be damaged
 	if _, err := f.CheckRoom(rev, targets, 0); err == nil {
 		t.Error("the same commit may be fetched again")
 	}

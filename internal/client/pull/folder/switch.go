@@ -29,11 +29,12 @@ const oldSide, newSide, currentSide = "old", "new", "current"
 // linkFile is a variable so that a test can be a file system without links.
 var linkFile = (*os.Root).Link
 
-// side returns a name within the folder that serves the switch.
+// side returns the path of a file under old/, new/ or "current". With two empty arguments it returns the folder that
+// has all three.
 func (l *local) side(side, name string) string { return path.Join(l.work, "switch", side, name) }
 
-// detour is what the link at a path holds during a switch.
-func (l *local) detour(name string) string {
+// linkTarget returns what the symbolic link at a file's path points to during a switch.
+func (l *local) linkTarget(name string) string {
 	return strings.Repeat("../", strings.Count(name, "/")) + l.side(currentSide, name)
 }
 
@@ -58,10 +59,10 @@ func (l *local) switchTo(ctx context.Context, targets []Target, gone []string) e
 	if err == nil {
 		err = l.flip(ctx, names)
 	}
-	return cmp.Or(err, l.settle(ctx))
+	return cmp.Or(err, l.finishSwitch(ctx))
 }
 
-// linkSides is the first step.
+// linkSides is step 1 of a switch.
 func (l *local) linkSides(ctx context.Context, targets []Target, names []string) error {
 	made := []string{l.side(currentSide, "")}
 	link := func(from, to string) error {
@@ -96,12 +97,12 @@ func (l *local) hardLink(from, to string) error {
 		return linkFile(l.root, from, to)
 	}
 	if !filepath.IsAbs(leadsTo) {
-		leadsTo = l.outside(path.Dir(from)) + "/" + leadsTo
+		leadsTo = l.fullPath(path.Dir(from)) + "/" + leadsTo
 	}
 	return l.root.Symlink(leadsTo, to)
 }
 
-// flip is the second and third steps.
+// flip is steps 2 and 3 of a switch.
 func (l *local) flip(ctx context.Context, names []string) error {
 	point := func(name, at string) error {
 		if err := l.root.Symlink(at, l.scratch("link")); err != nil {
@@ -110,7 +111,7 @@ func (l *local) flip(ctx context.Context, names []string) error {
 		return l.rename(l.scratch("link"), name)
 	}
 	for _, name := range names {
-		if err := point(name, l.detour(name)); err != nil {
+		if err := point(name, l.linkTarget(name)); err != nil {
 			return err
 		}
 	}
@@ -120,8 +121,8 @@ func (l *local) flip(ctx context.Context, names []string) error {
 	return point(l.side(currentSide, ""), newSide)
 }
 
-// settle is the last step. It does nothing unless a switch has begun.
-func (l *local) settle(ctx context.Context) error {
+// finishSwitch is step 4 of a switch. It does nothing unless a switch has begun.
+func (l *local) finishSwitch(ctx context.Context) error {
 	current, err := l.root.Readlink(l.side(currentSide, ""))
 	if errors.Is(err, fs.ErrNotExist) {
 		return l.root.RemoveAll(l.side("", ""))
@@ -129,18 +130,19 @@ func (l *local) settle(ctx context.Context) error {
 		return err
 	}
 	if current == newSide {
-		l.discard() // a staged name must not lead to a file that is in use
+		// The staged files are hard links to files that are now in use, so no later pull may write to them.
+		l.discardStaged()
 	}
 	if err := l.syncAbove(ctx, l.side(currentSide, ""), l.incoming("any")); err != nil {
 		return err
 	}
-	names, err := l.switching()
+	names, err := l.switchedPaths()
 	if err != nil {
 		return err
 	}
 	var gone []string
 	for _, name := range names {
-		if at, _ := l.root.Readlink(name); at != l.detour(name) {
+		if at, _ := l.root.Readlink(name); at != l.linkTarget(name) {
 			continue
 		}
 		if _, err := l.root.Lstat(l.side(current, name)); errors.Is(err, fs.ErrNotExist) {
@@ -155,7 +157,8 @@ func (l *local) settle(ctx context.Context) error {
 	return l.root.RemoveAll(l.side("", ""))
 }
 
-// putBack replaces a detour with the file that it leads to. The file keeps its other name, for a reader that is following the link.
+// putBack replaces the symbolic link at name with a hard link to the file that it leads to. The file keeps its other
+// name too, for any reader that is just following the symbolic link.
 func (l *local) putBack(file, name string) error {
 	if err := l.hardLink(file, l.scratch("file")); err != nil {
 		return err
@@ -163,8 +166,8 @@ func (l *local) putBack(file, name string) error {
 	return l.root.Rename(l.scratch("file"), name)
 }
 
-// switching lists the paths that are on either side.
-func (l *local) switching() (names []string, _ error) {
+// switchedPaths lists the paths that exist under old/ or new/.
+func (l *local) switchedPaths() (names []string, _ error) {
 	for _, side := range []string{oldSide, newSide} {
 		top := l.side(side, "")
 		if err := fs.WalkDir(l.root.FS(), top, func(at string, d fs.DirEntry, err error) error {
@@ -179,9 +182,9 @@ func (l *local) switching() (names []string, _ error) {
 	return names, nil
 }
 
-// clearWay removes the stale files and the folders that stand where a target needs the other kind, and returns the
-// remaining stale files.
-func (l *local) clearWay(targets []Target) (others []string, _ error) {
+// removeObstacles removes the stale files that stand where a target needs a folder, and the folders that stand where it
+// needs a file. It returns the other stale files.
+func (l *local) removeObstacles(targets []Target) (others []string, _ error) {
 	finals, needed := map[string]bool{}, map[string]bool{}
 	for _, t := range targets {
 		finals[t.final] = true

@@ -1,8 +1,7 @@
-// Package parts is where a pull meets the ways of fetching its bytes.
+// Package parts defines the interface between a pull, which needs parts of files, and the ways of fetching them.
 //
-// A revision's large files are cut into parts of a few MiB. The cuts depend on the revision alone,
-// so all servers agree on them, whatever each holds. The hub gives a hash for every part, so a part
-// may come from anywhere.
+// A revision's large files are cut into parts of a few MiB. The cuts depend on the revision alone, so all servers agree
+// on them, whatever files each has already. The hub gives a hash for every part, so a part may come from anywhere.
 package parts
 
 import (
@@ -14,16 +13,17 @@ import (
 	"granary/internal/parallel"
 )
 
-// ErrWrong means that bytes are not the part that they were given as.
+// ErrWrong means that the bytes which were received for a part do not have its hash.
 var ErrWrong = errors.New("the bytes do not match the hub's hash")
 
-// Set is what one pull is fetching. It is safe for concurrent use.
+// Set is the parts that one pull needs. A part's wire form is the encoding in which peers send it to each other. A Set
+// is safe for concurrent use.
 type Set interface {
 	// ID is the same on every server that fetches these parts.
 	ID() [32]byte
-	// Files lists the SHA-256s of the files that the parts reveal, the same on every server. Peers
-	// serve only callers who can read the repository and all of these. A set may leave out files of
-	// the repository itself, and must if there are more than peering.MaxFiles.
+	// Files lists the SHA-256s of the files whose bytes the parts reveal, and is the same on every server. Peers serve
+	// only callers who may read the repository and all of these files. The repository's own files may therefore be left
+	// out, and must be if the list would be longer than peering.MaxFiles.
 	Files() []string
 	// Len is the number of parts.
 	Len() int
@@ -39,16 +39,16 @@ type Set interface {
 	// Put checks wire against the hub's hash, then stores it. It returns ErrWrong if wire is not part
 	// i. Any other error, such as a full disk, ends the pull. It does not keep wire.
 	Put(i int, wire []byte) error
-	// FromHub fetches, checks and stores part i. It tries again after passing failures, so an error
-	// ends the pull, unless ctx caused it.
+	// FromHub fetches, checks and stores part i. It has already retried transient failures, so an error ends the pull,
+	// unless ctx caused it.
 	FromHub(ctx context.Context, i int) (received int64, err error)
 }
 
 // Received counts the bytes that arrived, by their source.
 type Received struct{ Hub, Peers int64 }
 
-// Fetcher makes Has true of every wanted part. A pull may call Fetch again with the same set, if
-// local bytes turn out to be wrong and more parts are wanted.
+// Fetcher fetches every part that a Set wants. A pull may call Fetch again with the same set, if local bytes turn out
+// to be wrong and more parts are wanted.
 type Fetcher interface {
 	Fetch(ctx context.Context, s Set) (Received, error)
 }

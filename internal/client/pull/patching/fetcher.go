@@ -1,9 +1,8 @@
-// Package patching fetches parts of safetensors files as differences against tensors that this
-// machine holds.
+// Package patching fetches parts of safetensors files as differences from tensors that this machine has already.
 //
-// It matches tensors by name, dtype and shape, whichever files they are in. For each new file it
-// tries a small sample, and wants patches only if that is close enough to its base. Whatever patches do not
-// give, for whatever reason, is then fetched as plain parts.
+// It matches tensors by name, dtype and shape, whichever files they are in. A local file with matching tensors is
+// called a base. For each new file it fetches a small sample of patches, and asks for the rest only if the sample shows
+// that they save enough. Whatever is still missing afterwards, for any reason, is fetched as plain parts.
 package patching
 
 import (
@@ -25,12 +24,13 @@ import (
 )
 
 const (
-	// leastLacking is how much of a file must be missing for a sample to be worth its bytes.
-	leastLacking = 1 << 20
-	// A sample is this many slices of a file's missing parts. It is small because the hub sends it to every server.
+	// minLacking is how many bytes of a file must be missing to make it worth fetching a sample.
+	minLacking = 1 << 20
+	// A sample is sampleSlices slices of sliceLen bytes, spread over a file's missing parts. It is small because every
+	// server fetches its own from the hub.
 	sampleSlices, sliceLen = 16, 32
-	// mostFiles bounds the new files that are patched, and the local files that are looked at.
-	mostFiles   = 512
+	// maxFiles bounds the new files that are patched, and the local files that are considered as bases.
+	maxFiles    = 512
 	filesAtOnce = 8
 )
 
@@ -39,13 +39,14 @@ type Hub interface {
 	Patch(ctx context.Context, file string, req patch.Request) ([]byte, error)
 }
 
-// Fetcher is a parts.Fetcher for one plain set. It fetches patches and then plain parts, both through Next.
+// Fetcher is a parts.Fetcher for the set Plain. It uses Next twice: to fetch patches, and then to fetch the parts that
+// are still missing.
 type Fetcher struct {
 	Hub    Hub
 	Plain  *assemble.Set
 	Next   parts.Fetcher
-	Shared bool // Next passes on what it fetches
-	// Spare is how much of the disk the patches that are kept for peers may take.
+	Shared bool // Next serves peers, so patches are saved for them
+	// Spare is how many bytes of the disk the saved patches may take.
 	Spare int64
 	// Bases lists the local files, the likeliest first.
 	Bases func() []folder.Base
@@ -79,15 +80,15 @@ func (f *Fetcher) Fetch(ctx context.Context, plain parts.Set) (parts.Received, e
 // target is a new safetensors file.
 type target struct {
 	*assemble.File
-	parts   []int
-	tensors []patch.Tensor
-	plan    patch.Plan
-	lacking []*block
-	pays    bool
+	parts         []int
+	tensors       []patch.Tensor
+	plan          patch.Plan
+	lacking       []*partPatch
+	worthPatching bool
 }
 
-// plan returns the set of patches. Its blocks and id depend on the revision and the bases, and not
-// on which parts are here already, so a resumed pull still meets its peers.
+// plan returns the set of patches. The patches and the set's id depend only on the revision and the bases, not on which
+// parts are here already. A pull that is resumed therefore joins the same swarm as its peers.
 func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	s := &set{Fetcher: f, ctx: ctx}
 	targets, err := f.match(ctx)
@@ -95,12 +96,14 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 		return s, err
 	}
 	s.spool = spoolIn(filepath.Dir(targets[0].Staged))
-	id, revealed, blockOf := sha256.New(), map[string]bool{}, map[int]int{}
+	id := sha256.New()
+	revealed := map[string]bool{} // the files whose bytes the patches reveal, by SHA-256
+	patchOf := map[int]int{}      // for a part of the plain set, its index in s.patches
 	plainID := f.Plain.ID()
 	id.Write(append([]byte("patches"), plainID[:]...))
 	for _, t := range targets {
 		for _, part := range t.parts {
-			b := &block{part: part, file: t.File}
+			b := &partPatch{part: part, file: t.File}
 			_, ranges := f.Plain.Data(part)
 			for _, r := range ranges {
 				b.request = append(b.request, t.plan.Within(r.From, r.To)...)
@@ -112,8 +115,9 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 				revealed[sum] = true
 			}
 			id.Write([]byte("\n" + t.SHA256 + b.request.Query()))
-			blockOf[part], s.blocks = len(s.blocks), append(s.blocks, b)
-			// Of a part that is mostly here, the hub can send the rest with less work.
+			patchOf[part] = len(s.patches)
+			s.patches = append(s.patches, b)
+			// If most of a part can be copied from local files, it costs the hub less to send the rest as it is.
 			if !f.Plain.Has(part) && 2*f.Plain.Lacks(part) > b.request.Len() {
 				t.lacking = append(t.lacking, b)
 			}
@@ -122,7 +126,7 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	s.id, s.files = [32]byte(id.Sum(nil)), slices.Sorted(maps.Keys(revealed))
 
 	if err := parallel.For(ctx, len(targets), filesAtOnce, func(ctx context.Context, i int) (err error) {
-		targets[i].pays, err = f.pays(ctx, targets[i])
+		targets[i].worthPatching, err = f.worthPatching(ctx, targets[i])
 		return err
 	}); err != nil {
 		return s, err
@@ -130,24 +134,25 @@ func (f *Fetcher) plan(ctx context.Context) (*set, error) {
 	chosen := map[int]bool{}
 	for _, t := range targets {
 		for _, b := range t.lacking {
-			chosen[b.part] = t.pays
+			chosen[b.part] = t.worthPatching
 		}
 	}
 	for _, part := range f.Plain.Wanted() {
 		if chosen[part] {
-			s.wanted = append(s.wanted, blockOf[part])
+			s.wanted = append(s.wanted, patchOf[part])
 		}
 	}
 	return s, nil
 }
 
-// pays reports whether a sample of what the file lacks fits the local bytes, and promises to shrink it to half.
-func (f *Fetcher) pays(ctx context.Context, t *target) (bool, error) {
+// worthPatching fetches a patch for a sample of what the file lacks. It reports whether that patch applies to the local
+// bytes, and suggests that patches will be at most half the size of the plain parts.
+func (f *Fetcher) worthPatching(ctx context.Context, t *target) (bool, error) {
 	var lacking, sample patch.Request
 	for _, b := range t.lacking {
 		lacking = append(lacking, b.request...)
 	}
-	if lacking.Len() < leastLacking {
+	if lacking.Len() < minLacking {
 		return false, nil
 	}
 	step := int64(lacking.Len() / sampleSlices)
@@ -166,7 +171,8 @@ func (f *Fetcher) pays(ctx context.Context, t *target) (bool, error) {
 	return fits && patch.Estimate(sample, base, data) <= 0.5, err
 }
 
-// targets lists the safetensors files that are being put together, if much of any is missing.
+// targets lists the safetensors files that are being put together. It returns none unless at least one of them lacks
+// minLacking bytes.
 func (f *Fetcher) targets() (targets []*target) {
 	lacking, most := map[*assemble.File]int{}, 0
 	for part := range f.Plain.Len() {
@@ -184,13 +190,14 @@ func (f *Fetcher) targets() (targets []*target) {
 			most = max(most, lacking[file])
 		}
 	}
-	if most < leastLacking {
+	if most < minLacking {
 		return nil
 	}
-	return targets[:min(len(targets), mostFiles)]
+	return targets[:min(len(targets), maxFiles)]
 }
 
-// match gives each target a plan. It asks the hub nothing unless this machine has a safetensors file.
+// match returns the targets, each with a plan that pairs its tensors with local ones. It asks the hub nothing unless
+// this machine has a safetensors file.
 func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	targets := f.targets()
 	if len(targets) == 0 {
@@ -198,7 +205,7 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	}
 	var bases []folder.Base
 	for _, b := range f.Bases() {
-		if len(bases) < mostFiles && hubapi.IsHash(b.ETag) && b.Size >= folder.LeastBase && len(localTensors(b)) > 0 {
+		if len(bases) < maxFiles && hubapi.IsHash(b.ETag) && b.Size >= folder.MinBaseSize && len(localTensors(b)) > 0 {
 			bases = append(bases, b)
 		}
 	}
@@ -213,23 +220,23 @@ func (f *Fetcher) match(ctx context.Context) ([]*target, error) {
 	}); err != nil {
 		return nil, err
 	}
-	held := map[patch.Identity]patch.Held{}
+	local := map[patch.Identity]patch.Held{}
 	for _, t := range targets {
 		for _, tensor := range t.tensors {
-			held[tensor.Identity] = patch.Held{}
+			local[tensor.Identity] = patch.Held{}
 		}
 	}
 	f.paths = map[string]string{}
 	for _, b := range bases {
 		f.paths[b.ETag] = b.Path
 		for _, tensor := range localTensors(b) {
-			if h, needed := held[tensor.Identity]; needed && h.Base == "" {
-				held[tensor.Identity] = patch.Held{Base: b.ETag, Tensor: tensor}
+			if h, needed := local[tensor.Identity]; needed && h.Base == "" {
+				local[tensor.Identity] = patch.Held{Base: b.ETag, Tensor: tensor}
 			}
 		}
 	}
 	for _, t := range targets {
-		t.plan = patch.NewPlan(t.tensors, t.Size, held)
+		t.plan = patch.NewPlan(t.tensors, t.Size, local)
 	}
 	return targets, nil
 }
@@ -245,7 +252,7 @@ func localTensors(b folder.Base) []patch.Tensor {
 	return tensors
 }
 
-// hubFile reads a file on the hub, by patches against nothing.
+// hubFile reads ranges of a file on the hub, by asking for patches that have no base.
 type hubFile struct {
 	ctx context.Context
 	hub Hub

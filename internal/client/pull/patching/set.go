@@ -15,8 +15,8 @@ import (
 	"granary/internal/pool"
 )
 
-// mostFailures is how many patches may be of no use before a pull stops asking for them.
-const mostFailures = 16
+// maxFailures is how many of the hub's patches may fail to apply before a pull stops asking for patches.
+const maxFailures = 16
 
 var (
 	errNotHere = errors.New("this server does not have the patch")
@@ -24,32 +24,33 @@ var (
 	buffers    pool.Of[[2][patch.MaxLen]byte]
 )
 
-// block is the patch for one part of the plain set.
-type block struct {
+// partPatch is the patch for one part of the plain set.
+type partPatch struct {
 	part    int
 	file    *assemble.File
 	request patch.Request
 
-	settled atomic.Bool             // the part is in its file, or is left to the plain set
-	kept    atomic.Pointer[section] // where the spool has the patch
+	done      atomic.Bool             // the patch has been applied, or has failed and left the part to be fetched plain
+	spooledAt atomic.Pointer[section] // where the patch is in the spool, if it was saved
 }
 
 type section struct{ offset, length int64 }
 
 // set is the patches from some bases to the files of a plain set. It implements parts.Set.
 //
-// A patch is checked by applying it: the result must have the hub's hash for the part. Until then
-// nothing is written or passed on.
+// A patch is checked by applying it: the result must have the hub's hash for the part. Until then nothing is written to
+// the file or served to peers.
 type set struct {
 	*Fetcher
 	id       [32]byte
 	files    []string
-	blocks   []*block
+	patches  []*partPatch
 	wanted   []int
 	ctx      context.Context // of the fetch
 	failures atomic.Int64
 
-	// spool holds patches for peers. It has no name, so it goes when the set or the process does.
+	// spool returns the file in which patches are saved for peers. The file has no name, so its space is freed when the
+	// set is garbage collected or the process ends.
 	spool   func() (*os.File, error)
 	spooled atomic.Int64
 }
@@ -68,39 +69,41 @@ func (s *set) ID() [32]byte { return s.id }
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }
-func (s *set) Len() int        { return len(s.blocks) }
-func (s *set) Size(i int) int  { return patch.MaxWireLen(s.blocks[i].request.Len()) }
-func (s *set) Has(i int) bool  { return s.blocks[i].settled.Load() }
+func (s *set) Len() int        { return len(s.patches) }
+func (s *set) Size(i int) int  { return patch.MaxWireLen(s.patches[i].request.Len()) }
+func (s *set) Has(i int) bool  { return s.patches[i].done.Load() }
 func (s *set) Wanted() []int   { return slices.DeleteFunc(slices.Clone(s.wanted), s.Has) }
 
 func (s *set) Read(i int, w io.Writer) error {
-	kept := s.blocks[i].kept.Load()
-	if kept == nil {
+	spooledAt := s.patches[i].spooledAt.Load()
+	if spooledAt == nil {
 		return errNotHere
 	}
 	spool, _ := s.spool() // it was written to, so it is open
-	_, err := io.Copy(w, io.NewSectionReader(spool, kept.offset, kept.length))
+	_, err := io.Copy(w, io.NewSectionReader(spool, spooledAt.offset, spooledAt.length))
 	return err
 }
 
-// Put blames a peer only if the hub's patch works where the peer's did not.
+// Put applies a peer's patch. If that fails, the local base may be at fault and not the peer. So Put tries the hub's
+// patch, and returns ErrWrong only if that one works.
 func (s *set) Put(i int, wire []byte) error {
-	if err := s.apply(s.blocks[i], wire); !errors.Is(err, parts.ErrWrong) {
+	if err := s.apply(s.patches[i], wire); !errors.Is(err, parts.ErrWrong) {
 		return err
 	}
-	if _, works, err := s.fromHub(s.ctx, s.blocks[i]); err != nil || !works {
+	if _, works, err := s.fromHub(s.ctx, s.patches[i]); err != nil || !works {
 		return err
 	}
 	return parts.ErrWrong
 }
 
 func (s *set) FromHub(ctx context.Context, i int) (int64, error) {
-	received, _, err := s.fromHub(ctx, s.blocks[i])
+	received, _, err := s.fromHub(ctx, s.patches[i])
 	return received, err
 }
 
-// fromHub leaves a part to the plain set if its patch does not work, as when the base was altered.
-func (s *set) fromHub(ctx context.Context, b *block) (received int64, works bool, _ error) {
+// fromHub fetches and applies a patch. If it does not apply, as when the base has been changed, the part is left to be
+// fetched plain.
+func (s *set) fromHub(ctx context.Context, b *partPatch) (received int64, works bool, _ error) {
 	wire, err := s.Hub.Patch(ctx, b.file.SHA256, b.request)
 	if err != nil {
 		return 0, false, err
@@ -108,15 +111,15 @@ func (s *set) fromHub(ctx context.Context, b *block) (received int64, works bool
 	if err = s.apply(b, wire); !errors.Is(err, parts.ErrWrong) {
 		return int64(len(wire)), err == nil, err
 	}
-	b.settled.Store(true)
-	if s.failures.Add(1) > mostFailures {
+	b.done.Store(true)
+	if s.failures.Add(1) > maxFailures {
 		return int64(len(wire)), false, errUseless
 	}
 	return int64(len(wire)), false, nil
 }
 
 // apply returns ErrWrong if the patch and the local bytes do not give the part.
-func (s *set) apply(b *block, wire []byte) error {
+func (s *set) apply(b *partPatch, wire []byte) error {
 	room := buffers.Get()
 	defer buffers.Put(room)
 	base, data := room[0][:b.request.Len()], room[1][:b.request.Len()]
@@ -127,14 +130,14 @@ func (s *set) apply(b *block, wire []byte) error {
 		return err
 	}
 	if s.Shared {
-		s.keep(b, wire)
+		s.saveForPeers(b, wire)
 	}
-	b.settled.Store(true)
+	b.done.Store(true)
 	return nil
 }
 
-// keep ignores a failure or a lack of room, after which peers get the patch elsewhere.
-func (s *set) keep(b *block, wire []byte) {
+// saveForPeers writes a patch to the spool. If that fails or there is no room, peers get the patch from somebody else.
+func (s *set) saveForPeers(b *partPatch, wire []byte) {
 	n := int64(len(wire))
 	at := s.spooled.Add(n) - n
 	spool, err := s.spool()
@@ -142,7 +145,7 @@ func (s *set) keep(b *block, wire []byte) {
 		return
 	}
 	if _, err := spool.WriteAt(wire, at); err == nil {
-		b.kept.Store(&section{at, n})
+		b.spooledAt.Store(&section{at, n})
 	}
 }
 

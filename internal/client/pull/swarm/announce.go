@@ -18,8 +18,9 @@ const (
 	leaveTime    = 500 * time.Millisecond
 )
 
-// announcer returns the client to announce with, and the port to announce. The hub hands on the
-// address that it is called from, so that must be the one that the node listens on.
+// announcer returns the client to announce with, and the port to announce, which is 0 if peers cannot call this server.
+// The hub sends peers to the address that an announce came from. So if the node listens on one address only, the client
+// calls from that address.
 func announcer(hub *hubcall.Client, listening *net.TCPAddr) (_ *hubcall.Client, port uint16) {
 	transport, ok := hub.HTTP.Transport.(*http.Transport)
 	if !ok {
@@ -47,16 +48,18 @@ type grant struct {
 	received time.Time
 }
 
-// hubTime needs no agreement between this machine's clock and the hub's.
+// hubTime estimates the time on the hub's clock, from when the ticket was issued and how long ago it arrived. This
+// machine's clock may be wrong.
 func (g *grant) hubTime() time.Time { return time.UnixMilli(g.own.Issued).Add(time.Since(g.received)) }
 
-// announce tells the hub how the session is doing, and renews its ticket in good time.
+// announce tells the hub how the session is doing, and returns the hub's orders. It asks for a new ticket once the old
+// one has less than half its life left.
 func (s *session) announce(ctx context.Context, report peering.Report) (peering.Orders, error) {
 	ctx, cancel := context.WithTimeout(ctx, announceTime)
 	defer cancel()
-	n, id, old := s.node, s.set.ID(), s.grant.Load()
+	n, id := s.node, s.set.ID()
 	a := peering.Announce{Key: n.key, Proof: ed25519.Sign(n.private, peering.ProofText(id[:])), Set: id[:], Port: n.port, Rack: n.cfg.Rack, Report: report}
-	if old != nil && old.own.Left(old.hubTime()) > peering.TicketLife/2 {
+	if old := s.grant.Load(); old != nil && old.own.Left(old.hubTime()) > peering.TicketLife/2 {
 		a.Ticket = old.Ticket
 	} else {
 		a.Files = s.set.Files()
@@ -74,7 +77,7 @@ func (s *session) announce(ctx context.Context, report peering.Report) (peering.
 	return peering.Orders{}, errors.New("the hub gave no ticket")
 }
 
-// leave spares the others the wait until the hub misses this server.
+// leave tells the hub that this server is going, so that other servers need not wait for the hub to notice.
 func (s *session) leave() {
 	if s.grant.Load() != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), leaveTime)

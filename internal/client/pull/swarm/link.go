@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,18 +18,19 @@ import (
 )
 
 const (
-	// dialTime is what a firewall that drops packets costs. It allows for one that is sent again.
+	// dialTime bounds the time to connect, which is how long a firewall that drops packets delays a pull. It is long
+	// enough for one lost packet to be sent again.
 	dialTime = 2 * time.Second
-	// greetingTime is for a source to say what it has.
+	// greetingTime is how long a source may take to begin its list of offers.
 	greetingTime = 10 * time.Second
 	idleTime     = time.Minute
 )
 
 var errLacking = errors.New("the peer does not have the part")
 
-var wires pool.Of[bytes.Buffer]
+var partBuffers pool.Of[bytes.Buffer]
 
-// link calls one source.
+// link makes requests to one source, which is a peer that this server fetches from.
 type link struct {
 	session   *session
 	base      string
@@ -64,7 +64,7 @@ func newLink(s *session, source peering.Source) *link {
 	return l
 }
 
-// get follows no redirect.
+// get makes a request with the session's ticket. It follows no redirect.
 func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.base+path, nil)
 	if err != nil {
@@ -87,7 +87,8 @@ func (l *link) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	return nil, errors.New(resp.Status)
 }
 
-// part reads a part's wire form, and at most one byte too many.
+// part reads a part's wire form into a buffer. It stops one byte past the longest valid length, which is enough for the
+// check to fail.
 func (l *link) part(ctx context.Context, i int, into *bytes.Buffer) error {
 	into.Reset()
 	body, err := l.get(ctx, fmt.Sprint("/parts/", i))
@@ -101,8 +102,9 @@ func (l *link) part(ctx context.Context, i int, into *bytes.Buffer) error {
 	return err
 }
 
-// watch reports what the source offers, until that fails. A source ends its list when the ticket
-// expires, and is then asked again with the new one.
+// watch calls offered with each batch of parts that the source says it has, and returns when the source fails or the
+// link is stopped. A source ends its list when this server's ticket expires, and watch then asks again with the new
+// ticket.
 func (l *link) watch(offered func([]int)) {
 	for errors.Is(l.readOffers(offered), io.EOF) && clock.Sleep(l.ctx, tick) == nil {
 	}
@@ -119,7 +121,9 @@ func (l *link) readOffers(offered func([]int)) error {
 	}
 	defer body.Close()
 	// A list has each part once, and only its first batch may be empty.
-	for in, room, first := bufio.NewReaderSize(body, 256), l.session.set.Len(), true; ; first = false {
+	in := bufio.NewReaderSize(body, 256)
+	room := l.session.set.Len()
+	for first := true; ; first = false {
 		batch, err := readBatch(in, room, l.session.set.Len())
 		if first && err != nil || !first && err == nil && len(batch) == 0 {
 			return errMalformed
@@ -131,34 +135,4 @@ func (l *link) readOffers(offered func([]int)) error {
 		room -= len(batch)
 		offered(batch)
 	}
-}
-
-var errMalformed = errors.New("the peer's offers are malformed")
-
-// readBatch reads what appendBatch wrote: at most room numbers, each below limit.
-func readBatch(in io.ByteReader, room, limit int) ([]int, error) {
-	count, err := binary.ReadUvarint(in)
-	if err != nil {
-		return nil, err
-	}
-	if count > uint64(room) {
-		return nil, errMalformed
-	}
-	batch := make([]int, count)
-	for n := range batch {
-		i, err := binary.ReadUvarint(in)
-		if err != nil || i >= uint64(limit) {
-			return nil, errMalformed
-		}
-		batch[n] = int(i)
-	}
-	return batch, nil
-}
-
-func appendBatch(b []byte, batch []int) []byte {
-	b = binary.AppendUvarint(b, uint64(len(batch)))
-	for _, i := range batch {
-		b = binary.AppendUvarint(b, uint64(i))
-	}
-	return b
 }

@@ -1,9 +1,11 @@
-// Package swarm fetches parts from other servers that are pulling them, and passes them on.
+// Package swarm fetches parts from other servers that are pulling them, and serves parts to those servers.
 //
-// A Node is one server. For each set of parts it runs a session, which announces itself to the hub
-// and carries out what its plan decides. Peers speak HTTP over TLS. Each end has a key that is made
-// for this process: the caller pins the key that the hub named, and shows a ticket that the hub
-// signed for its own. No Hub token is sent to a peer.
+// A Node is one server. For each set of parts it runs a session, which announces itself to the hub and carries out what
+// its plan decides.
+//
+// Peers speak HTTP over TLS, and each has a key that is made for its process. A caller accepts only the key that the
+// hub named for the peer. It shows the peer a ticket, in which the hub has signed that the caller's key may read these
+// parts. No Hub token is ever sent to a peer.
 package swarm
 
 import (
@@ -29,8 +31,8 @@ import (
 	"granary/internal/must"
 )
 
-// quietShare is the share of Linger that a node waits for a newcomer, once no server needs parts.
-const quietShare = 30
+// Once no server needs parts, a node waits only Linger/quietDivisor for another server to join.
+const quietDivisor = 30
 
 // Config describes a Node.
 type Config struct {
@@ -38,7 +40,7 @@ type Config struct {
 	Listener net.Listener // the Node closes it
 	Dial     func(ctx context.Context, network, addr string) (net.Conn, error)
 	Rack     string
-	Linger   time.Duration
+	Linger   time.Duration // the longest that a set is served after Release
 	Say      func(message string)
 }
 
@@ -60,7 +62,7 @@ type Node struct {
 	sessions map[[32]byte]*session
 }
 
-// New starts serving. It serves nothing until Fetch is called.
+// New returns a Node that accepts connections. It has no parts to serve until Fetch is called.
 func New(cfg Config) *Node {
 	public, private, _ := ed25519.GenerateKey(nil) // it cannot fail
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -122,8 +124,8 @@ func (n *Node) all() []*session {
 	return slices.Collect(maps.Values(n.sessions))
 }
 
-// Release says that the pull is over. Its sets are served while any server needs them, for at most
-// Linger from now. The returned function waits for that, or for its context.
+// Release says that the pull is over. Its sets are still served while any server needs them, but for at most Linger
+// from now. The returned function waits until that has ended, or its context has.
 func (n *Node) Release() (wait func(context.Context)) {
 	sessions, now := n.all(), time.Now()
 	for _, s := range sessions {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"granary/internal/format/peering"
@@ -14,7 +13,7 @@ import (
 
 const (
 	ticketHeader = "Granary-Ticket"
-	// maxUploads bounds the memory that callers can take, at a part each.
+	// maxUploads bounds how many parts are being sent at once, each of which takes memory.
 	maxUploads = 48
 	writeTime  = time.Minute
 )
@@ -26,8 +25,8 @@ func (n *Node) routes() http.Handler {
 	return mux
 }
 
-// guard admits a caller whose key has a ticket for the session's own swarm. Anyone else cannot even
-// tell whether there is such a session. The request's context ends when the ticket does.
+// guard admits only a caller whose key has a ticket for the session's swarm. Everybody else gets the same refusal,
+// whether or not the session exists. The request's context ends when the ticket expires.
 func (n *Node) guard(serve func(*session, http.ResponseWriter, *http.Request)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s, left := n.admit(r)
@@ -42,7 +41,8 @@ func (n *Node) guard(serve func(*session, http.ResponseWriter, *http.Request)) h
 	}
 }
 
-// admit returns the session that a request names, and for how long its caller may use that.
+// admit returns the session that a request names, and how much longer the caller's ticket is valid. That is zero if the
+// caller is refused.
 func (n *Node) admit(r *http.Request) (*session, time.Duration) {
 	id, _ := hex.DecodeString(r.PathValue("set"))
 	caller, ok := keyOf(r.TLS)
@@ -53,7 +53,8 @@ func (n *Node) admit(r *http.Request) (*session, time.Duration) {
 	if s == nil || s.ctx.Err() != nil {
 		return nil, 0
 	}
-	// The hub may name this server to others before its own answer has arrived.
+	// Peers may hear of this server from the hub before the hub's answer has arrived here, with the keys that tickets
+	// are checked by.
 	select {
 	case <-s.answered:
 	case <-s.ctx.Done():
@@ -92,7 +93,8 @@ func (s *session) servePart(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
-	defer s.turns.take(r.Context(), i)()
+	endTurn := s.turns.take(r.Context(), i)
+	defer endTurn()
 	select {
 	case s.node.uploads <- struct{}{}:
 		defer func() { <-s.node.uploads }()
@@ -116,35 +118,4 @@ type startedWriter struct {
 func (w *startedWriter) Write(p []byte) (int, error) {
 	w.started = true
 	return w.Writer.Write(p)
-}
-
-// offers lists the parts that a session has, in the order in which they came.
-type offers struct {
-	mu     sync.Mutex
-	listed []bool
-	list   []int
-	more   chan struct{} // closed when the list grows
-}
-
-func (o *offers) add(parts ...int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, i := range parts {
-		if !o.listed[i] {
-			o.listed[i], o.list = true, append(o.list, i)
-			if o.more != nil {
-				close(o.more)
-				o.more = nil
-			}
-		}
-	}
-}
-
-func (o *offers) since(n int) (batch []int, more <-chan struct{}) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.more == nil {
-		o.more = make(chan struct{})
-	}
-	return o.list[n:], o.more
 }

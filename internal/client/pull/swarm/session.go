@@ -18,7 +18,7 @@ import (
 
 const tick = 100 * time.Millisecond
 
-// session is a node's part in one swarm. One goroutine owns the plan, and the others send it events.
+// session is a node's membership of one swarm. The goroutine of run owns the plan, and other goroutines send it events.
 type session struct {
 	node     *Node
 	set      parts.Set
@@ -30,20 +30,20 @@ type session struct {
 	work     sync.WaitGroup
 
 	grant      atomic.Pointer[grant]
-	released   atomic.Pointer[time.Time]
-	hub, peers atomic.Int64 // bytes received since Fetch last returned
+	released   atomic.Pointer[time.Time] // when Node.Release was called, if it has been
+	hub, peers atomic.Int64              // bytes received since Fetch last returned
 	offers     offers
 	turns      turns
 
 	// Only run's goroutine uses these.
-	plan     *plan.Plan
-	links    map[*plan.Source]*link
-	fetches  map[*plan.Fetch]context.CancelFunc
-	copying  []int         // parts that are neither here nor wanted, since local files will give them
-	filled   chan struct{} // of the call of Fetch that is waiting
-	needed   time.Time     // when the hub last said that some server lacks parts, or is expected
-	needy    bool
-	lastSaid string
+	plan            *plan.Plan
+	links           map[*plan.Source]*link
+	fetches         map[*plan.Fetch]context.CancelFunc
+	awaitingCopy    []int         // parts that are being copied from local files, and are to be offered once they are here
+	filled          chan struct{} // closed to wake the call of Fetch that is waiting
+	lastNeeded      time.Time     // when othersLackParts was last known to be true
+	othersLackParts bool          // the hub says that some server lacks parts, or that more servers are likely to join
+	lastSaid        string        // the last message to the user, which is not repeated
 }
 
 func newSession(n *Node, set parts.Set) *session {
@@ -72,9 +72,9 @@ func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
 	filled, wanted := make(chan struct{}), s.set.Wanted()
 	s.post(func(now time.Time) {
 		s.plan.Want(now, wanted)
-		s.filled, s.copying = filled, nil
+		s.filled, s.awaitingCopy = filled, nil
 		for i := range s.set.Len() {
-			s.copying = append(s.copying, i)
+			s.awaitingCopy = append(s.awaitingCopy, i)
 		}
 		s.offerCopied()
 	})
@@ -91,9 +91,10 @@ func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
 	return parts.Received{Hub: s.hub.Swap(0), Peers: s.peers.Swap(0)}, err
 }
 
+// offerCopied offers peers the parts that have been copied from local files since it was last called.
 func (s *session) offerCopied() {
 	var here []int
-	s.copying = slices.DeleteFunc(s.copying, func(i int) bool {
+	s.awaitingCopy = slices.DeleteFunc(s.awaitingCopy, func(i int) bool {
 		if s.set.Has(i) {
 			here = append(here, i)
 			return true
@@ -129,14 +130,14 @@ func (s *session) run() {
 	}
 }
 
-// lingered reports whether the session has served for long enough.
+// lingered reports whether a session that has been released may now end.
 func (s *session) lingered(now time.Time) bool {
 	released, limit := s.released.Load(), s.node.cfg.Linger
 	if released == nil {
 		return false
 	}
-	quiet := limit / quietShare
-	return now.Sub(*released) >= limit || !s.needy && now.Sub(*released) >= quiet && now.Sub(s.needed) >= quiet
+	quiet := limit / quietDivisor
+	return now.Sub(*released) >= limit || !s.othersLackParts && now.Sub(*released) >= quiet && now.Sub(s.lastNeeded) >= quiet
 }
 
 func (s *session) do(steps plan.Steps) {
@@ -169,12 +170,12 @@ func (s *session) announced(now time.Time, orders peering.Orders, err error) {
 	default:
 		close(s.answered)
 	}
-	if s.needy {
-		s.needed = now
+	if s.othersLackParts {
+		s.lastNeeded = now
 	}
 	switch {
 	case err == nil:
-		s.needy = orders.Needy > 0 || orders.Expected
+		s.othersLackParts = orders.Needy > 0 || orders.Expected
 		s.plan.Ordered(now, orders)
 		if hidden := s.grant.Load().Hidden; hidden != "" {
 			s.say("Other servers cannot fetch from this one, because " + hidden + ".")
@@ -183,7 +184,7 @@ func (s *session) announced(now time.Time, orders peering.Orders, err error) {
 		s.plan.Unanswered(now)
 	default:
 		// Access may have ended, or a file may have been purged, so nothing more is served either.
-		s.needy = false
+		s.othersLackParts = false
 		s.grant.Store(nil)
 		s.plan.Refused(now)
 		if hubapi.Status(err) != http.StatusUnauthorized {
@@ -241,8 +242,8 @@ func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, err
 		}
 		return plan.Stored, err
 	}
-	buffer := wires.Get()
-	defer wires.Put(buffer)
+	buffer := partBuffers.Get()
+	defer partBuffers.Put(buffer)
 	err := l.part(ctx, part, buffer)
 	s.peers.Add(int64(buffer.Len()))
 	s.node.received.Add(int64(buffer.Len()))

@@ -8,10 +8,11 @@ import (
 	"granary/internal/client/pull/swarm/plan"
 )
 
-// longestTurn keeps slow callers from holding up the others.
+// longestTurn is how long a caller waits for its turn. It is then served anyway, so that slow callers cannot block the
+// others.
 const longestTurn = time.Second
 
-// turns sends a part to only a few callers at once. See plan.SamePartAtOnce.
+// turns limits how many callers are sent the same part at once. plan.SamePartAtOnce says why.
 type turns struct {
 	mu     sync.Mutex
 	byPart map[int]*queue
@@ -22,7 +23,7 @@ type queue struct {
 	callers int
 }
 
-// take waits for a turn to send a part, and returns the way to end it.
+// take waits for a turn to send a part, and returns the function that ends the turn.
 func (t *turns) take(ctx context.Context, part int) (end func()) {
 	t.mu.Lock()
 	if t.byPart == nil {

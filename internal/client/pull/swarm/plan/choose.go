@@ -16,18 +16,19 @@ const SamePartAtOnce = 2
 const (
 	// peersAtOnce is enough requests to fill a link. More would make every hop slower.
 	peersAtOnce = 10
-	// window is how many of the next parts a source has are compared for rarity. Parts thus arrive
-	// roughly in order, so a file can be hashed while it is still in memory.
+	// window is how many of the next parts that a source has are compared to find the rarest. It is small so that parts
+	// arrive roughly in order, and a file can be hashed while it is still in memory.
 	window = 64
-	// A request is late after lateFactor times the usual, and its part may then be asked of another
-	// source. After hopelessFactor times that, its source has failed.
+	// A request is late once it has taken lateFactor times the median, but no sooner than soonestLate. Its part may
+	// then be asked of another source as well. Once it has taken hopelessFactor times that limit, its source counts as
+	// failed.
 	lateFactor     = 3
 	hopelessFactor = 4
 	soonestLate    = 250 * time.Millisecond
-	firstGuess     = time.Second // for the usual time, until one has been measured
-	// introductions is how long the hub is spared while a new source may be about to say what it has.
-	introductions = 500 * time.Millisecond
-	// cutOffAfter is how many sources must fail, with none working, to show that none will work.
+	firstGuess     = time.Second // stands in for the median until a few requests have been timed
+	// introductionTime is how long a server waits for a new source to say what it has, before it fetches from the hub.
+	introductionTime = 500 * time.Millisecond
+	// If cutOffAfter sources fail in a row and none is working, the server concludes that it cannot reach its peers.
 	cutOffAfter = 6
 )
 
@@ -47,9 +48,12 @@ func (r *recent) add(d time.Duration) {
 	r.median = sorted[n/2]
 }
 
-// expected is how long a source is likely to take. An untried one is taken to be quick.
-func (p *Plan) expected(s *Source) time.Duration { return cmp.Or(s.takes, p.times.median/2) }
+// expected returns how long a source is likely to take for a part. A source that has not been tried is assumed to be
+// quick, so that it gets a chance.
+func (p *Plan) expected(s *Source) time.Duration { return cmp.Or(s.typicalTime, p.times.median/2) }
 
+// findLate finds the requests to peers that have become late, and gives up on sources whose late requests still have
+// not ended.
 func (p *Plan) findLate(now time.Time) {
 	limit := max(lateFactor*p.times.median, soonestLate)
 	if p.times.n < 5 {
@@ -62,8 +66,8 @@ func (p *Plan) findLate(now time.Time) {
 			f.late = true
 			f.From.late++
 			p.open.set(f.Part)
-		case p.times.n-f.after > 4*peersAtOnce:
-			p.rest(now, f.From)
+		case p.times.n-f.after > 4*peersAtOnce: // Other sources have delivered many parts meanwhile.
+			p.avoidForAWhile(now, f.From)
 		case took > hopelessFactor*max(limit, firstGuess):
 			p.Lost(now, f.From)
 		}
@@ -85,12 +89,15 @@ func (p *Plan) onTime() (peers, hub int) {
 func (p *Plan) start(now time.Time, part int, from *Source) {
 	f := &Fetch{Part: part, From: from, started: now, after: p.times.n}
 	p.open.clear(part)
-	p.fetches, p.steps.Start = append(p.fetches, f), append(p.steps.Start, f)
+	p.fetches = append(p.fetches, f)
+	p.steps.Start = append(p.steps.Start, f)
 	if from != nil {
 		from.underWay++
 	}
 }
 
+// askPeers starts requests until peersAtOnce are under way. It spreads them evenly over the sources, and favours the
+// quickest.
 func (p *Plan) askPeers(now time.Time) {
 	underWay, _ := p.onTime()
 	if underWay >= peersAtOnce || len(p.sources) == 0 {
@@ -119,7 +126,8 @@ func (p *Plan) askPeers(now time.Time) {
 	}
 }
 
-// rarest picks the part to ask a source for.
+// rarest picks the part to ask a source for: of the next few that it has, the one that the fewest sources have. A
+// source in another rack is asked only for parts that this server imports and that no source in this rack has.
 func (p *Plan) rarest(s *Source) (best int, ok bool) {
 	allowed, counts := wordOf(peering.AllStripes), p.counts(s)
 	if s.Outside {
@@ -146,22 +154,22 @@ func (p *Plan) rarest(s *Source) (best int, ok bool) {
 	return best, ties > 0
 }
 
-// hubStripes returns what may be taken from the hub now, if no source has it.
+// hubStripes returns the stripes whose parts may be fetched from the hub now, if no source has them.
 func (p *Plan) hubStripes(now time.Time) peering.Stripes {
-	if p.duties == nil && !p.untracked {
+	if p.duties == nil && !p.trackerSilent {
 		return 0
 	}
-	if p.untracked && now.Sub(p.busy) > abandonAfter {
+	if p.trackerSilent && now.Sub(p.lastBusy) > abandonAfter {
 		p.duties = &peering.Duties{Import: peering.AllStripes, Hub: peering.AllStripes}
 	}
 	working := slices.ContainsFunc(p.sources, func(s *Source) bool { return s.up })
 	if len(p.sources) == 0 || !working && p.failures >= cutOffAfter {
 		return peering.AllStripes
 	}
-	if now.Sub(p.busy) > starvedAfter {
+	if now.Sub(p.lastBusy) > starvedAfter {
 		return p.duties.Hub
 	}
-	if !working && slices.ContainsFunc(p.sources, func(s *Source) bool { return now.Sub(s.since) < introductions }) {
+	if !working && slices.ContainsFunc(p.sources, func(s *Source) bool { return now.Sub(s.since) < introductionTime }) {
 		return 0
 	}
 	return p.duties.Hub
@@ -177,7 +185,7 @@ func (p *Plan) askHub(now time.Time) {
 	room := max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2) - underWay
 	for w := 0; w < len(p.open) && room > 0; w++ {
 		for word := p.open[w] & wordOf(stripes); word != 0 && room > 0; word &= word - 1 {
-			if i := w*64 + bits.TrailingZeros64(word); !p.atHand(i) {
+			if i := w*64 + bits.TrailingZeros64(word); !p.availableFromPeer(i) {
 				p.start(now, i, nil)
 				room--
 			}
@@ -185,8 +193,9 @@ func (p *Plan) askHub(now time.Time) {
 	}
 }
 
-// atHand reports whether a source that is not late has the part, and may be asked for it.
-func (p *Plan) atHand(part int) bool {
+// availableFromPeer reports whether some source has the part, may be asked for it, and is not late with another
+// request.
+func (p *Plan) availableFromPeer(part int) bool {
 	return slices.ContainsFunc(p.sources, func(s *Source) bool {
 		return s.has.has(part) && s.late == 0 && (!s.Outside || p.duties.Import&peering.StripeOf(part) != 0)
 	})

@@ -1,10 +1,11 @@
-// Package plan decides what one server of a swarm fetches, from whom, and when it goes to the hub.
-// It has no clock, socket or lock: it is told what happened, and Next says what to do.
+// Package plan decides what one server of a swarm fetches, from whom, and when it turns to the hub. It has no clock,
+// socket or lock: its caller tells it what has happened, and Next says what to do. Package peering explains stripes and
+// importers.
 //
-// A server watches the sources that the tracker names, and so knows which parts each has. It keeps a
-// few requests under way, for the rarest of the next parts, to the sources that have been quickest.
-// It fetches from the hub only the stripes that the tracker gave it, and only parts that no source
-// has, unless it is left with no source at all.
+// The tracker names some peers as the server's sources, and each source reports which parts it has. The server keeps a
+// few requests under way, for the rarest of the next parts, to the sources that have been quickest. It asks the hub
+// only for parts that no source has and that are in the stripes which the tracker gave it, unless it is left with no
+// source at all.
 package plan
 
 import (
@@ -16,29 +17,30 @@ import (
 )
 
 const (
-	// restFor is how long a source that failed is left alone. One that lied is never used again.
-	restFor = 20 * time.Second
-	// starvedAfter is how long a server has nothing to do before it tells the tracker.
+	// avoidFor is how long a source that failed is not used. One that sent wrong bytes is avoided with no time limit.
+	avoidFor = 20 * time.Second
+	// A server that lacks parts but has had no request under way for starvedAfter is starved, and tells the tracker so.
 	starvedAfter = time.Second
-	// abandonAfter is how long it has nothing to do before it goes to the hub, if no tracker answers.
+	// If no tracker answers and a server has had no request under way for abandonAfter, it may fetch every stripe from
+	// the hub.
 	abandonAfter = 10 * time.Second
-	// urgentGap is the least time between announces.
-	urgentGap = 400 * time.Millisecond
-	// maxAvoided keeps the list short. The sources that failed last are on it.
+	// minAnnounceGap is how soon after one announce a problem may cause the next.
+	minAnnounceGap = 400 * time.Millisecond
+	// maxAvoided bounds the list of avoided sources. When it is full, the oldest entry is dropped.
 	maxAvoided = 24
 )
 
-// Source is a peer that is being watched.
+// Source is a peer that this server may fetch from, and whose offers it watches.
 type Source struct {
 	peering.Source
-	has      bitset
-	since    time.Time
-	up       bool // it has said what it has
-	dropped  bool
-	underWay int
-	late     int           // requests under way that are late
-	strikes  int           // requests in a row for parts that it offered and lacks
-	takes    time.Duration // for a part, lately
+	has         bitset
+	since       time.Time // when it became a source
+	up          bool      // it has said what it has
+	dropped     bool
+	underWay    int           // requests to it that have not ended
+	late        int           // requests under way that are late
+	strikes     int           // requests in a row for parts that it had offered but did not have
+	typicalTime time.Duration // a moving average of how long it takes for a part
 }
 
 // Fetch is one request for a part.
@@ -46,7 +48,7 @@ type Fetch struct {
 	Part    int
 	From    *Source // nil for the hub
 	started time.Time
-	after   int // how many requests had ended by then
+	after   int // how many requests to peers had succeeded when this one started
 	late    bool
 }
 
@@ -54,10 +56,10 @@ type Fetch struct {
 type Outcome int
 
 const (
-	Stored  Outcome = iota
-	Lacking         // the source does not have the part after all
+	Stored  Outcome = iota // the part was right, and has been stored
+	Lacking                // the source does not have the part after all
 	Failed
-	Wrong
+	Wrong // the bytes did not have the part's hash
 )
 
 // Steps are what to do now.
@@ -69,33 +71,33 @@ type Steps struct {
 
 type avoided struct {
 	key   peering.Key
-	until time.Time // zero for ever
+	until time.Time // zero if there is no time limit
 }
 
 // Plan is one server's state.
 type Plan struct {
 	rng     *rand.Rand
 	wanted  bitset
-	open    bitset // wanted, with no request under way that is on time
-	left    int
+	open    bitset  // the wanted parts that have no request under way, or only late ones
+	left    int     // how many parts are wanted
 	nearby  []uint8 // for each part, how many sources in the rack have it
-	outside []uint8
+	outside []uint8 // the same for sources in other racks
 
 	sources  []*Source
 	avoided  []avoided
 	failures int // sources that have failed since one last worked
 	fetches  []*Fetch
 	times    recent
-	fromHub  int       // parts so far
-	busy     time.Time // when a request was last under way
+	fromHub  int       // how many parts have come from the hub
+	lastBusy time.Time // when a request was last under way
 
-	duties     *peering.Duties // nil until the tracker has answered
-	untracked  bool
-	announcing bool
-	saidDone   bool // in the last announce
-	announced  time.Time
-	due        time.Time
-	steps      Steps
+	duties        *peering.Duties // nil until the tracker has answered
+	trackerSilent bool            // the last announce failed
+	announcing    bool            // an announce is under way
+	saidDone      bool            // the last announce said that every part is here
+	announced     time.Time       // when the last announce began
+	due           time.Time       // when the next is to begin
+	steps         Steps
 }
 
 // New returns the plan for a set of n parts. It wants nothing yet.
@@ -107,7 +109,7 @@ func New(n int, seed uint64) *Plan {
 // Want adds parts to fetch.
 func (p *Plan) Want(now time.Time, parts []int) {
 	if p.left == 0 {
-		p.busy, p.due = now, now
+		p.lastBusy, p.due = now, now
 	}
 	for _, i := range parts {
 		if !p.wanted.has(i) {
@@ -124,9 +126,9 @@ func (p *Plan) Wants(part int) bool { return p.wanted.has(part) }
 // Done reports whether every wanted part is stored.
 func (p *Plan) Done() bool { return p.left == 0 }
 
-// Ordered takes the tracker's answer to the last announce.
+// Ordered records the tracker's answer to the last announce.
 func (p *Plan) Ordered(now time.Time, o peering.Orders) {
-	p.duties, p.untracked, p.announcing = &o.Duties, false, false
+	p.duties, p.trackerSilent, p.announcing = &o.Duties, false, false
 	p.due = now.Add(o.Again - time.Duration(p.rng.Int64N(int64(max(o.Again, 0))/4+1)))
 	p.avoided = slices.DeleteFunc(p.avoided, func(a avoided) bool { return !a.until.IsZero() && now.After(a.until) })
 	if p.saidDone != p.Done() {
@@ -135,18 +137,21 @@ func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 	if p.Done() {
 		return
 	}
-	// Sources that are no longer named go only as new ones come, since a new tracker knows few.
+	// A source that the tracker no longer names is dropped only when another replaces it. The tracker may have just
+	// taken over from one that died, and know few servers yet.
 	before := len(p.sources)
 	for _, named := range o.Sources[:min(len(o.Sources), peering.MaxListed)] {
 		if !slices.ContainsFunc(p.sources, func(s *Source) bool { return s.Key == named.Key }) &&
 			!slices.ContainsFunc(p.avoided, func(a avoided) bool { return a.key == named.Key }) {
 			s := &Source{Source: named, has: newBitset(len(p.nearby)), since: now}
-			p.sources, p.steps.Watch = append(p.sources, s), append(p.steps.Watch, s)
+			p.sources = append(p.sources, s)
+			p.steps.Watch = append(p.steps.Watch, s)
 		}
 	}
+	enough := max(len(o.Sources), min(before, peersAtOnce))
 	for _, s := range slices.Clone(p.sources) {
-		if len(p.sources) > max(len(o.Sources), min(before, peersAtOnce)) && !slices.Contains(o.Sources, s.Source) &&
-			(s.underWay == 0 || len(p.sources) > 2*peering.MaxListed) {
+		mayDrop := s.underWay == 0 || len(p.sources) > 2*peering.MaxListed
+		if len(p.sources) > enough && mayDrop && !slices.Contains(o.Sources, s.Source) {
 			p.drop(s)
 		}
 	}
@@ -154,7 +159,7 @@ func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 
 // Unanswered says that the last announce failed. Sources that work stay in use.
 func (p *Plan) Unanswered(now time.Time) {
-	p.untracked, p.announcing = true, false
+	p.trackerSilent, p.announcing = true, false
 	p.due = now.Add(time.Second + time.Duration(p.rng.Int64N(int64(time.Second))))
 }
 
@@ -162,7 +167,7 @@ func (p *Plan) Unanswered(now time.Time) {
 func (p *Plan) Refused(now time.Time) {
 	p.dropAll()
 	p.Unanswered(now)
-	p.due = now.Add(restFor)
+	p.due = now.Add(avoidFor)
 }
 
 func (p *Plan) dropAll() {
@@ -185,25 +190,25 @@ func (p *Plan) Offered(s *Source, parts []int) {
 	}
 }
 
-// Lost says that a source cannot be watched.
+// Lost records that a source has failed, so that it is avoided for a while.
 func (p *Plan) Lost(now time.Time, s *Source) {
 	if !s.dropped {
 		p.failures++
 	}
-	p.rest(now, s)
+	p.avoidForAWhile(now, s)
 }
 
-func (p *Plan) rest(now time.Time, s *Source) { p.avoid(s, now.Add(restFor)) }
+func (p *Plan) avoidForAWhile(now time.Time, s *Source) { p.avoid(s, now.Add(avoidFor)) }
 
 // Ended says how a request ended. A request to the hub can fail only if it was cancelled.
 func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
-	current := p.forget(f)
+	current := p.removeFetch(f)
 	s := f.From
 	if outcome == Stored && p.wanted.has(f.Part) {
 		p.wanted.clear(f.Part)
 		p.open.clear(f.Part)
 		p.left--
-		p.overtake(now, f.Part)
+		p.cancelDuplicates(now, f.Part)
 		if p.Done() {
 			p.due = now
 			p.dropAll()
@@ -218,7 +223,7 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 	case outcome == Stored:
 		took := now.Sub(f.started)
 		p.times.add(took)
-		s.takes, s.strikes = (p.expected(s)+took)/2, 0
+		s.typicalTime, s.strikes = (p.expected(s)+took)/2, 0
 	case outcome == Lacking && s.has.has(f.Part):
 		s.has.clear(f.Part)
 		p.counts(s)[f.Part]--
@@ -228,11 +233,12 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 	}
 }
 
-// overtake cancels the other requests for a part that has arrived.
-func (p *Plan) overtake(now time.Time, part int) {
+// cancelDuplicates cancels the other requests for a part that has arrived, and avoids the sources of those that were
+// late.
+func (p *Plan) cancelDuplicates(now time.Time, part int) {
 	for _, f := range slices.Clone(p.fetches) {
 		if f.Part == part && p.cancel(f) && f.late {
-			p.rest(now, f.From)
+			p.avoidForAWhile(now, f.From)
 		}
 	}
 }
@@ -257,12 +263,12 @@ func (p *Plan) avoid(s *Source, until time.Time) {
 	}
 	p.drop(s)
 	p.avoided = append(p.avoided[max(len(p.avoided)+1-maxAvoided, 0):], avoided{s.Key, until})
-	p.hurry()
+	p.announceSoon()
 }
 
-// hurry brings the next announce forward.
-func (p *Plan) hurry() {
-	if soon := p.announced.Add(urgentGap); !p.untracked && soon.Before(p.due) {
+// announceSoon brings the next announce forward, unless the tracker is not answering.
+func (p *Plan) announceSoon() {
+	if soon := p.announced.Add(minAnnounceGap); !p.trackerSilent && soon.Before(p.due) {
 		p.due = soon
 	}
 }
@@ -287,15 +293,15 @@ func (p *Plan) drop(s *Source) {
 }
 
 func (p *Plan) cancel(f *Fetch) bool {
-	if !p.forget(f) {
+	if !p.removeFetch(f) {
 		return false
 	}
 	p.steps.Cancel = append(p.steps.Cancel, f)
 	return true
 }
 
-// forget takes a request off the list, and reports whether it was on it.
-func (p *Plan) forget(f *Fetch) bool {
+// removeFetch takes a request off the list, and reports whether it was on it.
+func (p *Plan) removeFetch(f *Fetch) bool {
 	i := slices.Index(p.fetches, f)
 	if i < 0 {
 		return false
@@ -312,21 +318,22 @@ func (p *Plan) forget(f *Fetch) bool {
 	return true
 }
 
-// Next returns what to do. Call it after every event, and a few times a second. Watch and Start
-// come first: a source or request may also be in Unwatch or Cancel.
+// Next returns what to do. Call it after every event, and a few times a second. Carry out Watch and Start before
+// Unwatch and Cancel, because the same source or request may be in both.
 func (p *Plan) Next(now time.Time) Steps {
 	if !p.Done() {
 		p.findLate(now)
 		p.askPeers(now)
 		p.askHub(now)
 		if len(p.fetches) > 0 {
-			p.busy = now
-		} else if now.Sub(p.busy) > starvedAfter && now.Sub(p.announced) > starvedAfter {
-			p.hurry()
+			p.lastBusy = now
+		} else if now.Sub(p.lastBusy) > starvedAfter && now.Sub(p.announced) > starvedAfter {
+			p.announceSoon()
 		}
 	}
 	if !p.announcing && !now.Before(p.due) {
-		p.announcing, p.announced, p.saidDone = true, now, p.Done()
+		p.announcing = true
+		p.announced, p.saidDone = now, p.Done()
 		p.steps.Announce = p.report(now)
 	}
 	steps := p.steps
@@ -352,7 +359,7 @@ func (p *Plan) report(now time.Time) *peering.Report {
 	for _, a := range p.avoided {
 		r.Avoid = append(r.Avoid, a.key)
 	}
-	if now.Sub(p.busy) > starvedAfter {
+	if now.Sub(p.lastBusy) > starvedAfter {
 		for _, word := range p.open {
 			r.Starved |= stripesOf(word)
 		}

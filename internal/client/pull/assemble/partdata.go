@@ -10,7 +10,8 @@ import (
 // Range is the bytes [From, To) of a file.
 type Range struct{ From, To int64 }
 
-// Data returns part i's file, and the ranges of it that make the part's data when laid end to end.
+// Data returns the file that part i belongs to, and the ranges of that file which, joined in order, are the part's
+// data.
 func (s *Set) Data(i int) (_ *File, ranges []Range) {
 	p, end := s.parts[i], 0
 	for _, place := range slices.SortedStableFunc(slices.Values(p.places), func(a, b recipe.Place) int { return cmp.Compare(a.From, b.From) }) {
@@ -22,7 +23,7 @@ func (s *Set) Data(i int) (_ *File, ranges []Range) {
 	return p.file.File, ranges
 }
 
-// Lacks is how many bytes of part i's data no local file offers.
+// Lacks returns how many bytes of part i cannot be copied from local files.
 func (s *Set) Lacks(i int) int {
 	p := s.parts[i]
 	p.mu.Lock()
@@ -30,7 +31,7 @@ func (s *Set) Lacks(i int) int {
 	return p.lacks.Len()
 }
 
-// PutData is Put for a part's data, which must have the right length.
+// PutData is like Put, but takes the part's plain data and not its wire form. The data must have the right length.
 func (s *Set) PutData(i int, data []byte) error {
 	p := s.parts[i]
 	sizes := p.chunkSizes(data)

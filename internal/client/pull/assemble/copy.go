@@ -1,0 +1,83 @@
+package assemble
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+)
+
+// eachSource calls do for each copy, with its source open.
+func eachSource(copies []localCopy, do func(*os.File, localCopy) error) (err error) {
+	var src *os.File
+	defer func() { src.Close() }()
+	for i, c := range copies {
+		if i == 0 || c.path != copies[i-1].path {
+			src.Close()
+			if src, err = os.Open(c.path); err != nil {
+				return err
+			}
+		}
+		if err := do(src, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCopies reads the copies from their local files into the part's data, and returns how many bytes that was.
+func (p *part) readCopies(data []byte, copies []localCopy) (n int, err error) {
+	err = eachSource(copies, func(src *os.File, c localCopy) error {
+		n += c.Len()
+		_, err := src.ReadAt(p.within(data, c.Run), c.offset)
+		return err
+	})
+	return n, err
+}
+
+// copyLocal writes the part to the staged file, if local files have all of it. It checks nothing, and counts the part
+// as present even if a local file has gone, because the finished file's SHA-256 will reveal any such fault.
+func (p *part) copyLocal() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.present.Load() || len(p.lacks) > 0 {
+		return nil
+	}
+	p.file.writing.Lock()
+	defer p.file.writing.Unlock()
+	dst, err := os.OpenFile(p.file.Staged, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	err = eachSource(p.copies, func(src *os.File, c localCopy) error { return copyRange(dst, src, c.target, c.offset, int64(c.Len())) })
+	if !DiskFull(err) {
+		err = nil
+	}
+	if err = cmp.Or(err, dst.Close()); err == nil {
+		p.setPresent(nil, p.fileBytes())
+	}
+	return err
+}
+
+// copyRange copies within the kernel. A file system that can share blocks between files does so
+// only for whole blocks, so those go in a call of their own.
+func copyRange(dst, src *os.File, to, from, n int64) error {
+	const block = 4 << 10
+	steps := []int64{n}
+	if head := -to & (block - 1); (to-from)%block == 0 && n >= head+block {
+		steps = []int64{head, (n - head) &^ (block - 1), (n - head) % block}
+	}
+	_, errDst := dst.Seek(to, io.SeekStart)
+	_, errSrc := src.Seek(from, io.SeekStart)
+	err := cmp.Or(errDst, errSrc)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		_, err = io.CopyN(dst, src, steps[i])
+	}
+	return err
+}
+
+// DiskFull reports whether err means that a disk, a quota or a limit on file size left no room.
+func DiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}

@@ -1,0 +1,133 @@
+package folder
+
+// This file keeps a pull from filling the disk again and again. A pull that does fill it deletes what it has fetched,
+// because the server needs its disk, so a retry would fetch the same bytes and fail in the same way.
+//
+// Each pull therefore first compares what it needs with what is free. That estimate can be too low: a quota may be
+// invisible, copies may not share blocks after all, and a file that is in place may turn out to be damaged. So a pull
+// that fills the disk anyway records how much it needed, and later pulls of that commit first try to allocate that
+// much.
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"granary/internal/client/pull/assemble"
+	"granary/internal/linux"
+)
+
+const (
+	block = 4 << 10
+	// Besides its bytes, each file takes the rest of its last block, a note, and a share of the listings.
+	roomPerFile = 3 * block
+	// A file's recipe is unlikely to take more than the file's size divided by recipeShare.
+	recipeShare = 1000
+)
+
+func (w *workspace) fullDiskRecord() string { return path.Join(w.work, "ran-out") }
+
+func (w *workspace) RecordFullDisk(rev Revision, targets []Target) {
+	w.discardStaged()
+	need, _ := roomFor(targets)
+	// If this cannot be written, the next pull only relies on its estimate again.
+	_ = w.root.WriteFile(w.fullDiskRecord(), fmt.Appendf(nil, "%s %d", rev.Commit, need), 0o666)
+}
+
+// roomFor returns the bytes of disk that the targets need, leaving out those in place, and how much of that their
+// staged files occupy already.
+func roomFor(targets []Target) (need, taken int64) {
+	for _, t := range targets {
+		if t.InPlace {
+			continue
+		}
+		need += t.Size + t.Size/recipeShare + roomPerFile
+		var staged unix.Stat_t
+		if unix.Stat(t.Staged, &staged) == nil {
+			taken += min(staged.Blocks*512, t.Size)
+		}
+	}
+	return need, taken
+}
+
+func (w *workspace) CheckRoom(rev Revision, targets []Target, copied int64) (spare int64, _ error) {
+	need, taken := roomFor(targets)
+	if need == 0 {
+		return 0, nil
+	}
+	before := w.neededBefore(rev.Commit)
+	need = max(need, before) - taken
+	free := w.free()
+	if need > free && before == 0 && w.sharesBlocks() {
+		need -= copied
+	}
+	if need > free {
+		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q, which has %s free",
+			humanize.Bytes(uint64(need)), w.dir, humanize.Bytes(uint64(free)))
+	}
+	if before == 0 {
+		return free - need, nil
+	}
+	if err := w.tryTaking(need); err != nil {
+		return 0, fmt.Errorf("the disk is too full for this revision: it needs %s more under %q (%s)", humanize.Bytes(uint64(need)), w.dir, err.Error())
+	}
+	return 0, nil
+}
+
+// neededBefore returns what the commit needed when it filled the disk, or 0 if it has not.
+func (w *workspace) neededBefore(commit string) (need int64) {
+	text, _ := w.root.ReadFile(w.fullDiskRecord())
+	_, _ = fmt.Sscanf(string(text), commit+" %d", &need) // A record about another commit does not match.
+	return need
+}
+
+// free returns the bytes that may still be written, or very many if the file system does not say.
+func (w *workspace) free() int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(w.fullPath(w.work), &disk) != nil || disk.Blocks == 0 {
+		return math.MaxInt64 / 2
+	}
+	return int64(disk.Bavail * uint64(disk.Bsize))
+}
+
+// sharesBlocks reports whether this file system can copy a file without using more space, by sharing its blocks.
+func (w *workspace) sharesBlocks() bool {
+	name, err := w.prepare("original", make([]byte, block))
+	if err != nil {
+		return false
+	}
+	original, err := w.root.Open(name)
+	if err != nil {
+		return false
+	}
+	defer original.Close()
+	return w.withScratchFile(func(clone *os.File) error { return linux.ShareBlocks(int(clone.Fd()), int(original.Fd())) }) == nil
+}
+
+// tryTaking allocates n bytes of the disk and frees them again. It fails if there is not that much room, and succeeds
+// on a file system that cannot allocate in advance.
+func (w *workspace) tryTaking(n int64) error {
+	return w.withScratchFile(func(f *os.File) error {
+		if err := linux.Allocate(int(f.Fd()), n); assemble.DiskFull(err) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (w *workspace) withScratchFile(use func(*os.File) error) error {
+	f, err := w.root.Create(w.scratch("trial"))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// The file is unlinked before it is used, so that its space is freed even if the process is killed.
+	if err := w.root.Remove(w.scratch("trial")); err != nil {
+		return err
+	}
+	return use(f)
+}
