@@ -15,30 +15,29 @@ var ErrCrowded = errors.New("too many requests of one user are waiting")
 // share one token.
 const maxWaiting = 8192
 
-// Pool lends amounts of one resource to owners. These rules keep one owner from
-// making the others wait:
+// Pool lends amounts of one resource to owners. Three rules keep one owner from making the others wait:
 //
-//   - An owner that holds something gets more only if as much as it then holds stays
-//     free. So it never has more than half, and a newcomer's largest request fits beside it.
-//   - What comes free goes to the owner that holds least, and among equals to the one
-//     that has waited longest since it was last served.
-//   - While an owner waits, those that hold more than it get nothing past a sixteenth
-//     of the pool, so that a stream of small requests cannot starve a large one.
+//   - An owner that is using some of the pool gets more only if at least as much as it would then use stays free. So it
+//     never uses more than half, and a newcomer's request of up to half still fits.
+//   - What comes free goes to the waiting owner that uses least, and among equals to the one that has waited longest
+//     since it was last served.
+//   - While an owner waits, owners that use more than it cannot go beyond a sixteenth of the pool, so that a stream of
+//     small requests cannot starve a large one.
 //
-// Within those rules any request that fits goes ahead of those that do not.
+// Within those rules, a request that fits goes ahead of earlier ones that do not.
 type Pool struct {
 	size int64
 
 	mu      sync.Mutex
 	free    int64
-	held    map[uint64]int64
-	waiting []*queue // of the owners that have any waiters, longest since served first
+	inUse   map[uint64]int64 // by owner
+	waiting []*queue         // one for each owner that is waiting, starting with the one that was served longest ago
 }
 
 type queue struct {
-	owner   uint64
-	waiters []*waiter
-	urgent  int // the first this many waiters came from Extend
+	owner      uint64
+	waiters    []*waiter
+	extensions int // the first this many waiters came from Extend
 }
 
 type waiter struct {
@@ -47,9 +46,9 @@ type waiter struct {
 }
 
 // NewPool returns a pool with all of size free.
-func NewPool(size int64) *Pool { return &Pool{size: size, free: size, held: map[uint64]int64{}} }
+func NewPool(size int64) *Pool { return &Pool{size: size, free: size, inUse: map[uint64]int64{}} }
 
-// Share is the most that an owner can hold through several requests.
+// Share returns the most that one owner can use through several requests.
 func (p *Pool) Share() int64 { return p.size / 2 }
 
 // Acquire waits until the owner can have the amount, or ctx ends.
@@ -64,16 +63,15 @@ func (p *Pool) TryAcquire(owner uint64, amount int64) bool {
 	return p.Acquire(ended, owner, amount) == nil
 }
 
-// Extend is Acquire for a request that holds something already. Such a request keeps others
-// waiting for as long as it waits itself, so it goes first, and its owner's new requests get
-// nothing meanwhile.
+// Extend is Acquire for a request that has already acquired something. While such a request waits, others cannot have
+// what it is using. So it goes first, and its owner's new requests get nothing meanwhile.
 func (p *Pool) Extend(ctx context.Context, owner uint64, amount int64) error {
 	return p.acquire(ctx, owner, amount, true)
 }
 
-func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, urgent bool) error {
+func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, isExtension bool) error {
 	w := &waiter{amount, make(chan struct{})}
-	q, err := p.join(owner, w, urgent)
+	q, err := p.join(owner, w, isExtension)
 	if err != nil {
 		return err
 	}
@@ -93,18 +91,19 @@ func (p *Pool) acquire(ctx context.Context, owner uint64, amount int64, urgent b
 	return context.Cause(ctx)
 }
 
-func (p *Pool) join(owner uint64, w *waiter, urgent bool) (*queue, error) {
+func (p *Pool) join(owner uint64, w *waiter, isExtension bool) (*queue, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := p.queueOf(owner)
 	if i < 0 {
-		i, p.waiting = len(p.waiting), append(p.waiting, &queue{owner: owner})
+		i = len(p.waiting)
+		p.waiting = append(p.waiting, &queue{owner: owner})
 	}
 	q := p.waiting[i]
 	switch {
-	case urgent:
-		q.waiters = slices.Insert(q.waiters, q.urgent, w)
-		q.urgent++
+	case isExtension:
+		q.waiters = slices.Insert(q.waiters, q.extensions, w)
+		q.extensions++
 	case len(q.waiters) >= maxWaiting:
 		return nil, ErrCrowded
 	default:
@@ -119,9 +118,9 @@ func (p *Pool) Release(owner uint64, amount int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.free += amount
-	p.held[owner] -= amount
-	if p.held[owner] == 0 {
-		delete(p.held, owner)
+	p.inUse[owner] -= amount
+	if p.inUse[owner] == 0 {
+		delete(p.inUse, owner)
 	}
 	p.sendToBack(owner)
 	p.serve()
@@ -132,12 +131,12 @@ func (p *Pool) serve() {
 	for len(p.waiting) > 0 {
 		least := p.size
 		for _, q := range p.waiting {
-			least = min(least, p.held[q.owner])
+			least = min(least, p.inUse[q.owner])
 		}
 		var next *queue
 		var at int
 		for _, q := range p.waiting {
-			if next == nil || p.held[q.owner] < p.held[next.owner] {
+			if next == nil || p.inUse[q.owner] < p.inUse[next.owner] {
 				if i := p.firstThatFits(q, least); i >= 0 {
 					next, at = q, i
 				}
@@ -148,7 +147,7 @@ func (p *Pool) serve() {
 		}
 		w := next.waiters[at]
 		p.free -= w.amount
-		p.held[next.owner] += w.amount
+		p.inUse[next.owner] += w.amount
 		close(w.granted)
 		p.remove(next, at)
 		p.sendToBack(next.owner)
@@ -167,16 +166,18 @@ func (p *Pool) queueOf(owner uint64) int {
 	return slices.IndexFunc(p.waiting, func(q *queue) bool { return q.owner == owner })
 }
 
-// firstThatFits returns the index of a waiter, or -1. least is the least that a waiting owner holds.
+// firstThatFits returns the index of the first waiter in q that the rules allow to be served now, or -1. least is the
+// smallest amount that any waiting owner is using.
 func (p *Pool) firstThatFits(q *queue, least int64) int {
 	room, candidates := p.free, q.waiters
-	if held := p.held[q.owner]; q.urgent > 0 {
+	inUse := p.inUse[q.owner]
+	if q.extensions > 0 {
 		// Extensions do not yield to other owners, since they give nothing back until they have finished.
-		room, candidates = min(p.free, p.Share()-held), q.waiters[:q.urgent]
-	} else if held > 0 {
-		room = (p.free - held) / 2
-		if held > least {
-			room = min(room, p.size/16-held)
+		room, candidates = min(p.free, p.Share()-inUse), q.waiters[:q.extensions]
+	} else if inUse > 0 {
+		room = (p.free - inUse) / 2
+		if inUse > least {
+			room = min(room, p.size/16-inUse)
 		}
 	}
 	return slices.IndexFunc(candidates, func(w *waiter) bool { return w.amount <= room })
@@ -184,8 +185,8 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 
 func (p *Pool) remove(q *queue, i int) {
 	q.waiters = slices.Delete(q.waiters, i, i+1)
-	if i < q.urgent {
-		q.urgent--
+	if i < q.extensions {
+		q.extensions--
 	}
 	if len(q.waiters) == 0 {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *queue) bool { return other == q })

@@ -104,7 +104,7 @@ func TestWaitingIsBoundedAndGivingUpLeavesNothing(t *testing.T) {
 		cancel()
 		synctest.Wait()
 		p.Release(bob, 1)
-		if p.free != 1 || len(p.held)+len(p.waiting) != 0 {
+		if p.free != 1 || len(p.inUse)+len(p.waiting) != 0 {
 			t.Errorf("left %+v", p)
 		}
 	})

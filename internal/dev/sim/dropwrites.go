@@ -12,15 +12,16 @@ import (
 
 const deletePieces rpc.Method[[]piece.Name, struct{}] = "/v1/delete"
 
-// droppingWriter deletes the shard that a PUT has stored, just before the receipt
-// is sent. The receipt is therefore the store's own, and as valid as any.
+// droppingWriter simulates a host that acknowledges a shard and does not keep it. It lets the real store write the
+// shard, and deletes it just before the store's receipt is sent, so the receipt is as valid as any.
 type droppingWriter struct {
 	http.ResponseWriter
 	store http.Handler
 	name  piece.Name
 }
 
-// dropping returns the writer for a PUT of a piece that is to be dropped. Staged copies are kept.
+// dropping wraps the writer for a PUT whose piece is to be dropped. It drops only shards, and returns w itself for a
+// staged copy.
 func dropping(w http.ResponseWriter, r *http.Request, next http.Handler) http.ResponseWriter {
 	var name piece.Name
 	if _, err := fmt.Sscanf(r.URL.Path, piece.PiecePath+"%x-%x-%x", &name.Gen, &name.Attempt, &name.Index); err != nil || name.Index == piece.Copy {

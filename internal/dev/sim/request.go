@@ -17,14 +17,15 @@ import (
 	"granary/internal/rpc"
 )
 
-// hangLimit breaks a hung connection. A server cannot see that the caller left
-// while a body is unread, so hung requests would otherwise pile up for ever.
+// hangLimit is how long a request may hang before its connection is broken. A server cannot notice that the caller has
+// left while the body is unread, so hung requests would otherwise pile up for ever.
 const hangLimit = time.Minute
 
 var errInjected = errors.New("simulated failure")
 
-// request is one request on its way through the faults. It draws its random numbers once, and compares them with
-// the current shares at every step. That is how a change reaches requests in flight, in both directions.
+// request is one request on its way through the faults. It draws its random numbers once, and at every step compares
+// them with the current Faults. So a change of the Faults both starts and ends trouble for requests that are already in
+// flight.
 type request struct {
 	node   *Node
 	ctx    context.Context
@@ -32,23 +33,23 @@ type request struct {
 	piece  bool
 	broken atomic.Bool
 
-	stallLot, errorLot, corruptLot float64
-	where                          float64 // how far into the body a stall or flip comes
+	stallDraw, errorDraw, corruptDraw float64
+	faultPosition                     float64 // how far into the body a stall or flip comes
 }
 
 func (n *Node) serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	q := &request{node: n, ctx: r.Context(), caller: rpc.Caller(r), piece: strings.HasPrefix(r.URL.Path, piece.PiecePath),
-		stallLot: rand.Float64(), errorLot: rand.Float64(), corruptLot: rand.Float64(), where: rand.Float64()}
+		stallDraw: rand.Float64(), errorDraw: rand.Float64(), corruptDraw: rand.Float64(), faultPosition: rand.Float64()}
 	reply := &replyWriter{ResponseWriter: w, request: q, counted: q.piece && r.Method == http.MethodGet}
 	if reply.counted {
 		n.gets.Add(1)
 	} else if q.piece {
 		n.puts.Add(1)
 	}
-	if q.travel() == nil && q.gate(q.requestLost) == nil {
+	if q.awaitLatency() == nil && q.gate(q.requestLost) == nil {
 		body := &requestBody{ReadCloser: r.Body, request: q}
 		length, _ := strconv.ParseInt(r.URL.Query().Get("len"), 10, 64)
-		body.stallAt = int64(q.where * float64(length))
+		body.stallAt = int64(q.faultPosition * float64(length))
 		inner := *r // the server keeps looking at the original's body
 		inner.Body = body
 		var w http.ResponseWriter = reply
@@ -56,7 +57,7 @@ func (n *Node) serve(next http.Handler, w http.ResponseWriter, r *http.Request) 
 			w = dropping(w, r, next)
 		}
 		next.ServeHTTP(w, &inner)
-		_ = reply.pass(true)
+		_ = reply.awaitReply(true)
 	}
 	if q.broken.Load() {
 		panic(http.ErrAbortHandler) // net/http's way to drop a connection
@@ -66,8 +67,8 @@ func (n *Node) serve(next http.Handler, w http.ResponseWriter, r *http.Request) 
 func (q *request) requestLost(c *conditions) bool { return slices.Contains(c.cut.Requests, q.caller) }
 func (q *request) replyLost(c *conditions) bool   { return slices.Contains(c.cut.Replies, q.caller) }
 
-// travel waits out the latency.
-func (q *request) travel() error {
+// awaitLatency delays the request by the node's latency.
+func (q *request) awaitLatency() error {
 	for start := time.Now(); ; {
 		c := q.node.current.Load()
 		if replaced, err := q.sleep(c, start.Add(c.Latency)); !replaced {
@@ -80,7 +81,7 @@ func (q *request) travel() error {
 func (q *request) gate(blocked func(*conditions) bool) error {
 	for limit := time.Now().Add(hangLimit); !q.broken.Load(); {
 		c := q.node.current.Load()
-		if q.errorLot < c.Error {
+		if q.errorDraw < c.Error {
 			break
 		}
 		if !blocked(c) {
@@ -125,18 +126,20 @@ type requestBody struct {
 	io.ReadCloser
 	*request
 	read, stallAt int64
-	unpaced       int64 // bytes not yet paced; pacing goes a step at a time, or small reads would get a smaller share
+	unpaced       int64 // bytes read since the last call of pace, which is made once for each step so that small reads get their full share
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {
 	step := b.node.current.Load().step()
 	n, readErr := b.ReadCloser.Read(p[:min(int64(len(p)), max(step-b.unpaced, 1))])
-	b.read, b.unpaced = b.read+int64(n), b.unpaced+int64(n)
+	b.read += int64(n)
+	b.unpaced += int64(n)
 	err := b.gate(func(c *conditions) bool {
-		return b.requestLost(c) || b.piece && b.read > b.stallAt && b.stallLot < c.Stall
+		return b.requestLost(c) || b.piece && b.read > b.stallAt && b.stallDraw < c.Stall
 	})
 	if err == nil && (b.unpaced >= step || readErr != nil) {
-		err, b.unpaced = b.pace(&b.node.in, b.unpaced), 0
+		err = b.pace(&b.node.in, b.unpaced)
+		b.unpaced = 0
 	}
 	if err != nil {
 		return 0, err
@@ -150,9 +153,9 @@ func (b *requestBody) Read(p []byte) (int, error) {
 type replyWriter struct {
 	http.ResponseWriter
 	*request
-	counted bool // the reply is a piece
+	counted bool // the reply is a piece, so it counts in Stats
 	written int64
-	faultAt int64 // the byte before which a stall comes, and which a flip hits
+	faultAt int64 // the offset in the body at which a stall or a flipped byte comes
 	flipped bool
 }
 
@@ -164,26 +167,26 @@ func (w *replyWriter) WriteHeader(status int) {
 	}
 	w.counted = w.counted && status < http.StatusMultipleChoices
 	length, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64)
-	w.faultAt = int64(w.where * float64(length))
+	w.faultAt = int64(w.faultPosition * float64(length))
 	w.ResponseWriter.WriteHeader(status)
 }
 
-// pass returns once the reply may go on.
-func (w *replyWriter) pass(mayStall bool) error {
-	return w.gate(func(c *conditions) bool { return w.replyLost(c) || mayStall && w.stallLot < c.Stall })
+// awaitReply blocks while the reply is cut off or stalled.
+func (w *replyWriter) awaitReply(mayStall bool) error {
+	return w.gate(func(c *conditions) bool { return w.replyLost(c) || mayStall && w.stallDraw < c.Stall })
 }
 
-// next waits for the reply's next step, which has at most n bytes. It says how
-// many, and which of them to flip, if flip is not negative.
+// next waits until the reply may send more, and returns how many of the n remaining bytes to send now. flip is the
+// index of the byte among them to corrupt, or -1.
 func (w *replyWriter) next(n int64) (step, flip int64, err error) {
 	step, flip = min(n, w.node.current.Load().step()), -1
 	reached := w.written+step > w.faultAt
-	if err := errors.Join(w.pace(&w.node.out, step), w.pass(reached)); err != nil {
+	if err := errors.Join(w.pace(&w.node.out, step), w.awaitReply(reached)); err != nil {
 		return 0, 0, err
 	}
 	if w.counted {
 		w.node.bytesOut.Add(step)
-		if reached && !w.flipped && w.corruptLot < w.node.current.Load().Corrupt {
+		if reached && !w.flipped && w.corruptDraw < w.node.current.Load().Corrupt {
 			flip, w.flipped = max(w.faultAt-w.written, 0), true
 		}
 	}
@@ -232,7 +235,8 @@ func (w *replyWriter) ReadFrom(r io.Reader) (sent int64, err error) {
 			src = bytes.NewReader(part)
 		}
 		n, err := io.CopyN(w.ResponseWriter, src, step)
-		sent, file.N = sent+n, file.N-n
+		sent += n
+		file.N -= n
 		if err != nil {
 			return sent, err
 		}
@@ -243,7 +247,7 @@ func (w *replyWriter) ReadFrom(r io.Reader) (sent int64, err error) {
 func (w *replyWriter) Flush() { _ = w.FlushError() }
 
 func (w *replyWriter) FlushError() error {
-	if err := w.pass(false); err != nil {
+	if err := w.awaitReply(false); err != nil {
 		return err
 	}
 	return http.NewResponseController(w.ResponseWriter).Flush()

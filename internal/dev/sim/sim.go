@@ -39,9 +39,9 @@ type Change struct {
 	DropWrites, FlipMemory *float64
 }
 
-// Cut names the callers that a node is cut off from. To lose all that A sends to
-// B, give B a Cut with A in Requests, and A a Cut with B in Replies. What is lost
-// hangs, as on a real network, and goes on if the cut heals within a minute.
+// Cut names the callers that a node is cut off from. To lose everything that A sends to B, give B a Cut with A in
+// Requests, and give A a Cut with B in Replies. A lost message hangs, as on a real network, and arrives after all if
+// the cut heals within a minute.
 type Cut struct {
 	Requests []string // their requests do not arrive
 	Replies  []string // their requests are served, but the replies do not arrive
@@ -81,7 +81,8 @@ type Node struct {
 	gets, puts, bytesOut, bytesIn atomic.Int64
 }
 
-// conditions are never modified. A newer set replaces them, and wakes the requests that wait under the old.
+// conditions are a node's faults and cuts at one moment. They are never modified: a change replaces them, and closes
+// replaced to wake the requests that are waiting under the old ones.
 type conditions struct {
 	Faults
 	cut      Cut
@@ -184,37 +185,4 @@ func (n *Node) Stats() Stats {
 		s.StoredBytes = n.stored()
 	}
 	return s
-}
-
-// link paces one direction. Transfers book slices of its time in turn, so they share it fairly.
-type link struct {
-	mu        sync.Mutex
-	bandwidth int64
-	free      time.Time // when all that is booked has passed
-}
-
-const (
-	slice = 20 * time.Millisecond
-	// catchUp is how much time a link may make up after a timer has fired late.
-	catchUp = slice
-)
-
-// book returns when n more bytes will have passed.
-func (l *link) book(n, bandwidth int64) time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if earliest := time.Now().Add(-catchUp); l.free.Before(earliest) || l.bandwidth != bandwidth {
-		l.free, l.bandwidth = earliest, bandwidth
-	}
-	l.free = l.free.Add(time.Duration(n * int64(time.Second) / bandwidth))
-	return l.free
-}
-
-// step is the most bytes that move between two looks at the conditions.
-func (f Faults) step() int64 {
-	const most = 1 << 20
-	if f.Bandwidth == 0 {
-		return most
-	}
-	return min(max(f.Bandwidth/int64(time.Second/slice), 256), most)
 }

@@ -47,7 +47,7 @@ type Options struct {
 	OIDC signin.Config `embed:"" prefix:"oidc-"`
 }
 
-// minStaging holds a full bundle, beside the share that is kept back for repair.
+// minStaging is enough for one full bundle, beside the share of staging that is reserved for repair.
 const minStaging = 96 << 20
 
 // Validate refuses a cluster that could not store a bundle.
@@ -123,7 +123,7 @@ func (s *supervisor) writeConfig(m *member) (string, error) {
 	}
 	if m.Role != "control" {
 		flags["key"] = s.nodeKey(m)
-		if _, err := os.Stat(s.nodeKey(m)); err != nil { // or else the operator may have put a later key there
+		if _, err := os.Stat(s.nodeKey(m)); err != nil { // A key that exists is left alone, since the operator may have rotated it.
 			key := s.keys.Key()
 			key.Controls = s.controls().String()
 			if err := writeJSON(s.nodeKey(m), key.For(m.Name, 0), os.O_SYNC); err != nil {

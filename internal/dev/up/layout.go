@@ -86,7 +86,7 @@ func openLayout(opts Options) (*layout, error) {
 	return l, nil
 }
 
-// ports points at every port of the cluster. Zero stands for one not yet chosen.
+// ports returns a pointer to each port of the cluster. A port that is zero has not been chosen yet.
 func (l *layout) ports() []*int {
 	ports := []*int{&l.Supervisor}
 	for _, m := range l.Members {
@@ -107,8 +107,8 @@ func (l *layout) role(role string) (members []*member) {
 	return members
 }
 
-// save writes the layout and syncs its folder. If an older layout came back after a crash, the next start would
-// found the cluster anew.
+// save writes the layout and syncs its folder. If a crash brought back a layout without the token, the next start would
+// take the cluster for a new one and erase it.
 func (l *layout) save(dir string) error {
 	if err := writeJSON(filepath.Join(dir, "layout.json"), l, os.O_SYNC); err != nil {
 		return err

@@ -13,13 +13,13 @@ import (
 // Ports are chosen below the range that the kernel gives to outgoing connections.
 const firstPort, endPort = 10000, 32768
 
-// Reservation keeps the cluster's ports while its nodes are down. It holds each
-// port bound but not listening, so callers are refused as by a dead machine. The
-// node can still listen there, as both sockets have SO_REUSEADDR. A search for
-// free ports binds without that option, and so passes over other clusters' ports.
+// Reservation keeps other programs from taking the cluster's ports while its nodes are down. It binds each port without
+// listening, so a caller is refused just as by a dead machine. The node itself can still listen there, because both
+// sockets have SO_REUSEADDR. The search for free ports binds without that option, and so skips the ports that other
+// clusters have reserved.
 type Reservation []int
 
-// Reserve holds the given ports, and fills in those that are zero.
+// Reserve reserves the given ports, and chooses a free one for each that is zero.
 func Reserve(ports []*int) (r Reservation, err error) {
 	defer func() {
 		if err != nil {
@@ -51,7 +51,8 @@ func Reserve(ports []*int) (r Reservation, err error) {
 	return r, nil
 }
 
-// bind holds one port. A port of our own may still have closed connections on it.
+// bind reserves one port. own means that the cluster has used the port before, so closed connections may linger on it
+// and must not count as a conflict.
 func (r *Reservation) bind(port int, own bool) error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|linux.CloseOnExec, 0)
 	if err != nil {

@@ -24,8 +24,8 @@ type process struct {
 	queue  chan struct{} // closed once every call given to inOrder has ended
 }
 
-// spawn starts a node that dies with this process, even when paused. It has its own
-// process group, so that Ctrl-C reaches only the supervisor.
+// spawn starts a node. The kernel kills it when this process dies, even if it is paused. It has its own process group,
+// so that Ctrl-C reaches only the supervisor.
 func spawn(m *member, binary, config, log string) (*process, error) {
 	out, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -60,8 +60,8 @@ func (p *process) endsWithin(d time.Duration) bool {
 	}
 }
 
-// ended reports whether the process is gone. It waits for one that is on its way
-// out, as a script may ask right after sending the signal.
+// ended reports whether the process has exited. It waits for one that is shutting down, because a script may ask right
+// after it has sent the signal.
 func (p *process) ended() (bool, error) {
 	if p.endsWithin(200 * time.Millisecond) {
 		return true, nil
@@ -79,8 +79,8 @@ func (p *process) ended() (bool, error) {
 	return false, fmt.Errorf("%s (pid %d) is paused or still stopping", p.Name, p.cmd.Process.Pid)
 }
 
-// inOrder runs call after those given before, so that a paused node gets them in
-// order when it wakes. The caller holds the supervisor's lock.
+// inOrder runs call once all earlier calls for this process have ended, so that a paused node gets them in order when
+// it wakes. The caller has locked supervisor.mu.
 func (p *process) inOrder(call func()) (done chan struct{}) {
 	previous, done := p.queue, make(chan struct{})
 	p.queue = done
@@ -92,8 +92,8 @@ func (p *process) inOrder(call func()) (done chan struct{}) {
 	return done
 }
 
-// listening waits for the node's last listener to open.
-func (p *process) listening(ctx context.Context) error {
+// awaitListening waits until the node listens on its ops port, which it opens last.
+func (p *process) awaitListening(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if conn, err := net.Dial("tcp", loopback(p.Ops)); err == nil {
 			return conn.Close()

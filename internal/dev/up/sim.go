@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -77,9 +76,6 @@ func (s *Sim) DropCaches(ctx context.Context) error {
 		return err
 	}
 	_, err = callLive(ctx, s, []string{"stager"}, kept.Drop, struct{}{})
-	if rpc.Status(err) == http.StatusNotFound {
-		return nil // a stager of the first release keeps nothing
-	}
 	return err
 }
 
@@ -88,8 +84,8 @@ func (s *Sim) Stats(ctx context.Context) ([]sim.Stats, error) {
 	return callLive(ctx, s, []string{"host"}, sim.GetStats, struct{}{})
 }
 
-// Partition loses all that the nodes in from send to those in to, and unless oneWay
-// all that comes back. With no nodes in to, it takes all the others.
+// Partition drops every message from the nodes in from to those in to, and unless oneWay is set also those in the other
+// direction. If to is empty, it stands for all the other nodes.
 func (s *Sim) Partition(ctx context.Context, from, to []string, oneWay bool) error {
 	a, errA := s.named(from)
 	b, errB := s.named(to)
@@ -163,7 +159,7 @@ func callLive[Req, Resp any](ctx context.Context, s *Sim, names []string, m rpc.
 
 func (s *Sim) supervisor() rpc.Peer { return rpc.Peer{Name: supervisorName, URL: s.info.Supervisor} }
 
-// named lists each node once.
+// named returns the nodes that have one of the names, or whose role has. It fails if a name matches none.
 func (s *Sim) named(names []string) (nodes []Node, err error) {
 	unknown := slices.Clone(names)
 	for _, n := range s.info.Nodes {

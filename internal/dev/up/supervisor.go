@@ -50,7 +50,7 @@ func (s *supervisor) routes() http.Handler {
 		return struct{}{}, s.revive(context.WithoutCancel(ctx), names)
 	})
 	cutMethod.Handle(mux, func(_ context.Context, cuts map[string]sim.Cut) (struct{}, error) {
-		s.steerAll(func(p *process) func() {
+		s.callEach(func(p *process) func() {
 			cut, ok := cuts[p.Name]
 			if !ok {
 				return nil
@@ -61,7 +61,7 @@ func (s *supervisor) routes() http.Handler {
 		return struct{}{}, nil
 	})
 	healMethod.Handle(mux, func(context.Context, struct{}) (struct{}, error) {
-		s.steerAll(func(p *process) func() {
+		s.callEach(func(p *process) func() {
 			if s.cuts[p.Name] == nil {
 				return nil
 			}
@@ -81,9 +81,9 @@ func (s *supervisor) sendCuts(p *process, cuts ...sim.Cut) {
 	}
 }
 
-// steerAll makes the call that plan returns for each node, if any. It does not wait
-// long, because a paused node answers only when it wakes.
-func (s *supervisor) steerAll(plan func(*process) func()) {
+// callEach asks plan for a call to make to each node, and makes those that are not nil. It waits for them only briefly,
+// because a paused node answers only when it wakes.
+func (s *supervisor) callEach(plan func(*process) func()) {
 	var pending []chan struct{}
 	s.mu.Lock()
 	for _, p := range s.procs {
@@ -156,7 +156,7 @@ func (s *supervisor) start(ctx context.Context, m *member) error {
 	s.procs[m.Name] = p
 	cuts := s.cuts[m.Name]
 	done := p.inOrder(func() {
-		if err = p.listening(ctx); err == nil {
+		if err = p.awaitListening(ctx); err == nil {
 			s.sendCuts(p, cuts...)
 		}
 	})

@@ -60,9 +60,11 @@ func (o *Options) Run(ctx context.Context) error {
 	}
 	go s.keys.Follow(ctx)
 	defer s.stop()
-	if err := s.boot(ctx); ctx.Err() != nil {
+	err = s.boot(ctx)
+	if ctx.Err() != nil {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	l, err := net.Listen("tcp", loopback(s.layout.Supervisor))
@@ -96,7 +98,7 @@ func (s *supervisor) prepare() (err error) {
 	}
 	key := filepath.Join(s.Dir, keyFile)
 	if s.layout.Token == "" {
-		for _, m := range s.layout.Members { // their stamps and keys come from the secret of an unfinished start
+		for _, m := range s.layout.Members { // An unfinished start may have left folders and keys that belong to another secret.
 			if err := errors.Join(os.RemoveAll(s.nodeDir(m)), os.RemoveAll(s.nodeKey(m))); err != nil {
 				return err
 			}
@@ -133,7 +135,7 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 	if err := s.startAll(ctx, slices.Concat(l.role("host"), l.role("control"), l.role("stager"), l.role("gateway"))); err != nil {
 		return err
 	}
-	if err := s.await(ctx, s.controlsVote); err != nil {
+	if err := s.await(ctx, s.checkControlsVote); err != nil {
 		return err
 	}
 	client := remote.New(s.rpc, s.controls())
@@ -149,15 +151,15 @@ func (s *supervisor) boot(ctx context.Context) (err error) {
 		}
 	}
 	start := time.Now()
-	if err := s.await(ctx, func(ctx context.Context) error { return upgraded(ctx, client, time.Since(start)) }); err != nil {
+	if err := s.await(ctx, func(ctx context.Context) error { return checkUpgraded(ctx, client, time.Since(start)) }); err != nil {
 		return err
 	}
-	return s.await(ctx, func(ctx context.Context) error { return s.membersAnswer(ctx, client, time.Since(start)) })
+	return s.await(ctx, func(ctx context.Context) error { return s.checkMembersUp(ctx, client, time.Since(start)) })
 }
 
-// upgraded passes once the cluster is at this release's version. It waits only a
-// while, since a node that was added by hand and has stopped holds the version back.
-func upgraded(ctx context.Context, client *remote.Client, waited time.Duration) error {
+// checkUpgraded succeeds once the cluster is at this release's version. It also succeeds after a while without that,
+// since a node that was added by hand and has stopped would keep the version from rising.
+func checkUpgraded(ctx context.Context, client *remote.Client, waited time.Duration) error {
 	if _, err := client.Versions(ctx); err != nil || waited > 10*time.Second {
 		return err
 	}
@@ -179,7 +181,7 @@ func (s *supervisor) addHosts(ctx context.Context, client *remote.Client) error 
 	return err
 }
 
-// await polls until check passes, and now and then prints why it does not.
+// await calls check until it succeeds, and now and then prints why it does not. It fails if a node exits.
 func (s *supervisor) await(ctx context.Context, check func(context.Context) error) error {
 	for said := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		try, cancel := context.WithTimeout(ctx, 10*time.Second)
@@ -188,7 +190,7 @@ func (s *supervisor) await(ctx context.Context, check func(context.Context) erro
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		for _, p := range s.procs { // nothing starts nodes until the cluster is ready
+		for _, p := range s.procs { // This needs no lock, since nothing else starts nodes until the cluster is ready.
 			select {
 			case <-p.exited:
 				return p.failure()
@@ -202,8 +204,9 @@ func (s *supervisor) await(ctx context.Context, check func(context.Context) erro
 	}
 }
 
-// controlsVote passes once every control node votes, since a script may kill two as soon as the cluster is ready.
-func (s *supervisor) controlsVote(ctx context.Context) error {
+// checkControlsVote succeeds once every control node votes. A majority is not enough, since a script may kill two as
+// soon as the cluster is ready.
+func (s *supervisor) checkControlsVote(ctx context.Context) error {
 	for _, peer := range s.controls() {
 		st, err := consensus.ReadStatus.Call(ctx, s.rpc, peer, struct{}{})
 		if err != nil {
@@ -216,9 +219,9 @@ func (s *supervisor) controlsVote(ctx context.Context) error {
 	return nil
 }
 
-// membersAnswer passes once the leader hears from every other node, and the gateways
-// know it. It waits only a while for inventories, which take long with much data.
-func (s *supervisor) membersAnswer(ctx context.Context, client *remote.Client, waited time.Duration) error {
+// checkMembersUp succeeds once the leader hears from every other node, and the stagers and gateways have learnt that.
+// It waits only a while for the leader to verify what each node stores, which takes long with much data.
+func (s *supervisor) checkMembersUp(ctx context.Context, client *remote.Client, waited time.Duration) error {
 	st, err := remote.Call(ctx, client, leaderapi.StatusMethod, struct{}{})
 	if err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 	"granary/internal/must"
 )
 
-// largePatterns name the files that a new repository keeps as large files at any size.
-// It has the kinds that are binary, and tokenizer.json, which is often megabytes of text.
+// largePatterns name the files that a new repository stores as large files, whatever their size. They are the binary
+// formats, and tokenizer.json, which is often megabytes of text.
 const largePatterns = `
 	*.bin *.ckpt *.ggml *.gguf *.h5 *.joblib *.keras *.mlmodel *.model *.msgpack *.nemo *.onnx *.onnx_data *.ot *.pb *.pickle *.pkl
 	*.pt *.pth *.safetensors *.tflite *.wasm *tfevents* tokenizer.json
@@ -74,15 +74,15 @@ func unsettingMacros(text string) map[string]bool {
 
 type attributeLine struct {
 	text, glob string
-	macro      string // that the line defines
+	macro      string // the name of the macro that the line defines, if it does
 	attributes []string
 }
 
 const blanks = " \t\r\n"
 
-// attributeLines yields the lines that a checkout obeys. It reads the file from git's index, where a byte order
-// mark is part of the first pattern, and a NUL ends the file. It skips a line that has a malformed attribute,
-// such as the # of a comment after a rule.
+// attributeLines yields the lines of a .gitattributes that git obeys during a checkout. Git then reads the file from
+// its index, where a byte order mark counts as part of the first pattern, and a NUL ends the file. Git skips any line
+// with a malformed attribute, such as the # of a comment after a rule.
 func attributeLines(text string) iter.Seq[attributeLine] {
 	text, _, _ = strings.Cut(text, "\x00")
 	return func(yield func(attributeLine) bool) {

@@ -14,11 +14,12 @@ type Attributes struct {
 	above  *Attributes
 	prefix string // the folder's path with its slash, or empty for the root
 	globs  *Set
-	lines  [][]string          // the attributes of each of the globs
-	macros map[string][]string // which only the root's file can define
+	lines  [][]string          // for each of the globs, the attributes on its line
+	macros map[string][]string // the macros, which only the root's file can define
 }
 
-// Below adds the file of the folder whose paths start with prefix.
+// Below returns the Attributes of a folder below a's. prefix is that folder's path with a final slash, and text is its
+// .gitattributes.
 func (a *Attributes) Below(prefix, text string) *Attributes {
 	next := &Attributes{above: a, prefix: prefix, macros: map[string][]string{"binary": {"-diff", "-merge", "-text"}}}
 	if a != nil {
@@ -30,14 +31,15 @@ func (a *Attributes) Below(prefix, text string) *Attributes {
 		case line.macro != "" && prefix == "":
 			next.macros[line.macro] = line.attributes
 		case line.macro == "" && !strings.HasPrefix(line.glob, "!"): // git allows no negation here
-			globs, next.lines = append(globs, Rule{Glob: line.glob}), append(next.lines, line.attributes)
+			globs = append(globs, Rule{Glob: line.glob})
+			next.lines = append(next.lines, line.attributes)
 		}
 	}
 	next.globs = Compile(globs)
 	return next
 }
 
-// AttributesMemory is the most that Below takes for a text.
+// AttributesMemory returns the most bytes of memory that Below needs for a text.
 func AttributesMemory(text string) (size int64) {
 	const perTextByte = 16
 	for line := range attributeLines(text) {
@@ -57,7 +59,7 @@ func AsOnDisk(text string) string {
 
 var fromNul = regexp.MustCompile(`\x00.*`)
 
-// Setting is what decides one attribute of a file.
+// Setting is the value of one attribute of a file, and where that comes from.
 type Setting struct {
 	Attribute string // as it is written: NAME, -NAME, !NAME or NAME=VALUE
 	File      string // the .gitattributes that has it
@@ -81,7 +83,8 @@ func (a *Attributes) Of(path string, spend Spend) (Treatment, error) {
 	return t, nil
 }
 
-// fill goes through a line from its end, and sets what nothing later or deeper has set.
+// fill adds the attributes of one line to t, and expands macros. It overwrites nothing: later lines and deeper folders
+// take precedence, so they are filled in first, and so is the end of the line.
 func (a *Attributes) fill(t Treatment, attributes []string, spend Spend) error {
 	const stepsPerAttribute = 32
 	if err := spend(stepsPerAttribute * len(attributes)); err != nil {
@@ -106,13 +109,14 @@ func (t Treatment) IsLFS() bool { return t["filter"].Attribute == lfsFilter }
 type Conversion struct {
 	Setting
 	Kind string // conversions of one kind alter the same files
-	// Alters reports whether that is so for a regular file. It is nil if it is so for any file, even a large one.
+	// Alters reports whether the conversion affects a small file with this content. It is nil if the conversion affects
+	// every file, even a large one.
 	Alters func(content []byte) bool
 }
 
 var identKeyword = regexp.MustCompile(`\$Id(:[^$\n]*)?\$`)
 
-// Conversions lists those that apply on a system whose lines end in LF.
+// Conversions lists the conversions that git applies to the file, on a system whose lines end in LF.
 func (t Treatment) Conversions() (all []Conversion) {
 	encoding := t["working-tree-encoding"]
 	if _, name, _ := strings.Cut(strings.ToUpper(encoding.Attribute), "="); name != "" && name != "UTF-8" && name != "UTF8" {
@@ -146,7 +150,7 @@ const (
 	alwaysText
 )
 
-// textKind reads the attribute text, or else crlf, its older name.
+// textKind reads the attribute "text", or else "crlf", which is its older name.
 func (t Treatment) textKind() (Setting, textKind) {
 	for _, name := range []string{"text", "crlf"} {
 		switch t[name].Attribute {

@@ -1,6 +1,7 @@
 package gitrules
 
-// This file adds rules to a .gitattributes, since git-lfs fills in only the files that a rule names.
+// This file adds rules to a .gitattributes. In a clone, git-lfs replaces a large file's pointer with its content only
+// if a rule names the file.
 
 import (
 	"maps"
@@ -11,20 +12,23 @@ import (
 	"strings"
 )
 
-// added ends each line that Cover adds. Its unusual order tells those lines from the user's.
-const added = " -text filter=lfs diff=lfs merge=lfs\n"
+// addedSuffix ends each line that Cover adds. The unusual order of its attributes tells those lines from the user's.
+const addedSuffix = " -text filter=lfs diff=lfs merge=lfs\n"
 
-// widths gives ever wider patterns for a file. Git shows a regular file that a rule names as modified, so Cover takes
-// the first that has room. The added lines may have firstRoom bytes with the first width, and moreRoom more with each next one.
-var widths = []func(file string) string{
+// widerPatterns are the ways to write a pattern for a file, from its exact path to "*". A wider pattern needs fewer
+// lines, but may also match small files, which git then shows as modified. So Cover takes the narrowest whose lines
+// fit. All added lines together may take firstRoom bytes with the first way, and moreRoom more with each later one.
+var widerPatterns = []func(file string) string{
 	func(file string) string { return "/" + literal(file) },
 	func(file string) string { return literal(path.Base(file)) },
-	func(file string) string { return "/" + literal(strings.TrimSuffix(file, path.Base(file))) + kind(file) },
+	func(file string) string {
+		return "/" + literal(strings.TrimSuffix(file, path.Base(file))) + extensionPattern(file)
+	},
 	func(file string) string {
 		if path.Ext(file) == "" {
 			return topFolder(file)
 		}
-		return kind(file)
+		return extensionPattern(file)
 	},
 	topFolder,
 	func(string) string { return "*" },
@@ -36,8 +40,8 @@ var special = regexp.MustCompile(`^[!#]|[*?[\\]`)
 
 func literal(text string) string { return special.ReplaceAllString(text, `\$0`) }
 
-// kind is the pattern of the names with a file's extension.
-func kind(file string) string { return "*" + literal(path.Ext(file)) }
+// extensionPattern returns the pattern for all names with the file's extension.
+func extensionPattern(file string) string { return "*" + literal(path.Ext(file)) }
 
 func topFolder(file string) string {
 	if top, _, below := strings.Cut(file, "/"); below {
@@ -51,7 +55,7 @@ var (
 	inQuotes     = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 )
 
-func lineFor(pattern string) string { return quote(pattern) + added }
+func lineFor(pattern string) string { return quote(pattern) + addedSuffix }
 
 func quote(pattern string) string {
 	if plainPattern.MatchString(pattern) {
@@ -60,40 +64,42 @@ func quote(pattern string) string {
 	return `"` + inQuotes.Replace(pattern) + `"`
 }
 
-// Cover returns a .gitattributes with lines appended for those large files that it does not name. It fails only if spend does.
+// Cover returns the .gitattributes text with lines appended, so that it has a git-lfs rule for each of the large files.
+// It fails only if spend does.
 func Cover(text string, files []string, spend Spend) (string, error) {
-	rules, byKind := DefaultRules, map[string][]string{}
+	rules, byExtension := DefaultRules, map[string][]string{}
 	if text != Defaults {
 		rules = Compile(LFSRules(text))
 	}
-	overruled := map[string]bool{} // the kinds for which the user has unset the filter somewhere
+	overruled := map[string]bool{} // the extensions of files for which the user has unset the filter
 	for _, file := range files {
 		verdict, err := rules.Match(file, false, spend)
 		if err != nil {
 			return text, err
 		} else if verdict != Matched {
-			k := kind(file)
-			byKind[k], overruled[k] = append(byKind[k], file), overruled[k] || verdict == Negated
+			k := extensionPattern(file)
+			byExtension[k] = append(byExtension[k], file)
+			overruled[k] = overruled[k] || verdict == Negated
 		}
 	}
-	if len(byKind) == 0 {
+	if len(byExtension) == 0 {
 		return text, nil
 	}
 	text = appendLines(text, "")
 	more := addition{lines: map[string]bool{}, size: len(text) - len(WithoutAdded(text))}
-	// Rare kinds go first, so that a common one does not take their room.
-	kinds, usual := slices.Sorted(maps.Keys(byKind)), strings.Fields(largePatterns)
-	slices.SortStableFunc(kinds, func(a, b string) int { return len(byKind[a]) - len(byKind[b]) })
-	for _, k := range kinds {
-		if slices.Contains(usual, k) && !overruled[k] && more.try(byKind[k], kind, MaxFile) {
+	// Extensions with few files go first, so that one with many does not use up the room for exact paths.
+	extensions, usual := slices.Sorted(maps.Keys(byExtension)), strings.Fields(largePatterns)
+	slices.SortStableFunc(extensions, func(a, b string) int { return len(byExtension[a]) - len(byExtension[b]) })
+	for _, k := range extensions {
+		if slices.Contains(usual, k) && !overruled[k] && more.try(byExtension[k], extensionPattern, MaxFile) {
 			continue
 		}
-		for i, width := range widths {
+		for i, patternFor := range widerPatterns {
 			room := firstRoom + i*moreRoom
-			if i == len(widths)-1 {
+			if i == len(widerPatterns)-1 {
 				room = math.MaxInt
 			}
-			if more.try(byKind[k], width, room) {
+			if more.try(byExtension[k], patternFor, room) {
 				break
 			}
 		}
@@ -104,15 +110,17 @@ func Cover(text string, files []string, spend Spend) (string, error) {
 // addition is the lines that one call of Cover adds.
 type addition struct {
 	lines map[string]bool
-	size  int // of these, and of those that were added before
+	size  int // the bytes of these lines, and of those that earlier calls added
 }
 
-// try adds a line for each file, or none if that would pass the room.
-func (a *addition) try(files []string, width func(string) string, room int) bool {
+// try adds a line for each file. If that would bring the added lines above room bytes, it adds none and returns false.
+func (a *addition) try(files []string, patternFor func(string) string, room int) bool {
 	lines, size := map[string]bool{}, a.size
 	for _, file := range files {
-		if line := lineFor(width(file)); !lines[line] && !a.lines[line] {
-			if lines[line], size = true, size+len(line); size > room || len(line) > MaxLine {
+		if line := lineFor(patternFor(file)); !lines[line] && !a.lines[line] {
+			lines[line] = true
+			size += len(line)
+			if size > room || len(line) > MaxLine {
 				return false
 			}
 		}
@@ -122,11 +130,11 @@ func (a *addition) try(files []string, width func(string) string, room int) bool
 	return true
 }
 
-// WithoutAdded is the user's part of a .gitattributes.
+// WithoutAdded returns a .gitattributes without the lines that Cover has added.
 func WithoutAdded(text string) string {
 	var own strings.Builder
 	for line := range strings.Lines(appendLines(text, "")) {
-		if !strings.HasSuffix(line, added) {
+		if !strings.HasSuffix(line, addedSuffix) {
 			own.WriteString(line)
 		}
 	}

@@ -1,6 +1,7 @@
 package gitrules
 
-// This file excepts regular files from the rules for large ones, under which git would show them as modified.
+// This file exempts small files from the git-lfs rules that happen to match them. Git would otherwise show them as
+// modified in every clone.
 
 import (
 	"maps"
@@ -8,10 +9,12 @@ import (
 	"strings"
 )
 
-// excepted ends each line of an exception. Its unusual order tells those lines from the user's.
-const excepted = " !merge !filter !diff\n"
+// exceptionSuffix ends each line of an exception. The unusual order of its attributes tells those lines from the
+// user's.
+const exceptionSuffix = " !merge !filter !diff\n"
 
-// exceptionsRoom is the most bytes that they may have. With the lines of Cover, that leaves a fifth of MaxFile to the user.
+// exceptionsRoom is the most bytes that the exceptions may take. Together with the lines that Cover adds, that leaves a
+// fifth of MaxFile to the user.
 const exceptionsRoom = MaxFile / 2
 
 // Exceptions is a set of lines, each of which takes git-lfs's filter off one file.
@@ -21,7 +24,7 @@ type Exceptions map[string]bool
 func (x Exceptions) Cut(text string) string {
 	var rest strings.Builder
 	for line := range strings.Lines(text) {
-		if strings.HasSuffix(line, excepted) {
+		if strings.HasSuffix(line, exceptionSuffix) {
 			x[line] = true
 		} else {
 			rest.WriteString(line)
@@ -30,15 +33,15 @@ func (x Exceptions) Cut(text string) string {
 	return rest.String()
 }
 
-func exceptionFor(file string) string { return quote("/"+literal(file)) + excepted }
+func exceptionFor(file string) string { return quote("/"+literal(file)) + exceptionSuffix }
 
-// Add excepts a file.
+// Add adds an exception for a file.
 func (x Exceptions) Add(file string) { x[exceptionFor(file)] = true }
 
 // Remove ends a file's exception, if it has one.
 func (x Exceptions) Remove(file string) { delete(x, exceptionFor(file)) }
 
-// AppendTo appends as many as have room.
+// AppendTo appends as many of the exceptions to a .gitattributes as fit.
 func (x Exceptions) AppendTo(text string) string {
 	var lines strings.Builder
 	room := min(exceptionsRoom, MaxFile-len(text)-1)
@@ -53,17 +56,18 @@ func (x Exceptions) AppendTo(text string) string {
 	return appendLines(text, lines.String())
 }
 
-// Widened reports whether Cover, given these files, has added a line that can name other files too.
+// Widened reports whether Cover, in turning before into after for these files, has added a line that can match other
+// files too.
 func Widened(before, after string, files []string) bool {
 	harmless := map[string]bool{}
 	for line := range strings.Lines(appendLines(before, "")) {
 		harmless[line] = true
 	}
 	for _, file := range files {
-		harmless[lineFor(widths[0](file))] = true
+		harmless[lineFor(widerPatterns[0](file))] = true
 	}
 	for line := range strings.Lines(after) {
-		if strings.HasSuffix(line, added) && !harmless[line] {
+		if strings.HasSuffix(line, addedSuffix) && !harmless[line] {
 			return true
 		}
 	}

@@ -12,16 +12,17 @@ import (
 )
 
 // Peers send a part as its chunks, one after another. A chunk is a Xet frame, which starts with a
-// zero, or else an array of numbers:
+// zero, or else is coded as an array of numbers, which starts with numbersTag:
 //
 //	1, the chunk's length (4 bytes), and for each of its four planes a length (2 bytes) and the plane
 //
 // A plane is the bytes at one offset modulo 4. It is Huffman-coded if that makes it shorter, which
 // takes bf16 weights to 0.68 of their size where a Xet frame's LZ4 takes them to 0.86.
 const (
-	numbers   = 1
-	headerLen = 5
-	// A plane of exponents shrinks to a third. One that saves less than a sixteenth is not worth decoding.
+	numbersTag = 1
+	headerLen  = 5
+	// A plane is coded only if that saves at least 1/2^leastSavingLog of it, since decoding takes time. A plane of
+	// exponents shrinks to a third.
 	leastSavingLog = 4
 )
 
@@ -51,8 +52,9 @@ func Pack(wire, data []byte, sizes []int32) []byte {
 		data = data[size:]
 		scheme := xet.ChooseScheme(chunk)
 		if scheme == xet.GroupedLZ4 {
-			// Huffman spends a bit on every byte, so LZ4 does better on what shrinks to a quarter.
-			if wire = p.appendNumbers(wire, chunk); len(wire)-start > len(chunk)/4 {
+			// Huffman coding needs at least a bit for each byte, so LZ4 does better on a chunk that shrinks to a quarter or less.
+			wire = p.appendNumbers(wire, chunk)
+			if len(wire)-start > len(chunk)/4 {
 				continue
 			}
 		}
@@ -64,7 +66,7 @@ func Pack(wire, data []byte, sizes []int32) []byte {
 func (p *packer) appendNumbers(wire, chunk []byte) []byte {
 	grouped := p.grouped[:len(chunk)]
 	xet.Group(grouped, chunk)
-	wire = le.AppendUint32(append(wire, numbers), uint32(len(chunk)))
+	wire = le.AppendUint32(append(wire, numbersTag), uint32(len(chunk)))
 	p.huffman.Reuse, p.huffman.WantLogLess = huff0.ReusePolicyNone, leastSavingLog
 	for _, plane := range xet.Planes(grouped) {
 		packed := p.packPlane(plane)
@@ -92,27 +94,31 @@ func (p *packer) packPlane(plane []byte) []byte {
 // Unpack fills data from wire, which need not be trusted, and returns the sizes of its chunks. There
 // must be exactly that many. The caller checks the result.
 func Unpack(data, wire []byte, chunks int) ([]int32, error) {
-	p, frames, in := packers.Get(), xet.Decoders.Get(), bytes.NewBuffer(wire)
+	p := packers.Get()
 	defer packers.Put(p)
+	frames := xet.Decoders.Get()
 	defer xet.Decoders.Put(frames)
+	in := bytes.NewBuffer(wire)
 	sizes := make([]int32, chunks)
 	for i := range sizes {
 		var size int
-		if next := in.Bytes(); len(next) >= headerLen && next[0] == numbers {
+		if next := in.Bytes(); len(next) >= headerLen && next[0] == numbersTag {
 			size = int(le.Uint32(in.Next(headerLen)[1:]))
 			if size == 0 || size > min(len(data), xet.MaxChunkLen) || !p.readNumbers(data[:size], in) {
 				return nil, ErrMalformed
 			}
 		} else {
 			h, err := xet.ParseFrameHeader(next)
-			if size = h.Size; err != nil || size > len(data) {
+			size = h.Size
+			if err != nil || size > len(data) {
 				return nil, ErrMalformed
 			}
 			if _, err := frames.Append(data[:0:size], in.Next(h.Len)); err != nil {
 				return nil, ErrMalformed
 			}
 		}
-		sizes[i], data = int32(size), data[size:]
+		sizes[i] = int32(size)
+		data = data[size:]
 	}
 	if len(data) > 0 || in.Len() > 0 {
 		return nil, ErrMalformed

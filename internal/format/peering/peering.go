@@ -1,8 +1,10 @@
-// Package peering is what servers that pull the same parts and the hub's tracker say to each other.
+// Package peering defines the messages between servers that pull the same parts, and between them and the hub's
+// tracker.
 //
-// Such servers are a swarm. Its parts are dealt into stripes. In each rack, one server is the
-// importer of a stripe: it alone fetches those parts from other racks. One importer of each stripe
-// may fetch them from the hub. Everyone else takes them from servers of the same rack.
+// Servers that pull the same parts are a swarm. The parts are divided into stripes by their numbers. For each stripe,
+// one server in each rack is the importer: it alone fetches those parts from other racks, and the rest of its rack get
+// them from within the rack. One of a stripe's importers may also fetch it from the hub. So each part leaves the hub
+// about once, and enters each rack about once.
 package peering
 
 import (
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	// NumStripes is how many servers share the work of bringing parts in.
+	// NumStripes is the number of stripes, and so the most servers of a rack that share the work of importing.
 	NumStripes = 16
 	// MaxListed bounds each list of keys in a Report.
 	MaxListed = 48
@@ -50,8 +52,8 @@ func (k *Key) UnmarshalText(text []byte) error {
 // Announce is a server's regular call to the tracker.
 type Announce struct {
 	Key   Key    `json:"key"`
-	Proof []byte `json:"proof"` // the key's signature of ProofText, which no peer sees
-	Set   []byte `json:"set"`   // the id of the parts
+	Proof []byte `json:"proof"` // the key's signature of ProofText; peers never see it, so they cannot announce in this server's name
+	Set   []byte `json:"set"`   // the id of the set of parts
 	// Files are the SHA-256s of the files that the parts reveal. They are sent only to get a ticket.
 	Files  []string `json:"files,omitempty"`
 	Ticket string   `json:"ticket,omitempty"` // the ticket that the server has, if Files is left out
@@ -67,17 +69,18 @@ func ProofText(set []byte) []byte { return append([]byte("granary announce 1\n")
 type Report struct {
 	Using   []Key   `json:"using,omitempty"`   // sources that work
 	Avoid   []Key   `json:"avoid,omitempty"`   // sources that were unreachable, slow or wrong
-	Starved Stripes `json:"starved,omitempty"` // what it has been waiting for with nothing to do
-	Waiting Stripes `json:"waiting,omitempty"` // what it has asked the hub for and not yet received
-	// Duties are those of its last answer, or nil before the first. A new tracker learns from them.
+	Starved Stripes `json:"starved,omitempty"` // the stripes of the parts that it lacks, if it has had nothing to fetch for a while
+	Waiting Stripes `json:"waiting,omitempty"` // the stripes of the parts that it has asked the hub for and not yet received
+	// Duties are those that the tracker last gave it, or nil before the first answer. A tracker that takes over learns
+	// the assignments from them.
 	Duties  *Duties `json:"duties,omitempty"`
 	Done    bool    `json:"done,omitempty"`
 	Leaving bool    `json:"leaving,omitempty"`
 }
 
-// Duties are the stripes that a server brings in.
+// Duties are the stripes that a server is responsible for.
 type Duties struct {
-	Import Stripes `json:"import,omitempty"` // into its rack
+	Import Stripes `json:"import,omitempty"` // those that it brings into its rack
 	Hub    Stripes `json:"hub,omitempty"`    // those of Import that it may take from the hub
 }
 
@@ -100,15 +103,15 @@ type Orders struct {
 // Answer is the hub's answer to an Announce.
 type Answer struct {
 	Orders
-	Grant *Grant `json:"grant,omitempty"` // if the Announce named its files
+	Grant *Grant `json:"grant,omitempty"` // set if the Announce had no ticket
 }
 
 // Grant lets a server call its peers, and check theirs.
 type Grant struct {
 	Ticket string `json:"ticket"`
 	Signer Key    `json:"signer"`
-	// Others also sign tickets, while the cluster's key is being rotated.
+	// Others are further keys whose tickets are valid, while the cluster's key is being rotated.
 	Others []Key `json:"other_signers,omitempty"`
-	// Hidden says why the hub gives this server's address to nobody, if it does not.
+	// Hidden is set if the hub gives this server's address to no peer, and says why.
 	Hidden string `json:"hidden,omitempty"`
 }

@@ -10,10 +10,10 @@ import (
 	"granary/internal/must"
 )
 
-// TicketLife is how long peers go on serving a caller whose access has ended.
+// TicketLife is how long a ticket is valid, and so how long peers may go on serving a caller whose access has ended.
 const TicketLife = 2 * time.Minute
 
-// SwarmID covers a repository, a set of parts and the files that they reveal.
+// SwarmID is a hash of a repository, a set of parts, and the files that those parts reveal.
 type SwarmID [32]byte
 
 // Ticket is the hub's word that the holder of a key may read a swarm's parts. It is of no use
@@ -24,7 +24,7 @@ type Ticket struct {
 	Issued int64 // in Unix milliseconds, by the hub's clock
 }
 
-// Left is how long the ticket still holds, at a time by the hub's clock.
+// Left returns how much longer the ticket is valid. now must be by the hub's clock.
 func (t Ticket) Left(now time.Time) time.Duration {
 	return time.UnixMilli(t.Issued).Add(TicketLife).Sub(now)
 }

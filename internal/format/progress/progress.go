@@ -19,9 +19,10 @@ const (
 
 	// MaxName bounds the bytes of a server's id, name, rack and revision, and MaxError those of an error.
 	MaxName, MaxError = 128, 240
-	// maxCount is so small that a sum over all servers cannot overflow.
+	// maxCount bounds each count of bytes, so that a sum over all servers cannot overflow.
 	maxCount = 1 << 48
-	// maxMillis is 34 years. The status could not be encoded if a pull began before the year 0.
+	// maxMillis is 34 years. Without a bound, a report could put its pull's start before the year 0, which the status
+	// cannot encode.
 	maxMillis = 1 << 40
 )
 
@@ -35,10 +36,10 @@ const (
 	Failed   State = "failed"
 )
 
-// Report is all that there is to say about one pull, so it replaces every earlier one.
-// The hub can check none of it.
+// Report is the whole state of one pull, so it replaces every earlier report of that pull. The hub cannot verify any of
+// it.
 type Report struct {
-	Server   string `json:"server"` // stays the same when the pull is run again
+	Server   string `json:"server"` // an id that stays the same when the same pull is run again
 	Name     string `json:"name"`
 	Rack     string `json:"rack,omitempty"`
 	Revision string `json:"revision"`
@@ -46,14 +47,14 @@ type Report struct {
 	Stopped  bool   `json:"stopped,omitempty"` // it follows, but has been told to exit
 	Commit   string `json:"commit"`
 
-	Try    uint64 `json:"try"`    // is drawn for each pull
-	Millis int64  `json:"millis"` // since that began
+	Try    uint64 `json:"try"`    // a random id of this attempt
+	Millis int64  `json:"millis"` // since the attempt began
 	State  State  `json:"state"`
 	Error  string `json:"error,omitempty"`
 
-	Done  int64 `json:"done"` // bytes of files
+	Done  int64 `json:"done"` // of the files' Total bytes, how many are on the disk
 	Total int64 `json:"total"`
-	Hub   int64 `json:"hub"` // bytes received
+	Hub   int64 `json:"hub"` // bytes received from the hub; Peers counts those from peers
 	Peers int64 `json:"peers"`
 }
 

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// A part ends with the chunk that brings it to PartLen bytes, or with its MaxRuns-th run.
+	// A part ends with the chunk that brings it to PartLen bytes or more, or at the end of its MaxRuns-th run.
 	PartLen    = 4 << 20
 	MaxRuns    = 128
 	MaxPartLen = PartLen + xet.MaxChunkLen
 )
 
-// Hasher computes a part's hash from its chunks. The hub can do so from a chunk table alone. The
-// result reveals no chunk's hash, which the Xet protocol would take as proof of holding the chunk.
+// Hasher computes a part's hash from the hashes of its chunks, so the hub needs only a bundle's chunk table for it. The
+// result does not reveal those hashes. That matters because the Xet protocol takes knowing a chunk's hash as proof of
+// having the chunk.
 type Hasher struct{ sum hash.Hash }
 
 // NewHasher starts a part.
@@ -35,43 +36,28 @@ func (h Hasher) Add(chunk xet.Hash, size int) {
 // Sum returns the part's hash.
 func (h Hasher) Sum() [32]byte { return [32]byte(h.sum.Sum(nil)) }
 
-// Cut returns the parts of a file's index-th bundle, given the runs of chunks that the file uses.
+// Cut divides the chunks that a file uses of one bundle into parts. index is the bundle's place in Recipe.Bundles,
+// and used counts in chunks, not bytes.
 func Cut(index uint32, table bundle.Table, used Runs) (parts []Part) {
-	part, sum, size, runs := Part{Bundle: index}, NewHasher(), 0, 0
+	sum := NewHasher()
+	var chunks, size, runs int // of the part so far
 	for n, run := range used {
 		for i := run.From; i < run.To; i++ {
-			chunkLen, endsRun := table.DecodedOffset(i+1)-table.DecodedOffset(i), i+1 == run.To
+			end := table.DecodedOffset(i + 1)
+			chunkLen := end - table.DecodedOffset(i)
 			sum.Add(table.Hash(i), chunkLen)
-			part.Chunks, size = part.Chunks+1, size+chunkLen
+			chunks++
+			size += chunkLen
+			endsRun := i+1 == run.To
 			if endsRun {
 				runs++
 			}
 			if size >= PartLen || runs == MaxRuns || endsRun && n+1 == len(used) {
-				part.End, part.Hash = uint32(table.DecodedOffset(i+1)), sum.Sum()
-				parts = append(parts, part)
-				part, sum, size, runs = Part{Bundle: index}, NewHasher(), 0, 0
+				parts = append(parts, Part{Bundle: index, End: uint32(end), Chunks: uint32(chunks), Hash: sum.Sum()})
+				sum = NewHasher()
+				chunks, size, runs = 0, 0, 0
 			}
 		}
 	}
 	return parts
 }
-
-// FingerprintLen is the length of a Fingerprint.
-const FingerprintLen = 12
-
-// Fingerprint recognises a chunk in a file that has no recipe. It is the chunk's size, and then the start
-// of the hash of a part that has only this chunk.
-type Fingerprint [FingerprintLen]byte
-
-// FingerprintOf returns a chunk's mark.
-func FingerprintOf(chunk xet.Hash, size int) (m Fingerprint) {
-	h := NewHasher()
-	h.Add(chunk, size)
-	sum := h.Sum()
-	binary.LittleEndian.PutUint32(m[:], uint32(size))
-	copy(m[4:], sum[:])
-	return m
-}
-
-// Size is the chunk's decoded length.
-func (m Fingerprint) Size() int { return int(binary.LittleEndian.Uint32(m[:])) }

@@ -1,8 +1,9 @@
-// Package recipe is what the hub tells `granary pull` about a file: which bytes of which bundles it
-// is made of, and a hash for each of its parts.
+// Package recipe defines what the hub tells `granary pull` about a file: which bytes of which bundles it is made of,
+// and a hash for each of its parts.
 //
-// Offsets into a bundle count decoded bytes, so they hold for every generation of it. Two files
-// that name the same bytes of a bundle share those bytes, which is all that a copy plan needs.
+// Offsets into a bundle count its bytes before compression, so they stay valid however the hub stores the bundle. If
+// the recipes of two files name the same range of a bundle, the files have those bytes in common. That is all that a
+// pull needs in order to copy from one file to the other.
 package recipe
 
 import (
@@ -28,10 +29,11 @@ const (
 // Request asks for recipes. The answer is one after another, in the same order.
 type Request struct {
 	Files []string // SHA-256s
-	// Local means that the caller holds the files. They may then be in any repository that it can
-	// read, and one that is not gets an empty recipe.
+	// Local means that these are files which the caller has on its disk. They may then be in any repository that the
+	// caller can read, and a file that is in none of those gets an empty recipe.
 	Local bool
-	// Outline asks for Bundles alone, which is enough to tell whether two files can share bytes.
+	// Outline asks for recipes with only Bundles filled in, which is enough to tell whether two files can have bytes in
+	// common.
 	Outline bool
 }
 
@@ -50,14 +52,14 @@ type Recipe struct {
 	Parts   []Part     `cbor:"3,keyasint,omitempty"` // by bundle, then by End
 }
 
-// Term is Len bytes of a bundle, from From.
+// Term is a stretch of the file: Len bytes from offset From of a bundle. Bundle is an index into Recipe.Bundles.
 type Term struct {
 	_                 struct{} `cbor:",toarray"`
 	Bundle, From, Len uint32
 }
 
-// Part is the bytes that the file uses of one bundle, from the End of the bundle's previous part up
-// to its own.
+// Part is the unit that a pull fetches and checks. It is all the bytes that the file uses of one bundle, between the
+// End of that bundle's previous part and its own End.
 type Part struct {
 	_                   struct{} `cbor:",toarray"`
 	Bundle, End, Chunks uint32
@@ -122,20 +124,23 @@ func (r Recipe) Places() (places []Place, _ error) {
 	var offset int64
 	for _, t := range r.Terms {
 		i, _ := slices.BinarySearchFunc(r.Parts, Part{Bundle: t.Bundle, End: t.From + 1}, Part.compare)
-		// Only a full part ends inside a term, which bounds the number of places.
-		for from, end, most := int(t.From), int(t.From+t.Len), i+2+int(t.Len/PartLen); from < end; i++ {
-			if i == len(r.Parts) || r.Parts[i].Bundle != t.Bundle || i > most {
+		// A part can end inside a term only if it has reached PartLen. Enforcing that bounds the places that a
+		// malformed recipe can cause.
+		lastPart := i + 2 + int(t.Len/PartLen)
+		for from, end := int(t.From), int(t.From+t.Len); from < end; i++ {
+			if i == len(r.Parts) || r.Parts[i].Bundle != t.Bundle || i > lastPart {
 				return nil, malformed("its parts do not fit its terms")
 			}
 			to := min(end, int(r.Parts[i].End))
 			places = append(places, Place{i, offset, Run{from, to}})
-			from, offset = to, offset+int64(to-from)
+			offset += int64(to - from)
+			from = to
 		}
 	}
 	return places, nil
 }
 
-// MayLack reports whether a file may have no recipe, since the catalog keeps it.
+// MayLack reports whether a file may have no recipe, because its content is stored in the catalog and not in bundles.
 func MayLack(path string, size int64) bool {
 	const largestAttributes = 1 << 20
 	return size <= Tiny || path == ".gitattributes" && size <= largestAttributes

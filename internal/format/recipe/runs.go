@@ -41,7 +41,8 @@ func (rs Runs) Len() (n int) {
 	return n
 }
 
-// Index is where position at comes when the runs are laid end to end.
+// Index returns how much of the runs lies before position at. That is the offset of at in a buffer that has the runs
+// joined in order.
 func (rs Runs) Index(at int) (n int) {
 	for _, r := range rs {
 		n += max(min(r.To, at)-r.From, 0)
@@ -73,7 +74,8 @@ func ParseRuns(text string) (rs Runs, _ error) {
 		if errFrom != nil || errTo != nil || from < end || to <= from || to > xet.MaxBundleDecoded || len(rs) == MaxRuns {
 			return nil, fmt.Errorf("runs must be at most %d ranges FROM-TO within a bundle, in order", MaxRuns)
 		}
-		rs, end = append(rs, Run{int(from), int(to)}), to
+		rs = append(rs, Run{int(from), int(to)})
+		end = to
 	}
 	return rs, nil
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// The footer is 25 words. The specification calls the offsets of the three
-// lookup tables reserved, but the client takes the first as the end of the
-// listings, and crashes on zero.
+// The footer of a dedup answer is 25 words of 8 bytes. The specification says that the offsets of the three lookup
+// tables are reserved, but the stock client takes the first of them as the end of the listings, and crashes if it is
+// zero.
 const (
 	footerLen = 200
 

@@ -2,10 +2,10 @@ package xet
 
 import "golang.org/x/sys/cpu"
 
-// vectorWords is the four-byte words that one turn of the assembly loops moves.
+// vectorWords is how many four-byte words one iteration of the assembly loops moves.
 const vectorWords = 32
 
-// groupVector groups as many whole turns of chunk as it can, and returns the words done.
+// groupVector groups as much of chunk as it can in multiples of vectorWords, and returns how many words that was.
 func groupVector(p *[4][]byte, chunk []byte) (words int) {
 	if words = len(chunk) / 4 &^ (vectorWords - 1); words == 0 || !cpu.X86.HasAVX2 {
 		return 0
@@ -14,7 +14,7 @@ func groupVector(p *[4][]byte, chunk []byte) (words int) {
 	return words
 }
 
-// ungroupVector fills as many whole turns of dst as it can, and returns the words done.
+// ungroupVector fills as much of dst as it can in multiples of vectorWords, and returns how many words that was.
 func ungroupVector(dst []byte, p *[4][]byte) (words int) {
 	if words = len(dst) / 4 &^ (vectorWords - 1); words == 0 || !cpu.X86.HasAVX2 {
 		return 0

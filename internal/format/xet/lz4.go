@@ -15,7 +15,7 @@ const (
 	lz4Header256 = lz4Magic + "\x60\x50\xfb"
 
 	lz4HeaderLen = len(lz4Header64)
-	lz4Stored    = 1 << 31 // in a block's length
+	lz4Stored    = 1 << 31 // this bit in a block's length means that the block is not compressed
 
 	lz4FlagDictionary = 1 << 0
 	lz4FlagReserved   = 1 << 1
@@ -64,8 +64,8 @@ func decodeLZ4(dst, src []byte) error {
 	return nil
 }
 
-// endsInLiterals walks a block's sequences. The format requires the last to have
-// no match, and so does the stock client, but the library does not.
+// endsInLiterals reports whether the last sequence of a block has only literals and no match. The LZ4 format requires
+// that, and the stock client enforces it, but our library does not.
 func endsInLiterals(block []byte) bool {
 	at := 0
 	length := func(nibble byte) int {
@@ -89,9 +89,9 @@ func endsInLiterals(block []byte) bool {
 	return false
 }
 
-// mayEndInMatch is a quick test that saves most blocks from endsInLiterals. A final match
-// copies at least the last 4 bytes, and its offset is followed by nothing, by one byte
-// of length, or by several of which all but the last are 255.
+// mayEndInMatch is a quick test that lets most blocks skip endsInLiterals. If a block ends in a match, that match
+// copies at least the last 4 bytes. Its offset is then followed by nothing, by one byte of length, or by several bytes
+// of length of which all but the last are 255.
 func mayEndInMatch(block, decoded []byte) bool {
 	n, last := len(block), len(decoded)-4
 	if n < 3 || last < 0 || block[n-2] == 255 {

@@ -14,7 +14,7 @@ type Term struct {
 	Start, End   uint32
 	Size         uint32
 	Verification Hash
-	Listed       bool // the same manifest lists the bundle, as clients do with those they have just sent
+	Listed       bool // the manifest also has a Listing of the bundle, as clients give for each bundle that they have just sent
 }
 
 // File is a manifest's description of one file.
@@ -43,8 +43,8 @@ const (
 	MaxManifestFiles = 50_000
 )
 
-// A manifest (Xet's "shard") is a run of 48-byte records: a header, the files,
-// a bookend, the listings and another bookend. A dedup answer adds a footer.
+// A manifest, which Xet calls a shard, is a sequence of 48-byte records: a header, the files, a terminator called a
+// bookend, the listings, and another bookend. A dedup answer adds a footer.
 const (
 	recordLen       = 48
 	manifestVersion = 2
@@ -120,7 +120,7 @@ func ReadManifestWithin(src io.Reader, admit func(files, terms int) error) ([]Fi
 	files := r.files()
 	listed := map[Hash]bool{}
 	r.listings(func(l Listing) {
-		r.hold(0, 1)
+		r.reserve(0, 1)
 		if r.err == nil { // a listed bundle is charged as a term, which is larger
 			listed[l.Bundle] = true
 		}
@@ -146,8 +146,8 @@ type recordReader struct {
 	admit func(files, terms int) error
 }
 
-// hold asks admit for room for this many more files and terms, and fails the reader if it is refused.
-func (r *recordReader) hold(files, terms int) {
+// reserve asks admit for memory for this many more files and terms, and fails the reader if that is refused.
+func (r *recordReader) reserve(files, terms int) {
 	if r.admit != nil && r.err == nil {
 		r.err = r.admit(files, terms)
 	}
@@ -200,7 +200,7 @@ func (r *recordReader) files() (files []File) {
 		} else if terms > r.left/2 {
 			r.fail(malformed("a manifest may have at most %d bytes", MaxManifestLen))
 		}
-		r.hold(1, terms)
+		r.reserve(1, terms)
 		if r.admit != nil && r.err == nil && terms > 0 {
 			f.Terms = make([]Term, 0, terms)
 		}

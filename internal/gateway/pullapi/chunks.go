@@ -24,7 +24,8 @@ type span struct {
 	chunks recipe.Runs
 }
 
-// span reads the URL.
+// span finds the chunks that the request's URL names, and fails unless the file in the URL uses all of them. A bundle
+// may also have chunks of files that the caller may not read.
 func (c *call) span() (s span, _ error) {
 	ctx := c.Request.Context()
 	sum, err := api.ParseSHA256(c.Request.PathValue("file"))
@@ -84,7 +85,7 @@ func usedChunks(terms []files.Term, bundle uint32) recipe.Runs {
 	return recipe.Merge(used)
 }
 
-// frames sends chunks as they are stored.
+// frames sends a span's chunks as they are stored, which is as Xet frames.
 func (c *call) frames() error {
 	s, err := c.span()
 	if err != nil {
@@ -95,8 +96,10 @@ func (c *call) frames() error {
 		stored[i] = recipe.Run{From: s.table.Offset(run.From), To: s.table.Offset(run.To)}
 	}
 	c.cache.Expect(s.ref, func(yield func(off, end int) bool) {
-		for i := 1; i < len(stored) && yield(stored[i].From, stored[i].To); {
-			i++
+		for _, run := range stored[1:] {
+			if !yield(run.From, run.To) {
+				return
+			}
 		}
 	})
 	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK, Header: bytesHeader(stored.Len())}
@@ -106,8 +109,8 @@ func (c *call) frames() error {
 	return out.Finish(err)
 }
 
-// marks sends the chunks' marks.
-func (c *call) marks() error {
+// fingerprints sends the fingerprint of each of a span's chunks.
+func (c *call) fingerprints() error {
 	s, err := c.span()
 	if err != nil {
 		return err
@@ -118,8 +121,8 @@ func (c *call) marks() error {
 	body := make([]byte, 0, s.chunks.Len()*recipe.FingerprintLen)
 	for _, run := range s.chunks {
 		for i := run.From; i < run.To; i++ {
-			mark := recipe.FingerprintOf(s.table.Hash(i), fileread.ChunkSize(s.table, i))
-			body = append(body, mark[:]...)
+			fingerprint := recipe.FingerprintOf(s.table.Hash(i), fileread.ChunkSize(s.table, i))
+			body = append(body, fingerprint[:]...)
 		}
 	}
 	return c.reply(body)

@@ -24,7 +24,8 @@ import (
 	"granary/internal/parallel"
 )
 
-// patchTime bounds the making of a patch, which goes on if the caller who started it leaves.
+// patchTime bounds the time to make a patch. The work goes on if the caller who started it leaves, since others may be
+// waiting for the same patch.
 const patchTime = 30 * time.Second
 
 var (
@@ -37,14 +38,15 @@ var (
 type patcher struct {
 	reader *fileread.Reader
 	cores  *fair.Pool
-	kept   *answers.Cache
+	cached *answers.Cache
 }
 
-func newPatcher(reader *fileread.Reader, keep int) *patcher {
-	return &patcher{reader, fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), answers.New(keep)}
+func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
+	return &patcher{reader, fair.NewPool(int64(max(runtime.GOMAXPROCS(0)/2, 2))), answers.New(cacheSize)}
 }
 
-// patch checks every file first, so a kept patch is out of reach once any of them is.
+// patch sends a patch. It checks access to the file and to every base before it looks in the cache, so a cached patch
+// is refused as soon as one of its files is.
 func (c *call) patch() error {
 	req, err := patch.ParseRequest(c.Request.URL.Query())
 	if err != nil {
@@ -101,16 +103,18 @@ func (c *call) readable(name string) (f files.Located, _ error) {
 	return f, err
 }
 
-// fileRange is bytes [from, to) of a file, and where they go in a buffer that holds a patch's base and then its data.
+// fileRange is the bytes [from, to) of a file. They are read to offset at of a buffer that has all of a patch's base
+// bytes, followed by all its new bytes.
 type fileRange struct {
 	file     files.Located
 	from, to int64
 	at       int
 }
 
-// get returns a patch. The caller who makes it pays for the memory and the core.
+// get returns a patch from the cache, or makes it. The memory and the core are charged to the user whose request makes
+// it.
 func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Request, ranges []fileRange) ([]byte, error) {
-	wire, err := p.kept.Get(key, func() ([]byte, error) {
+	wire, err := p.cached.Get(key, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patchTime)
 		defer cancel()
 		wire, err := p.build(ctx, user, req, ranges)
@@ -125,8 +129,8 @@ func (p *patcher) get(ctx context.Context, user uint64, key string, req patch.Re
 	return wire, memory.Use(ctx, int64(len(wire)))
 }
 
-// build waits for hosts, then for a core, and only then takes room for the data. So requests that
-// are queued leave their user's memory to its pushes and downloads.
+// build first waits for the hosts to supply the data, then for a core, and only then reserves memory. Requests that are
+// queued therefore take none of the memory that their user's pushes and downloads need.
 func (p *patcher) build(ctx context.Context, user uint64, req patch.Request, ranges []fileRange) ([]byte, error) {
 	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
 		l, err := p.reader.Layout(ctx, ranges[i].file)

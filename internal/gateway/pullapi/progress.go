@@ -8,7 +8,8 @@ import (
 	"granary/internal/gateway/rollout"
 )
 
-// maxReport holds the longest texts, even if every byte is escaped.
+// maxReport bounds the bytes of a report. It is enough for the longest texts that are allowed, even if JSON escapes
+// every byte.
 const maxReport = 8 << 10
 
 // Watch adds the route by which servers report their progress.

@@ -22,13 +22,15 @@ import (
 	"granary/internal/parallel"
 )
 
-// A file that is kept in the catalog has no recipe, so this must not be negative.
+// A file whose content is in the catalog has no recipe, so clients must take every such file for tiny. This does not
+// compile otherwise.
 const _ uint = recipe.Tiny - repos.MaxInline
 
 const (
 	filesAtOnce  = 8
 	tablesAtOnce = 16
-	// buildTime bounds the making of a recipe, which goes on if the caller who started it leaves.
+	// buildTime bounds the time to make a recipe. The work goes on if the caller who started it leaves, since others
+	// may be waiting for the same recipe.
 	buildTime = 5 * time.Minute
 )
 
@@ -77,7 +79,7 @@ func (c *call) findAnywhere(sum catalog.SHA256) (none files.Located, _ error) {
 	if err != nil || found[0].Size == 0 {
 		return none, err
 	}
-	// The search also finds uploads that were never committed.
+	// The search also finds uploads that were never committed, so access is confirmed and the file is looked up again.
 	ctx, cancel := api.Hold(c.Request)
 	defer cancel()
 	if err = api.NewPass(c.Request, c.caller, repos.Repo{ID: found[0].Repo}).Holds(ctx, c.Cluster); err == nil {
@@ -102,9 +104,10 @@ func outline(f files.Located) (r recipe.Recipe) {
 	return r
 }
 
-// recipe returns a file's recipe in its wire form. The caller who makes it pays for the memory.
+// recipe returns a file's recipe in its wire form, from the cache if it can. Otherwise the memory to make it is charged
+// to this request.
 func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
-	return s.kept.Get(fmt.Sprintf("%s %x", f.SHA256, f.Digest()), func() ([]byte, error) {
+	return s.cached.Get(fmt.Sprintf("%s %x", f.SHA256, f.Digest()), func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), buildTime)
 		defer cancel()
 		need := buildMemory(f)
@@ -121,7 +124,7 @@ func (s *Server) recipe(ctx context.Context, f files.Located) ([]byte, error) {
 var recipesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_recipes_made_total",
 	Help: "Recipes of files that were computed for granary pull, and not found in the cache."})
 
-// buildMemory is the most that build takes.
+// buildMemory returns the most bytes of memory that build needs for a file.
 func buildMemory(f files.Located) int64 {
 	const perPart = 160
 	var largest int64
@@ -145,7 +148,7 @@ func (s *Server) build(ctx context.Context, f files.Located) (r recipe.Recipe, _
 	parts := make([][]recipe.Part, len(users))
 	err = parallel.For(ctx, len(users), tablesAtOnce, func(ctx context.Context, b int) error {
 		if len(users[b]) == 0 {
-			return nil // it holds only the list of terms
+			return nil // This bundle has only the file's list of terms, and none of its content.
 		}
 		table, err := s.cache.Table(ctx, l.Refs[b])
 		if err != nil {

@@ -1,8 +1,9 @@
-// Package pullapi serves `granary pull`: files' recipes, the chunks that those name, and patches.
+// Package pullapi serves the routes of `granary pull`: files' recipes, the chunks that recipes name, and patches. It
+// also checks access for the routes of packages tracker and rollout.
 //
-// Every request carries the caller's own token and is checked by itself, so a revocation holds at
-// once and any gateway can answer. A recipe depends on one file alone. It is therefore made once for
-// all callers and revisions, and the caller works out for itself what it can copy.
+// Every request carries the caller's own token and is checked by itself, so revoking access takes effect at once, and
+// any gateway can answer. A recipe depends on one file alone. It is therefore made once for all callers and revisions,
+// and each caller works out for itself what it can copy from its own disk.
 package pullapi
 
 import (
@@ -24,8 +25,8 @@ import (
 // Prefix starts the pattern of every route.
 const Prefix = "/api/pull/{type}/{owner}/{name}"
 
-// keptRecipes is enough for about a terabyte of files.
-const keptRecipes = 16 << 20
+// recipeCacheSize is how many bytes of recipes are cached, which is enough for about a terabyte of files.
+const recipeCacheSize = 16 << 20
 
 // Server is the pull API of one gateway.
 type Server struct {
@@ -33,20 +34,20 @@ type Server struct {
 	cache   *cache.Cache
 	reader  *fileread.Reader
 	dedup   *dedup.Finder
-	kept    *answers.Cache
+	cached  *answers.Cache // recipes
 	patches *patcher
 }
 
-// New returns a Server, which keeps up to keptPatches bytes of the patches that it has made.
-func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, keptPatches int) *Server {
-	return &Server{auth, c, reader, finder, answers.New(keptRecipes), newPatcher(reader, keptPatches)}
+// New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made.
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize int) *Server {
+	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize)}
 }
 
 // Register adds the API to a gateway's public routes.
 func (s *Server) Register(mux api.Router) {
 	mux.Handle("GET "+Prefix+"/recipes", s.route((*call).recipes))
 	mux.Handle("GET "+Prefix+"/frames/{file}/{bundle}", s.route((*call).frames))
-	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).marks))
+	mux.Handle("GET "+Prefix+"/marks/{file}/{bundle}", s.route((*call).fingerprints))
 	mux.Handle("GET "+Prefix+"/patch/{file}", s.route((*call).patch))
 }
 

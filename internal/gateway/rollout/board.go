@@ -1,9 +1,9 @@
-// Package rollout keeps what servers report about their pulls, and sums it up for the operator.
+// Package rollout collects what servers report about their pulls, and sums it up for the operator.
 //
-// Any gateway takes a report, and every gateway holds them all, in memory only. Once a second each
-// exchanges its changes with the first gateway, by name, that answers. When that is another than
-// before, the two exchange everything. So the reports last for as long as any gateway does, also
-// those of servers that have finished and exited.
+// Any gateway accepts a report, and every gateway has a copy of them all, in memory only. Once a second, each gateway
+// exchanges its changes with the gateway whose name comes first among those that answer. If that is not the same one as
+// last time, the two exchange everything. So the reports survive for as long as any gateway does, including those of
+// servers that have finished and exited.
 package rollout
 
 import (
@@ -29,15 +29,16 @@ const (
 
 const exchangeMethod rpc.Method[changes, changes] = "/v1/gateway/pulls"
 
-// changes is either half of an exchange.
+// changes is both the request and the reply of an exchange.
 type changes struct {
 	Board uint64 // the sender's id
 	Rows  []row
-	// Since, in a request, is how far the caller has read the other's changes. In a reply it is how far it now has.
+	// In a request, Since is how far the caller has read the other board's changes. In the reply, it is how far Rows
+	// bring the caller.
 	Since cursor
 }
 
-// cursor is a place in one board's changes.
+// cursor is a position in the numbered changes of one board.
 type cursor struct{ Board, Change uint64 }
 
 // link is how far this board has exchanged changes with another.
@@ -48,7 +49,7 @@ type link struct {
 
 // Board is one gateway's copy of the reports.
 type Board struct {
-	id uint64 // is new after a restart
+	id uint64 // random, so that a gateway that has restarted counts as another board
 
 	mu    sync.Mutex
 	table table
@@ -57,7 +58,7 @@ type Board struct {
 // New returns an empty Board.
 func New() *Board { return &Board{id: rand.Uint64() | 1} }
 
-// Record takes a checked report from a user who may read the repository.
+// Record stores a report. The caller has checked it, and that the user may read the repository.
 func (b *Board) Record(user, repo string, r progress.Report) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -83,21 +84,32 @@ func (b *Board) Run(ctx context.Context, cluster *remote.Client) error {
 		b.mu.Lock()
 		b.table.expire(clock.Now())
 		b.mu.Unlock()
-		gateways := cluster.Roster().WithRole(storage.Gateway)
-		slices.SortFunc(gateways, func(a, b remote.Member) int { return strings.Compare(a.Name, b.Name) })
-		for _, g := range gateways {
-			if g.Name >= cluster.Self().Name || g.Up && b.exchange(&l, func(out changes) (changes, error) {
-				ctx, cancel := context.WithTimeout(ctx, exchangeTime)
-				defer cancel()
-				return exchangeMethod.Call(ctx, cluster.RPC, g.Peer(), out)
-			}) == nil {
-				break
-			}
-		}
+		b.exchangeWithFirst(ctx, cluster, &l)
 	}
 	return nil
 }
 
+// exchangeWithFirst exchanges changes with the first gateway, in order of name, that answers. It tries only those that
+// come before this one, so the first gateway that is alive calls nobody, and all the others call it.
+func (b *Board) exchangeWithFirst(ctx context.Context, cluster *remote.Client, l *link) {
+	gateways := cluster.Roster().WithRole(storage.Gateway)
+	slices.SortFunc(gateways, func(a, b remote.Member) int { return strings.Compare(a.Name, b.Name) })
+	for _, g := range gateways {
+		if g.Name >= cluster.Self().Name {
+			return
+		}
+		call := func(out changes) (changes, error) {
+			ctx, cancel := context.WithTimeout(ctx, exchangeTime)
+			defer cancel()
+			return exchangeMethod.Call(ctx, cluster.RPC, g.Peer(), out)
+		}
+		if g.Up && b.exchange(l, call) == nil {
+			return
+		}
+	}
+}
+
+// exchange sends the rows that have changed here since the last exchange, and takes those that have changed there.
 func (b *Board) exchange(l *link, call func(changes) (changes, error)) error {
 	b.mu.Lock()
 	rows, sent := b.table.since(l.sent, l.read.Board)
@@ -107,7 +119,7 @@ func (b *Board) exchange(l *link, call func(changes) (changes, error)) error {
 		return err
 	}
 	if in.Board != l.read.Board {
-		sent = 0
+		sent = 0 // This is another board than last time, so the next exchange sends it everything.
 	}
 	*l = link{in.Since, sent}
 	b.take(in)

@@ -150,9 +150,9 @@ func TestInventedServersDisplaceOnlyTheirInventors(t *testing.T) {
 		}
 		all, found := tb.releases(start), false
 		for _, r := range all {
-			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == mostNamed
+			found = found || r.User == "fleet" && r.Begun == 2500 && len(r.Stragglers) == maxNamed
 		}
-		if !found || len(all) > mostReleases {
+		if !found || len(all) > maxListedReleases {
 			t.Errorf("with %d invented commits, %d releases are shown, the real one: %v", commits, len(all), found)
 		}
 	}

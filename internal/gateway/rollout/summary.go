@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// silentAfter is the time for several reports.
+	// A server that is pulling counts as silent once it has not reported for silentAfter.
 	silentAfter = 4 * progress.Every
-	// A summary has at most mostReleases, and in each mostNamed stragglers of each state.
-	mostReleases, mostNamed = 20, 5
+	// A summary lists at most maxListedReleases releases. Each names at most maxNamed stragglers in each state.
+	maxListedReleases, maxNamed = 20, 5
 )
 
-// The states that the hub concludes.
+// These states are never reported. The hub infers them.
 const (
 	Silent progress.State = "silent" // it was pulling, and has stopped reporting
 	Behind progress.State = "behind" // it follows the revision, or did until it was stopped, and has not begun on its latest commit
@@ -43,7 +43,7 @@ type Release struct {
 	Stragglers []Straggler `json:"stragglers"`
 
 	latest int64 // when its last server began
-	rank   int   // among its user's releases
+	rank   int   // its position among its user's releases, by urgency
 }
 
 // Straggler is a server that lacks a release. Its name, rack and error are whatever it said.
@@ -53,14 +53,15 @@ type Straggler struct {
 	State         progress.State `json:"state"`
 	Stopped       bool           `json:"stopped,omitempty"` // it is a follower that was told to exit
 	Error         string         `json:"error,omitempty"`
-	Commit        string         `json:"commit"` // that it last reported on
+	Commit        string         `json:"commit"` // the commit of its last report
 	DoneBytes     int64          `json:"done_bytes"`
 	TotalBytes    int64          `json:"total_bytes"`
 	Seconds       float64        `json:"seconds"`        // from the start of its pull to its last report
 	SilentSeconds float64        `json:"silent_seconds"` // since that report
 }
 
-// releases gives each user a turn before any gets another, so that nobody can crowd out the others.
+// releases sums up the most urgent releases. It lists one of each user before a second of any, so that no user can
+// crowd out the others.
 func (t *table) releases(now time.Time) []Release {
 	all := []Release{}
 	for _, a := range t.accounts {
@@ -72,7 +73,7 @@ func (t *table) releases(now time.Time) []Release {
 		}
 	}
 	slices.SortFunc(all, func(a, b Release) int { return cmp.Or(a.rank-b.rank, byUrgency(&a, &b)) })
-	return all[:min(len(all), mostReleases)]
+	return all[:min(len(all), maxListedReleases)]
 }
 
 // byUrgency puts first the releases that servers are pulling, and then the newest.
@@ -80,8 +81,10 @@ func byUrgency(a, b *Release) int {
 	return cmp.Or(cmp.Compare(b.Pulling, a.Pulling), cmp.Compare(b.latest, a.latest), strings.Compare(a.Commit, b.Commit))
 }
 
+// summary sums up each of one user's releases.
 func (a *account) summary(now int64) []*Release {
-	// The pull that began last tells where a server is, and where a revision has moved.
+	// For each server, its latest pull shows which commit it is on. For each revision, the latest pull by any server
+	// shows which commit the revision names now.
 	type inRepo struct{ repo, name string }
 	ofServer, ofRevision := map[inRepo]*row{}, map[inRepo]*row{}
 	keepLast := func(m map[inRepo]*row, name string, r *row) {
@@ -106,8 +109,10 @@ func (a *account) summary(now int64) []*Release {
 	for _, rel := range a.releases {
 		for _, r := range rel.servers {
 			current := ofRevision[inRepo{r.Repo, r.Report.Revision}]
-			isCurrent, isLast := current.Report.Commit == r.Report.Commit, ofServer[inRepo{r.Repo, r.Report.Server}] == r
-			// After a rollback, a server that has moved on since it pulled this commit does not have it.
+			isCurrent := current.Report.Commit == r.Report.Commit    // the revision still names this commit
+			isLast := ofServer[inRepo{r.Repo, r.Report.Server}] == r // the server has begun no pull since
+			// One case is left out: the revision has been rolled back to this commit, and the server has pulled another
+			// since it had this one.
 			if isLast || !isCurrent {
 				sumOf(r).count(r, now)
 			}
@@ -115,26 +120,28 @@ func (a *account) summary(now int64) []*Release {
 			case !isLast:
 			case r.Report.Follows && !isCurrent:
 				sumOf(current).Behind++
-				sumOf(current).name(r, Behind, now)
+				sumOf(current).addStraggler(r, Behind, now)
 			case r.state(now) != progress.Finished:
-				sumOf(r).name(r, r.state(now), now)
+				sumOf(r).addStraggler(r, r.state(now), now)
 			}
 		}
 	}
 	for key, sum := range sums {
-		sum.Stragglers = worst(sum.Stragglers)
-		if now-a.releases[key].heard > keepFor.Milliseconds() { // it has only the last reports of followers that are gone
+		sum.Stragglers = worstStragglers(sum.Stragglers)
+		if now-a.releases[key].heard > keepFor.Milliseconds() { // The release is over, and only the last reports of its followers are still kept.
 			delete(sums, key)
 		}
 	}
 	return slices.Collect(maps.Values(sums))
 }
 
-// name adds a straggler.
-func (s *Release) name(r *row, state progress.State, now int64) {
+func (s *Release) addStraggler(r *row, state progress.State, now int64) {
 	p := r.Report
-	s.Stragglers = append(s.Stragglers, Straggler{p.Name, p.Rack, state, p.Stopped, p.Error, p.Commit, p.Done, p.Total,
-		float64(p.Millis) / 1000, float64(max(now-r.Heard, 0)) / 1000})
+	s.Stragglers = append(s.Stragglers, Straggler{
+		Name: p.Name, Rack: p.Rack, State: state, Stopped: p.Stopped, Error: p.Error, Commit: p.Commit,
+		DoneBytes: p.Done, TotalBytes: p.Total,
+		Seconds: float64(p.Millis) / 1000, SilentSeconds: float64(max(now-r.Heard, 0)) / 1000,
+	})
 }
 
 func (r *row) state(now int64) progress.State {
@@ -156,23 +163,27 @@ func (s *Release) count(r *row, now int64) {
 	default:
 		s.Pulling++
 	}
-	s.HubBytes, s.PeerBytes, s.latest = s.HubBytes+r.Report.Hub, s.PeerBytes+r.Report.Peers, max(s.latest, r.began())
+	s.HubBytes += r.Report.Hub
+	s.PeerBytes += r.Report.Peers
+	s.latest = max(s.latest, r.began())
 	if r.began() < s.Started.UnixMilli() {
 		s.Started = time.UnixMilli(r.began())
 	}
 }
 
-// worst keeps a few of each state: those that have the least, and of those the ones that have taken longest.
-func worst(all []Straggler) []Straggler {
+// worstStragglers chooses up to maxNamed stragglers in each state: those with the smallest share of the bytes, and
+// among equals the slowest.
+func worstStragglers(all []Straggler) []Straggler {
 	slices.SortFunc(all, func(a, b Straggler) int {
 		return cmp.Or(cmp.Compare(a.share(), b.share()), cmp.Compare(b.Seconds, a.Seconds), strings.Compare(a.Name, b.Name))
 	})
 	kept := []Straggler{}
 	for _, state := range []progress.State{progress.Failed, Silent, Behind, progress.Pulling} {
-		room := mostNamed
+		room := maxNamed
 		for _, s := range all {
 			if s.State == state && room > 0 {
-				kept, room = append(kept, s), room-1
+				kept = append(kept, s)
+				room--
 			}
 		}
 	}

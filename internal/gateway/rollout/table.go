@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// A row takes about 400 bytes, and 1.2 kB at most.
+	// maxRows bounds the table's memory. A row takes about 400 bytes, and 1.2 kB at most.
 	maxRows = 16_000
-	// maxReleases is for each user.
+	// maxReleases bounds the releases that are kept for each user.
 	maxReleases = 100
 	// rowsInExchange bounds a message between gateways.
 	rowsInExchange = 2000
 	keepFor        = time.Hour
-	// keepFollowerFor is for a follower's last report. One that has stopped or died still serves its old model.
+	// A follower's last report is kept for longer than keepFor, because a machine whose follower has stopped or died
+	// still serves the old model.
 	keepFollowerFor = 24 * time.Hour
 )
 
@@ -27,13 +28,14 @@ type row struct {
 	Heard      int64 // Unix milliseconds, at the gateway that took the report
 	Report     progress.Report
 
-	change uint64 // its place among this table's changes
-	from   uint64 // the board that it came from
+	change uint64 // the number of the change that stored it in this table
+	from   uint64 // the board that it came from, to which it is not sent back
 }
 
 func (r *row) began() int64 { return r.Heard - r.Report.Millis }
 
-// replaces orders the reports of one pull by the server's clock, since gateways' clocks differ.
+// replaces reports whether r is newer than old. Two reports of one pull are ordered by the server's own clock, since
+// they may have reached different gateways, whose clocks differ.
 func (r *row) replaces(old *row) bool {
 	if r.Report.Try == old.Report.Try {
 		return r.Report.Millis > old.Report.Millis
@@ -45,17 +47,18 @@ type releaseKey struct{ repo, commit string }
 
 type release struct {
 	servers map[string]*row
-	heard   int64  // the latest of its rows'
-	change  uint64 // likewise
+	heard   int64  // the latest Heard of its rows
+	change  uint64 // the latest change of its rows
 }
 
-// account holds one user's rows, so that what a user invents is mixed with nobody else's.
+// account has one user's rows. Reports cannot be verified, so one user's false reports must not affect another's
+// counts.
 type account struct {
 	releases map[releaseKey]*release
 	rows     int
 }
 
-// table has no clock and no lock. The zero value is ready.
+// table has all the reports. It has no clock and no lock. The zero value is ready.
 type table struct {
 	accounts map[string]*account
 	rows     int
@@ -91,11 +94,14 @@ func (t *table) put(r row, from uint64) {
 	}
 	t.changes++
 	r.change, r.from = t.changes, from
-	rel.servers[r.Report.Server], rel.heard, rel.change = &r, max(rel.heard, r.Heard), r.change
+	rel.servers[r.Report.Server] = &r
+	rel.heard = max(rel.heard, r.Heard)
+	rel.change = r.change
 }
 
-// makeRoom takes from the user who has the most. It drops whole releases, so that the counts of
-// those that stay are right. It fails if the next to go is the one that needs the room.
+// makeRoom frees room for one more row of rel, if the table is full. It drops the stalest release of the user who has
+// the most rows. It drops releases whole, so that the counts of those that stay are right, and returns false if the one
+// to drop would be rel.
 func (t *table) makeRoom(rel *release) bool {
 	for t.rows >= maxRows {
 		largest := slices.MaxFunc(slices.Collect(maps.Values(t.accounts)), func(a, b *account) int { return a.rows - b.rows })
@@ -116,7 +122,8 @@ func (a *account) stalest() releaseKey {
 
 func (t *table) drop(a *account, key releaseKey) {
 	n := len(a.releases[key].servers)
-	a.rows, t.rows = a.rows-n, t.rows-n
+	a.rows -= n
+	t.rows -= n
 	delete(a.releases, key)
 }
 
@@ -154,8 +161,8 @@ func (a *account) isFollowersLast(r *row) bool {
 	return true
 }
 
-// since returns the first rows that changed after a change, and the last change that they cover.
-// It leaves out those that came from the board that they are for.
+// since returns up to rowsInExchange rows that have changed after the given change, and the number of the last change
+// that they cover. It leaves out the rows that came from the given board.
 func (t *table) since(change, board uint64) (rows []row, last uint64) {
 	for _, a := range t.accounts {
 		for _, rel := range a.releases {

@@ -16,7 +16,7 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// maxAnnounce holds the longest lists of files and keys.
+// maxAnnounce bounds the bytes of an announce. It is enough for the longest lists of files and keys that are allowed.
 const maxAnnounce = 128 << 10
 
 // Reader is a caller who may read a repository.
@@ -65,7 +65,8 @@ func (t *Tracker) Serve(w http.ResponseWriter, r *http.Request, who Reader) erro
 	return api.JSON(w, http.StatusOK, answer)
 }
 
-// signers returns the key that signs tickets, and the public keys whose tickets hold, starting with its own.
+// signers returns the key that signs new tickets, and the public keys whose tickets are accepted. The first of those
+// belongs to the signing key.
 func (t *Tracker) signers() (private ed25519.PrivateKey, public []peering.Key) {
 	for _, seed := range slices.Backward(t.signing.Keys("peer tickets")) {
 		private = ed25519.NewKeyFromSeed(seed[:])
@@ -88,8 +89,8 @@ func validate(a peering.Announce) error {
 	return nil
 }
 
-// clientAddr returns where a request came from, or else why that is not known. Each trusted proxy
-// is believed about the one before it.
+// clientAddr returns the address that a request came from, or else the reason why peers cannot be given it. It follows
+// X-Forwarded-For backwards for as long as each hop is a trusted proxy.
 func clientAddr(r *http.Request, proxies []netip.Prefix) (from netip.Addr, hidden string) {
 	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // a failure leaves an address that is refused below
 	from = remote.Addr().Unmap()

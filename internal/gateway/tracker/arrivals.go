@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	// Arrivals further apart than longestPause are not of one release.
+	// Servers that arrive more than longestPause apart are not taken to belong to the same release.
 	longestPause = 10 * time.Minute
-	// pausesWaited is how many times its longest pause so far a swarm expects another server.
-	pausesWaited = 8
-	mostRecalled = 4096
+	// After each arrival, another is expected for pauseFactor times the longest pause between arrivals so far.
+	pauseFactor         = 8
+	maxSwarmsRemembered = 4096
 )
 
-// arrivals recalls when servers came to each swarm, also after all have left it. In a release that is
-// spread over time, those that are done then stay for the next, which would otherwise use the hub.
+// arrivals remembers when servers joined each swarm, even after all of them have left it. If a release reaches the
+// servers one after another, the tracker can then tell those that have finished to stay for the next one, which would
+// otherwise have to fetch everything from the hub.
 type arrivals struct {
 	bySwarm *simplelru.LRU[peering.SwarmID, arrival]
 }
@@ -27,13 +28,14 @@ type arrivals struct {
 type arrival struct {
 	at    time.Time
 	from  netip.Addr
-	pause time.Duration // the longest between two machines
+	pause time.Duration // the longest time so far between the arrivals of two different machines
 }
 
-// add records a server that lacks parts. Pulls that follow each other on one machine are no release.
+// add records the arrival of a server that lacks parts. The time between two pulls on the same machine does not count
+// as a pause, since that is no sign of a release.
 func (as *arrivals) add(now time.Time, id peering.SwarmID, from netip.Addr) {
 	if as.bySwarm == nil {
-		as.bySwarm = must.Get(simplelru.NewLRU[peering.SwarmID, arrival](mostRecalled, nil))
+		as.bySwarm = must.Get(simplelru.NewLRU[peering.SwarmID, arrival](maxSwarmsRemembered, nil))
 	}
 	next := arrival{at: now, from: from}
 	if last, ok := as.bySwarm.Get(id); ok && now.Sub(last.at) < longestPause {
@@ -51,5 +53,5 @@ func (as *arrivals) expected(now time.Time, id peering.SwarmID) bool {
 		return false
 	}
 	last, ok := as.bySwarm.Peek(id)
-	return ok && now.Sub(last.at) < min(pausesWaited*last.pause, longestPause)
+	return ok && now.Sub(last.at) < min(pauseFactor*last.pause, longestPause)
 }

@@ -8,106 +8,116 @@ import (
 )
 
 const (
-	// A starved member takes a stripe over only once its holder has had it for some time. That time
-	// doubles with each takeover, so that a slow hub is not asked for the same parts again and again.
-	firstHoldTime = time.Second
-	mostDoublings = 3
-	// excusedHoldTime is for a holder that says that it is waiting too. It may be lying.
-	excusedHoldTime = 30 * time.Second
-	// handover is how long a new tracker keeps stripes for those who held them under the last.
+	// A server that is starved of a stripe may take it over only once the assignee has had it for firstTenure. That
+	// time doubles with each takeover, up to maxDoublings times, so that a slow hub is not asked for the same parts
+	// again and again.
+	firstTenure  = time.Second
+	maxDoublings = 3
+	// excusedTenure applies instead if the assignee says that it is itself waiting for the hub. It is limited, since
+	// that may be a lie.
+	excusedTenure = 30 * time.Second
+	// handover is how long a tracker that has taken a swarm over reserves each stripe for the server that had it
+	// before.
 	handover = 2 * importerGap
 )
 
-// posts says who holds each stripe.
-type posts[T comparable] [peering.NumStripes]post[T]
+// assignments says who is responsible for each stripe. Within a rack that is the member that imports the stripe. Within
+// a swarm it is the rack that may fetch the stripe from the hub.
+type assignments[T comparable] [peering.NumStripes]assignment[T]
 
-type post[T comparable] struct {
-	holder    T
-	ousted    T // it does not get the stripe back merely for having fewer
+type assignment[T comparable] struct {
+	assignee  T
+	ousted    T // who last lost the stripe for failing; it does not get it back just to even out the load
 	takeovers int
 	since     time.Time
 }
 
-func (ps *posts[T]) of(holder T) (held peering.Stripes) {
-	for stripe, p := range ps {
-		if p.holder == holder {
-			held |= peering.StripeOf(stripe)
+// of returns the stripes that are assigned to one server or rack.
+func (as *assignments[T]) of(assignee T) (stripes peering.Stripes) {
+	for stripe, a := range as {
+		if a.assignee == assignee {
+			stripes |= peering.StripeOf(stripe)
 		}
 	}
-	return held
+	return stripes
 }
 
-func (ps *posts[T]) count(holder T) int { return bits.OnesCount16(uint16(ps.of(holder))) }
+func (as *assignments[T]) count(assignee T) int { return bits.OnesCount16(uint16(as.of(assignee))) }
 
-func (ps *posts[T]) vacate(holder T) {
-	for stripe := range ps {
-		if ps[stripe].holder == holder {
-			ps[stripe] = post[T]{}
+func (as *assignments[T]) vacate(assignee T) {
+	for stripe := range as {
+		if as[stripe].assignee == assignee {
+			as[stripe] = assignment[T]{}
 		}
 	}
 }
 
-// bid is what a candidate may take.
-type bid[T comparable] struct {
+// candidacy describes a server or rack that has just announced, and on what terms it may take stripes.
+type candidacy[T comparable] struct {
 	candidate T
-	rivals    int             // how many others could hold stripes
-	open      peering.Stripes // it takes no others
-	starved   peering.Stripes
-	fit       bool                // it may relieve a holder that has more
-	replaces  func(holder T) bool // at once
-	excused   func(holder T, stripe peering.Stripes) bool
+	rivals    int             // how many others could be assigned stripes
+	open      peering.Stripes // the only stripes that it may take
+	starved   peering.Stripes // those that it has been waiting for in vain
+	fit       bool            // it may take stripes just to even out the load
+	// replaces reports whether the candidate is so much better than an assignee that it takes over at once.
+	replaces func(assignee T) bool
+	// excused reports whether an assignee says that it is waiting for the stripe too, and so may not be at fault.
+	excused func(assignee T, stripe peering.Stripes) bool
 }
 
-// claim moves stripes to a candidate, and returns all that it then holds.
-func (ps *posts[T]) claim(now time.Time, b bid[T]) peering.Stripes {
+// claim moves stripes to a candidate where that helps, and returns all that are then assigned to it.
+func (as *assignments[T]) claim(now time.Time, c candidacy[T]) peering.Stripes {
 	var nobody T
-	share := max(peering.NumStripes/max(b.rivals, 1), 1)
-	first := ps.count(b.candidate)
-	// A holder starts with the first stripes, so the last ones are taken from it.
-	for stripe := len(ps) - 1; stripe >= 0; stripe-- {
-		p, bit := &ps[stripe], peering.StripeOf(stripe)
-		if p.holder == b.candidate || b.open&bit == 0 {
+	share := max(peering.NumStripes/max(c.rivals, 1), 1)
+	countBefore := as.count(c.candidate)
+	// A server fetches its first stripes first, so taking the last ones from it wastes the least work.
+	for stripe := len(as) - 1; stripe >= 0; stripe-- {
+		a, bit := &as[stripe], peering.StripeOf(stripe)
+		if a.assignee == c.candidate || c.open&bit == 0 {
 			continue
 		}
-		held, holdTime := ps.count(b.candidate), firstHoldTime<<p.takeovers
-		if p.holder != nobody && b.excused(p.holder, bit) {
-			holdTime = excusedHoldTime
+		count, tenure := as.count(c.candidate), now.Sub(a.since)
+		minTenure := firstTenure << a.takeovers
+		if a.assignee != nobody && c.excused(a.assignee, bit) {
+			minTenure = excusedTenure
 		}
-		// Among a few, everyone may have a share already. So each visit can relieve a bad holder of one
-		// stripe more. Among many, that is the last resort.
-		room := held < share || held == first && (b.rivals < 2*peering.NumStripes || now.Sub(p.since) >= excusedHoldTime)
+		// In a small group everybody may have a full share already, and then nobody could take over from a bad
+		// assignee. So each announce may take one stripe beyond the share. In a large group that is a last resort.
+		mayExceedShare := c.rivals < 2*peering.NumStripes || tenure >= excusedTenure
+		hasRoom := count < share || count == countBefore && mayExceedShare
 		switch {
-		case p.holder == nobody:
-		case room && b.replaces(p.holder):
-			p.ousted = p.holder
-		case b.starved&bit != 0 && room && now.Sub(p.since) >= holdTime:
-			p.takeovers, p.ousted = min(p.takeovers+1, mostDoublings), p.holder
-		case b.fit && p.ousted != b.candidate && ps.count(p.holder) > held+1:
+		case a.assignee == nobody:
+		case hasRoom && c.replaces(a.assignee):
+			a.ousted = a.assignee
+		case hasRoom && c.starved&bit != 0 && tenure >= minTenure:
+			a.ousted = a.assignee
+			a.takeovers = min(a.takeovers+1, maxDoublings)
+		case c.fit && a.ousted != c.candidate && as.count(a.assignee) > count+1: // The move evens out the load.
 		default:
 			continue
 		}
-		p.holder, p.since = b.candidate, now
+		a.assignee, a.since = c.candidate, now
 	}
-	return ps.of(b.candidate)
+	return as.of(c.candidate)
 }
 
-// duties moves stripes to m where that helps, and returns those that it holds.
+// duties moves stripes to m where that helps, and returns those that are then m's.
 func (s *swarm) duties(now time.Time, m *member, report peering.Report) (d peering.Duties) {
 	r := s.racks[m.rack]
 	open := peering.Duties{Import: peering.AllStripes, Hub: peering.AllStripes}
-	if report.Duties != nil && now.Before(s.settled) {
+	if report.Duties != nil && now.Before(s.handoverEnds) {
 		open = *report.Duties
 	}
-	// An importer that is starved shows that the stripe is not reaching its rack. Anyone else shows
-	// only that it is not coming from the importer.
+	// If an importer is starved of its own stripe, that stripe is not reaching the rack, which may then ask to fetch it
+	// from the hub. If any other member is starved, that shows only that the importer is not sending it on.
 	starvedRack := report.Starved & r.importers.of(m)
 	m.waiting = report.Waiting
-	d.Import = r.importers.claim(now, bid[*member]{
-		candidate: m, rivals: len(r.ring[0]) - 1, open: open.Import, starved: report.Starved, fit: m.trust >= 0,
-		replaces: func(holder *member) bool { return holder.trust < 0 && m.trust > 0 },
-		excused:  func(holder *member, stripe peering.Stripes) bool { return holder.waiting&stripe != 0 },
+	d.Import = r.importers.claim(now, candidacy[*member]{
+		candidate: m, rivals: len(r.ring[0]) - 1, open: open.Import, starved: report.Starved, fit: m.votes >= 0,
+		replaces: func(assignee *member) bool { return assignee.votes < 0 && m.votes > 0 },
+		excused:  func(assignee *member, stripe peering.Stripes) bool { return assignee.waiting&stripe != 0 },
 	})
-	d.Hub = d.Import & s.feeders.claim(now, bid[*rack]{
+	d.Hub = d.Import & s.hubFetchers.claim(now, candidacy[*rack]{
 		candidate: r, rivals: len(s.racks) - 1, open: open.Hub & d.Import, starved: starvedRack, fit: true,
 		replaces: func(*rack) bool { return false },
 		excused:  (*rack).waiting,
@@ -115,8 +125,8 @@ func (s *swarm) duties(now time.Time, m *member, report peering.Report) (d peeri
 	return d
 }
 
-// waiting reports whether the rack's importer of a stripe is waiting for it itself.
+// waiting reports whether the rack's importer of a stripe is waiting for the hub to send it.
 func (r *rack) waiting(stripe peering.Stripes) bool {
-	importer := r.importers[bits.TrailingZeros16(uint16(stripe))].holder
+	importer := r.importers[bits.TrailingZeros16(uint16(stripe))].assignee
 	return importer != nil && importer.waiting&stripe != 0
 }

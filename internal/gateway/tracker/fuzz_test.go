@@ -44,11 +44,11 @@ func FuzzAnnounces(f *testing.F) {
 					}
 				}
 				for _, r := range s.racks {
-					if slices.ContainsFunc(r.importers[:], func(p post[*member]) bool { return p.holder != nil && s.members[p.holder.key] != p.holder }) {
+					if slices.ContainsFunc(r.importers[:], func(p assignment[*member]) bool { return p.assignee != nil && s.members[p.assignee.key] != p.assignee }) {
 						t.Fatal("a server that has gone holds a stripe")
 					}
 				}
-				if needy != s.needy || slices.ContainsFunc(s.feeders[:], func(p post[*rack]) bool { return p.holder != nil && s.racks[p.holder.name] != p.holder }) {
+				if needy != s.needy || slices.ContainsFunc(s.hubFetchers[:], func(p assignment[*rack]) bool { return p.assignee != nil && s.racks[p.assignee.name] != p.assignee }) {
 					t.Fatalf("%d servers are counted as %d, or a rack that has gone holds a stripe", needy, s.needy)
 				}
 			}

@@ -1,11 +1,7 @@
 package tracker
 
 import (
-	"cmp"
-	"iter"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/format/peering"
 )
@@ -19,61 +15,8 @@ const (
 	lookAhead = 16
 )
 
-// rings keeps the same items in several circles, each ordered by a hash of its own. If every item
-// fetches from its successor in each circle, then all have as many takers as sources, any two are
-// a few hops apart, a newcomer changes few links, and a new tracker arrives at the same links.
-type rings[T comparable] [][]place[T]
-
-type place[T any] struct {
-	at   uint64
-	item T
-}
-
-func position(name []byte, ring int) uint64 {
-	return xxhash.Sum64(append([]byte{byte(ring)}, name...))
-}
-
-func search[T any](ring []place[T], at uint64) int {
-	i, _ := slices.BinarySearchFunc(ring, at, func(p place[T], at uint64) int { return cmp.Compare(p.at, at) })
-	return i
-}
-
-func (rs *rings[T]) add(name []byte, item T, count int) {
-	if *rs == nil {
-		*rs = make(rings[T], count)
-	}
-	for n, ring := range *rs {
-		at := position(name, n)
-		(*rs)[n] = slices.Insert(ring, search(ring, at), place[T]{at, item})
-	}
-}
-
-func (rs rings[T]) remove(item T) {
-	for n, ring := range rs {
-		if ring = slices.DeleteFunc(ring, func(p place[T]) bool { return p.item == item }); cap(ring) > 4*len(ring) {
-			ring = slices.Clone(ring)
-		}
-		rs[n] = ring
-	}
-}
-
-func (rs rings[T]) empty() bool { return len(rs[0]) == 0 }
-
-// from yields the first few items of one ring from a name's position on, its own item included.
-func (rs rings[T]) from(name []byte, n int) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		ring := rs[n]
-		start := search(ring, position(name, n))
-		for i := range min(len(ring), lookAhead) {
-			if !yield(ring[(start+i)%len(ring)].item) {
-				return
-			}
-		}
-	}
-}
-
-// sources lists whom m should fetch from: members of its rack, and other racks' importers of the
-// stripes that it imports.
+// sources lists whom m should fetch from: some members of its rack, and in a few other racks the importers of the
+// stripes that m imports. local says that m called from this machine.
 func (s *swarm) sources(m *member, imports peering.Stripes, local bool) (list []peering.Source) {
 	// A loopback address would lead a caller from another machine to its own.
 	usable := func(other *member) bool {
@@ -101,9 +44,9 @@ func (s *swarm) sources(m *member, imports peering.Stripes, local bool) (list []
 			if r == own || slices.Contains(taken, r) {
 				continue
 			}
-			for stripe, post := range r.importers {
-				if imports&peering.StripeOf(stripe) != 0 && usable(post.holder) {
-					add(post.holder)
+			for stripe, assignment := range r.importers {
+				if imports&peering.StripeOf(stripe) != 0 && usable(assignment.assignee) {
+					add(assignment.assignee)
 				}
 			}
 			taken = append(taken, r)

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// A member takes about 1 KB, and up to 3 KB if it is alone in its swarm.
+	// These bound the table's memory. A member takes about 1 KB, and up to 3 KB if it is alone in its swarm.
 	maxMembers = 16_000
 	maxPerUser = 12_000
 
-	// Members announce often while they are new, since their swarm is then changing fast.
+	// A member is told to announce again after half the time that it has been a member, since a swarm changes fastest
+	// at its start. That gap is kept between shortestGap and longestGap, and is at most importerGap for an importer.
 	shortestGap = 400 * time.Millisecond
 	longestGap  = 10 * time.Second
 	importerGap = time.Second
@@ -24,7 +25,7 @@ const (
 	lateBy = 5 * time.Second
 )
 
-// ErrFull refuses a new member. It fetches from the hub.
+// ErrFull refuses a new member, which then fetches from the hub.
 var ErrFull = rpc.Errorf(http.StatusConflict, "the hub is tracking too many servers")
 
 // Visit is an announce that a gateway has checked.
@@ -32,14 +33,14 @@ type Visit struct {
 	Swarm  peering.SwarmID
 	Key    peering.Key
 	User   catalog.UserID
-	Addr   netip.AddrPort // zero if others cannot be sent to it
+	Addr   netip.AddrPort // zero if peers cannot call it
 	Local  bool           // it called from a loopback address
 	Rack   string
 	Report peering.Report
 }
 
-// Table is a tracker's state. It has no clock and no lock. All but its arrivals is rebuilt by one round of
-// announces. The zero value is ready.
+// Table is a tracker's state. It has no clock and no lock. If it is lost, one round of announces rebuilds all of it
+// except the arrivals. The zero value is ready.
 type Table struct {
 	swarms   map[peering.SwarmID]*swarm
 	byUser   map[catalog.UserID]int
@@ -49,19 +50,19 @@ type Table struct {
 }
 
 type swarm struct {
-	settled time.Time // when stripes are no longer kept for their holders under the last tracker
-	members map[peering.Key]*member
-	racks   map[string]*rack
-	ring    rings[*rack]
-	feeders posts[*rack] // the racks whose importers may fetch from the hub
-	needy   int
+	handoverEnds time.Time // until then, a member may take only the stripes that it had under the previous tracker
+	members      map[peering.Key]*member
+	racks        map[string]*rack
+	ring         rings[*rack]
+	hubFetchers  assignments[*rack] // for each stripe, the rack whose importer may fetch it from the hub
+	needy        int                // how many members still lack parts
 }
 
-// rack holds the members that have an address. Those with no rack's name are a rack too.
+// rack has those of a rack's members that peers can call. Members that name no rack form one rack together.
 type rack struct {
 	name      string
 	ring      rings[*member]
-	importers posts[*member]
+	importers assignments[*member]
 }
 
 type member struct {
@@ -73,7 +74,7 @@ type member struct {
 	done            bool
 	waiting         peering.Stripes
 	using, avoid    []*member
-	trust           int // how many members use it, less how many avoid it
+	votes           int // how many members use it as a source, minus how many avoid it
 }
 
 // Announce records a visit and answers it.
@@ -106,7 +107,8 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 	if !m.done {
 		orders.Sources = s.sources(m, orders.Import, v.Local)
 	}
-	// An importer must hear soon that its stripes have moved, and a member that is done that it may go.
+	// An importer must learn soon if its stripes have moved. A member that has finished must learn soon when it may
+	// leave.
 	if orders.Import != 0 {
 		orders.Again = min(orders.Again, importerGap)
 	} else if m.done {
@@ -125,7 +127,7 @@ func (t *Table) add(now time.Time, v Visit) *swarm {
 		s = &swarm{members: map[peering.Key]*member{}, racks: map[string]*rack{}}
 		t.swarms[v.Swarm] = s
 		if v.Report.Duties != nil {
-			s.settled = now.Add(handover)
+			s.handoverEnds = now.Add(handover)
 		}
 	}
 	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now}
@@ -147,11 +149,12 @@ func (t *Table) remove(id peering.SwarmID, m *member) {
 	s := t.swarms[id]
 	s.setDone(m, true)
 	s.vote(m, nil, nil)
-	if r := s.racks[m.rack]; m.addr.IsValid() {
+	if m.addr.IsValid() {
+		r := s.racks[m.rack]
 		r.importers.vacate(m)
 		r.ring.remove(m)
 		if r.ring.empty() {
-			s.feeders.vacate(r)
+			s.hubFetchers.vacate(r)
 			s.ring.remove(r)
 			delete(s.racks, r.name)
 		}
@@ -191,19 +194,21 @@ func (s *swarm) setDone(m *member, done bool) {
 	m.done = done
 }
 
-// vote replaces what m says of other members. It has one vote on each.
+// vote replaces m's lists of the members that it uses and avoids, and updates their votes. Naming a member twice counts
+// once.
 func (s *swarm) vote(m *member, using, avoid []peering.Key) {
 	recount := func(old []*member, keys []peering.Key, vote int) (list []*member) {
 		for _, other := range old {
-			other.trust -= vote
+			other.votes -= vote
 		}
 		for _, key := range keys {
 			if other := s.members[key]; other != nil && other != m && !slices.Contains(list, other) {
-				other.trust += vote
+				other.votes += vote
 				list = append(list, other)
 			}
 		}
 		return list
 	}
-	m.using, m.avoid = recount(m.using, using, 1), recount(m.avoid, avoid, -1)
+	m.using = recount(m.using, using, 1)
+	m.avoid = recount(m.avoid, avoid, -1)
 }

@@ -1,11 +1,12 @@
-// Package tracker tells servers that pull the same parts whom to fetch from, and which of them may
-// fetch from the hub.
+// Package tracker tells servers that pull the same parts whom to fetch from, and which of them may fetch from the hub.
+// Package peering explains swarms, stripes and importers.
 //
-// Each swarm is tracked by one gateway, chosen by rendezvous hashing, and the others pass announces
-// on to it. Its state is in memory only. If it dies, the next gateway learns everything from the
-// next round of announces, while the servers go on fetching from each other.
+// Each swarm is tracked by one gateway, chosen by rendezvous hashing, and the other gateways forward announces to it.
+// Its state is in memory only. If it dies, the next gateway learns everything from the next round of announces, while
+// the servers go on fetching from each other.
 //
-// The hub never calls a server. It hands on only the address that a server called from.
+// The hub never calls a server. The only address that it gives to a server's peers is the one that the server called
+// from.
 package tracker
 
 import (
@@ -28,9 +29,9 @@ import (
 )
 
 const (
-	// A gateway that does not answer in forwardTime is passed over for passOverFor.
+	// A gateway that does not answer a forwarded announce within forwardTime is skipped for skipFor.
 	forwardTime = 2 * time.Second
-	passOverFor = 10 * time.Second
+	skipFor     = 10 * time.Second
 )
 
 const announceMethod rpc.Method[Visit, peering.Orders] = "/v1/gateway/announce"
@@ -43,13 +44,13 @@ type Tracker struct {
 	cluster *remote.Client
 	signing *rpc.Signing
 	proxies []netip.Prefix
-	failed  sync.Map // a gateway's name to when it last failed
+	failed  sync.Map // maps a gateway's name to the time when it last failed to answer
 
 	mu    sync.Mutex
 	table Table
 }
 
-// New returns a Tracker that believes these proxies about their clients' addresses.
+// New returns a Tracker. It believes the X-Forwarded-For header only from these proxies.
 func New(cluster *remote.Client, secret *rpc.Signing, proxies []netip.Prefix) *Tracker {
 	return &Tracker{cluster: cluster, signing: secret, proxies: proxies}
 }
@@ -67,10 +68,10 @@ func (t *Tracker) record(v Visit) (peering.Orders, error) {
 	return orders, err
 }
 
-// forward takes a visit to the gateway that tracks its swarm.
+// forward takes a visit to the gateway that tracks its swarm, which may be this one.
 func (t *Tracker) forward(ctx context.Context, v Visit) (peering.Orders, error) {
 	for _, g := range t.above(v.Swarm) {
-		if at, ok := t.failed.Load(g.Name); ok && time.Since(at.(time.Time)) < passOverFor {
+		if at, ok := t.failed.Load(g.Name); ok && time.Since(at.(time.Time)) < skipFor {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, forwardTime)

@@ -100,11 +100,11 @@ func TestEachStripeHasOneFeederAndEachServerAsManyTakersAsSources(t *testing.T) 
 
 func TestANewTrackerKeepsTheFeeders(t *testing.T) {
 	var table Table
-	for i, held := range []peering.Stripes{0, 0x00ff, 0xff00} {
+	for i, count := range []peering.Stripes{0, 0x00ff, 0xff00} {
 		v := visit(i)
-		v.Report.Duties = &peering.Duties{Import: held, Hub: held}
+		v.Report.Duties = &peering.Duties{Import: count, Hub: count}
 		if got := announce(t, &table, 0, v).Duties; got != *v.Report.Duties {
-			t.Errorf("server %d held %b, and got %+v", i, held, got)
+			t.Errorf("server %d held %b, and got %+v", i, count, got)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func TestOneServerHasOneVote(t *testing.T) {
 	for range 3 {
 		announce(t, &table, 0, v)
 	}
-	if got := table.swarms[v.Swarm].members[visit(0).Key].trust; got != -1 {
+	if got := table.swarms[v.Swarm].members[visit(0).Key].votes; got != -1 {
 		t.Errorf("trust is %d", got)
 	}
 }

@@ -107,7 +107,8 @@ func TestAKilledPullLeavesOneWholeRevision(t *testing.T) {
 		must.Get(bufio.NewReader(out).ReadString('\n'))
 		time.Sleep(rand.N(3 * onePull))
 		must.Do(child.Process.Kill())
-		if err := child.Wait(); child.ProcessState.Exited() {
+		err := child.Wait()
+		if child.ProcessState.Exited() {
 			t.Fatalf("a pull failed after a kill: %v", err)
 		}
 		if version, links := check(); links > 0 {

@@ -13,7 +13,7 @@ type Point int
 
 // The points.
 const (
-	Checked Point = iota // a bundle has passed its check
+	Checked Point = iota // a bundle has just been checked, and found right
 	Coded                // a block of parity has been computed
 	Sealed               // a block has been encrypted, and is about to be sent
 	Decoded              // bytes have been rebuilt from shards
@@ -24,7 +24,7 @@ var share atomic.Uint64 // the bits of a float64
 // SetShare sets the share of jobs, from 0 to 1, that get a flipped bit.
 func SetShare(p float64) { share.Store(math.Float64bits(p)) }
 
-// Fate is the flip that awaits one job. A nil Fate is none.
+// Fate says at which point one job gets a flipped bit. A nil Fate flips nothing.
 type Fate struct {
 	point Point
 	done  atomic.Bool
